@@ -1,0 +1,11 @@
+//! The logic of gateways and followers, free of I/O.
+//!
+//! A driver builds a `Node` with `Node::new(config, schedule, recovered, now)` and then repeats three steps: `handle`
+//! each [`Input`] that is ready, `poll` for the [`Output`]s, and sleep until the next input or `deadline`. The same
+//! inputs give the same outputs, so a real node and the simulator run the same code.
+
+mod io;
+mod message;
+
+pub use io::{Config, Delivery, Event, Input, Now, Output, Status, Ticket};
+pub use message::{Checked, Message, Presence, check};
