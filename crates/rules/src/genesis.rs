@@ -80,7 +80,14 @@ impl Genesis {
         require(self.lookahead_slots * SLOT_MS > self.block_ms, "lookahead_slots must cover more than one block")?;
         require(self.grace_ms <= 600_000, "grace_ms must be at most 600000")?;
         require((1..=1_000_000).contains(&self.claim_blocks), "claim_blocks must be from 1 to 1000000")?;
+        require(self.supply().is_some(), "the stakes and balances add up to more than 64 bits hold")?;
         self.first_epoch().validate()
+    }
+
+    /// All the money that there will ever be, unless the sum overflows.
+    pub fn supply(&self) -> Option<u64> {
+        let stakes = self.stake.checked_mul(self.gateways.len() as u64)?;
+        self.balances.iter().try_fold(stakes, |sum, (_, balance)| sum.checked_add(*balance))
     }
 
     pub fn chain(&self) -> ChainId {

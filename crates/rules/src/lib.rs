@@ -37,7 +37,7 @@ pub use opening::{Basis, Opening};
 pub use promise::{Backing, Level, Promise};
 pub use record::{Record, Recovered, Votes};
 pub use refusal::Refusal;
-pub use schedule::{Duty, Epoch, GatewayId, Member, Schedule, Slot};
+pub use schedule::{Duty, Epoch, GatewayId, Member, Schedule, Slot, quorum};
 pub use seal::{MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
 pub use transaction::{Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS};
 

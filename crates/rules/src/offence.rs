@@ -12,6 +12,15 @@ pub enum Offence {
 }
 
 impl Offence {
+    pub fn slot(&self) -> crate::Slot {
+        let Offence::ConflictingHeaders(a, _) = self;
+        a.slot
+    }
+
+    pub fn kind(&self) -> &'static str {
+        "conflicting_headers"
+    }
+
     pub fn offender(&self, schedule: &Schedule) -> Result<GatewayId, Invalid> {
         let Offence::ConflictingHeaders(a, _) = self;
         Ok(schedule.duty(a.slot)?.leader)

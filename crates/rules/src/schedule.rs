@@ -51,6 +51,11 @@ impl Duty {
     }
 }
 
+/// The size of a quorum in a set of `gateways`. Any two quorums share four gateways.
+pub fn quorum(gateways: usize) -> usize {
+    (gateways + 4).div_ceil(2)
+}
+
 impl Epoch {
     pub fn validate(&self) -> Result<(), Invalid> {
         require(self.first_slot < self.end_slot, "the epoch has no slot")?;
@@ -60,9 +65,8 @@ impl Epoch {
         require(keys.len() == self.members.len(), "two gateways share a key")
     }
 
-    /// The size of a quorum. Any two quorums share four gateways.
     pub fn quorum(&self) -> usize {
-        (self.members.len() + 4).div_ceil(2)
+        quorum(self.members.len())
     }
 
     pub fn member(&self, id: GatewayId) -> Option<&Member> {
