@@ -7,9 +7,6 @@ const WINDOW: u32 = 4096;
 const SETTLE_AFTER: Micros = 30 * MS;
 /// A longer run of losses is an outage or an overflow. Redundancy mends neither, so it is not counted.
 const LONGEST_BURST: u32 = 40;
-/// On a sparse link an outage swallows only a few datagrams, and shows as a gap after a silence.
-const OUTAGE_SILENCE: Micros = 700 * MS;
-const OUTAGE_GAP: u32 = 4;
 
 pub struct Arrivals {
     bits: [u64; WINDOW as usize / 64],
@@ -40,7 +37,7 @@ impl Arrivals {
     /// Records an authentic datagram for which `is_new` held.
     pub fn record(&mut self, now: Micros, number: u32) {
         if let Some(gap) = number.checked_sub(self.seen) {
-            if gap >= WINDOW || (gap >= OUTAGE_GAP && now > self.seen_at + OUTAGE_SILENCE) {
+            if gap >= WINDOW {
                 self.settle(self.seen);
                 (self.settled, self.run) = (number, 0);
             }

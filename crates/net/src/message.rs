@@ -12,6 +12,8 @@ use crate::{
 
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// A message up to this size is cheap enough to skip queues, windows and worker threads.
+pub const SMALL_BYTES: usize = 2048;
 /// A block is sent in one go, so large shards make blocks of fewer shards.
 const MAX_BLOCK_BYTES: usize = 256 << 10;
 /// Shards of a message that is cut are whole SIMD words, and not so small that their bookkeeping outweighs them.

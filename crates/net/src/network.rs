@@ -1,7 +1,7 @@
 //! The driver: threads and a clock around the core.
 //!
 //! One thread receives. One runs timers and sends `Bulk` and `Gossip`. The rest send `Urgent` messages: the first takes
-//! those of one datagram, so that a vote never waits for a fragment to be coded. All sleep unless they have work.
+//! the small ones, so that a vote never waits for a fragment to be coded. All sleep unless they have work.
 
 use std::{
     cell::Cell,
@@ -21,12 +21,14 @@ use parking_lot::Mutex;
 use tidewater_rules::PublicKey;
 
 use crate::{
-    Class, Config, LinkStats, Micros, NEVER, Socket, Stats, endpoint::Endpoint, message::Outgoing, output::Output,
+    Class, Config, LinkStats, Micros, NEVER, Socket, Stats,
+    endpoint::Endpoint,
+    message::{Outgoing, SMALL_BYTES},
+    output::Output,
 };
 
-/// One datagram's worth to this many peers is sent by the caller, which costs it no more than waking a thread.
+/// A small message to this many peers is sent by the caller, which costs it no more than waking a thread.
 const INLINE_RECEIVERS: usize = 2;
-const INLINE_BYTES: usize = 2048;
 /// A message is shared out among threads in portions of at least this much work.
 const PORTION_BYTES: usize = 192 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
@@ -226,7 +228,7 @@ impl Network {
             return shared.counters.messages_dropped.add(to.len());
         };
         let last = driver.workers.len() - 1;
-        if class == Class::Urgent && bytes > INLINE_BYTES {
+        if class == Class::Urgent && bytes > SMALL_BYTES {
             let portions = (bytes * to.len() / PORTION_BYTES).clamp(1, (last - 1).max(1));
             for (portion, to) in to.chunks(to.len().div_ceil(portions)).enumerate() {
                 driver.hand_over(last - portion, &message, to);
@@ -236,7 +238,7 @@ impl Network {
         let worker = if class == Class::Urgent { BACKGROUND + 1 } else { BACKGROUND };
         // Going through a busy worker keeps a stream of small messages in order, which spares the receiver work.
         let idle = driver.workers[worker].backlog.load(Relaxed) == 0;
-        if idle && class != Class::Bulk && bytes <= INLINE_BYTES && to.len() <= INLINE_RECEIVERS {
+        if idle && class != Class::Bulk && bytes <= SMALL_BYTES && to.len() <= INLINE_RECEIVERS {
             driver.inline(|out| driver.send_now(&message, to, out));
         } else {
             driver.hand_over(worker, &message, to);

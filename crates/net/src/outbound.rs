@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 use crate::{
     Class, Micros, SECOND,
     code::MAX_SHARDS,
-    message::Outgoing,
+    message::{Outgoing, SMALL_BYTES},
     wire::{MAX_HOLES, Progress, ShardHeader, WHOLE_BLOCK, WINDOW_BLOCKS},
 };
 
@@ -147,10 +147,11 @@ impl Outbound {
         Some(self.burst(sequence, &block, first..first + shards))
     }
 
-    /// The newest block again, if it is a single shard: a probe can then mend a lost tail by itself.
+    /// The newest block again, if it is a small message: a probe can then mend a lost tail by itself.
     pub fn tail(&self, copies: usize) -> Option<Burst> {
         let block = &self.pending.back()?.as_ref()?.block;
-        (block.message.shape.shards == 1).then(|| self.burst(self.next_sequence() - 1, block, 0..copies))
+        (block.message.shape.shards == 1 && block.bytes() <= SMALL_BYTES)
+            .then(|| self.burst(self.next_sequence() - 1, block, 0..copies))
     }
 
     /// Gives up the blocks that are too old, or all of them. Returns how many.

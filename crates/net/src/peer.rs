@@ -9,21 +9,19 @@ use crate::{
     Class, LinkStats, MS, Micros, NEVER, SECOND,
     endpoint::Shared,
     handshake::{Handshake, Keys},
-    message::Outgoing,
+    message::{Outgoing, SMALL_BYTES},
     on_tick,
     outbound::Block,
     output::Output,
     path::Path,
     queue::Queue,
-    session::{Session, Step},
+    session::{Session, Step, persistence},
 };
 
 /// Room for both sides dialling at once, and for a second process with the same key.
 const MAX_SESSIONS: usize = 4;
 /// Sessions with one process that open this close together are taken for both sides dialling at once.
 const CROSSED_WITHIN: Micros = SECOND;
-/// At 20% loss each way, one of three hellos is answered 95 times in 100.
-const HELLO_COPIES: usize = 3;
 const HELLO_INTERVALS: [Micros; 8] = [20 * MS, 20 * MS, 30 * MS, 50 * MS, 80 * MS, 100 * MS, 200 * MS, 400 * MS];
 const DIAL_LIFETIME: Micros = 10 * SECOND;
 /// Each welcome costs key exchanges, so a peer cannot make us try many, or start over often.
@@ -31,8 +29,6 @@ const MAX_WELCOMES: u8 = 8;
 const MIN_DIAL_INTERVAL: Micros = 50 * MS;
 /// A peer that has been unreachable for this long is down, and little is kept for it.
 const DOWN_AFTER: Micros = SECOND;
-/// An `Urgent` message up to this size does not wait for larger ones to leave the window.
-const SMALL_BYTES: usize = 2048;
 
 struct Dial {
     id: u32,
@@ -178,7 +174,8 @@ impl Peer {
             self.ids_changed = true;
         }
         if let Some(dial) = self.dial.as_mut().filter(|dial| now >= dial.resend_at) {
-            (0..HELLO_COPIES).for_each(|_| out.datagram(dial.to, |wire| wire.extend_from_slice(&dial.hello)));
+            (0..persistence(self.hellos))
+                .for_each(|_| out.datagram(dial.to, |wire| wire.extend_from_slice(&dial.hello)));
             dial.resend_at = on_tick(now + HELLO_INTERVALS[self.hellos.min(HELLO_INTERVALS.len() - 1)]);
             self.hellos += 1;
         }
@@ -212,11 +209,17 @@ impl Peer {
             self.sessions.remove(others.min_by_key(|&at| self.sessions[at].heard_at).unwrap_or(0));
         }
         // When dials cross, both sides settle on the lower id, so that reports can ride on messages.
-        let yields = self.sessions.last().is_some_and(|last| {
-            last.keys.instance == keys.instance && now < last.opened_at + CROSSED_WITHIN && last.id < id
-        });
+        let yields = self
+            .sessions
+            .last()
+            .is_some_and(|last| last.address == address && now < last.opened_at + CROSSED_WITHIN && last.id < id);
         let at = self.sessions.len() - usize::from(yields);
-        self.sessions.insert(at, Session::new(now, shared, id, address, keys));
+        let mut session = Session::new(now, shared, id, address, keys);
+        session.retired = yields;
+        for old in &mut self.sessions[..at] {
+            old.retired |= old.address == address;
+        }
+        self.sessions.insert(at, session);
         at
     }
 

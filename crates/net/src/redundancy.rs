@@ -70,8 +70,11 @@ impl Loss {
             return Self::default();
         }
         let all = if differs { own } else { own.plus(node.at_most(PRIOR_WEIGHT)) };
-        let rate = all.lost / all.datagrams;
-        Self { rate, stay: (1.0 - all.bursts / all.lost).max(rate) }
+        let (rate, stay) = (all.lost / all.datagrams, 1.0 - all.bursts / all.lost);
+        // One standard error on top, which matters only while there is little evidence.
+        let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
+        let stay = stay + (stay.max(0.0) * (1.0 - stay) / all.lost).sqrt();
+        Self { rate, stay: stay.clamp(rate, 0.95) }
     }
 
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A session is replaced after this many datagrams, well inside the limits of AES-GCM.
-const REKEY_AFTER: u32 = 1 << 23;
+const REKEY_AFTER: u32 = if cfg!(test) { 1 << 16 } else { 1 << 23 };
 /// Numbers are nonces, so nothing is sent once they run out.
 const LAST_NUMBER: u32 = 1 << 31;
 /// A hole is reported once it has lasted this long.
@@ -36,6 +36,9 @@ const SILENT_AFTER: Micros = SECOND;
 const DEAD_AFTER: Micros = 10 * SECOND;
 /// An unused session ends after this long. It is distrusted after half of that, since the peer may end it first.
 const IDLE_AFTER: Micros = 60 * SECOND;
+/// A session's first report is repeated up to this many datagrams. That confirms the handshake through any burst of
+/// loss, and gives a new node its first measurement.
+const OPENING_DATAGRAMS: usize = 32;
 const MAX_DEPARTURES: usize = 512;
 
 /// What every step of a session needs.
@@ -53,7 +56,13 @@ impl Step<'_> {
     }
 }
 
-fn nonce(number: u32) -> Nonce {
+/// How many copies of a hello or a ping to send, when `unanswered` were sent before and the loss may be unknown. Three
+/// are answered 95 times in 100 at 20% loss. The next few tries outlast a burst; after that the peer is probably dead.
+pub fn persistence(unanswered: usize) -> usize {
+    if (1..=4).contains(&unanswered) { 8 } else { 3 }
+}
+
+pub fn nonce(number: u32) -> Nonce {
     let mut bytes = [0; 12];
     bytes[8..].copy_from_slice(&number.to_be_bytes());
     Nonce::assume_unique_for_key(bytes)
@@ -79,6 +88,8 @@ pub struct Session {
     pub heard_at: Micros,
     /// The peer may have forgotten this session. Any authentic datagram ends the doubt.
     pub doubted: bool,
+    /// Another session with the same process carries new messages. This one only finishes its own, and receives.
+    pub retired: bool,
 
     next_number: u32,
     outbound: [Outbound; 3],
@@ -95,6 +106,8 @@ pub struct Session {
     reported_at: Micros,
     report_at: Micros,
     holes_at: Micros,
+    /// Asks before this time are copies of one that was answered.
+    answer_at: Micros,
 }
 
 impl Session {
@@ -106,6 +119,7 @@ impl Session {
             opened_at: now,
             heard_at: now,
             doubted: false,
+            retired: false,
             next_number: 0,
             outbound: Default::default(),
             departures: VecDeque::new(),
@@ -120,6 +134,7 @@ impl Session {
             reported_at: 0,
             report_at: NEVER,
             holes_at: NEVER,
+            answer_at: 0,
         }
     }
 
@@ -128,7 +143,7 @@ impl Session {
     }
 
     pub fn is_usable(&self, now: Micros) -> bool {
-        !self.doubted && !self.is_silent(now) && !self.is_stale(now) && self.next_number < LAST_NUMBER
+        !(self.doubted || self.retired || self.is_silent(now) || self.is_stale(now)) && self.next_number < LAST_NUMBER
     }
 
     fn is_stale(&self, now: Micros) -> bool {
@@ -136,7 +151,7 @@ impl Session {
     }
 
     pub fn needs_replacing(&self, now: Micros) -> bool {
-        self.doubted || self.is_stale(now) || self.next_number >= REKEY_AFTER
+        self.doubted || self.retired || self.is_stale(now) || self.next_number >= REKEY_AFTER
     }
 
     pub fn ends_at(&self) -> Micros {
@@ -244,14 +259,14 @@ impl Session {
     fn send_report(&mut self, step: &mut Step, ask: bool, copies: usize) {
         self.depart(step, ask);
         let report = self.take_report(step.now);
-        for _ in 0..copies {
+        for _ in 0..copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize)) {
             self.seal(step.out, |body| Body::encode_head(body, ask, &report, None));
         }
     }
 
-    /// Asks the peer for a report. Several copies, because this also confirms handshakes and samples the loss.
+    /// Asks the peer for a report.
     pub fn ping(&mut self, step: &mut Step) {
-        let copies = step.copies().max(3);
+        let copies = step.copies().max(persistence(self.probes as usize));
         self.send_report(step, true, copies);
     }
 
@@ -262,8 +277,8 @@ impl Session {
         let now = step.now;
         self.arrivals.record(now, number);
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
-        if body.ask {
-            self.report_at = self.report_at.min(now.max(self.reported_at + 2 * MS));
+        if body.ask && now >= self.answer_at {
+            (self.report_at, self.answer_at) = (now, now + 2 * MS);
         }
         if let Some(shard) = &body.shard {
             self.on_shard(step, shard);
@@ -366,7 +381,7 @@ impl Session {
         }
         step.shared.counters.probes.add(1);
         self.probes += 1;
-        match self.outbound[Class::Urgent as usize].tail(step.copies()) {
+        match self.outbound[Class::Urgent as usize].tail(persistence(self.probes as usize)) {
             Some(burst) => self.transmit(step, &burst, true),
             None => self.ping(step),
         }
