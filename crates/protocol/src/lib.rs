@@ -6,6 +6,8 @@
 
 mod io;
 mod message;
+#[allow(dead_code)]
+mod watch;
 
 pub use io::{Config, Delivery, Event, Input, Now, Output, Status, Ticket};
 pub use message::{Checked, Message, Presence, check};

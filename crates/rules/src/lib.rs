@@ -32,7 +32,7 @@ pub use fragment::{Fragment, MAX_FRAGMENT_BYTES, Segment};
 pub use genesis::{Genesis, Replica};
 pub use hash::{Hash, encode};
 pub use header::{FragmentId, Header, Position, SignedHeader};
-pub use offence::Offence;
+pub use offence::{Fork, LostPromise, Offence, Statement};
 pub use opening::{Basis, Opening};
 pub use promise::{Backing, Level, Promise};
 pub use record::{Record, Recovered, Votes};

@@ -94,6 +94,14 @@ pub struct SignedSeal {
     pub signature: Signature,
 }
 
+impl SignedSeal {
+    pub(crate) fn collect_signature(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
+        let digest = Hash::tagged("seal", &self.seal).0.to_vec();
+        batch.push(Purpose::Seal, schedule.key(self.signer)?, digest, self.signature);
+        Ok(())
+    }
+}
+
 impl std::ops::Deref for SignedSeal {
     type Target = Seal;
 
@@ -115,8 +123,6 @@ impl Verify for SignedSeal {
         }
         self.all_reports().try_for_each(|report| report.collect(floor, schedule, batch))?;
         self.floor.collect(schedule, batch)?;
-        let digest = Hash::tagged("seal", &self.seal).0.to_vec();
-        batch.push(Purpose::Seal, schedule.key(self.signer)?, digest, self.signature);
-        Ok(())
+        self.collect_signature(schedule, batch)
     }
 }
