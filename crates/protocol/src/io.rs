@@ -82,6 +82,8 @@ pub enum Output {
     Publish {
         slot: Slot,
         segment: Segment,
+        /// Gateways that have it already.
+        holders: Vec<GatewayId>,
     },
     /// These submissions are saved, each at its offset in the fragment. `tree` proves those offsets.
     Saved {

@@ -29,6 +29,13 @@ pub struct Presence {
     pub held: Position,
 }
 
+impl Presence {
+    /// The part that bears on the next handoff.
+    pub(crate) fn stance(&self) -> [Slot; 3] {
+        [self.fit_from, self.wish, self.give_up]
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Gateway to leader: the part of its stream for `slot` from offset `from` up to `to`.
