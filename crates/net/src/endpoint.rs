@@ -272,11 +272,12 @@ impl Endpoint {
         Some(())
     }
 
-    /// Runs one timer if one is due. Otherwise returns when the next is; an earlier one will set [`Output::wake`].
-    pub fn run_timer(&self, now: Micros, out: &mut Output) -> Option<Micros> {
+    /// Runs one timer that is set for `due` or before. If there is none, returns when the next is; setting an earlier
+    /// one will then raise [`Output::wake`].
+    pub fn run_timer(&self, due: Micros, now: Micros, out: &mut Output) -> Option<Micros> {
         let mut timers = self.timers.lock();
         let next = timers.due.first().map_or(NEVER, |first| first.0);
-        if next > now {
+        if next > due {
             timers.driver_at = next;
             return Some(next);
         }

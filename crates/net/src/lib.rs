@@ -3,12 +3,13 @@
 //! A message arrives whole and at most once, from an authenticated sender, in no particular order. Delivery is best
 //! effort. Redundancy that follows the measured loss makes repair rare, and a message to a dead peer is dropped.
 //!
-//! [`Network`] owns the threads and the clock, and [`Socket`] the I/O. Everything from `endpoint` down takes the time
+//! [`Network`] and its driver own the threads and the clock, and [`Socket`] the I/O. Everything from `endpoint` down takes the time
 //! and datagrams in and hands datagrams and messages out, so the tests run it in virtual time.
 
 mod arrivals;
 mod code;
 mod config;
+mod driver;
 mod endpoint;
 mod gate;
 mod handshake;

@@ -3,12 +3,13 @@
 //! `cargo run --release -p tidewater-netem --example links -- loss=20 burst=4`
 //!
 //! Settings and defaults: `receivers=8 bytes=16000 rate=500 seconds=3 class=urgent loss=0 burst=1 delay_ms=0
-//! datagram=1200`.
+//! datagram=1200`, and `per_call`, the receivers named in each call of `send` (all).
 
 mod common;
 
 use std::{io, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use common::{Latencies, measure, setting};
 use tidewater_net::{Class, Config, Network, UdpSocket};
 use tidewater_netem::{Conditions, Netem};
@@ -39,7 +40,9 @@ fn main() -> io::Result<()> {
         nodes.push(Network::start(config, Arc::new(netem), move |_, message| latencies.record(&message))?);
     }
     let wire_bytes = || nodes.iter().map(|node| node.stats().bytes_sent).sum();
-    measure(keys.len(), &latencies, |message| nodes[0].send(&keys, class, message), wire_bytes);
+    let per_call = setting("per_call", keys.len());
+    let send = |message: Bytes| keys.chunks(per_call).for_each(|to| nodes[0].send(to, class, message.clone()));
+    measure(keys.len(), &latencies, send, wire_bytes);
     let stats = nodes[0].stats();
     println!(
         "with warm-up: sent {}  repairs {}  probes {}  capped {}  dropped {}",

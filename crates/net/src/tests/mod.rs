@@ -157,7 +157,8 @@ impl World {
             let mut next = end;
             for node in 0..self.nodes.len() {
                 if self.nodes[node].running {
-                    let timer = (0..10_000).find_map(|_| self.step(node, Endpoint::run_timer));
+                    let timer = (0..10_000)
+                        .find_map(|_| self.step(node, |endpoint, now, out| endpoint.run_timer(now, now, out)));
                     next = next.min(timer.expect("a timer spins"));
                 }
             }

@@ -38,30 +38,35 @@ impl Latencies {
 pub fn measure(receivers: usize, latencies: &Latencies, mut send: impl FnMut(Bytes), wire_bytes: impl Fn() -> u64) {
     let (bytes, rate) = (setting("bytes", 16_000_usize).max(8), setting("rate", 500.0));
     let mut stream = |seconds: f64| {
+        let mut in_send = Duration::ZERO;
         let (start, count) = (Instant::now(), (seconds * rate) as usize);
         for sent in 0..count {
             thread::sleep(Duration::from_secs_f64(sent as f64 / rate).saturating_sub(start.elapsed()));
             let mut message = vec![0x5a; bytes];
             message[..8].copy_from_slice(&(EPOCH.elapsed().as_nanos() as u64).to_le_bytes());
+            let called = Instant::now();
             send(message.into());
+            in_send += called.elapsed();
         }
         thread::sleep(Duration::from_millis(300));
-        (count * receivers, std::mem::take(&mut *latencies.0.lock()))
+        (count * receivers, in_send.as_secs_f64() / seconds, std::mem::take(&mut *latencies.0.lock()))
     };
     stream(0.7);
     let (cpu_before, wire_before) = (process_cpu(), wire_bytes());
-    let (expected, mut times) = stream(setting("seconds", 3.0));
+    let (expected, blocked, mut times) = stream(setting("seconds", 3.0));
     let (cpu, wire) = (process_cpu() - cpu_before, wire_bytes() - wire_before);
     times.sort();
     let ms =
         |share: f64| times.get((times.len() as f64 * share) as usize).map_or(f64::NAN, |time| time.as_secs_f64() * 1e3);
     println!(
-        "delivered {}/{expected}  p50 {:.3} ms  p99 {:.3} ms  p99.9 {:.3} ms  wire/payload {:.2}  CPU {:.1} µs a message",
+        "delivered {}/{expected}  p50 {:.3} ms  p99 {:.3} ms  p99.9 {:.3} ms  wire/payload {:.2}  CPU {:.1} µs a message  \
+         caller busy {:.0}%",
         times.len(),
         ms(0.5),
         ms(0.99),
         ms(0.999),
         wire as f64 / (expected * bytes) as f64,
         cpu.as_secs_f64() * 1e6 / expected as f64,
+        blocked * 100.0,
     );
 }
