@@ -191,3 +191,15 @@ pub struct Status {
     /// After [`Input::Drain`]: it has no duty and no transaction left.
     pub safe_to_stop: bool,
 }
+
+/// A node as its driver sees it. [`crate::Node`] is the honest one, and a test bench can wrap it.
+pub trait Machine: Send {
+    fn handle(&mut self, now: Now, input: Input);
+    /// Fires the timers that are due, and returns all that has to be done since the last call, in order.
+    fn poll(&mut self, now: Now) -> Vec<Output>;
+    /// When to poll next if no input comes, on the clock of [`Now::micros`].
+    fn deadline(&self) -> u64;
+    fn status(&self, now: Now) -> Status;
+    /// The gateways heard from lately. A follower hears none.
+    fn alive(&self, now: Now) -> Vec<GatewayId>;
+}

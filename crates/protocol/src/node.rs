@@ -3,7 +3,7 @@
 use tidewater_rules::{GatewayId, PublicKey, Record, Recovered, Refusal, Schedule};
 
 use crate::{
-    Config, Input, Message, Now, Output, Status,
+    Config, Input, Machine, Message, Now, Output, Status,
     accuser::Accuser,
     chain::Chain,
     context::{Context, MS},
@@ -49,31 +49,6 @@ impl Node {
         Node { base, gateway, sample: Vec::new() }
     }
 
-    pub fn handle(&mut self, now: Now, input: Input) {
-        self.base.ctx.set_time(now);
-        match (input, &mut self.gateway) {
-            (Input::Message(checked), _) => self.receive(checked.from, checked.message),
-            (Input::Synced(sync), Some(gateway)) => {
-                let wish = self.base.ctx.synced_wish;
-                self.base.ctx.synced(sync);
-                gateway.stirred |= self.base.ctx.synced_wish > wish;
-            }
-            (Input::Peers(sample), _) => self.sample = sample.into_iter().take(MAX_SAMPLE).collect(),
-            (Input::Schedule(schedule), gateway) => {
-                self.base.ctx.schedule = schedule;
-                if let Some(gateway) = gateway {
-                    gateway.follow_schedule(&mut self.base.ctx, &self.base.chain);
-                }
-            }
-            (input, Some(gateway)) => gateway.handle(&mut self.base, input),
-            (Input::Submit(submissions), None) => {
-                let refuse = |(ticket, _)| Output::Refused { ticket, refusal: Refusal::NotAGateway };
-                self.base.ctx.outputs.extend(submissions.into_iter().map(refuse));
-            }
-            (_, None) => {}
-        }
-    }
-
     fn receive(&mut self, from: PublicKey, message: Message) {
         let Base { ctx, chain, repair, accuser } = &mut self.base;
         accuser.observe(ctx, &message);
@@ -102,9 +77,35 @@ impl Node {
             None => self.base.chain.changes.clear(),
         }
     }
+}
 
-    /// Fires the timers that are due, and returns all that has to be done since the last call, in order.
-    pub fn poll(&mut self, now: Now) -> Vec<Output> {
+impl Machine for Node {
+    fn handle(&mut self, now: Now, input: Input) {
+        self.base.ctx.set_time(now);
+        match (input, &mut self.gateway) {
+            (Input::Message(checked), _) => self.receive(checked.from, checked.message),
+            (Input::Synced(sync), Some(gateway)) => {
+                let wish = self.base.ctx.synced_wish;
+                self.base.ctx.synced(sync);
+                gateway.stirred |= self.base.ctx.synced_wish > wish;
+            }
+            (Input::Peers(sample), _) => self.sample = sample.into_iter().take(MAX_SAMPLE).collect(),
+            (Input::Schedule(schedule), gateway) => {
+                self.base.ctx.schedule = schedule;
+                if let Some(gateway) = gateway {
+                    gateway.follow_schedule(&mut self.base.ctx, &self.base.chain);
+                }
+            }
+            (input, Some(gateway)) => gateway.handle(&mut self.base, input),
+            (Input::Submit(submissions), None) => {
+                let refuse = |(ticket, _)| Output::Refused { ticket, refusal: Refusal::NotAGateway };
+                self.base.ctx.outputs.extend(submissions.into_iter().map(refuse));
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn poll(&mut self, now: Now) -> Vec<Output> {
         self.base.ctx.set_time(now);
         loop {
             while let Some(message) = self.base.ctx.loopback.pop_front() {
@@ -130,13 +131,12 @@ impl Node {
         std::mem::take(&mut ctx.outputs)
     }
 
-    /// When to poll next if no input comes, on the clock of [`Now::micros`].
-    pub fn deadline(&self) -> u64 {
+    fn deadline(&self) -> u64 {
         let own = self.gateway.as_ref().map_or(self.base.ctx.now + FOLLOWER_TICK, Gateway::deadline);
         own.min(self.base.repair.deadline()).max(self.base.ctx.now + 1)
     }
 
-    pub fn status(&self, now: Now) -> Status {
+    fn status(&self, now: Now) -> Status {
         let Base { ctx, chain, repair, .. } = &self.base;
         let idle = now.micros.saturating_sub(chain.progress_at);
         let clock = self.gateway.as_ref().map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx));
@@ -157,8 +157,7 @@ impl Node {
         status
     }
 
-    /// The gateways heard from lately. A follower hears none.
-    pub fn alive(&self, now: Now) -> Vec<GatewayId> {
+    fn alive(&self, now: Now) -> Vec<GatewayId> {
         self.gateway.as_ref().map(|gateway| gateway.alive(now.micros)).unwrap_or_default()
     }
 }
