@@ -100,12 +100,12 @@ impl Gateways {
         self.alive().filter(|(id, key)| !holders.contains(id) || feeds(key)).collect()
     }
 
-    /// Sends a whole bundle straight to each target. Otherwise the targets form groups, and in each group five members
-    /// take turns to get one shard each and pass it to the rest.
+    /// Sends a whole bundle straight to each target, as urgent since it has no second path. Otherwise the targets form
+    /// groups, and in each group five members at a time get one shard each and pass it to the rest.
     pub fn send(&mut self, io: &mut Io, bundle: &mut Bundle, targets: &[(GatewayId, PublicKey)]) {
         let shards: Vec<_> = (0..STRIPES).filter_map(|index| bundle.message(index)).collect();
         if let [whole] = &shards[..] {
-            return io.send(targets.iter().map(|(_, key)| *key).collect(), Delivery::Bulk, whole.clone());
+            return io.send(targets.iter().map(|(_, key)| *key).collect(), Delivery::Urgent, whole.clone());
         }
         let groups = targets.len().div_ceil(MAX_GROUP);
         for (index, shard) in shards.iter().enumerate() {

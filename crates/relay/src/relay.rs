@@ -162,11 +162,12 @@ impl Relay {
             Message::Refuse { stripe, leads } => self.parents.refused(io, from, stripe, leads),
             Message::Leave { stripe } => self.children.leave(&from, stripe),
             Message::Hello { introduce } => {
-                self.sample.hello(io, from, (introduce && !self.gateways.contains(&from)).then(address).flatten());
+                self.sample.hello(io, &self.gateways, from, introduce.then(address).flatten())
             }
+            Message::Goodbye => self.sample.goodbye(io.now, &from),
             Message::Peers { contacts } => {
                 if let Some(address) = address() {
-                    self.sample.answered(io, Contact { key: from, address }, self.gateways.contains(&from), contacts);
+                    self.sample.answered(io, &self.gateways, Contact { key: from, address }, contacts);
                 }
             }
         }

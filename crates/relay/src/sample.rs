@@ -1,8 +1,9 @@
 //! A changing random sample of the nodes that can be reached.
 //!
-//! A follower introduces itself to a new peer at a steady rate, and each side keeps the other until newer ones push it
-//! out. So every follower is in about as many samples as any other, and a flood over the samples reaches them all.
-//! Peers that this node chose and peers that chose it have separate places, so strangers cannot take them all.
+//! A follower introduces itself to a new peer at a steady rate, and the two keep each other until one of them needs
+//! the place and says so. So each follower is in the samples of all its own peers, at least five, and a flood over the
+//! samples reaches everyone. Peers that it chose and peers that chose it have separate places, so strangers cannot take
+//! them all.
 
 use std::{collections::VecDeque, net::SocketAddr};
 
@@ -16,9 +17,12 @@ use crate::{
     wire::{Contact, MAX_CONTACTS, Message},
 };
 
+/// The size of a gateway's sample, of which at most `FEW` are followers. A follower's is about the same.
 const SIZE: usize = 12;
+/// A follower that knows fewer followers than this makes up the number with gateways.
+const FEW: usize = 8;
 const CHOSEN: usize = 5;
-const INTRODUCED: usize = 6;
+const INTRODUCED: usize = 9;
 const MAX_CANDIDATES: usize = 16;
 /// Each new peer costs a handshake, so only a young or short sample changes quickly.
 const MEET: u64 = 4_000 * MS;
@@ -79,44 +83,56 @@ impl Sample {
         self.members.iter().filter(|member| member.origin == origin).count()
     }
 
-    /// Gateways get the places that followers leave free, which is always at least one.
     fn places(&self, origin: Origin) -> usize {
         match origin {
             Origin::Chosen => CHOSEN,
             Origin::Introduced => INTRODUCED,
-            Origin::Gateway => SIZE - self.followers().count(),
+            Origin::Gateway => FEW.saturating_sub(self.followers().count()).max(1),
         }
     }
 
-    fn admit(&mut self, now: u64, contact: Contact, origin: Origin) {
-        self.members.push(Member { contact, origin, heard: now });
+    fn admit(&mut self, io: &mut Io, gateways: &Gateways, contact: Contact, origin: Origin) {
+        self.members.push(Member { contact, origin, heard: io.now });
         for origin in [origin, Origin::Gateway] {
             if self.count(origin) > self.places(origin)
                 && let Some(oldest) = self.members.iter().position(|member| member.origin == origin)
             {
-                self.members.remove(oldest);
+                let key = self.members.remove(oldest).contact.key;
+                // A gateway is in far more samples than it has places, so its links are not mutual.
+                if origin != Origin::Gateway && !gateways.seated() {
+                    io.tell(key, Message::Goodbye);
+                }
             }
         }
     }
 
-    /// Answers a greeting. `address` is there if the sender is a follower that introduces itself.
-    pub fn hello(&mut self, io: &mut Io, key: PublicKey, address: Option<SocketAddr>) {
+    /// Answers a greeting. `address` is there if the sender introduces itself.
+    pub fn hello(&mut self, io: &mut Io, gateways: &Gateways, key: PublicKey, address: Option<SocketAddr>) {
         let contacts = self.followers().filter(|known| known.key != key).sample(&mut io.rng, MAX_CONTACTS);
         io.tell(key, Message::Peers { contacts });
-        if let Some(address) = address.filter(|_| !self.contains(&key)) {
-            self.admit(io.now, Contact { key, address }, Origin::Introduced);
+        if let Some(address) = address.filter(|_| !self.contains(&key) && !gateways.contains(&key)) {
+            self.admit(io, gateways, Contact { key, address }, Origin::Introduced);
         }
     }
 
-    pub fn answered(&mut self, io: &mut Io, from: Contact, gateway: bool, contacts: Vec<Contact>) {
+    pub fn goodbye(&mut self, now: u64, key: &PublicKey) {
+        if self.members.iter().any(|member| member.contact.key == *key && member.origin == Origin::Chosen) {
+            self.meet_at = self.meet_at.min(now + MEET_SOON);
+        }
+        self.remove(key);
+        // An answer that is still on its way must not bring the peer back.
+        self.pending.retain(|(pending, _)| pending != key);
+    }
+
+    pub fn answered(&mut self, io: &mut Io, gateways: &Gateways, from: Contact, contacts: Vec<Contact>) {
         let Some(at) = self.pending.iter().position(|(key, _)| *key == from.key) else { return };
         self.pending.swap_remove(at);
         match self.members.iter_mut().find(|member| member.contact.key == from.key) {
             Some(member) => (member.contact, member.heard) = (from, io.now),
-            None if gateway => self.admit(io.now, from, Origin::Gateway),
+            None if gateways.contains(&from.key) => self.admit(io, gateways, from, Origin::Gateway),
             None => {
                 self.meetings += 1;
-                self.admit(io.now, from, Origin::Chosen);
+                self.admit(io, gateways, from, Origin::Chosen);
             }
         }
         for contact in contacts {
@@ -137,13 +153,15 @@ impl Sample {
     pub fn tick(&mut self, io: &mut Io, gateways: &Gateways) {
         for (key, _) in self.pending.extract_if(.., |(_, sent)| io.now >= *sent + ANSWER) {
             self.members.retain(|member| member.contact.key != key);
+            self.meet_at = self.meet_at.min(io.now + MEET_SOON);
         }
         if io.now >= self.check_at {
             self.check_at = io.now + CHECK;
             let idle =
                 self.members.iter().filter(|member| self.pending.iter().all(|(key, _)| *key != member.contact.key));
             if let Some(member) = idle.min_by_key(|member| member.heard) {
-                self.greet(io, member.contact.key, false);
+                // Introducing itself again makes the link mutual after the peer has restarted.
+                self.greet(io, member.contact.key, member.origin == Origin::Chosen && !gateways.seated());
             }
         }
         if io.now >= self.meet_at {
@@ -160,13 +178,11 @@ impl Sample {
             let key = io.dial(contact);
             self.greet(io, key, !gateways.seated());
         }
-        let short = self.members.len() < SIZE.min(gateways.entries().len());
+        let short = self.count(Origin::Gateway) < self.places(Origin::Gateway);
         let hurry = (drawn.is_some() && (self.meetings < YOUNG_MEETINGS || self.count(Origin::Chosen) < CHOSEN))
             || (short && !gateways.seated());
         // Meeting a gateway now and then also joins up groups of followers that have lost sight of each other.
-        if !gateways.seated()
-            && (short || drawn.is_none() || self.count(Origin::Gateway) == 0 || self.meetings % 8 == 7)
-        {
+        if !gateways.seated() && (short || drawn.is_none() || self.meetings % 8 == 7) {
             let strangers = gateways.entries().iter().filter(|key| !self.contains(key));
             for key in strangers.sample(&mut io.rng, if self.members.is_empty() { 3 } else { 1 }) {
                 self.greet(io, *key, true);
@@ -183,7 +199,7 @@ impl Sample {
                 return;
             }
             self.announce_at = io.now + CHECK;
-            peers = self.followers().map(|contact| contact.key).sample(&mut io.rng, SIZE * 2 / 3);
+            peers = self.followers().map(|contact| contact.key).sample(&mut io.rng, FEW);
             peers.extend(gateways.alive().map(|(_, key)| key).sample(&mut io.rng, SIZE - peers.len()));
         }
         peers.sort_unstable();

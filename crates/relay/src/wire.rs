@@ -74,6 +74,8 @@ pub(crate) enum Message {
     Peers {
         contacts: Vec<Contact>,
     },
+    /// The sender has dropped the receiver from its sample.
+    Goodbye,
 }
 
 impl Message {
@@ -101,7 +103,7 @@ impl Message {
             Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
             Message::Refuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),
-            Message::Feeding | Message::Hello { .. } => true,
+            Message::Feeding | Message::Goodbye | Message::Hello { .. } => true,
         }
     }
 }
