@@ -5,12 +5,12 @@
 //! Settings and defaults: `receivers=8 bytes=16000 rate=500 seconds=3 class=urgent loss=0 burst=1 delay_ms=0
 //! datagram=1200`, and `per_call`, the receivers named in each call of `send` (all).
 
-mod common;
+mod stream;
 
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use common::{Latencies, measure, setting};
+use stream::{Latencies, measure, setting};
 use tidewater_net::{Class, Config, Network, UdpSocket};
 use tidewater_netem::{Conditions, Netem};
 use tidewater_rules::{ChainId, Hash, SecretKey};
