@@ -36,7 +36,7 @@ impl Config {
             max_strangers: 1024,
             send_threads: thread::available_parallelism().map_or(1, |cores| cores.get().min(4)),
             bulk_bytes_per_s: 100_000_000,
-            link_redundancy_bytes_per_s: 40_000_000,
+            link_redundancy_bytes_per_s: 64_000_000,
             node_redundancy_bytes_per_s: 500_000_000,
         }
     }

@@ -58,11 +58,11 @@ impl Path {
     }
 
     pub fn on_round_trip(&mut self, now: Micros, sample: Micros) {
-        // A sample that spans a pause of either process says little about the next.
-        let sample = sample.min(4 * self.round_trip + 100 * MS);
         if self.least.is_none() {
             (self.round_trip, self.deviation) = (sample, sample / 8);
         }
+        // A sample that spans a pause of either process says little about the next.
+        let sample = sample.min(4 * self.round_trip + 100 * MS);
         self.deviation = (3 * self.deviation + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (7 * self.round_trip + sample) / 8;
         if self.least.is_none_or(|(least, at)| sample <= least || now > at + 30 * SECOND) {

@@ -24,9 +24,9 @@ const MAX_SESSIONS: usize = 4;
 const CROSSED_WITHIN: Micros = SECOND;
 const HELLO_INTERVALS: [Micros; 8] = [20 * MS, 20 * MS, 30 * MS, 50 * MS, 80 * MS, 100 * MS, 200 * MS, 400 * MS];
 const DIAL_LIFETIME: Micros = 10 * SECOND;
-/// Each welcome costs key exchanges, so a peer cannot make us try many, or start over often.
+/// Each welcome costs key exchanges, so a peer cannot make us try many, nor a stranger make us start over often.
 const MAX_WELCOMES: u8 = 8;
-const MIN_DIAL_INTERVAL: Micros = 50 * MS;
+const STRANGER_DIAL_INTERVAL: Micros = SECOND;
 /// A peer that has been unreachable for this long is down, and little is kept for it.
 const DOWN_AFTER: Micros = SECOND;
 
@@ -48,7 +48,7 @@ pub struct Peer {
     /// Later sessions are preferred.
     sessions: Vec<Session>,
     dial: Option<Box<Dial>>,
-    /// Hellos sent since the last session opened.
+    /// Hellos sent since the peer last answered in a session. A peer that is full finishes the handshake, then resets.
     hellos: usize,
     dial_at: Micros,
     queues: [Queue; 3],
@@ -160,12 +160,12 @@ impl Peer {
 
     /// Starts, repeats or ends a handshake, as needed.
     fn connect(&mut self, now: Micros, shared: &Shared, out: &mut Output) {
-        let target = self.dial_target(now);
+        let (target, interval) = (self.dial_target(now), HELLO_INTERVALS[self.hellos.min(HELLO_INTERVALS.len() - 1)]);
         if self.dial.take_if(|dial| Some(dial.to) != target || now > dial.started_at + DIAL_LIFETIME).is_some() {
             self.ids_changed = true;
         }
         if let Some(to) = target.filter(|_| self.dial.is_none() && now >= self.dial_at) {
-            self.dial_at = now + MIN_DIAL_INTERVAL;
+            self.dial_at = now + if self.is_stranger() { STRANGER_DIAL_INTERVAL } else { interval };
             let mut id = [0; 4];
             aws_lc_rs::rand::fill(&mut id).expect("the system has randomness");
             let id = u32::from_le_bytes(id);
@@ -176,7 +176,7 @@ impl Peer {
         if let Some(dial) = self.dial.as_mut().filter(|dial| now >= dial.resend_at) {
             (0..persistence(self.hellos))
                 .for_each(|_| out.datagram(dial.to, |wire| wire.extend_from_slice(&dial.hello)));
-            dial.resend_at = on_tick(now + HELLO_INTERVALS[self.hellos.min(HELLO_INTERVALS.len() - 1)]);
+            dial.resend_at = on_tick(now + interval);
             self.hellos += 1;
         }
     }
@@ -200,7 +200,7 @@ impl Peer {
     /// Adds a session, and returns its place.
     pub fn open(&mut self, now: Micros, shared: &Shared, id: u32, address: SocketAddr, keys: Keys) -> usize {
         shared.counters.handshakes.add(1);
-        (self.ids_changed, self.hellos, self.unreachable_since) = (true, 0, NEVER);
+        (self.ids_changed, self.unreachable_since) = (true, NEVER);
         // Two processes cannot share an address, so the one that was there has gone.
         self.sessions.retain(|old| old.address != address || (old.keys.instance == keys.instance && !old.doubted));
         if self.sessions.len() == MAX_SESSIONS {
@@ -246,6 +246,8 @@ impl Peer {
         for datagram in batch.chunks_mut(segment) {
             if !session.receive(&mut step, datagram) {
                 shared.counters.datagrams_rejected.add(1);
+            } else if self.dial.is_none() {
+                self.hellos = 0;
             }
         }
         session.after_receiving(&mut step);

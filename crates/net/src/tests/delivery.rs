@@ -14,7 +14,7 @@ fn stream(world: &mut World, class: Class, bytes: usize, count: usize) -> usize 
     world.run(SECOND);
     let latencies = world.latencies(1);
     assert_eq!(latencies.len(), count);
-    latencies.iter().filter(|latency| **latency > ONE_WAY + world.jitter).count()
+    latencies.iter().filter(|latency| **latency > world.delay + world.jitter).count()
 }
 
 #[test]
@@ -158,4 +158,14 @@ fn random_traffic_arrives_intact_and_at_most_once() {
     }
     assert_eq!(due.len(), 0);
     assert!(optional.len() < 100);
+}
+
+#[test]
+fn a_very_long_link_is_not_taken_for_a_congested_one() {
+    let mut world = World::gateways(2);
+    world.delay = 300 * MS;
+    world.set_loss(0.2, 1.0);
+    world.run(3 * SECOND);
+    stream(&mut world, Class::Urgent, 3000, 1);
+    assert_eq!(stream(&mut world, Class::Urgent, 3000, 300), 0);
 }

@@ -63,6 +63,7 @@ fn strangers_are_bounded_and_never_keep_a_gateway_out() {
     assert!(world.nodes[0].inbox.iter().any(|(_, from, _)| *from == world.key(1)));
     world.run(2 * SECOND);
     assert_eq!(world.latencies(0).len(), 11);
+    assert!(world.stats(2).handshakes < 20 && world.stats(198).handshakes < 20, "those turned away back off");
 
     (2..199).for_each(|node| world.nodes[node].running = false);
     world.run(10 * SECOND);

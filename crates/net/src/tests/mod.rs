@@ -32,7 +32,7 @@ struct Node {
     inbox: Vec<(Micros, PublicKey, Bytes)>,
 }
 
-/// Nodes numbered from 0, on links of `ONE_WAY` delay.
+/// Nodes numbered from 0, and the links between them.
 struct World {
     now: Micros,
     nodes: Vec<Node>,
@@ -40,6 +40,7 @@ struct World {
     /// The chance of a loss after an arrival, and after a loss.
     loss: (f64, f64),
     losing: HashMap<(usize, usize), bool>,
+    delay: Micros,
     jitter: Micros,
     /// By time of arrival and order of sending: from, to and the datagram.
     in_flight: BTreeMap<(Micros, usize), (usize, usize, Vec<u8>)>,
@@ -59,6 +60,7 @@ impl World {
             random: fastrand::Rng::with_seed(1),
             loss: (0.0, 0.0),
             losing: HashMap::new(),
+            delay: ONE_WAY,
             jitter: 0,
             in_flight: BTreeMap::new(),
             datagrams: 0,
@@ -95,7 +97,7 @@ impl World {
         self.nodes[node].inbox.extend(out.delivered.drain(..).map(|(from, message)| (self.now, from, message)));
         out.drain_batches(|to, batch, segment| {
             assert!(segment <= self.nodes[node].endpoint.shared.config.datagram_bytes);
-            let (to, due) = (usize::from(to.port()), self.now + ONE_WAY + self.random.u64(..=self.jitter));
+            let (to, due) = (usize::from(to.port()), self.now + self.delay + self.random.u64(..=self.jitter));
             *self.bytes.entry(node).or_default() += batch.len();
             for datagram in batch.chunks(segment) {
                 self.datagrams += 1;
