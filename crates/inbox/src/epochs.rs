@@ -54,7 +54,7 @@ pub(crate) fn forget_old(schedule: &mut Schedule, settled: Slot) {
 /// The set that follows the one that ends at `first_slot`.
 ///
 /// A set that cannot form a quorum would stop the chain for good, so gateways join and leave only as fast as those known
-/// to be live still make one.
+/// to be live still make one, with one to spare.
 fn next_set(registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
     let (mut set, outside): (Vec<&Gateway>, Vec<&Gateway>) =
         registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
@@ -74,7 +74,7 @@ fn next_set(registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
             set.push(joiner);
         }
     }
-    while set.len() > MIN_GATEWAYS && live(&set) > quorum(set.len() - 1) {
+    while set.len() > MIN_GATEWAYS && live(&set) > quorum(set.len() - 1) + 1 {
         let Some(at) = set.iter().position(|gateway| gateway.standing == Standing::Leaving) else { break };
         set.remove(at);
     }

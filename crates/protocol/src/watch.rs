@@ -238,3 +238,6 @@ fn trim<K: Ord + Copy, V>(map: &mut BTreeMap<K, V>, front: K, keep: usize) {
         *map = map.split_off(&lowest);
     }
 }
+
+#[cfg(test)]
+mod tests;
