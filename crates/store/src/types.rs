@@ -2,9 +2,11 @@
 
 use std::{io, path::PathBuf};
 
+use serde::{Deserialize, Serialize};
 use tidewater_rules::{Level, Position};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Options {
     /// How much settled data to keep. Unsettled data and the replay window are kept in any case.
     pub retain_bytes: u64,
@@ -15,6 +17,7 @@ pub struct Options {
     /// The size at which a new segment file is started: 1 GiB at most.
     pub segment_bytes: u32,
     /// Whether opening reads the whole replay window, to be sure of it. Gateways need that, followers do not.
+    #[serde(skip)]
     pub check_replay: bool,
 }
 
