@@ -3,12 +3,10 @@
 use std::thread;
 
 use clap::Parser;
-use tidewater_relay_sim::{Case, Design, Fault, Report, curve, run};
+use tidewater_relay_sim::{Case, Fault, Report, curve, run};
 
 #[derive(Parser)]
 struct Options {
-    #[arg(long, default_value = "trees", value_parser = ["trees", "one-layer", "whole-tree"])]
-    design: String,
     /// Only this many followers.
     #[arg(long)]
     followers: Option<usize>,
@@ -28,16 +26,9 @@ struct Options {
 }
 
 fn main() {
-    let Options { design, followers, gateways, dead_gateways, bundle_bytes, measured_ms, clean, seed } =
-        Options::parse();
+    let Options { followers, gateways, dead_gateways, bundle_bytes, measured_ms, clean, seed } = Options::parse();
     let (gateways, bundle_bytes) = (gateways.into(), bundle_bytes as usize);
-    let design = match &design[..] {
-        "one-layer" => Design::OneLayer,
-        "whole-tree" => Design::WholeTree,
-        _ => Design::Trees,
-    };
-    let base =
-        Case { design, seed, gateways, dead_gateways, bundle_bytes, measured_ms, lossy: !clean, ..Case::default() };
+    let base = Case { seed, gateways, dead_gateways, bundle_bytes, measured_ms, lossy: !clean, ..Case::default() };
     let one_size = |followers| Fault::ALL.map(|fault| Case { followers, fault, ..base.clone() }).to_vec();
     println!("{}", Report::HEAD);
     for cases in followers.map_or_else(|| curve(&base), one_size).chunks(Fault::ALL.len()) {

@@ -9,7 +9,6 @@ mod world;
 
 pub use report::{Lag, Report, Traffic};
 use serde::Serialize;
-pub use tidewater_relay::Design;
 
 /// Microseconds in a millisecond.
 const MS: u64 = 1_000;
@@ -36,7 +35,6 @@ impl Fault {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Case {
-    pub design: Design,
     pub seed: u64,
     /// At least 8.
     pub gateways: usize,
@@ -57,7 +55,6 @@ pub struct Case {
 impl Default for Case {
     fn default() -> Case {
         Case {
-            design: Design::Trees,
             seed: 1,
             gateways: 64,
             followers: 2_000,

@@ -115,11 +115,7 @@ impl World<'_> {
         let places = keys.iter().map(SecretKey::public).zip(0..).collect();
         let nodes = keys.into_iter().map(|key| Node {
             key: key.public(),
-            relay: Relay::new(
-                Config { design: case.design, ..Config::new(key, rng.random()) },
-                schedule.clone(),
-                at(0),
-            ),
+            relay: Relay::new(Config::new(key, rng.random()), schedule.clone(), at(0)),
             fault: Fault::None,
             tick_at: rng.random_range(0..2_000 * MS),
             peers: Vec::new(),

@@ -28,7 +28,6 @@ pub(crate) fn home_stripe(key: &PublicKey) -> Stripe {
 pub(crate) struct Manifest {
     pub slot: Slot,
     pub length: u32,
-    pub one_tree: bool,
     /// Gateways that need no delivery.
     pub holders: Vec<GatewayId>,
     /// The hash of each shard. They take little more room than a Merkle path, and let a node relay one that it rebuilt.
@@ -38,11 +37,11 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     pub fn id(&self) -> Hash {
-        Hash::tagged("bundle", &(self.slot, self.length, self.one_tree, &self.holders, merkle::root(&self.leaves)))
+        Hash::tagged("bundle", &(self.slot, self.length, &self.holders, merkle::root(&self.leaves)))
     }
 
     pub fn is_whole(&self) -> bool {
-        self.one_tree || self.length as usize <= MAX_WHOLE_BYTES
+        self.length as usize <= MAX_WHOLE_BYTES
     }
 
     /// How many shards there are, and the length of each.
@@ -89,23 +88,9 @@ impl Bundle {
     }
 
     /// Cuts and signs from 1 to [`MAX_BUNDLE_BYTES`] bytes.
-    pub fn cut(
-        design: crate::Design,
-        key: &SecretKey,
-        chain: &ChainId,
-        slot: Slot,
-        bytes: &Bytes,
-        holders: &[GatewayId],
-    ) -> Bundle {
+    pub fn cut(key: &SecretKey, chain: &ChainId, slot: Slot, bytes: &Bytes, holders: &[GatewayId]) -> Bundle {
         let (length, holders) = (bytes.len() as u32, holders.to_vec());
-        let mut manifest = Manifest {
-            slot,
-            length,
-            one_tree: design == crate::Design::WholeTree,
-            holders,
-            leaves: Vec::new(),
-            signature: Signature([0; 64]),
-        };
+        let mut manifest = Manifest { slot, length, holders, leaves: Vec::new(), signature: Signature([0; 64]) };
         let size = manifest.shape().1;
         let mut parts: Vec<Bytes> = bytes.chunks(size).map(|part| bytes.slice_ref(part)).collect();
         if !manifest.is_whole() {
@@ -123,9 +108,6 @@ impl Bundle {
 
     /// The shard that travels on `stripe`, if any. A whole bundle takes two stripes, drawn from its id.
     pub fn index_on(&self, stripe: Stripe) -> Option<Stripe> {
-        if self.manifest.one_tree {
-            return (stripe == 0).then_some(0);
-        }
         if !self.manifest.is_whole() {
             return Some(stripe);
         }

@@ -7,7 +7,7 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     MS,
-    bundle::Stripe,
+    bundle::{Stripe, home_stripe},
     io::Io,
     wire::{Contact, MAX_CONTACTS, Message},
 };
@@ -24,8 +24,8 @@ struct Child {
 }
 
 impl Child {
-    fn relays(&self, design: crate::Design) -> bool {
-        design.home(&self.contact.key) == self.stripe
+    fn relays(&self) -> bool {
+        home_stripe(&self.contact.key) == self.stripe
     }
 }
 
@@ -80,8 +80,8 @@ impl Children {
         if self.of(stripe).count() < offer.fanout {
             self.0.push(child);
         } else if offer.fanout > 0
-            && child.relays(io.design)
-            && let Some(leaf) = self.0.iter_mut().rfind(|other| other.stripe == stripe && !other.relays(io.design))
+            && child.relays()
+            && let Some(leaf) = self.0.iter_mut().rfind(|other| other.stripe == stripe && !other.relays())
         {
             let leaf = std::mem::replace(leaf, child);
             self.refuse(io, leaf.contact.key, stripe);
@@ -92,8 +92,7 @@ impl Children {
     }
 
     fn refuse(&self, io: &mut Io, key: PublicKey, stripe: Stripe) {
-        let design = io.design;
-        let relays = self.0.iter().filter(|child| child.stripe == stripe && child.relays(design));
+        let relays = self.0.iter().filter(|child| child.stripe == stripe && child.relays());
         let leads = relays.map(|child| child.contact).sample(&mut io.rng, MAX_CONTACTS);
         io.tell(key, Message::Refuse { stripe, leads });
     }

@@ -10,30 +10,8 @@ use tidewater_rules::{PublicKey, SecretKey};
 
 use crate::wire::{Contact, Message};
 
-/// The shapes of the follower network that are being compared. Every node must use the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub enum Design {
-    /// Five trees of shards.
-    Trees,
-    /// The gateways' own children serve all other followers, however many there are.
-    OneLayer,
-    /// Every bundle goes whole down one tree, with three children to a follower.
-    WholeTree,
-}
-
-impl Design {
-    pub(crate) fn stripes(self) -> u8 {
-        if self == Design::WholeTree { 1 } else { crate::bundle::STRIPES }
-    }
-
-    pub(crate) fn home(self, key: &PublicKey) -> u8 {
-        crate::bundle::home_stripe(key) % self.stripes()
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Config {
-    pub design: Design,
     pub key: SecretKey,
     /// Random, and different at each start.
     pub seed: u64,
@@ -45,7 +23,7 @@ pub struct Config {
 
 impl Config {
     pub fn new(key: SecretKey, seed: u64) -> Config {
-        Config { design: Design::Trees, key, seed, seeds: Vec::new(), gateway_fanout: 3 }
+        Config { key, seed, seeds: Vec::new(), gateway_fanout: 3 }
     }
 }
 
@@ -88,7 +66,6 @@ pub struct Stats {
 
 /// The clock, the dice and the outputs, which every part of a relay shares.
 pub(crate) struct Io {
-    pub design: Design,
     pub me: PublicKey,
     pub now: u64,
     pub rng: Xoshiro256PlusPlus,
@@ -97,8 +74,8 @@ pub(crate) struct Io {
 }
 
 impl Io {
-    pub fn new(design: Design, me: PublicKey, seed: u64, now: u64) -> Io {
-        Io { design, me, now, rng: SeedableRng::seed_from_u64(seed), stats: Stats::default(), outputs: VecDeque::new() }
+    pub fn new(me: PublicKey, seed: u64, now: u64) -> Io {
+        Io { me, now, rng: SeedableRng::seed_from_u64(seed), stats: Stats::default(), outputs: VecDeque::new() }
     }
 
     pub fn send(&mut self, to: Vec<PublicKey>, delivery: Delivery, message: Bytes) {

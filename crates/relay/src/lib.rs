@@ -20,7 +20,7 @@ mod shards;
 mod wire;
 
 pub use bundle::MAX_BUNDLE_BYTES;
-pub use io::{Config, Design, Output, Stats};
+pub use io::{Config, Output, Stats};
 pub use relay::Relay;
 pub use wire::CHANNEL;
 

@@ -8,7 +8,7 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     MS,
-    bundle::{STRIPES, Stripe},
+    bundle::{STRIPES, Stripe, home_stripe},
     children::LEASE,
     io::{Io, Shunned},
     wire::{Contact, MAX_CONTACTS, MAX_PATH, Message},
@@ -133,7 +133,7 @@ impl Parents {
     pub fn accepted(&mut self, io: &mut Io, from: PublicKey, stripe: Stripe, path: Vec<PublicKey>) {
         let feed = &mut self.feeds[usize::from(stripe)];
         // A follower that relays this stripe adds itself to the path, and must not be fed from below itself.
-        let sound = stripe != io.design.home(&io.me) || (path.len() < MAX_PATH && !path.contains(&io.me));
+        let sound = stripe != home_stripe(&io.me) || (path.len() < MAX_PATH && !path.contains(&io.me));
         if let Some(parent) = feed.parent_named(&from) {
             if sound {
                 (parent.path, parent.heard) = (path, io.now);
@@ -165,7 +165,7 @@ impl Parents {
             *feed = Feed { parent: None, search: Some(Search { asked: vec![from], ..Search::default() }) };
         }
         let Some(search) = feed.search.as_mut().filter(|search| search.asked.contains(&from)) else { return };
-        leads.retain(|lead| io.design.home(&lead.key) == stripe);
+        leads.retain(|lead| home_stripe(&lead.key) == stripe);
         leads.shuffle(&mut io.rng);
         // Only the newest leads are kept, so a search that goes astray soon starts again from a gateway.
         search.leads.append(&mut leads);
@@ -191,7 +191,7 @@ impl Parents {
         if climb {
             self.climb_at = io.in_about(CLIMB);
         }
-        for (feed, stripe) in self.feeds.iter_mut().zip(0..io.design.stripes()) {
+        for (feed, stripe) in self.feeds.iter_mut().zip(0..) {
             feed.parent.take_if(|parent| io.now >= parent.heard + LEASE);
             if let Some(parent) = &mut feed.parent
                 && io.now >= (parent.renewed + RENEW).min(parent.renewed.max(parent.heard) + QUIET)
@@ -201,7 +201,7 @@ impl Parents {
             }
             match feed.parent.as_ref().filter(|parent| !parent.is_failing(io.now)) {
                 None => feed.search.get_or_insert_default().climbing = false,
-                Some(parent) if climb && stripe == io.design.home(&io.me) && !parent.path.is_empty() => {
+                Some(parent) if climb && stripe == home_stripe(&io.me) && !parent.path.is_empty() => {
                     feed.search = Some(Search { climbing: true, ..Search::default() });
                 }
                 Some(_) => drop(feed.search.take_if(|search| !search.climbing)),
@@ -235,7 +235,7 @@ impl Parents {
     }
 
     fn next_to_ask(&self, io: &mut Io, stripe: Stripe, search: &mut Search, entries: &Entries) -> Option<PublicKey> {
-        let (design, me, eager) = (io.design, io.me, search.tries < EAGER_TRIES);
+        let (me, eager) = (io.me, search.tries < EAGER_TRIES);
         let asked = &search.asked;
         let fit = |key: &PublicKey| {
             *key != me && !asked.contains(key) && !(eager && (self.shunned.contains(key) || self.expects(key)))
@@ -246,7 +246,7 @@ impl Parents {
             }
         }
         // Gateways give the highest places. Known followers are the way in when the gateways cannot be reached.
-        let relays = entries.followers.iter().filter(|known| design.home(&known.key) == stripe && fit(&known.key));
+        let relays = entries.followers.iter().filter(|known| home_stripe(&known.key) == stripe && fit(&known.key));
         if search.tries >= 3
             && search.tries % 2 == 1
             && !search.climbing

@@ -7,8 +7,8 @@ use tidewater_protocol::Now;
 use tidewater_rules::{GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slot};
 
 use crate::{
-    Config, Design, MAX_BUNDLE_BYTES, MS, Output, Stats,
-    bundle::{Bundle, Stripe},
+    Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
+    bundle::{Bundle, Stripe, home_stripe},
     bundles::Bundles,
     children::{Children, FOLLOWER_FANOUT, Offer},
     gateways::Gateways,
@@ -65,7 +65,7 @@ impl Relay {
     pub fn new(config: Config, schedule: Schedule, now: Now) -> Relay {
         let mut relay = Relay {
             present: Present { running: None, clock: schedule.genesis().slot_at(now.unix_ms) },
-            io: Io::new(config.design, config.key.public(), config.seed, now.micros),
+            io: Io::new(config.key.public(), config.seed, now.micros),
             gateways: Gateways::default(),
             bundles: Bundles::default(),
             parents: Parents::default(),
@@ -114,7 +114,7 @@ impl Relay {
         if targets.is_empty() && self.children.is_empty() {
             return Ok(());
         }
-        let mut bundle = Bundle::cut(self.io.design, &self.config.key, self.schedule.chain(), slot, &bytes, holders);
+        let mut bundle = Bundle::cut(&self.config.key, self.schedule.chain(), slot, &bytes, holders);
         self.gateways.send(&mut self.io, &mut bundle, &targets);
         let at = self.admit(bundle);
         self.bundles.passing[at].delivered = true;
@@ -178,15 +178,9 @@ impl Relay {
         if self.gateways.seated() {
             return Offer { fanout: self.config.gateway_fanout, path: Vec::new() };
         }
-        let above = self.parents.path(stripe).filter(|_| stripe == self.io.design.home(&self.io.me));
+        let above = self.parents.path(stripe).filter(|_| stripe == home_stripe(&self.io.me));
         let path = [above.unwrap_or_default(), &[self.io.me]].concat();
-        let fanout = match (self.io.design, above) {
-            (Design::Trees, Some(_)) => FOLLOWER_FANOUT,
-            (Design::OneLayer, Some([])) => usize::MAX,
-            (Design::WholeTree, Some(_)) => 3,
-            _ => 0,
-        };
-        Offer { fanout, path }
+        Offer { fanout: if above.is_some() { FOLLOWER_FANOUT } else { 0 }, path }
     }
 
     /// When [`Relay::tick`] is next due, on the clock of [`Now::micros`].
