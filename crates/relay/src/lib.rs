@@ -17,6 +17,8 @@ mod parents;
 mod relay;
 mod sample;
 mod shards;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use bundle::MAX_BUNDLE_BYTES;

@@ -140,6 +140,7 @@ impl Parents {
                 return;
             }
             feed.parent = None;
+            self.shunned.insert(from, io.now + SHUN);
         }
         let higher = feed.parent.as_ref().is_none_or(|parent| path.len() < parent.path.len());
         let wanted =
