@@ -25,7 +25,7 @@ impl Client {
         self.ask(|node| async move {
             let state: LedgerState =
                 node.call_within("tw_ledger", LedgerQuery { query: Some(query) }, LEDGER_TIME).await?;
-            self.verifier().check(&state.block)?;
+            self.verifier().check(&*state.block)?;
             Ok((state.block.value, state.answer.verify(&query, &state.block.value)?))
         })
         .await

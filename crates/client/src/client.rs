@@ -206,12 +206,27 @@ impl Client {
             let Some(conviction) = node.report(Evidence::Header(promise.fragment.into())).await? else {
                 return Ok(None);
             };
-            self.verify(&*conviction.offence).await?;
-            let offender = self.checked(|verifier| conviction.offence.offender(&verifier.schedule())).await?;
-            require(offender == conviction.offender, "the proof convicts another gateway")?;
-            Ok(Some(conviction))
+            self.verify_conviction(&conviction).await.map(|()| Some(conviction))
         })
         .await
+    }
+
+    /// The proofs of lying that a node holds.
+    pub async fn offences(&self) -> Result<Vec<Conviction>, Error> {
+        self.ask(|node| async move {
+            let convictions: Vec<Conviction> = node.call("tw_offences", [(); 0]).await?;
+            for conviction in &convictions {
+                self.verify_conviction(conviction).await?;
+            }
+            Ok(convictions)
+        })
+        .await
+    }
+
+    async fn verify_conviction(&self, Conviction { offender, offence }: &Conviction) -> Result<(), Error> {
+        self.verify(&**offence).await?;
+        let proved = self.checked(|verifier| offence.offender(&verifier.schedule())).await?;
+        require(proved == *offender, "the proof convicts another gateway")
     }
 
     /// Packs a promise with all that is needed to verify it offline.

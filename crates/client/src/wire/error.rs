@@ -14,8 +14,8 @@ pub enum Cause {
     /// The wait ended with no verdict. The request may yet take effect.
     Unknown,
     RateLimited,
-    /// The node has no such thing yet.
-    NotFound,
+    /// The ledger has not made its first block yet.
+    NoBlockYet,
     /// A header, promise or offence does not verify.
     InvalidEvidence,
     Unauthorized,
@@ -36,7 +36,7 @@ impl Cause {
             Cause::Refused(_) => 1,
             Cause::Unknown => 2,
             Cause::RateLimited => 3,
-            Cause::NotFound => 4,
+            Cause::NoBlockYet => 4,
             Cause::InvalidEvidence => 5,
             Cause::Unauthorized => 6,
             Cause::LedgerUnavailable => 7,
@@ -49,7 +49,7 @@ impl Cause {
             Cause::Refused(refusal) => refusal.retry_after_ms(),
             Cause::Unknown => Some(0),
             Cause::RateLimited => Some(250),
-            Cause::LedgerUnavailable => Some(2_000),
+            Cause::NoBlockYet | Cause::LedgerUnavailable => Some(2_000),
             _ => None,
         }
     }

@@ -1,5 +1,7 @@
 //! Questions about the base ledger's state, and their provable answers.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::{Answer, Fate, Query};
 use tidewater_rules::{Invalid, Level, Promise, Schedule, SignedBlock, Verify};
@@ -17,7 +19,7 @@ pub struct LedgerQuery {
 /// A run of the ledger's state, and the block that commits to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LedgerState {
-    pub block: SignedBlock,
+    pub block: Arc<SignedBlock>,
     pub answer: Answer,
 }
 
@@ -41,7 +43,7 @@ pub struct ClaimFor {
 pub struct Judgement {
     #[serde(flatten)]
     pub fate: Fate,
-    pub block: SignedBlock,
+    pub block: Arc<SignedBlock>,
     /// The settled promise of the same index, if the block's log is that long.
     pub winner: Option<Promise>,
     /// Answers [`Query::SLASHINGS`].
