@@ -97,7 +97,7 @@ fn headers_of_another_branch_or_receipts_of_another_witness_frame_nobody() {
     let case = Case::new();
     let other = case.world.certificate(Receipt, &case.main[0]).signatures[1].0;
     let low = case.world.vote(case.witness, Receipt, &case.main[2]);
-    let spliced = vec![case.rival[3].clone(), case.main[4].clone()];
+    let spliced = [case.rival[3].clone(), case.main[4].clone()];
     for (signer, links) in [(case.witness, &spliced[..]), (case.witness, &case.rival[3..5])] {
         let high = case.world.vote(signer, Receipt, &case.main[4]);
         let fork = Box::new(Fork { low: Some(case.rival[2].header().header), links: headers(links) });
