@@ -3,6 +3,7 @@
 mod delivery;
 mod formats;
 mod guards;
+pub mod policies;
 mod sessions;
 
 use std::{
