@@ -124,8 +124,6 @@ impl Path {
     /// How many shards of `bytes` each to send for `needed` to arrive, as far as the caps allow.
     pub fn shards(&mut self, now: Micros, shared: &Shared, class: Class, needed: usize, bytes: usize) -> usize {
         let wanted = self.loss(now, shared).shards(class, needed) - needed;
-        #[cfg(test)]
-        let wanted = crate::tests::policies::extra(self.loss, self.own.aged(now), class, needed).unwrap_or(wanted);
         if wanted == 0 {
             return needed;
         }

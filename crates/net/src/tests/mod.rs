@@ -3,7 +3,6 @@
 mod delivery;
 mod formats;
 mod guards;
-pub mod policies;
 mod sessions;
 
 use std::{
