@@ -25,7 +25,7 @@ once each. One gateway was dead, and the same gateways were always the fastest. 
 
 It is tempting to assume that every gateway leads once in N slots. It does not: an epoch has 32 slots and draws its leaders
 afresh, so with 256 gateways a given one goes nine epochs without a turn 30% of the time. Counting its own turns needs no
-such assumption. A gap of more than 32 slots counts against nobody, since then the whole chain stood still.
+such assumption. A gap of 32 slots or more counts against nobody, since then the whole chain stood still.
 
 ## Joining and leaving
 

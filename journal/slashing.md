@@ -1,0 +1,71 @@
+# Judging lies and paying victims without the log
+
+The ledger's state is replicated and snapshotted, so it has to stay small, while the log grows by 100 MB a block. Yet it
+must judge batches, proofs and claims that are all about that log.
+
+Figures are from two runs of `cargo bench -p tidewater-inbox`, on one core of a shared 32-core AMD EPYC machine.
+
+## Check first, replicate the verdict
+
+Replicas trust each other, so one of them does the costly check and Raft carries only the result.
+
+| input | size | check | command | applying it |
+| --- | --- | --- | --- | --- |
+| a block's data at peak | 100 MB | 322 to 328 ms to decode and hash, 27 ms for signatures | 154 kB | 0.03 ms |
+| 4,000 claims | 8.5 MB | 66 ms | 444 kB | under 2 µs a claim |
+
+One core thus checks batches at over 30 times the peak rate. A batch's summary keeps every fragment's hash. The block needs
+those anyway, and they make overlap free: the inbox looks for its own tip among them.
+
+Verifying the two promises of each claim separately took 1,055 to 1,089 ms for the same 4,000. Victims of one fragment
+share its header and certificate, so the check remembers each verdict on those, and is 16 times faster.
+
+## Showing that a promise lost
+
+| evidence | cost |
+| --- | --- |
+| the ledger looks up the index in its log | a disk read in the state machine, which a snapshot could not replay |
+| the losing header and a settled rival header | smaller, but pays for transactions that both branches have at the same index |
+| a settled promise for another id at that index (chosen) | 2.1 kB a claim |
+
+The chosen evidence has a hole: on an idle chain the log may never reach the index. So a claim without a winner is accepted
+once the last block is past the promise's slot and still too short. The transaction might later land on that very index and
+be paid although its promise came true. That costs only the liar.
+
+## When the window runs
+
+Counting from the slashing would let a liar report itself while settlement is stalled, and the window would close before any
+victim had evidence. It is counted from the first block that settles a later slot than the slashing's. Windows and locks are
+in blocks, so a ledger outage uses up neither.
+
+## The split
+
+A liar can be its own reporter and all of its own victims, so whatever is not burnt may return to it. Half is burnt. Paying
+first come, first served would favour the liar, who knows first; claims are collected and paid together. Saved and signed
+claims have separate limits of 250,000, since a common one could be filled with free signatures to shut out saved promises.
+At that limit a block takes 84 to 109 ms to seal, because the state's Merkle tree is rebuilt each time. An incremental tree
+was not worth its code at one block in 12 s.
+
+## Never convicting the honest
+
+Each rule was narrowed to what the formats really promise.
+
+- A receipt at or below a seal's floor need not be reported. Leaving it out hides nothing from the takeover.
+- An arming vote's `previous` may overstate after a restart, so it is evidence only of what was *not* armed.
+- Two seals of one gateway are never compared. Later ones rightly differ.
+- Votes sign no gateway id, and a key may register again under a new one. A proof counts only from the first slot of that id.
+
+One rule had to be loosened. Verifying a false seal in full would let its signer escape by citing a floor from an epoch that
+the ledger has forgotten. Only its signature is checked: an honest gateway signs no malformed seal.
+
+## Noticing
+
+A node's watch compares each header and receipt with its two neighbours only. Its memory must be bounded, and evicting the
+oldest entries would let a liar flush out its lie by signing junk for later slots, just as evicting the newest would let it
+block the watch in advance. It keeps what is nearest to the highest saved fragment, which no liar can move alone.
+
+Sending peers the newest headers misses a fork once the log has moved on, and random ones rarely hit it: a slot has hundreds.
+But the last header of the shorter branch always conflicts with a header of the longer one, and a lone stray is such a last
+header too. So the sample is made of headers that have no known child.
+
+Not built: nodes do not assemble the proof against a restarted seal. It needs a lost promise, which only its holder has.
