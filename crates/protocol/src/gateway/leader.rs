@@ -44,8 +44,8 @@ pub(super) struct Leader {
     tip: Header,
     /// Goes into the first fragment.
     opening: Option<Opening>,
-    /// The armed slot that it hands over to.
-    pub successor: Option<Slot>,
+    /// The armed slot that it hands over to, and since when it knows of one.
+    successor: Option<(Slot, u64)>,
     unsaved: VecDeque<Unsaved>,
     /// A moving average of the time from signing to saved.
     save_time: u64,
@@ -102,6 +102,10 @@ impl Leader {
         self.opening.is_none() && self.tip.closing
     }
 
+    pub fn hand_over_to(&mut self, slot: Slot, now: u64) {
+        self.successor = Some((slot, self.successor.map_or(now, |(_, since)| since)));
+    }
+
     pub fn deadline(&self) -> u64 {
         self.next_cut
     }
@@ -123,7 +127,8 @@ impl Leader {
             return;
         }
         let left_ms = ctx.schedule.genesis().slot_start_ms(self.slot + 1).saturating_sub(clock_ms);
-        let closing = left_ms == 0 && self.successor.is_some();
+        let closing =
+            left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let busy = takes_more && intake.has_any(self.slot);
         let period = (self.save_time / CUTS_PER_SAVE).clamp(*CUT_PERIODS.start(), *CUT_PERIODS.end());
@@ -132,7 +137,8 @@ impl Leader {
             return;
         }
         let mut to = self.duty.witnesses.to_vec();
-        if let Some(next) = self.successor.and_then(|slot| ctx.duty(slot)).filter(|_| left_ms <= SUCCESSOR_LEAD_MS) {
+        if let Some(next) = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| left_ms <= SUCCESSOR_LEAD_MS)
+        {
             to.extend(next.witnesses.into_iter().chain([next.leader]).filter(|id| *id != self.duty.leader));
         }
         self.cut(base, seen, takes_more.then_some(intake), closing, to);

@@ -238,7 +238,7 @@ impl Gateway {
             }
             Message::Armed { slot } if ctx.leader(slot) == Some(from) => {
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.slot < slot) {
-                    leader.successor = Some(slot);
+                    leader.hand_over_to(slot, ctx.now);
                 }
             }
             Message::Seal(seal) if seal.signer == from => {

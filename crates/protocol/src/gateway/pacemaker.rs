@@ -4,7 +4,7 @@
 //! a quorum wishes for that slot or a later one. So no single timer or clock can end a slot, and a gateway that has lost
 //! its memory can learn from the others' wishes how far it may have voted.
 
-use tidewater_rules::Slot;
+use tidewater_rules::{GatewayId, RECEIPTS, Slot};
 
 use super::{
     roster::{ALIVE_FOR, PRESENCE_EVERY, Roster},
@@ -18,8 +18,8 @@ use crate::{
 
 /// The next slot is armed this long before the running one ends.
 const ARMING_LEAD_MS: u64 = 250;
-/// A slot that has not closed this long after its end is taken over.
-const OVERTIME_MS: u64 = 150;
+/// A slot that has not handed over this long after a successor was found, beyond its patience, is taken over.
+const OVERTIME: u64 = (ARMING_LEAD_MS + 100) * MS;
 /// How long saving may pause. A leader shows a new saved fragment every 25 ms.
 const PATIENCE: u64 = 80 * MS;
 /// How long a gateway's own transactions may go unordered, beyond its patience.
@@ -28,8 +28,9 @@ const STARVATION: u64 = 200 * MS;
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
 const MAX_BACKOFF: u32 = 5;
-/// How far ahead to look for a slot that can run.
-const SEARCH_SLOTS: Slot = 128;
+/// A slot may start this many slots early, after a clean handoff and after a failure. Its leader then keeps the log for
+/// that much longer, and a transaction must expire later than that to be ordered.
+const EARLY_SLOTS: [Slot; 2] = [6, 16];
 
 #[derive(Default)]
 pub(super) struct Pacemaker {
@@ -41,6 +42,8 @@ pub(super) struct Pacemaker {
     /// It has given up on this slot's takeover too.
     passed: Slot,
     failed: bool,
+    /// Since when it has wished for a successor.
+    ending_since: Option<u64>,
     /// Since when it, or enough others to block a quorum, have been giving up.
     alert_since: Option<u64>,
     /// Since when a quorum has.
@@ -69,17 +72,22 @@ impl Pacemaker {
                 self.backoff /= 2;
             }
             (self.running, self.running_since) = (running, base.ctx.now);
-            (self.alert_since, self.quorum_since) = (None, None);
+            (self.ending_since, self.alert_since, self.quorum_since) = (None, None, None);
         }
         let (wish, give_up) = self.wishes(base, roster, voter, &health).unwrap_or_default();
         voter.wish(&mut base.ctx, wish);
+        if wish > running
+            && roster.clock_ms(&base.ctx) + ARMING_LEAD_MS >= base.ctx.schedule.genesis().slot_start_ms(running + 1)
+        {
+            self.ending_since.get_or_insert(base.ctx.now);
+        }
         self.announce(base, roster, voter, (wish, give_up), health.fit);
         self.act(base, roster, voter);
     }
 
-    fn failure(&self, base: &Base, clock_ms: u64, health: &Health) -> Option<&'static str> {
+    fn failure(&self, base: &Base, health: &Health) -> Option<&'static str> {
         let Base { ctx, chain, accuser, .. } = base;
-        let end_ms = ctx.schedule.genesis().slot_start_ms(self.running + 1);
+
         let age = ctx.since(self.running_since);
         if ctx.since(chain.progress_at) >= self.patience() {
             Some("saving has stopped")
@@ -88,19 +96,22 @@ impl Pacemaker {
         } else if health.starved_for.min(age) > STARVATION + self.patience() {
             Some("transactions are not being ordered")
         } else {
-            (clock_ms > end_ms + OVERTIME_MS && age > 500 * MS + self.patience()).then_some("its time is over")
+            self.ending_since
+                .is_some_and(|since| ctx.since(since) > OVERTIME + self.patience())
+                .then_some("its time is over")
         }
     }
 
     /// The slot that it wants next, and the one that it would seal for. `None` while it cannot reach a quorum.
     fn wishes(&mut self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) -> Option<(Slot, Slot)> {
         let clock_ms = roster.clock_ms(&base.ctx);
-        let failure = self.failure(base, clock_ms, health);
+        let failure = self.failure(base, health);
         let Base { ctx, chain, accuser, .. } = base;
         if let Some(reason) = failure.filter(|_| !self.failed) {
             ctx.event(Event::GaveUp { slot: self.running, reason });
         }
-        self.failed = failure.is_some();
+        // A seal cannot be taken back, so news of an old fragment does not count as progress after one.
+        self.failed = failure.is_some() || voter.votes.sealed > self.running;
         let epoch = ctx.schedule.epoch(self.running).ok()?;
         let giving_up = roster.ranked(ctx, epoch, |presence| presence.give_up);
         let (quorum, blocking) = (epoch.quorum(), epoch.members.len() - epoch.quorum() + 1);
@@ -109,10 +120,15 @@ impl Pacemaker {
         self.quorum_since = at_least(quorum).then(|| self.quorum_since.unwrap_or(ctx.now));
         giving_up.get(quorum - 1)?;
 
-        if let Some((slot, since)) = self.attempt
-            && ctx.since(since) > ATTEMPT << self.backoff
-        {
-            self.passed = slot;
+        if let Some((slot, since)) = self.attempt {
+            // No leader can take over before the grace period ends if too few can speak for the running slot.
+            let can_speak = |id: GatewayId| roster.is_fit(id, self.running, self.fresh_since(ctx));
+            let prompt = ctx.duty(self.running)?.witnesses.into_iter().filter(|id| can_speak(*id)).count() >= RECEIPTS
+                && epoch.members.iter().filter(|member| can_speak(member.id)).count() >= quorum;
+            let grace = if prompt || chain.best.header.closing { 0 } else { ctx.schedule.genesis().grace_ms * MS };
+            if ctx.since(since) > (ATTEMPT << self.backoff) + grace {
+                self.passed = slot;
+            }
         }
         let due = ctx.schedule.genesis().slot_at(clock_ms + ARMING_LEAD_MS);
         let (bound, sealed) = (voter.bound(), voter.votes.sealed);
@@ -127,12 +143,12 @@ impl Pacemaker {
         let had_time = self.quorum_since.is_some_and(|since| ctx.since(since) > 20 * MS + self.patience() / 8);
         let since = if had_time { self.fresh_since(ctx) } else { ctx.now.saturating_sub(ALIVE_FOR) };
         let honest = |slot: Slot| ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader));
-        let runnable =
-            (first..first.saturating_add(SEARCH_SLOTS)).find(|s| honest(*s) && roster.can_run(ctx, *s, since));
-        let wish = runnable.unwrap_or(first);
-        if wish >= ctx.schedule.end_slot() {
-            return Some((bound, sealed));
-        }
+        let last = (due + EARLY_SLOTS[usize::from(self.failed)]).max(bound).max(joined);
+        let Some(wish) = (first..=last).find(|slot| honest(*slot) && roster.can_run(ctx, *slot, since)) else {
+            // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.
+            let next = (self.running + 1).max(bound).max(joined);
+            return Some(if self.failed && next < ctx.schedule.end_slot() { (next, next) } else { (bound, sealed) });
+        };
         Some((wish, if self.failed { wish } else { sealed }))
     }
 
