@@ -44,7 +44,10 @@ and 10,000 followers are at most four relays below a gateway.
   check a shard that it rebuilt. Without the check, a leader with wrong parity could get honest relays banned.
 - **Gateways in groups of 16.** Whole bundles straight from the leader cost it 67 times the stream, against 9.7. They
   are faster (p99 16 ms against 50 ms at 20% loss), so bundles up to 3,000 bytes go that way. With 25 of 64 gateways
-  killed and half a second to notice, the groups gave a p99 of 71 ms and missed nothing.
+  killed and half a second to notice, the groups gave a p99 of 71 to 89 ms over six seeds (113 ms with 220 KB bundles,
+  one seed). Four seeds missed nothing. Two missed 0.12% and 0.15% of the next 5 s, as happens when all five relays of
+  a group are dead. Announcing each bundle to every gateway would close that, for 56 more messages a bundle from the
+  leader; it is left to the protocol's fetching.
 
 ## What was wrong at first
 

@@ -37,7 +37,10 @@ pub struct Traffic {
 impl Traffic {
     pub(crate) fn new(each: impl Iterator<Item = u64>, stream: usize) -> Traffic {
         let each: Vec<f64> = each.map(|bytes| bytes as f64 / stream as f64).collect();
-        Traffic { mean: each.iter().sum::<f64>() / each.len().max(1) as f64, max: each.into_iter().fold(0.0, f64::max) }
+        Traffic {
+            mean: each.iter().fold(0.0, |sum, one| sum + one) / each.len().max(1) as f64,
+            max: each.into_iter().fold(0.0, f64::max),
+        }
     }
 }
 

@@ -20,7 +20,7 @@ fn a_fifth_of_followers_failing_does_not_stall_the_rest() {
 }
 
 #[test]
-fn gateways_get_every_bundle_while_25_of_64_die() {
+fn gateways_keep_up_while_25_of_64_die() {
     for bundle_bytes in [700, 12_000] {
         let report = run(&Case { gateways: 64, followers: 0, dead_gateways: 25, bundle_bytes, ..small() });
         assert_eq!(report.wrong_deliveries, 0, "{report:?}");
