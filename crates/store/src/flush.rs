@@ -79,15 +79,14 @@ pub struct Flusher {
     /// Where the first frame goes.
     first: Address,
     mark: Arc<dyn DiskFile>,
-    /// Recovery may have left a mark that says "records were lost". It has to go before any sync counts.
-    mark_replaced: bool,
+    marked: Option<Address>,
     last_sync: Instant,
 }
 
 impl Flusher {
     pub fn new(journal: Arc<Journal>) -> io::Result<Flusher> {
         let (mark, first) = (journal.folder.open_mark()?, journal.state.lock().synced);
-        Ok(Flusher { journal, tail: None, first, mark, mark_replaced: false, last_sync: Instant::now() })
+        Ok(Flusher { journal, tail: None, first, mark, marked: None, last_sync: Instant::now() })
     }
 
     pub fn run(mut self) {
@@ -159,22 +158,21 @@ impl Flusher {
 
     fn sync(&mut self) -> io::Result<()> {
         let Some(tail) = &mut self.tail else { return Ok(()) };
-        let before = tail.synced;
-        tail.sync(self.mark_replaced && self.last_sync.elapsed() < HOT_INTERVAL)?;
+        tail.sync(self.marked.is_some() && self.last_sync.elapsed() < HOT_INTERVAL)?;
         self.last_sync = Instant::now();
-        if tail.synced == before && self.mark_replaced {
+        let synced = Address { segment: tail.name.number, offset: tail.synced };
+        if self.marked == Some(synced) || synced.offset == 0 {
             return Ok(());
         }
-        let synced = Address { segment: tail.name.number, offset: tail.synced };
-        // The mark only has to be a lower bound, so it is left to the page cache and a failure does no harm.
-        let marked = self.mark.write_at(0, &encode_mark(synced));
-        if !self.mark_replaced {
-            marked.and_then(|()| self.mark.sync())?;
-            self.mark_replaced = true;
+        // The mark only has to be a lower bound, so it is left to the page cache. But recovery may have left one that
+        // says "records were lost", which has to be gone for good before any sync counts.
+        self.mark.write_at(0, &encode_mark(synced))?;
+        if self.marked.is_none() {
+            self.mark.sync()?;
         }
         let mut state = self.journal.state.lock();
         state.mark_synced(synced);
-        if before == 0 {
+        if self.marked.replace(synced).is_none_or(|before| before.segment < synced.segment) {
             self.journal.request_upkeep(&mut state);
         }
         Ok(())

@@ -3,7 +3,7 @@
 //! Any prefix of the journal is a state that the node was once in. So recovery has one answer to damage that it
 //! cannot do without: cut the journal there, and try again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use tidewater_rules::{Certificate, ChainId, Recovered, Votes};
 
@@ -115,7 +115,8 @@ impl Recovery<'_> {
             (View::new(1, &Start::first(self.chain.hash, 1, genesis, self.first_votes.clone())), Address::default())
         } else {
             let (mut view, end) = self.replay(&segments)?;
-            match folder.read_mark()? {
+            let mark = folder.read_mark()?;
+            match mark {
                 Some(mark) if mark <= end => {}
                 Some(Address::MAX) => view.votes = None,
                 _ => return Err(Setback::Lost(end)),
@@ -125,6 +126,13 @@ impl Recovery<'_> {
             }
             self.shorten(segments[&end.segment], end.offset)?;
             folder.sync()?;
+            if mark.is_some_and(|mark| mark < end) {
+                // The node now relies on all that it has found. A full disk must not keep it from starting, though.
+                match folder.reset_mark(end) {
+                    Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                    outcome => outcome?,
+                }
+            }
             (view, end)
         };
         let state = State::new(view, segments, end);
