@@ -2,18 +2,13 @@
 
 use std::{fs, io::Write, path::Path};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use serde::{Serialize, de::DeserializeOwned};
-use tidewater_rules::Genesis;
 
 /// Reads UTF-8 text, without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
-}
-
-pub fn read_genesis(path: &Path) -> Result<Genesis> {
-    Genesis::from_json(&read_text(path)?).map_err(|error| anyhow!("bad genesis file {}: {error}", path.display()))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -2,12 +2,14 @@
 //!
 //! Describe the nodes as [`Placement`]s, make a [`Plan`] of them, adjust it, and [`Plan::write`] it.
 
+mod hosts;
 mod plan;
 mod ports;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+pub use hosts::Deal;
 pub use plan::{Placement, Plan, PlannedNode, Shape};
 pub use ports::Ports;
 use serde::{Deserialize, Serialize};
@@ -40,6 +42,10 @@ pub struct NodeEntry {
     pub config: PathBuf,
 }
 
+fn command(program: &Path, config: &Path) -> Vec<String> {
+    vec![program.display().to_string(), "run".into(), "--config".into(), config.display().to_string()]
+}
+
 impl Cluster {
     pub const FILE: &str = "cluster.json";
 
@@ -49,6 +55,18 @@ impl Cluster {
 
     pub fn write(&self, path: &Path) -> Result<()> {
         write_json(path, self)
+    }
+
+    /// Points the paths at `dir`, to which the cluster's folder has moved, and the commands at `program`.
+    pub fn move_to(&mut self, dir: &Path, program: &Path) {
+        let old = self.genesis.with_file_name("");
+        let moved = |path: &mut PathBuf| *path = dir.join(path.strip_prefix(&old).unwrap_or(path));
+        moved(&mut self.genesis);
+        for node in &mut self.nodes {
+            moved(&mut node.config);
+            moved(&mut node.data_dir);
+            node.command = command(program, &node.config);
+        }
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &NodeEntry> {

@@ -7,10 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use tidewater_client::keys;
 use tidewater_rules::{GatewayId, Genesis, Hash, Member, Replica, SecretKey};
 
-use super::{Cluster, NodeEntry, Ports};
-use crate::{Config, Role, keyfile, write_json};
+use super::{Cluster, NodeEntry, Ports, command};
+use crate::{Config, Role, write_json};
 
 /// How many stakes a funded account starts with.
 const FUNDED_STAKES: u64 = 4;
@@ -148,11 +149,9 @@ impl Plan {
             let place = &node.placement;
             let (folder, run_folder) = (dir.join("nodes").join(&place.name), run_dir.join("nodes").join(&place.name));
             fs::create_dir_all(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
-            keyfile::create(&folder.join(&node.config.key), &node.key_seed)?;
+            keys::create_from_seed(&folder.join(&node.config.key), node.key_seed)?;
             crate::write_atomically(&folder.join("config.toml"), &node.config.to_toml()?)?;
             let config = run_folder.join("config.toml");
-            let command =
-                [program.display().to_string(), "run".into(), "--config".into(), config.display().to_string()];
             nodes.push(NodeEntry {
                 name: place.name.clone(),
                 role: place.role,
@@ -160,7 +159,7 @@ impl Plan {
                 pid: None,
                 api: place.api(),
                 data_dir: run_folder.join(&node.config.data_dir),
-                command: command.into(),
+                command: command(program, &config),
                 host: place.host.clone(),
                 address: place.address(place.port),
                 key: node.key().public(),

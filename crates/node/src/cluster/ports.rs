@@ -11,7 +11,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 
-const FIRST: u16 = 16_384;
+/// Clusters with fixed ports stay below this one.
+pub(super) const FIRST: u16 = 16_384;
 const END: u16 = 32_768;
 const BLOCK: u16 = 64;
 
