@@ -1,10 +1,17 @@
 //! The `tidewater` command.
 
+mod demo;
+mod devnet;
+mod operator;
+mod supervisor;
+
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use tidewater_node::Config;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sequencing network with signed preconfirmations.
 #[derive(Parser)]
@@ -16,26 +23,26 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Work with a node's configuration file.
-    #[command(subcommand)]
-    Config(ConfigCommand),
+    /// Start a small cluster, kill its leader, and see that every promise settles.
+    Demo,
+    /// Run a whole cluster on this machine, each node as its own process.
+    Devnet(devnet::Args),
+    #[command(flatten)]
+    Operator(operator::Command),
 }
 
-#[derive(Subcommand)]
-enum ConfigCommand {
-    /// Print every setting with its default.
-    Defaults,
-}
-
-fn run(command: Command) -> Result<()> {
-    match command {
-        Command::Config(ConfigCommand::Defaults) => print!("{}", Config::default().to_toml()?),
-    }
-    Ok(())
+/// Runs on the main thread, which child processes are tied to.
+fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse().command) {
+    let outcome = match Cli::parse().command {
+        Command::Demo => block_on(demo::run()),
+        Command::Devnet(args) => block_on(devnet::run(args)),
+        Command::Operator(command) => command.run(),
+    };
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
