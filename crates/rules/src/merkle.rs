@@ -97,10 +97,10 @@ mod tests {
             for (start, end) in (0..count).flat_map(|start| (start + 1..=count).map(move |end| (start, end))) {
                 let part = Tree::from_run(count, start, &leaves[start..end], &whole.path(start..end)).unwrap();
                 assert_eq!(part.root(), whole.root());
-                for i in start..end {
+                for (i, leaf) in leaves.iter().enumerate().take(end).skip(start) {
                     let path = part.path(i..i + 1);
-                    assert!(includes(&whole.root(), count, i, &leaves[i], &path));
-                    assert!(!includes(&whole.root(), count, i + 1, &leaves[i], &path));
+                    assert!(includes(&whole.root(), count, i, leaf, &path));
+                    assert!(!includes(&whole.root(), count, i + 1, leaf, &path));
                 }
             }
         }

@@ -1,0 +1,48 @@
+# How a restarted gateway learns what it may have forgotten
+
+## The problem
+
+A gateway that comes back cannot tell a current disk from last night's backup. If it votes again in a slot in which it has
+already voted, it can contradict itself, which breaks the quorum arithmetic and costs it its stake. It needs an upper bound
+on the slots in which its earlier life signed anything, from somewhere other than its disk.
+
+## Options
+
+**Boot numbers** (the starting design). A quorum syncs a new boot number for the gateway, rejects its older votes from
+then on, and reports the highest slot in which it has seen a vote. Not built. Working it through showed two costs. Every
+vote would carry a boot number, and whether a vote counts would depend on who looks at it and when; but an opening must
+be valid or not for all readers alike, the inbox included. And arming votes go to one leader only, so "the highest slot
+seen" would need them sent to everyone.
+
+**A bound from the clock**: never vote more than k slots ahead of one's own clock, and after a restart sit out k slots.
+Simple, and wrong as soon as a clock has jumped. Safety must not rest on timing.
+
+**Synced wishes** (built). The pacemaker already makes a gateway wait for a quorum of wishes before it signs anything
+for a slot. If wishes are synced before they are sent, then every signature of the earlier life has left a trace on a
+quorum of *other* disks before it was made. Nothing has to be fenced off afterwards, and no vote changes its format.
+
+| | Boot numbers | Synced wishes |
+| --- | --- | --- |
+| Extra syncs for each gateway | one for each peer's restart | one for each slot |
+| Extra bytes in a vote | 8 | 0 |
+| Validity of an opening | depends on the reader | a function of the opening |
+| Rejoin | two round trips and a sync | one round trip |
+
+The price is one more sync on the takeover path, about 1 ms of 150.
+
+## What went wrong on the way
+
+- The first idea was to take the highest answer. One liar, or one clock an hour ahead, would then keep a restarted gateway
+  out for an hour. The rank `R + Q − N − 2` drops as many outliers as the answers in hand allow, and wishes follow the
+  median clock so that a jump never reaches the disk.
+- Treating a first boot as special ("nothing was signed, skip the question") is unsafe: a backup made right after `init`
+  looks the same. A first boot asks like any other, and gets horizon 0.
+- Gateways that wished as soon as they had rejoined gave later starters a horizon above 0, and a new chain then needed a
+  late takeover, 2 s, to open. Now nobody wishes until it hears a quorum.
+- With a change of set, one quorum's answers are not enough. A slot is only agreed once a quorum of *every* set between
+  the running slot and it has wished for it, so a horizon that falls inside one epoch rules out all later ones.
+
+## What is left
+
+An old disk is exposed only if three peers remember a higher wish from it. If all nodes restart together and one of them is
+on a backup, nobody remembers, and that gateway counts as one of the two liars that a slot can bear.
