@@ -1,6 +1,6 @@
 //! Times the journal as a witness uses it.
 //!
-//! Usage: `journal_bench DIR NODES ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS [LAYOUT]`
+//! Usage: `journal_bench DIR NODES ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS`
 
 use std::{
     io,
@@ -13,76 +13,7 @@ use rand::RngExt;
 use tidewater_rules::{
     Certificate, ChainId, Entries, Fragment, Hash, Header, Level, Record, SecretKey, Transaction, VoteKind,
 };
-use tidewater_store::{Blocks, DirLock, Disk, DiskFile, Mode, Notice, Options, OsDisk, Store};
-
-/// Other ways to lay the journal on the disk: `buffered`, `growing` (no zeros ahead) or `prewritten`.
-struct Layout(String);
-
-struct Growing(Arc<dyn DiskFile>);
-
-impl DiskFile for Growing {
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read_at(offset, buffer)
-    }
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let padded = bytes.len() > 256 << 10 && bytes[bytes.len() - (256 << 10)..][..512] == [0; 512];
-        self.0.write_at(offset, &bytes[..bytes.len() - if padded { 256 << 10 } else { 0 }])
-    }
-    fn size(&self) -> io::Result<u64> {
-        self.0.size()
-    }
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        self.0.set_size(size)
-    }
-    fn sync(&self) -> io::Result<()> {
-        self.0.sync()
-    }
-}
-
-impl Disk for Layout {
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
-        match (self.0.as_str(), mode) {
-            ("buffered", Mode::WriteDirect) => Ok(Arc::new(Growing(OsDisk.open(path, Mode::Write)?))),
-            ("growing", Mode::WriteDirect) => Ok(Arc::new(Growing(OsDisk.open(path, mode)?))),
-            ("prewritten", Mode::WriteDirect) => {
-                // The next segment is filled with zeros in the background, and taken up as the spare.
-                let (zeroed, spare) = (path.with_extension("zeros"), path.with_file_name("spare"));
-                let fill = std::thread::spawn(move || {
-                    let (file, mut zeros) = (OsDisk.open(&zeroed, mode)?, Blocks::default());
-                    zeros.resize(1 << 20);
-                    (0..33).try_for_each(|n| file.write_at(n << 20, &zeros))?;
-                    file.sync()?;
-                    OsDisk.rename(&zeroed, &spare)
-                });
-                if !path.exists() {
-                    fill.join().unwrap()?;
-                    OsDisk.rename(&path.with_file_name("spare"), path)?;
-                    return self.open(path, mode);
-                }
-                OsDisk.open(path, mode)
-            }
-            _ => OsDisk.open(path, mode),
-        }
-    }
-    fn create_dir(&self, dir: &Path) -> io::Result<()> {
-        OsDisk.create_dir(dir)
-    }
-    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        OsDisk.list(dir)
-    }
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        OsDisk.remove(path)
-    }
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        OsDisk.rename(from, to)
-    }
-    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        OsDisk.sync_dir(dir)
-    }
-    fn lock(&self, dir: &Path) -> io::Result<DirLock> {
-        OsDisk.lock(dir)
-    }
-}
+use tidewater_store::{Disk, Notice, Options, OsDisk, Store};
 
 /// Fragments of 200-byte entries with random ids.
 fn fragments(chain: &ChainId, count: usize, entries: usize) -> Vec<Arc<Fragment>> {
@@ -156,7 +87,7 @@ fn main() -> io::Result<()> {
     let [nodes, entries, micros, seconds] = numbers[..] else {
         return Err(io::Error::other("usage: DIR NODES ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS"));
     };
-    let disk: Arc<dyn Disk> = Arc::new(Layout(arguments.get(5).cloned().unwrap_or_default()));
+    let disk: Arc<dyn Disk> = Arc::new(OsDisk);
     let (root, chain) = (tempfile::tempdir_in(&arguments[0])?, ChainId::new(Hash::ZERO));
     let (log, gap) = (fragments(&chain, seconds * 1_000_000 / micros, entries), Duration::from_micros(micros as u64));
     let (mut appends, mut syncs) = (Vec::new(), Vec::new());
