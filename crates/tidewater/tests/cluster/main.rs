@@ -1,0 +1,6 @@
+//! The `tidewater` program, run as real processes on loopback.
+
+mod devnet;
+mod harness;
+mod operators;
+mod restarts;
