@@ -132,6 +132,10 @@ pub struct Checked {
 }
 
 impl Checked {
+    pub fn sender(&self) -> PublicKey {
+        self.from
+    }
+
     pub fn message(&self) -> &Message {
         &self.message
     }
