@@ -33,7 +33,7 @@ use tidewater_sim::{Campaign, Plan};
 
 use crate::{
     report::{Part, Report},
-    run::{Host, Run},
+    run::{Host, Options, Run},
     scenario::Scenario,
 };
 
@@ -126,6 +126,10 @@ struct Common {
 }
 
 impl Common {
+    fn options(&self, with_traffic: bool) -> Options {
+        Options { with_traffic, keep_data: self.keep_data }
+    }
+
     fn scenario(&self) -> Result<Scenario> {
         let scenario = Scenario::load(&self.scenario, &self.overrides)?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
@@ -187,35 +191,35 @@ fn execute(command: Command) -> Result<()> {
         Command::Run(common) => {
             let scenario = common.scenario()?;
             let (placements, _ports) = on_loopback(&scenario)?;
-            let run = Run::prepare(&scenario, placements, &common.out, None, true)?;
+            let run = Run::prepare(&scenario, placements, &common.out, None, common.options(true))?;
             let part = run.execute()?;
-            run.finish(common.keep_data)?;
+            drop(run);
             publish(vec![part], &common.out)
         }
         Command::Sim { seed, runs, trace } => simulate(seed, runs, trace),
         Command::Cluster { common, linger } => {
             let scenario = common.scenario()?;
             let (placements, _ports) = on_loopback(&scenario)?;
-            let run = Run::prepare(&scenario, placements, &common.out, None, false)?;
+            let run = Run::prepare(&scenario, placements, &common.out, None, common.options(false))?;
             run.publish()?;
             println!("ready; measured time starts at {} (Unix ms)", run.measured_unix_ms());
             let unfired = run.play();
             println!("the faults are over");
             unfired.iter().for_each(|why| eprintln!("{why}"));
             std::thread::sleep(linger.map_or(Duration::MAX, Duration::from_secs));
-            run.finish(common.keep_data)?;
             ensure!(unfired.is_empty(), "a fault never fired");
             Ok(())
         }
         Command::Host { common, hosts, me, start, data_root, linger } => {
             let scenario = common.scenario()?;
             let host = Host { name: &me, start_unix_ms: start * 1000, data_root: data_root.as_deref() };
-            let run = Run::prepare(&scenario, on_hosts(&scenario, &hosts)?, &common.out, Some(host), true)?;
+            let run =
+                Run::prepare(&scenario, on_hosts(&scenario, &hosts)?, &common.out, Some(host), common.options(true))?;
             let part = serde_json::to_string(&run.execute()?)?;
             tidewater_node::write_atomically(&common.out.join(Part::FILE), &part)?;
             println!("wrote {}", common.out.join(Part::FILE).display());
             std::thread::sleep(Duration::from_secs(linger));
-            run.finish(common.keep_data)
+            Ok(())
         }
         Command::Merge { parts, out } => {
             publish(parts.iter().map(|part| read_json(part)).collect::<Result<_>>()?, &out)

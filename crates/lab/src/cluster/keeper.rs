@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
+    net::SocketAddr,
     process::{Child, Command, Stdio},
     sync::{Arc, Mutex, mpsc},
     thread::JoinHandle,
@@ -69,7 +70,7 @@ impl Keepers {
             let Some(entry) = node.entry.clone() else { continue };
             let keeper = Keeper {
                 usage: Usage { node: entry.name.clone(), role: entry.role, cpu_s: 0.0, max_rss_mb: 0.0 },
-                control_port: layout.scenario.needs_injection().then_some(node.api.port()),
+                control: layout.scenario.needs_injection().then_some(node.api),
                 entry,
                 shared: keepers.shared.clone(),
                 wanted: Wanted::default(),
@@ -124,6 +125,16 @@ impl Keepers {
         self.shared.lock().unwrap().pids.get(node).copied()
     }
 
+    /// A way to kill the nodes from another thread, for a lab that is about to exit.
+    pub fn killer(&self) -> impl FnOnce() + Send + use<> {
+        let shared = self.shared.clone();
+        move || {
+            let pids =
+                shared.lock().unwrap().pids.values().filter_map(|pid| Pid::from_raw(*pid as i32)).collect::<Vec<_>>();
+            pids.into_iter().for_each(|pid| _ = kill_process(pid, Signal::KILL));
+        }
+    }
+
     /// The processes that have ended by themselves.
     pub fn deaths(&self) -> Vec<String> {
         self.shared.lock().unwrap().deaths.clone()
@@ -144,7 +155,7 @@ impl Drop for Keepers {
 
 struct Keeper {
     entry: NodeEntry,
-    control_port: Option<u16>,
+    control: Option<SocketAddr>,
     shared: Arc<Mutex<Shared>>,
     wanted: Wanted,
     switches: Switches,
@@ -170,7 +181,8 @@ impl Keeper {
                 self.shared.lock().unwrap().errors.push(format!("{}: {error:#}", self.entry.name));
             }
         }
-        [self.child.take(), self.twin.take()].into_iter().flatten().for_each(kill);
+        kill(&mut self.child);
+        kill(&mut self.twin);
     }
 
     fn obey(&mut self, order: Order) -> Result<()> {
@@ -193,7 +205,7 @@ impl Keeper {
         let begins = |action| actions.contains(&action) && !before.contains(&action);
         if actions.iter().any(|action| action.ends_process() && *action != Action::Stop) {
             self.note_end();
-            self.child.take().map(kill);
+            kill(&mut self.child);
         }
         self.switch(Switches {
             actions: actions.clone(),
@@ -212,7 +224,7 @@ impl Keeper {
         if begins(Action::Twin) {
             self.twin = Some(spawn(&folders::make_twin(&self.entry)?)?);
         } else if !actions.contains(&Action::Twin) {
-            self.twin.take().map(kill);
+            kill(&mut self.twin);
         }
         self.died &= !before.iter().any(|action| action.ends_process());
         self.reconcile()
@@ -264,9 +276,9 @@ impl Keeper {
     }
 
     fn switch(&mut self, switches: Switches) -> Result<()> {
-        let Some(port) = self.control_port.filter(|_| switches != self.switches) else { return Ok(()) };
+        let Some(api) = self.control.filter(|_| switches != self.switches) else { return Ok(()) };
         self.switches = switches;
-        self.switches.set(&self.entry.config, port)
+        self.switches.set(&self.entry.config, api)
     }
 }
 
@@ -277,7 +289,9 @@ fn spawn(node: &NodeEntry) -> Result<Child> {
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn().context("cannot start the process")
 }
 
-fn kill(mut child: Child) {
-    _ = child.kill();
-    _ = child.wait();
+fn kill(process: &mut Option<Child>) {
+    if let Some(mut child) = process.take() {
+        _ = child.kill();
+        _ = child.wait();
+    }
 }

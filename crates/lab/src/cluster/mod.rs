@@ -133,9 +133,28 @@ impl Layout {
         Cluster { genesis: self.dir.join("genesis.json"), nodes }.write(&self.dir.join(Cluster::FILE))
     }
 
-    /// Leaves the logs and the configuration.
-    pub fn delete_data(&self) -> Result<()> {
-        self.nodes.par_iter().filter_map(|node| node.entry.as_ref()).try_for_each(folders::delete_data)
+    pub fn data(&self, keep: bool) -> Data {
+        Data(self.nodes.iter().filter(|_| !keep).filter_map(|node| node.entry.clone()).collect())
+    }
+}
+
+/// Dropping it deletes these nodes' data, and leaves their logs and configuration.
+pub struct Data(Vec<NodeEntry>);
+
+impl Data {
+    pub fn deleter(&self) -> impl FnOnce() + Send + use<> {
+        let nodes = self.0.clone();
+        move || {
+            if let Err(error) = nodes.par_iter().try_for_each(folders::delete_data) {
+                eprintln!("{error:#}");
+            }
+        }
+    }
+}
+
+impl Drop for Data {
+    fn drop(&mut self) {
+        self.deleter()();
     }
 }
 

@@ -5,23 +5,27 @@ mod readers;
 
 use std::{
     path::Path,
+    pin::pin,
     sync::{Arc, Mutex, atomic::Ordering, mpsc},
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
-use futures_util::future::join;
+use futures_util::future::{join, select};
 use rayon::prelude::*;
 use tidewater_client::unix_ms;
 use tidewater_node::{Role, cluster::Placement};
 use tidewater_rules::SLOT_MS;
-use tokio::runtime::Runtime;
+use tokio::{
+    runtime::Runtime,
+    signal::unix::{SignalKind, signal},
+};
 
 use crate::{
     chain::Chain,
     claims::Claimant,
     clock::{Clock, unix_micros},
-    cluster::{Keepers, Layout, Place},
+    cluster::{Data, Keepers, Layout, Place},
     faults::{Fired, History, Player},
     load::{self, Lane, Live, Setting, Signed, Signer},
     observe::{self, Lags},
@@ -43,10 +47,16 @@ pub struct Host<'a> {
     pub data_root: Option<&'a Path>,
 }
 
-/// A cluster whose nodes are running, and whose traffic is signed. Dropping it kills the nodes.
+pub struct Options {
+    pub with_traffic: bool,
+    pub keep_data: bool,
+}
+
+/// A cluster whose nodes are running, and whose traffic is signed. Dropping it kills the nodes and deletes their data.
 pub struct Run {
-    pub layout: Layout,
-    pub keepers: Keepers,
+    layout: Layout,
+    keepers: Keepers,
+    _data: Data,
     chain: Chain,
     clock: Clock,
     signer: Signer,
@@ -58,13 +68,13 @@ pub struct Run {
 }
 
 impl Run {
-    /// Lays the cluster out, signs the traffic if `with_traffic`, and starts the nodes.
+    /// Lays the cluster out, signs the traffic, and starts the nodes.
     pub fn prepare(
         scenario: &Scenario,
         placements: Vec<Placement>,
         dir: &Path,
         host: Option<Host>,
-        with_traffic: bool,
+        Options { with_traffic, keep_data }: Options,
     ) -> Result<Run> {
         for action in scenario.faults.iter().map(|fault| fault.action) {
             ensure!(!action.is_lie() || action == crate::scenario::Action::Twin, "the lab cannot play {action} yet");
@@ -88,6 +98,7 @@ impl Run {
         let data_root = host.as_ref().and_then(|host| host.data_root);
         let place = Place { dir, data_root, host: host.as_ref().map(|host| host.name) };
         let layout = Layout::write(scenario, placements, time_ms, &place)?;
+        let data = layout.data(keep_data);
         if with_traffic {
             eprintln!("signing {} transactions", draw.offers.len());
         }
@@ -97,8 +108,21 @@ impl Run {
         eprintln!("starting {} nodes", layout.nodes.iter().filter(|node| node.is_local()).count());
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         let (keepers, chain) = (Keepers::start(&layout)?, Chain::watch(runtime.handle(), &layout.genesis));
+        end_on_signal(&runtime, &keepers, &data)?;
         let (clock, (history, live)) = (Clock::starting_at(planned_ms * 1000), Default::default());
-        let mut run = Run { layout, keepers, chain, clock, signer, traffic, busiest, history, live, _runtime: runtime };
+        let mut run = Run {
+            layout,
+            keepers,
+            _data: data,
+            chain,
+            clock,
+            signer,
+            traffic,
+            busiest,
+            history,
+            live,
+            _runtime: runtime,
+        };
         if host.is_some() {
             ensure!(
                 unix_ms() < planned_ms,
@@ -234,10 +258,19 @@ impl Run {
             (layout.scenario.clone(), layout.genesis.chain().hash, layout.nodes.len());
         Ok(Part { version: Part::VERSION, scenario, chain, cluster_size, findings })
     }
+}
 
-    /// Kills the nodes and, unless told to keep it, deletes their data.
-    pub fn finish(self, keep_data: bool) -> Result<()> {
-        drop(self.keepers);
-        if keep_data { Ok(()) } else { self.layout.delete_data() }
-    }
+/// On SIGINT or SIGTERM, kills the nodes, deletes their data and exits.
+fn end_on_signal(runtime: &Runtime, keepers: &Keepers, data: &Data) -> Result<()> {
+    let _entered = runtime.enter();
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (kill, delete) = (keepers.killer(), data.deleter());
+    runtime.spawn(async move {
+        select(pin!(interrupt.recv()), pin!(terminate.recv())).await;
+        kill();
+        delete();
+        eprintln!("error: interrupted");
+        std::process::exit(130)
+    });
+    Ok(())
 }

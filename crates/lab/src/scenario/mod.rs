@@ -322,7 +322,8 @@ pub(crate) mod tests {
     fn every_shipped_scenario_loads() {
         let folder = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap();
         let files = folder.map(|file| file.unwrap().path()).filter(|path| path.extension().unwrap() == "toml");
-        assert!(files.map(|path| Scenario::load(&path, &[]).unwrap()).count() >= 10);
+        let scenarios: Vec<Scenario> = files.map(|path| Scenario::load(&path, &[]).unwrap()).collect();
+        assert!(scenarios.len() >= 10);
     }
 
     #[test]

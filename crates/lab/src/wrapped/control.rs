@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeSet,
-    net::{Ipv4Addr, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     path::Path,
 };
 
@@ -33,9 +33,9 @@ impl Switches {
     }
 
     /// Sets them on a node, whether it is running, paused, starting or down.
-    pub fn set(&self, config_file: &Path, port: u16) -> Result<()> {
+    pub fn set(&self, config_file: &Path, api: SocketAddr) -> Result<()> {
         let (json, file) = (serde_json::to_vec(self)?, config_file.with_file_name(FILE));
-        let send = || UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.send_to(&json, (Ipv4Addr::LOCALHOST, port));
+        let send = || UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.send_to(&json, address(api));
         // The first datagram is for punctuality. The second is for a node that read the old file in between.
         send()?;
         std::fs::write(file.with_extension("partial"), &json)?;
@@ -45,9 +45,14 @@ impl Switches {
     }
 }
 
+/// A node that listens on another loopback address keeps to that one, so that one machine can play several hosts.
+fn address(api: SocketAddr) -> SocketAddr {
+    if api.is_ipv4() && api.ip().is_loopback() { api } else { (Ipv4Addr::LOCALHOST, api.port()).into() }
+}
+
 /// Applies the switches of the file, and then on a thread of its own those of each datagram.
-pub fn listen(config_file: &Path, port: u16, apply: impl Fn(Switches) + Send + 'static) -> Result<()> {
-    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).context("cannot open the control channel")?;
+pub fn listen(config_file: &Path, api: SocketAddr, apply: impl Fn(Switches) + Send + 'static) -> Result<()> {
+    let socket = UdpSocket::bind(address(api)).context("cannot open the control channel")?;
     let file = config_file.with_file_name(FILE);
     apply(if file.exists() { tidewater_node::read_json(&file)? } else { Switches::default() });
     std::thread::Builder::new().name("control".into()).spawn(move || {

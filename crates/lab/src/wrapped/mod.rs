@@ -77,7 +77,7 @@ pub fn run(config_file: &Path) -> Result<()> {
     let (switches, watched) = watch::channel(Switches::default());
     let rig = Arc::new(Rig { surroundings, me, switches, disk: FaultDisk::new(), netem: Mutex::default() });
     let (for_control, for_socket, for_clock) = (rig.clone(), rig.clone(), watched.clone());
-    control::listen(config_file, config.api.listen.port(), move |switches| for_control.apply(switches))?;
+    control::listen(config_file, config.api.listen, move |switches| for_control.apply(switches))?;
     let clock = move || {
         let jump_ms = if for_clock.borrow().has(Action::ClockJump) { CLOCK_JUMP_MS } else { 0 };
         unix_ms().saturating_add_signed(skew_ms) + jump_ms
