@@ -4,6 +4,7 @@ mod demo;
 mod devnet;
 mod operator;
 mod supervisor;
+mod user;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,8 @@ enum Command {
     /// Run a whole cluster on this machine, each node as its own process.
     Devnet(devnet::Args),
     #[command(flatten)]
+    User(user::Command),
+    #[command(flatten)]
     Operator(operator::Command),
 }
 
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Demo => block_on(demo::run()),
         Command::Devnet(args) => block_on(devnet::run(args)),
+        Command::User(command) => command.run(),
         Command::Operator(command) => command.run(),
     };
     match outcome {
