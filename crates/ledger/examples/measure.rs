@@ -97,7 +97,7 @@ async fn main() {
     println!("a block reaches 2,000 clients after {} ms", lateness_ms(&cluster, &followers).await);
     drop(followers);
 
-    let mut bytes = post(&mut cluster, "posting 8 MB a second", 3, 125, Duration::from_secs(1)).await;
+    let mut bytes = post(&mut cluster, "posting 8 MB a second", 4, 125, Duration::from_secs(1)).await;
     bytes += post(&mut cluster, "posting 120 MB a second", 4, 1_875, Duration::from_secs(1)).await;
     bytes += post(&mut cluster, "posting a backlog in 16 MB batches", 40, 250, Duration::ZERO).await;
     cluster.settled().await;

@@ -8,16 +8,22 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    thread,
+    time::Instant,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::Head;
 use tidewater_rules::{Block, Hash, Position};
 use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode};
 
-use crate::frame;
+use crate::{
+    frame,
+    pace::{CHUNK_BYTES, Pace},
+};
 
 /// A folder holds the files of this many blocks or epochs.
 const NUMBERS_PER_FOLDER: u64 = 4096;
@@ -72,6 +78,9 @@ pub struct Archive {
     disk: Arc<dyn Disk>,
     dir: Arc<Path>,
     temporaries: Arc<AtomicU64>,
+    pace: Arc<Mutex<Pace>>,
+    /// Keeps the folder locked until the last write has ended.
+    _claim: Arc<dyn Send + Sync>,
 }
 
 /// Runs disk or CPU work off the runtime's threads.
@@ -85,11 +94,12 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 }
 
 impl Archive {
-    pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> io::Result<Archive> {
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path, claim: Arc<dyn Send + Sync>) -> io::Result<Archive> {
         let temporary = dir.join("tmp");
         disk.create_dir(&temporary)?;
         disk.list(&temporary)?.iter().try_for_each(|name| disk.remove(&temporary.join(name)))?;
-        Ok(Archive { disk, dir: dir.into(), temporaries: Arc::default() })
+        let pace = Arc::new(Mutex::new(Pace::new(Instant::now())));
+        Ok(Archive { disk, dir: dir.into(), temporaries: Arc::default(), pace, _claim: claim })
     }
 
     fn piece_folder(&self, folder: u64) -> PathBuf {
@@ -135,7 +145,13 @@ impl Archive {
         let write = || {
             self.disk.create_dir(folder)?;
             let file = self.disk.open(&temporary, Mode::WriteDirect)?;
-            file.write_at(0, &blocks)?;
+            for (chunk, offset) in blocks.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
+                if matches!(key, Key::Piece(_)) {
+                    let wait = self.pace.lock().book(Instant::now(), chunk.len());
+                    thread::sleep(wait);
+                }
+                file.write_at(offset, chunk)?;
+            }
             file.sync()?;
             self.disk.rename(&temporary, &path)?;
             self.disk.sync_dir(folder)

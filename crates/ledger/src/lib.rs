@@ -9,6 +9,7 @@ mod frame;
 mod heal;
 mod lead;
 mod lookup;
+mod pace;
 mod peer;
 mod raft;
 mod replica;

@@ -172,12 +172,13 @@ impl Shared {
         disk.create_dir(&dir)?;
         let lock =
             disk.lock(&dir).map_err(|e| io::Error::new(e.kind(), format!("cannot lock {}: {e}", dir.display())))?;
-        let journal = Journal::open(disk.clone(), dir.join("raft"), (me, replicas), (lock, release))?;
+        let claim = Arc::new((lock, release));
+        let journal = Journal::open(disk.clone(), dir.join("raft"), (me, replicas), claim.clone())?;
         let owner = journal.image().owner;
         if owner.is_some_and(|owner| owner != Self::owner(&base, &key)) {
             return Err(invalid(format!("{} belongs to another chain or another replica", dir.display())));
         }
-        let archive = Archive::open(disk, &dir)?;
+        let archive = Archive::open(disk, &dir, claim)?;
         let found_height = archive.highest_block();
         let head = watch::Sender::new(archive.decode(Key::Block(found_height)));
         Ok(Shared {

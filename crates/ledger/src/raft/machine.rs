@@ -174,7 +174,7 @@ mod tests {
             let journal = Journal::open(Arc::new(OsDisk), dir.path().join("raft"), (0, 1), ()).unwrap();
             journal.rewrite(|_| {}).await.unwrap();
             let views = Views { state: watch::Sender::new(State::new(genesis.clone())), head: Default::default() };
-            let archive = Archive::open(Arc::new(OsDisk), dir.path()).unwrap();
+            let archive = Archive::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();
             Ok((dir, journal.clone(), Machine::new(&genesis, views, journal, archive).unwrap()))
         }
     }
