@@ -62,6 +62,16 @@ fn a_leader_loses_power_and_everything_settles() {
 }
 
 #[test]
+fn an_equivocator_is_proved_and_slashed() {
+    let _machine = MACHINE.lock();
+    let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'leader', action = 'equivocate', for_s = 2 }");
+    let report = report(dir.path(), "run s.toml --out out --set gateways=10", 0);
+    assert_all_settled(&report);
+    assert_eq!(report["slashed"], report["faults"][0]["nodes"]);
+    assert!(report["proof_max_ms"].is_number());
+}
+
+#[test]
 fn hosts_that_never_talk_make_one_report() {
     let _machine = MACHINE.lock();
     let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'gateways', action = 'mute', for_s = 1 }");

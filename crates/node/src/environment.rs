@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Instant};
 
 use tidewater_ledger_client::{Clock, Gate, system_clock};
-use tidewater_net::Socket;
+use tidewater_net::{Network, Socket};
 use tidewater_protocol::{self as protocol, Machine, Node, Now};
 use tidewater_rules::Schedule;
 use tidewater_store::{Disk, OsDisk};
@@ -14,6 +14,8 @@ pub type WrapMachine = Box<dyn Fn(Node, &protocol::Config, &Schedule) -> Box<dyn
 pub struct Environment {
     /// Gets the bound UDP socket of a gateway or follower.
     pub socket: WrapSocket,
+    /// Gets the network once it runs on that socket.
+    pub network: Box<dyn FnOnce(Arc<Network>) + Send>,
     pub disk: Arc<dyn Disk>,
     /// The wall clock, in Unix milliseconds.
     pub clock: Clock,
@@ -27,6 +29,7 @@ impl Default for Environment {
     fn default() -> Environment {
         Environment {
             socket: Box::new(Ok),
+            network: Box::new(drop),
             disk: Arc::new(OsDisk),
             clock: system_clock(),
             ledger_gate: None,

@@ -93,7 +93,7 @@ fn start(
     environment: Environment,
     failures: mpsc::Sender<Error>,
 ) -> Result<Arc<Shared>> {
-    let Environment { socket, disk, clock, ledger_gate, machine: wrap } = environment;
+    let Environment { socket, network: on_network, disk, clock, ledger_gate, machine: wrap } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
     let options = Options { check_replay: gateway, ..config.storage.clone() };
     let opened = Store::open(&dir, &genesis.chain(), options, disk.clone());
@@ -132,6 +132,7 @@ fn start(
 
     let listener = bind_api(config.api.listen)?;
     start_network(&shared, config, &key, socket)?;
+    on_network(shared.network.wait().clone());
     let complete = locate_gateways(&shared, config.network.listen);
     shared.protocol.start("protocol", driver)?;
     start_relay(&shared, config, key)?;
@@ -159,7 +160,7 @@ fn start_network(shared: &Arc<Shared>, config: &Config, key: &SecretKey, wrap: W
     }
     let inbound = Inbound::new(shared);
     let network = Network::start(settings, wrap(Arc::new(socket))?, move |from, bytes| inbound.receive(from, bytes))?;
-    shared.network.get_or_init(|| network);
+    shared.network.get_or_init(|| Arc::new(network));
     Ok(())
 }
 

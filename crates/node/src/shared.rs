@@ -25,7 +25,7 @@ pub struct Shared {
     pub clocks: Clocks,
     pub schedule: RwLock<Arc<Schedule>>,
     pub peers: Peers,
-    pub network: OnceLock<Network>,
+    pub network: OnceLock<Arc<Network>>,
     pub protocol: Arc<Pump<Driver>>,
     pub relay: Arc<Pump<Relayer>>,
     pub log: Log,

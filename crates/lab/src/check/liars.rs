@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidewater_liars::Lie;
 use tidewater_rules::{Offence, SLOT_MS, Schedule, SignedHeader, Slot, Verify};
 
 use super::{Kind, Violations};
-use crate::faults::History;
+use crate::{faults::History, scenario::Target};
 
 const PROOF_LIMIT_US: u64 = SLOT_MS * 1000;
 
@@ -25,6 +26,50 @@ pub struct ProofHeld {
     pub node: String,
     pub offender: String,
     pub at_us: u64,
+}
+
+/// What the wrapped nodes have noted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Noted {
+    pub conflicts: Vec<Conflict>,
+    pub proofs: Vec<ProofHeld>,
+    /// Who told which lie, and when.
+    pub deeds: Vec<(String, Lie, u64)>,
+}
+
+impl Noted {
+    pub fn merge(&mut self, other: Noted) {
+        self.proofs.extend(other.proofs);
+        self.deeds.extend(other.deeds);
+        self.conflicts.extend(other.conflicts);
+        self.conflicts.sort_by_key(|conflict| (conflict.slot, conflict.at_us));
+        self.conflicts.dedup_by_key(|conflict| conflict.slot);
+    }
+}
+
+/// Finds lies that were switched on and never told. Those of nodes that were not due to lead are returned as warnings.
+pub fn check_deeds(noted: &Noted, history: &History, violations: &mut Violations) -> Vec<String> {
+    let mut warnings = Vec::new();
+    for (fired, lie) in history.0.iter().filter_map(|fired| Some((fired, fired.action.lie()?))) {
+        let since = |node: &String, at_us: u64| at_us >= fired.at_us && fired.nodes.contains(node);
+        let told = match lie {
+            Lie::Equivocate | Lie::EquivocateSaved => noted.conflicts.iter().any(|c| since(&c.signer, c.at_us)),
+            _ => noted.deeds.iter().any(|(node, told, at_us)| *told == lie && since(node, *at_us)),
+        };
+        let due = match lie {
+            Lie::Lie | Lie::Junk => false,
+            Lie::Fork => fired.target == Target::Successors,
+            _ => matches!(fired.target, Target::Leader | Target::Successors),
+        };
+        let evidence =
+            || format!("fault {}: {} found no occasion to {}", fired.fault + 1, fired.nodes.join(" "), fired.action);
+        match (told, due) {
+            (true, _) => {}
+            (false, true) => violations.add(Kind::FaultNeverFired, evidence),
+            (false, false) => warnings.push(evidence()),
+        }
+    }
+    warnings
 }
 
 /// The conflicts among headers, each given with the time at which it was sent.

@@ -9,7 +9,7 @@ mod log;
 mod tests;
 
 pub use history::check_record;
-pub use liars::{Conflict, ProofHeld, check_liars, find_conflicts};
+pub use liars::{Noted, ProofHeld, check_deeds, check_liars, find_conflicts};
 pub use log::{Log, Stretch, View};
 use serde::{Deserialize, Serialize};
 

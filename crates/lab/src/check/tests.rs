@@ -6,6 +6,7 @@ use tidewater_rules::{Fragment, Header, Refusal, Schedule, Segment, Transaction,
 
 use super::{
     fixture::{certify, fragment, key, schedule},
+    liars::Conflict,
     *,
 };
 use crate::{

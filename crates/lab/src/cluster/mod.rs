@@ -97,6 +97,7 @@ impl Layout {
         }
         let peer = |node: &Node| Peer {
             name: node.name.clone(),
+            role: node.role,
             key: node.key.public(),
             address: node.address,
             zone: node.zone,

@@ -15,7 +15,7 @@ use serde::Serialize;
 use tidewater_node::Role;
 
 use crate::{
-    check::{Kind, Violations, check_liars},
+    check::{Kind, Violations, check_deeds, check_liars},
     faults::History,
     measure::{Growth, Histogram},
     observe::{Stage, Traffic},
@@ -128,8 +128,7 @@ fn add_up(parts: Vec<Part>) -> Findings {
         sum.lateness.merge(&part.lateness);
         sightings.extend(part.saving.0);
         sum.lags.0.extend(part.lags.0);
-        sum.conflicts.extend(part.conflicts);
-        sum.proofs.extend(part.proofs);
+        sum.noted.merge(part.noted);
         for (height, hash) in part.blocks {
             if let Some(other) = sum.blocks.insert(height, hash).filter(|other| *other != hash) {
                 sum.violations.add(Kind::ReadersDisagree, || format!("block {height} is both {other} and {hash}"));
@@ -147,23 +146,16 @@ fn add_up(parts: Vec<Part>) -> Findings {
         sum.metrics.merge(&part.metrics);
     }
     sum.saving = Growth::new(sightings, 0);
-    sum.conflicts.sort_by_key(|conflict| (conflict.slot, conflict.at_us));
-    sum.conflicts.dedup_by_key(|conflict| conflict.slot);
     sum
 }
 
 /// Applies the rules that span hosts, and returns the slowest proof's microseconds.
 fn judge(sum: &mut Findings, cluster_size: usize) -> Option<u64> {
-    let Findings { violations, history, conflicts, proofs, usage, tally, stalled, slashed, .. } = sum;
+    let Findings { violations, warnings, history, noted, usage, tally, stalled, slashed, .. } = sum;
     if usage.len() < cluster_size {
         violations.add(Kind::HostMissing, || format!("the parts cover {} of {cluster_size} nodes", usage.len()));
     }
-    for fired in history.0.iter().filter(|fired| matches!(fired.action, Action::Equivocate | Action::EquivocateSaved)) {
-        if !conflicts.iter().any(|conflict| conflict.at_us >= fired.at_us && fired.nodes.contains(&conflict.signer)) {
-            let evidence = || format!("fault {}: {:?} sent no conflicting fragments", fired.fault + 1, fired.nodes);
-            violations.add(Kind::FaultNeverFired, evidence);
-        }
-    }
+    warnings.extend(check_deeds(noted, history, violations));
     if let Some(healed_ms) = history.last_change_us().map(|at_us| at_us / 1000)
         && let Some(gap) = tally.gaps().iter().find(|gap| gap.end > gap.start.max(healed_ms) + PATIENCE_US / 1000)
     {
@@ -171,7 +163,7 @@ fn judge(sum: &mut Findings, cluster_size: usize) -> Option<u64> {
         violations.add(Kind::SavingNotResumed, evidence);
     }
     let observers: Vec<&str> = usage.iter().filter(|node| node.role != Role::Ledger).map(|node| &*node.node).collect();
-    let slowest = check_liars(conflicts, proofs, slashed.as_ref(), &observers, history, violations);
+    let slowest = check_liars(&noted.conflicts, &noted.proofs, slashed.as_ref(), &observers, history, violations);
     if stalled.is_some() {
         let waits = [Kind::Unsettled, Kind::SavingNotResumed, Kind::ClaimNotPaid, Kind::EquivocatorNotSlashed];
         violations.0.retain(|violation| !waits.contains(&violation.kind));

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_rules::Hash;
 
 use crate::{
-    check::{Conflict, ProofHeld, Violations},
+    check::{Noted, Violations},
     cluster::Usage,
     faults::History,
     measure::{Growth, Histogram, Tally},
@@ -37,8 +37,7 @@ pub struct Findings {
     /// When this host's clients saw the saved log grow.
     pub saving: Growth,
     pub lags: Lags,
-    pub conflicts: Vec<Conflict>,
-    pub proofs: Vec<ProofHeld>,
+    pub noted: Noted,
     /// The hashes of the ledger's blocks that this host has seen, by height.
     pub blocks: BTreeMap<u64, Hash>,
     /// `None` if this host has not read the ledger.

@@ -8,12 +8,11 @@ use std::{
 
 use anyhow::Result;
 use tidewater_inbox::Query;
-use tidewater_node::Role;
 use tidewater_rules::{Level, Position, SLOT_MS, Verify};
 
 use super::{Run, readers};
 use crate::{
-    check::{Conflict, Kind, Log, ProofHeld, View, check_record, find_conflicts},
+    check::{Kind, Log, Noted, ProofHeld, View, check_record, find_conflicts},
     claims::Claimant,
     faults::{History, too_few_nodes},
     load::{self, Lane, Offer, Outcome},
@@ -71,7 +70,7 @@ impl Run {
             let record = load::verify(outcomes, &self.chain.verifier);
             self.check(&record, &views, claimant, &mut findings);
         }
-        (findings.conflicts, findings.proofs) = self.read_notes();
+        findings.noted = self.read_notes();
         findings.blocks = self.chain.block_hashes();
         unfired
             .into_iter()
@@ -120,7 +119,7 @@ impl Run {
     /// Waits until every equivocator is slashed and every window has closed.
     fn await_claim_windows(&self, claimant: &mut Claimant) {
         eprintln!("waiting for the claim windows to close");
-        let (conflicts, proofs) = self.read_notes();
+        let Noted { conflicts, proofs, .. } = self.read_notes();
         let convicts = proofs.into_iter().map(|proof| proof.offender);
         let convicts: BTreeSet<String> =
             conflicts.into_iter().map(|conflict| conflict.signer).chain(convicts).collect();
@@ -209,33 +208,36 @@ impl Run {
         (!pending.is_empty()).then(|| format!("the run ended before the set changed for {}", pending.join(" ")))
     }
 
-    /// The conflicts among the headers that this host's nodes have sent, and the proofs that they have held.
-    fn read_notes(&self) -> (Vec<Conflict>, Vec<ProofHeld>) {
-        let (schedule, mut headers, mut proofs) = (self.chain.schedule(), Vec::new(), BTreeMap::new());
+    /// What this host's nodes have sent, held and done among liars.
+    fn read_notes(&self) -> Noted {
+        let (schedule, mut noted) = (self.chain.schedule(), Noted::default());
+        let (mut headers, mut proofs) = (Vec::new(), BTreeMap::new());
         for entry in self.layout.readers().filter_map(|node| node.entry.as_ref()) {
             for note in read_notes(&entry.config) {
                 match note {
                     Note::Sent(unix_us, header) => headers.push((self.clock.run_us(unix_us), *header)),
+                    Note::Deed(unix_us, deed) => {
+                        noted.deeds.push((entry.name.clone(), deed.lie, self.clock.run_us(unix_us)))
+                    }
                     Note::Proof(unix_us, offence) => {
                         let offender = offence.verify(&schedule).and_then(|()| offence.offender(&schedule));
                         if let Some(offender) = offender.ok().and_then(|id| schedule.member(id)) {
-                            proofs
-                                .entry((entry.name.clone(), offender.name.clone()))
-                                .or_insert(self.clock.run_us(unix_us));
+                            let pair = (entry.name.clone(), offender.name.clone());
+                            proofs.entry(pair).or_insert(self.clock.run_us(unix_us));
                         }
                     }
                 }
             }
         }
-        let proofs = proofs.into_iter().map(|((node, offender), at_us)| ProofHeld { node, offender, at_us });
-        (find_conflicts(headers, &schedule), proofs.collect())
+        noted.proofs.extend(proofs.into_iter().map(|((node, offender), at_us)| ProofHeld { node, offender, at_us }));
+        Noted { conflicts: find_conflicts(headers, &schedule), ..noted }
     }
 
     /// What this host really did.
     fn local_part(&self, mut history: History) -> History {
-        let local = self.layout.nodes.iter().filter(|node| node.is_local());
-        let local: BTreeMap<&String, Role> = local.map(|node| (&node.name, node.role)).collect();
-        history.0.iter_mut().for_each(|fired| fired.nodes.retain(|node| local.contains_key(node)));
+        let local: BTreeSet<&String> =
+            self.layout.nodes.iter().filter(|node| node.is_local()).map(|node| &node.name).collect();
+        history.0.iter_mut().for_each(|fired| fired.nodes.retain(|node| local.contains(node)));
         history.0.retain(|fired| !fired.nodes.is_empty());
         history
     }

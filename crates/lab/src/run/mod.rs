@@ -76,9 +76,6 @@ impl Run {
         host: Option<Host>,
         Options { with_traffic, keep_data }: Options,
     ) -> Result<Run> {
-        for action in scenario.faults.iter().map(|fault| fault.action) {
-            ensure!(!action.is_lie() || action == crate::scenario::Action::Twin, "the lab cannot play {action} yet");
-        }
         crate::system::allow_many_files()?;
         let gateways = placements.iter().filter(|node| node.role == Role::Gateway && !node.spare);
         let is_local = |node: &Placement| with_traffic && host.as_ref().is_none_or(|host| host.name == node.host);

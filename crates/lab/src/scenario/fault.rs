@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidewater_liars::Lie;
 use tidewater_node::Role;
 use tidewater_rules::SLOT_MS;
 
@@ -100,10 +101,24 @@ impl Action {
         self.ends_process() || matches!(self, Action::Pause | Action::Isolate | Action::Mute | Action::FullDisk)
     }
 
+    /// What it makes the node's logic do.
+    pub fn lie(self) -> Option<Lie> {
+        Some(match self {
+            Action::Dawdle => Lie::Dawdle,
+            Action::Equivocate => Lie::Equivocate,
+            Action::EquivocateSaved => Lie::EquivocateSaved,
+            Action::Withhold => Lie::Withhold,
+            Action::Fork => Lie::Fork,
+            Action::Lie => Lie::Lie,
+            Action::Censor => Lie::Censor,
+            Action::Junk => Lie::Junk,
+            _ => return None,
+        })
+    }
+
     /// The node no longer counts as honest.
     pub fn is_lie(self) -> bool {
-        use Action::*;
-        matches!(self, Twin | Dawdle | Equivocate | EquivocateSaved | Withhold | Fork | Lie | Censor | Junk)
+        self == Action::Twin || self.lie().is_some()
     }
 
     pub fn changes_the_set(self) -> bool {

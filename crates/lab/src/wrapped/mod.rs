@@ -8,7 +8,7 @@ use std::{
     net::SocketAddr,
     path::Path,
     pin::Pin,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -20,9 +20,10 @@ pub use tap::{Note, read_notes};
 use tidewater_client::unix_ms;
 use tidewater_faultdisk::FaultDisk;
 use tidewater_ledger_client::{Direction, Gate};
-use tidewater_net::Socket;
+use tidewater_liars::Liar;
+use tidewater_net::{self as net, Socket};
 use tidewater_netem::{Blocked, Conditions, Netem};
-use tidewater_node::{Config, Environment};
+use tidewater_node::{Config, Environment, Role};
 use tidewater_rules::PublicKey;
 use tokio::sync::watch;
 
@@ -36,6 +37,7 @@ const CLOCK_JUMP_MS: u64 = 3_600_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peer {
     pub name: String,
+    pub role: Role,
     pub key: PublicKey,
     pub address: SocketAddr,
     pub zone: usize,
@@ -48,7 +50,7 @@ pub struct Surroundings {
     pub network: Network,
     /// Keep unsynced writes in memory, so that a kill loses them.
     pub power_loss: bool,
-    /// Note the headers that the node sends and the proofs that it holds.
+    /// Be ready to lie, and note the headers that the node sends and the proofs that it holds.
     pub liars: bool,
     pub peers: Vec<Peer>,
 }
@@ -64,6 +66,7 @@ struct Rig {
     switches: watch::Sender<Switches>,
     disk: Arc<FaultDisk>,
     netem: Mutex<Option<Arc<Netem>>>,
+    network: OnceLock<Arc<net::Network>>,
 }
 
 pub fn run(config_file: &Path) -> Result<()> {
@@ -74,9 +77,16 @@ pub fn run(config_file: &Path) -> Result<()> {
     let skew_ms = surroundings.network.clock_skew_ms;
     let skew_ms = seeded(surroundings.seed, &me.name, 1).random_range(-skew_ms..=skew_ms).round() as i64;
     let notes = surroundings.liars.then(|| tap::Notes::open(config_file)).transpose()?;
-    let (switches, watched) = watch::channel(Switches::default());
-    let rig = Arc::new(Rig { surroundings, me, switches, disk: FaultDisk::new(), netem: Mutex::default() });
-    let (for_control, for_socket, for_clock) = (rig.clone(), rig.clone(), watched.clone());
+    let (switches, for_clock) = watch::channel(Switches::default());
+    let rig = Arc::new(Rig {
+        surroundings,
+        me,
+        switches,
+        disk: FaultDisk::new(),
+        netem: Mutex::default(),
+        network: OnceLock::new(),
+    });
+    let [for_control, for_socket, for_network, for_machine] = [(); 4].map(|()| rig.clone());
     control::listen(config_file, config.api.listen, move |switches| for_control.apply(switches))?;
     let clock = move || {
         let jump_ms = if for_clock.borrow().has(Action::ClockJump) { CLOCK_JUMP_MS } else { 0 };
@@ -84,11 +94,14 @@ pub fn run(config_file: &Path) -> Result<()> {
     };
     let environment = Environment {
         socket: Box::new(move |socket| for_socket.wrap(socket)),
+        network: Box::new(move |network| drop(for_network.network.set(network))),
         disk: rig.disk.clone(),
         clock: Arc::new(clock),
         ledger_gate: Some(rig),
         machine: Box::new(move |node, config, schedule| match &notes {
-            Some(notes) => Box::new(tap::Tap::new(node, config, schedule, watched.clone(), notes.clone())),
+            Some(notes) => {
+                Box::new(tap::Tap::new(Liar::new(node, config, schedule), for_machine.clone(), notes.clone()))
+            }
             None => Box::new(node),
         }),
     };
