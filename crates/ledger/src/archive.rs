@@ -8,8 +8,6 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    thread,
-    time::Instant,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,11 +18,10 @@ use tidewater_ledger_client::Head;
 use tidewater_rules::{Block, Hash, Position};
 use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode};
 
-use crate::{
-    frame,
-    pace::{CHUNK_BYTES, Pace},
-};
+use crate::frame;
 
+/// The most that a replica has in the disk's queue, and so what another program's sync can wait behind.
+const CHUNK_BYTES: usize = 256 << 10;
 /// A folder holds the files of this many blocks or epochs.
 const NUMBERS_PER_FOLDER: u64 = 4096;
 /// A folder holds the pieces that start in this many slots.
@@ -78,7 +75,8 @@ pub struct Archive {
     disk: Arc<dyn Disk>,
     dir: Arc<Path>,
     temporaries: Arc<AtomicU64>,
-    pace: Arc<Mutex<Pace>>,
+    /// Held while one chunk is written.
+    writing: Arc<Mutex<()>>,
     /// Keeps the folder locked until the last write has ended.
     _claim: Arc<dyn Send + Sync>,
 }
@@ -98,8 +96,7 @@ impl Archive {
         let temporary = dir.join("tmp");
         disk.create_dir(&temporary)?;
         disk.list(&temporary)?.iter().try_for_each(|name| disk.remove(&temporary.join(name)))?;
-        let pace = Arc::new(Mutex::new(Pace::new(Instant::now())));
-        Ok(Archive { disk, dir: dir.into(), temporaries: Arc::default(), pace, _claim: claim })
+        Ok(Archive { disk, dir: dir.into(), temporaries: Arc::default(), writing: Arc::default(), _claim: claim })
     }
 
     fn piece_folder(&self, folder: u64) -> PathBuf {
@@ -146,10 +143,7 @@ impl Archive {
             self.disk.create_dir(folder)?;
             let file = self.disk.open(&temporary, Mode::WriteDirect)?;
             for (chunk, offset) in blocks.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
-                if matches!(key, Key::Piece(_)) {
-                    let wait = self.pace.lock().book(Instant::now(), chunk.len());
-                    thread::sleep(wait);
-                }
+                let _turn = self.writing.lock();
                 file.write_at(offset, chunk)?;
             }
             file.sync()?;

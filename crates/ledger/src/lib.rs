@@ -9,7 +9,6 @@ mod frame;
 mod heal;
 mod lead;
 mod lookup;
-mod pace;
 mod peer;
 mod raft;
 mod replica;

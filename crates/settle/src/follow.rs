@@ -66,11 +66,13 @@ impl Tasks<'_> {
     /// Where to skip ahead to, if the node is far behind a settled log that ends in slot `tip`.
     async fn start(&self, tip: Slot) -> Result<Option<Arc<Certificate>>, Error> {
         let own = self.log.checkpoint().position();
-        if tip.saturating_sub(own.slot) <= self.shared.config.settings.max_catch_up_slots.max(START_SLOTS) {
+        let far = own.slot.saturating_add(self.shared.config.settings.max_catch_up_slots.max(START_SLOTS));
+        if tip <= far {
             return Ok(None);
         }
         let found = self.shared.client.checkpoint_before(tip - START_SLOTS + 1).await?;
-        Ok(found.map(|(_, checkpoint)| checkpoint).filter(|checkpoint| checkpoint.position() > own))
+        // If the chain stood still in between, little would be skipped, and the node keeps its log.
+        Ok(found.map(|(_, checkpoint)| checkpoint).filter(|checkpoint| checkpoint.position().slot + START_SLOTS > far))
     }
 
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.

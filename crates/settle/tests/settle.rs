@@ -142,7 +142,8 @@ async fn a_proof_outlasts_a_stopped_ledger_and_reaches_every_node() {
     cluster.stop(0).await;
     let offence = cluster.chain.offence(1);
     reporter.settler.report(offence.clone());
-    until(|| !reporter.settler.status().connected).await;
+    // Longer than a gateway waits before its first attempt.
+    tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
     cluster.start(0).await;
     until(|| !bystander.seen.lock().offences.is_empty()).await;
     assert_eq!(bystander.seen.lock().offences, [offence]);
