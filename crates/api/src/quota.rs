@@ -17,6 +17,9 @@ use crate::Limits;
 /// What a call that may touch the disk or the ledger, or check signatures, costs of a client's read rate.
 pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
 
+/// Anything larger leaves the last quarter of a limit free, so that bulk cannot shut out small transactions and answers.
+const LARGE_BYTES: u64 = 16 * 1024;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Resource {
     Connections,
@@ -50,7 +53,9 @@ impl Usage {
     }
 
     fn take(&self, resource: Resource, amount: u64) -> bool {
-        let within = |used: u64| used.checked_add(amount).filter(|sum| *sum <= self.limits[resource as usize]);
+        let whole = self.limits[resource as usize];
+        let limit = if amount > LARGE_BYTES { whole - whole / 4 } else { whole };
+        let within = |used: u64| used.checked_add(amount).filter(|sum| *sum <= limit);
         self.used[resource as usize].fetch_update(Relaxed, Relaxed, within).is_ok()
     }
 
@@ -275,6 +280,14 @@ mod tests {
         drop((first, second));
         assert_eq!(quotas.used(Resource::Connections), 0);
         assert_eq!([(); 3].map(|()| connect("::ffff:127.0.0.1")).iter().flatten().count(), 3);
+    }
+
+    #[test]
+    fn bulk_leaves_room_for_small_things() {
+        let quota = Quotas::new(Limits { buffer_bytes: 4 << 20, ..Limits::default() }).of([127, 0, 0, 1].into());
+        let bulk = [(); 4].map(|()| quota.lease(Resource::BufferBytes, 1 << 20));
+        assert_eq!(bulk.iter().flatten().count(), 3);
+        assert!(quota.lease(Resource::BufferBytes, 2_000).is_ok());
     }
 
     #[test]

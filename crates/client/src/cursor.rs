@@ -68,6 +68,14 @@ impl Cursor {
         self.expected
     }
 
+    /// Widens the overlap, unless the connection is known to share the delivered history. True if it did.
+    pub fn step_back(&mut self) -> bool {
+        if !self.anchored {
+            self.overlap = self.overlap.saturating_mul(16);
+        }
+        !self.anchored
+    }
+
     /// The node says that it starts again at `index`. Nothing is taken back until a page proves it.
     pub fn expect(&mut self, index: u64) -> Result<(), Invalid> {
         if !(self.floor()..=self.expected).contains(&index) {
@@ -89,8 +97,7 @@ impl Cursor {
                     self.anchored = true;
                     continue;
                 }
-                if !self.anchored {
-                    self.overlap = self.overlap.saturating_mul(8);
+                if self.step_back() {
                     return Ok(Step::Resubscribe);
                 }
                 if !self.is_outranked_by(&page.backing) {

@@ -4,3 +4,4 @@ mod devnet;
 mod harness;
 mod operators;
 mod restarts;
+mod users;
