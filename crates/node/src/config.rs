@@ -58,7 +58,6 @@ pub struct NetworkConfig {
     pub listen: SocketAddr,
     pub datagram_bytes: usize,
     pub max_strangers: usize,
-    pub serve_bytes_per_s: u64,
     pub relay_fanout: usize,
     pub seeds: Vec<Seed>,
 }
@@ -125,7 +124,6 @@ impl Default for NetworkConfig {
             listen: ([0, 0, 0, 0], 7400).into(),
             datagram_bytes: 1200,
             max_strangers: 1024,
-            serve_bytes_per_s: 200_000_000,
             relay_fanout: 3,
             seeds: Vec::new(),
         }
@@ -168,9 +166,9 @@ impl Config {
             Ok(())
         }
         const MOST: u64 = i64::MAX as u64;
+        ensure!(!self.name.is_empty(), "name is empty");
         within("network.datagram_bytes", self.network.datagram_bytes, tidewater_net::DATAGRAM_BYTES)?;
         within("network.max_strangers", self.network.max_strangers, 1..=100_000)?;
-        within("network.serve_bytes_per_s", self.network.serve_bytes_per_s, 1_000_000..=MOST)?;
         within("network.relay_fanout", self.network.relay_fanout, 1..=64)?;
         within("api.threads", self.api.threads, 1..=256)?;
         within("gateway.max_backlog_bytes", self.gateway.max_backlog_bytes, 1..=MOST)?;

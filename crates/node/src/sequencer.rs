@@ -123,7 +123,7 @@ fn start(
     let listener = shared.clone();
     writer.on_notice(move |notice| hear_store(&listener, notice));
 
-    let (answers, server) = (Answers::default(), Server::new(&shared, config.network.serve_bytes_per_s));
+    let (answers, server) = (Answers::default(), Server::new(&shared));
     let outlets = Outlets { writer, answers: answers.clone(), server, settler: settler.clone() };
     let max_backlog_bytes = config.gateway.max_backlog_bytes;
     let builder =

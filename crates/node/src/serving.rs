@@ -1,10 +1,6 @@
-//! Reads the log from the disk for peers that are catching up.
+//! Reads the log from the disk for peers that are catching up. The protocol limits how often.
 
-use std::{
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
 use tidewater_net::Class;
 use tidewater_protocol::Message;
@@ -28,20 +24,14 @@ pub struct Server {
 }
 
 impl Server {
-    /// Nodes that are not gateways get `stranger_bytes_per_s` between them.
-    pub fn new(shared: &Arc<Shared>, stranger_bytes_per_s: u64) -> Server {
-        let lane = |name, bytes_per_s: u64| {
-            let bounds = Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES };
-            let shared = shared.clone();
+    pub fn new(shared: &Arc<Shared>) -> Server {
+        let lane = |name| {
+            let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES }, shared.clone());
             Lane::new(Spec { name, threads: 1, bounds, batch_bytes: 0 }, move |requests| {
-                for (to, after) in requests {
-                    let started = Instant::now();
-                    let due = Duration::from_secs_f64(serve(&shared, to, after) as f64 / bytes_per_s as f64);
-                    thread::sleep(due.saturating_sub(started.elapsed()));
-                }
+                requests.into_iter().for_each(|(to, after)| serve(&shared, to, after));
             })
         };
-        let (gateways, strangers) = (lane("serve-gateways", u64::MAX), lane("serve-strangers", stranger_bytes_per_s));
+        let (gateways, strangers) = (lane("serve-gateways"), lane("serve-strangers"));
         Server { shared: shared.clone(), gateways, strangers }
     }
 
@@ -53,12 +43,10 @@ impl Server {
     }
 }
 
-/// Returns how many bytes it sent. A peer that gets nothing asks another, or the ledger.
-fn serve(shared: &Shared, to: PublicKey, after: Position) -> usize {
-    let Ok(segment) = shared.log.read_after(after, PAGE_BYTES) else { return 0 };
+/// A peer that gets nothing asks another, or the ledger.
+fn serve(shared: &Shared, to: PublicKey, after: Position) {
+    let Ok(segment) = shared.log.read_after(after, PAGE_BYTES) else { return };
     let message = wire::encode(&Message::Log(segment));
-    let bytes = message.len();
-    shared.metrics.served_bytes.inc_by(bytes as u64);
+    shared.metrics.served_bytes.inc_by(message.len() as u64);
     shared.network().send(&[to], Class::Bulk, message);
-    bytes
 }
