@@ -49,6 +49,8 @@ struct Route {
 struct Routes {
     by_session: FxHashMap<u32, Route>,
     last: u32,
+    /// How many sessions want signed notices.
+    wanting_signed: usize,
 }
 
 #[derive(Default)]
@@ -90,6 +92,11 @@ impl Answers {
             Output::Refused { ticket, refusal } => self.send(ticket, Reply::Refused(ticket as u32, refusal)),
             _ => {}
         }
+    }
+
+    /// Whether any session waits for `Signed`.
+    pub fn wants_signed(&self) -> bool {
+        self.routes.lock().unwrap().wanting_signed > 0
     }
 
     /// Keeps an event for the status.
@@ -136,6 +143,7 @@ impl Answers {
         let mut candidates = (1..).map(|step| routes.last.wrapping_add(step));
         let number = candidates.find(|n| !routes.by_session.contains_key(n)).expect("sessions are limited");
         routes.last = number;
+        routes.wanting_signed += usize::from(wants_signed);
         routes.by_session.insert(number, Route { replies: sender, wants_signed });
         Session { routes: self.routes.clone(), number, replies }
     }
@@ -156,6 +164,8 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.routes.lock().unwrap().by_session.remove(&self.number);
+        let routes = &mut *self.routes.lock().unwrap();
+        let wanted_signed = routes.by_session.remove(&self.number).is_some_and(|route| route.wants_signed);
+        routes.wanting_signed -= usize::from(wanted_signed);
     }
 }

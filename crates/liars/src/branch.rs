@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_protocol::Message;
+use tidewater_protocol::{Message, Origin};
 use tidewater_rules::{Entries, Fragment, Header, Opening, SignedHeader, Transaction};
 
 use crate::stage::Stage;
@@ -63,13 +63,13 @@ impl Branch {
                 }
                 Some(Message::Propose { fragment: self.shadows.get(&sequence)?.clone(), origins: origins.clone() })
             }
-            Message::Placed { header, ids, received, .. } => {
+            Message::Placed { header, ids, taken, .. } => {
                 let shadow = self.shadows.get(&header.sequence)?;
                 let all = shadow.entries().ids();
                 let first = all.iter().position(|id| [ids.first(), ids.last()].contains(&Some(id)))?;
-                let run = first..first + ids.len();
-                let (ids, path) = (all.get(run.clone())?.to_vec(), shadow.tree().path(run));
-                Some(Message::Placed { header: *shadow.header(), first: first as u32, ids, path, received: *received })
+                let origin =
+                    Origin { gateway: 0, first: first as u32, count: ids.len() as u32, taken: *taken, collector: 0 };
+                Message::placed(shadow, &origin, Vec::new())
             }
             _ => None,
         }

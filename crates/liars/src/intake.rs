@@ -98,12 +98,12 @@ impl Intake {
             Message::Log(segment) => {
                 self.count(stage, segment.fragments.iter().flat_map(|fragment| senders(fragment.entries())));
             }
-            &Message::Forward { slot, stream, from, to, ref entries } => {
+            &Message::Forward { slot, stream, from, to, ref entries, signed } => {
                 self.count(stage, senders(entries));
                 let passed: Vec<_> = entries.transactions().filter(|transaction| self.passes(transaction)).collect();
                 if passed.len() < entries.len() {
                     stage.report(Lie::Censor, slot, Vec::new());
-                    let message = Message::Forward { slot, stream, from, to, entries: passed.iter().collect() };
+                    let message = Message::Forward { slot, stream, from, to, entries: passed.iter().collect(), signed };
                     let checked = check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), message)]);
                     return checked.into_iter().flatten().next().map(Input::Message);
                 }

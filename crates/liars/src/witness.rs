@@ -20,7 +20,10 @@ impl Witness {
             return;
         }
         match message {
-            Message::Propose { fragment, origins } => self.vote(stage, VoteKind::Receipt, fragment.id(), origins),
+            Message::Propose { fragment, origins } => {
+                let collectors: Vec<GatewayId> = origins.iter().map(|origin| origin.collector).collect();
+                self.vote(stage, VoteKind::Receipt, fragment.id(), &collectors);
+            }
             // Another witness's receipt is all that it needs to know of a branch that it was not shown.
             Message::Vote(vote) if vote.kind == VoteKind::Receipt => self.vote(stage, vote.kind, vote.fragment, &[]),
             Message::Certified { certificate, vote: true } => {

@@ -185,6 +185,9 @@ impl Turns for Driver {
             self.backlog_at = started.micros + BACKLOG_MICROS;
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
         }
+        if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
+            self.machine.handle(started, Input::WantSigned(self.outlets.answers.wants_signed()));
+        }
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();
         for output in self.machine.poll(now) {

@@ -33,10 +33,13 @@ pub struct Config {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Input {
     Message(Checked),
     /// Transactions whose chain and signature have been checked, in the order in which they must be ordered.
     Submit(Vec<(Ticket, Transaction)>),
+    /// Whether any client waits for [`Output::Signed`], which costs the leader a message for each fragment.
+    WantSigned(bool),
     /// Every record before the [`Output::Sync`] with this number, and so before all earlier ones, is on disk.
     Synced(u64),
     /// A newer schedule. It must keep the epochs from the last final slot on.
@@ -158,8 +161,8 @@ pub enum Event {
     Diverged {
         position: Position,
     },
-    /// How long one step took: `queue` (submitted to forwarded), `order` (forwarded to signed), `save` (signed to
-    /// saved), each for the oldest transaction of a group; `sync` for the disk.
+    /// How long one step took: `queue` (submitted to forwarded), `trip` (forwarded to saved), each
+    /// for the oldest transaction of a group; `save` (signed to saved, at the leader); `sync` for the disk.
     Stage {
         stage: &'static str,
         micros: u64,

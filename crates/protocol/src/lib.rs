@@ -15,5 +15,5 @@ mod repair;
 mod watch;
 
 pub use io::{Config, Delivery, Event, Input, Machine, Now, Output, Status, Ticket};
-pub use message::{Checked, Message, Presence, check};
+pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     ArmVote, Batch, Certificate, Entries, Fragment, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES, MAX_GATEWAYS,
-    Offence, Position, PublicKey, Schedule, Segment, SignedHeader, SignedSeal, Slot, Verify, Vote,
+    Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
 };
 
 /// The most headers in one [`Message::Headers`].
@@ -36,28 +36,45 @@ impl Presence {
     }
 }
 
+/// One gateway's transactions in a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    pub gateway: GatewayId,
+    /// The offset of the first in the fragment.
+    pub first: u32,
+    pub count: u32,
+    /// How far the leader has taken the gateway's stream.
+    pub taken: u64,
+    /// The leader or witness that gathers the receipts for it.
+    pub collector: GatewayId,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Gateway to leader: the part of its stream for `slot` from offset `from` up to `to`.
+    /// Gateway to leader: the part of its stream for `slot` from offset `from` up to `to`. With `signed`, it wants
+    /// to hear of positions as soon as they are signed.
     Forward {
         slot: Slot,
         stream: u64,
         from: u64,
         to: u64,
         entries: Entries,
+        signed: bool,
     },
-    /// Leader to gateway: the fragment has these ids from offset `first`, and its stream has arrived up to `received`.
+    /// Leader or collector to gateway: the fragment has these ids from offset `first`, and the gateway's stream has been
+    /// taken up to `taken`. A collector adds the receipts.
     Placed {
         header: SignedHeader,
         first: u32,
         ids: Vec<Hash>,
         path: Vec<Hash>,
-        received: u64,
+        taken: u64,
+        receipts: Vec<(GatewayId, Signature)>,
     },
-    /// Leader to witnesses, who send their receipts to `origins` too.
+    /// Leader to witnesses, who send their receipts to the origins' collectors too.
     Propose {
         fragment: Arc<Fragment>,
-        origins: Vec<GatewayId>,
+        origins: Vec<Origin>,
     },
     /// A receipt or a checkpoint vote.
     Vote(Vote),
@@ -95,6 +112,30 @@ pub enum Message {
     Offence(Arc<Offence>),
 }
 
+impl Message {
+    /// Tells `origin` where its transactions are. `None` if they are not within the fragment.
+    pub fn placed(fragment: &Fragment, origin: &Origin, receipts: Vec<(GatewayId, Signature)>) -> Option<Message> {
+        let Origin { first, count, taken, .. } = *origin;
+        let run = first as usize..first as usize + count as usize;
+        let ids = fragment.entries().ids().get(run.clone()).filter(|ids| !ids.is_empty())?.to_vec();
+        Some(Message::Placed {
+            header: *fragment.header(),
+            first,
+            ids,
+            path: fragment.tree().path(run),
+            taken,
+            receipts,
+        })
+    }
+
+    /// The certificate in a collector's [`Message::Placed`].
+    pub fn placed_certificate(&self) -> Option<Arc<Certificate>> {
+        let Message::Placed { header, receipts, .. } = self else { return None };
+        let certificate = || Certificate { kind: VoteKind::Receipt, header: *header, signatures: receipts.clone() };
+        (!receipts.is_empty()).then(|| Arc::new(certificate()))
+    }
+}
+
 impl Verify for Message {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         let bounded = |fits: bool| if fits { Ok(()) } else { Err(Invalid::Malformed("the message is too large")) };
@@ -103,7 +144,10 @@ impl Verify for Message {
                 bounded(entries.bytes().len() <= MAX_FRAGMENT_BYTES)?;
                 entries.collect(schedule.chain(), batch)
             }
-            Message::Placed { header, .. } => header.collect(schedule, batch),
+            Message::Placed { header, .. } => match self.placed_certificate() {
+                Some(certificate) => certificate.collect(schedule, batch),
+                None => header.collect(schedule, batch),
+            },
             Message::Propose { fragment, origins } => {
                 bounded(origins.len() <= MAX_GATEWAYS)?;
                 fragment.header().collect(schedule, batch)

@@ -27,7 +27,6 @@ const RESUME_WITHIN: u64 = 10 * SECOND;
 const SETTLE_WITHIN: u64 = 30 * SECOND;
 const ROUND: u64 = SECOND / 4;
 
-#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Happening {
     /// From, to, and what.
     Message(usize, usize, Message),

@@ -29,6 +29,8 @@ pub(super) struct Candidate {
     /// The highest slot that a quorum has armed.
     armed: Slot,
     opened: Slot,
+    /// The last closing that a leader has sent.
+    pub closing: Option<Header>,
     /// Reported tips that have not arrived, and since when they are wanted.
     wanted: BTreeMap<Hash, u64>,
     pub waiting_for: Option<String>,
@@ -70,15 +72,24 @@ impl Candidate {
         }
         let votes: Vec<ArmVote> = self.votes.values().filter(|vote| vote.slot == slot).copied().collect();
         let (parent, opening, event) =
-            self.hand_over(base, slot, &votes).or_else(|| self.take_over(base, seen, voter, slot, votes))?;
+            self.hand_over(base, voter, slot, &votes).or_else(|| self.take_over(base, seen, voter, slot, votes))?;
         self.opened = slot;
         base.ctx.event(event);
         Some((slot, parent, opening))
     }
 
-    fn hand_over(&mut self, base: &mut Base, slot: Slot, votes: &[ArmVote]) -> Option<(Header, Opening, Event)> {
+    fn hand_over(
+        &mut self,
+        base: &mut Base,
+        voter: &Voter,
+        slot: Slot,
+        votes: &[ArmVote],
+    ) -> Option<(Header, Opening, Event)> {
         let Base { ctx, chain, repair, .. } = base;
-        let last = chain.best.header.header;
+        // It need not wait for the closing's receipts, unless seals may have stopped them.
+        let unsaved = self.closing.filter(|closing| closing.slot == chain.running() && voter.votes.sealed < slot);
+        let last =
+            unsaved.filter(|closing| closing.position() > chain.best.position()).unwrap_or(chain.best.header.header);
         // The votes are tried on the last saved fragment as if it were the closing.
         let opening = Opening { votes: votes.to_vec(), basis: Basis::Closing(Header { closing: true, ..last }) };
         if !last.closing {

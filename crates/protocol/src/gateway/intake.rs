@@ -13,6 +13,7 @@ const PIECE_OVERHEAD: usize = 64;
 struct Stream {
     /// Changes when the gateway restarts.
     id: u64,
+    wants_signed: bool,
     /// The offset up to which the stream is whole.
     received: u64,
     /// Pieces in order, each with the offset of its end.
@@ -32,6 +33,7 @@ pub(super) struct Share {
     pub pieces: Vec<Entries>,
     /// The offset in its stream after the last piece.
     pub end: u64,
+    pub wants_signed: bool,
 }
 
 #[derive(Default)]
@@ -42,7 +44,15 @@ pub(super) struct Intake {
 }
 
 impl Intake {
-    pub fn add(&mut self, origin: GatewayId, slot: Slot, id: u64, from: u64, to: u64, entries: Entries) {
+    pub fn add(
+        &mut self,
+        origin: GatewayId,
+        slot: Slot,
+        id: u64,
+        (from, to): (u64, u64),
+        entries: Entries,
+        signed: bool,
+    ) {
         // A gateway streams to the running slot and to the next, and this node can lead both.
         let open: Vec<_> = self.streams.range((origin, 0)..=(origin, Slot::MAX)).map(|(key, _)| *key).collect();
         if open.len() >= 2 && !open.contains(&(origin, slot)) {
@@ -52,6 +62,7 @@ impl Intake {
         if stream.id != id {
             *stream = Stream { id, ..Stream::default() };
         }
+        stream.wants_signed = signed;
         if from <= stream.received && stream.bytes > WINDOW_BYTES {
             stream.bytes -= std::mem::take(&mut stream.early).values().map(|(_, entries)| cost(entries)).sum::<usize>();
         }
@@ -81,7 +92,7 @@ impl Intake {
     pub fn take(&mut self, slot: Slot, mut budget: usize) -> Vec<Share> {
         let ready = self.streams.iter_mut().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());
         let share = |((origin, _), stream): (&(GatewayId, Slot), _)| {
-            (Share { origin: *origin, pieces: Vec::new(), end: 0 }, stream)
+            (Share { origin: *origin, pieces: Vec::new(), end: 0, wants_signed: false }, stream)
         };
         let mut streams: Vec<(Share, &mut Stream)> = ready.map(share).collect();
         let first = streams.partition_point(|(share, _)| share.origin < self.turn);
@@ -95,7 +106,7 @@ impl Intake {
                     budget -= entries.bytes().len();
                     stream.bytes -= cost(&entries);
                     share.pieces.push(entries);
-                    (share.end, took) = (end, true);
+                    (share.end, share.wants_signed, took) = (end, stream.wants_signed, true);
                 }
             }
         }

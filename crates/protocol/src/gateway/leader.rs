@@ -8,9 +8,9 @@ use tidewater_rules::{
     Transaction,
 };
 
-use super::{intake::Intake, seen::Seen, tally::Tally};
+use super::{collector::Routes, intake::Intake, seen::Seen, tally::Tally};
 use crate::{
-    Delivery, Message, Output,
+    Delivery, Message, Origin, Output,
     chain::Chain,
     context::{Context, Every, MS},
     node::Base,
@@ -34,13 +34,14 @@ const TAIL_BYTES: usize = 512 * 1024;
 
 struct Unsaved {
     fragment: Arc<Fragment>,
-    origins: Vec<GatewayId>,
+    origins: Vec<Origin>,
     signed_at: u64,
 }
 
 pub(super) struct Leader {
     pub slot: Slot,
     duty: Duty,
+    pub routes: Routes,
     tip: Header,
     /// Goes into the first fragment.
     opening: Option<Opening>,
@@ -82,6 +83,7 @@ impl Leader {
         Leader {
             slot,
             duty,
+            routes: Routes::new(ctx, duty),
             tip: parent,
             opening: Some(opening),
             successor: None,
@@ -117,6 +119,7 @@ impl Leader {
         while let Some(done) = self.unsaved.pop_front_if(|first| first.fragment.id().position <= saved) {
             // An opening also waits for the handoff, which says nothing about the slot.
             if done.fragment.header().sequence > 0 {
+                ctx.stage("save", done.signed_at);
                 self.save_time = (7 * self.save_time + ctx.since(done.signed_at)) / 8;
             }
         }
@@ -155,7 +158,8 @@ impl Leader {
     ) {
         let Base { ctx, chain, .. } = base;
         seen.move_to(chain, &self.tip.hash());
-        let (mut chosen, mut ids, mut runs) = (Vec::<Transaction>::new(), HashSet::default(), Vec::new());
+        let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
+        let (mut origins, mut want_signed) = (Vec::new(), Vec::new());
         for share in intake.map(|intake| intake.take(self.slot, MAX_FRAGMENT_BYTES)).unwrap_or_default() {
             let start = chosen.len();
             chosen.extend(share.pieces.iter().flat_map(|piece| piece.transactions()).filter(|transaction| {
@@ -163,23 +167,25 @@ impl Leader {
                 fields.is_valid_in(self.slot) && seen.index_of(&id, fields.expiry()).is_none() && ids.insert(id)
             }));
             if chosen.len() > start {
-                runs.push((share.origin, start..chosen.len(), share.end));
+                let (gateway, first, count) = (share.origin, start as u32, (chosen.len() - start) as u32);
+                let collector = self.routes.collector(ctx, gateway, self.save_time);
+                origins.push(Origin { gateway, first, count, taken: share.end, collector });
+                want_signed.push(share.wants_signed);
             }
         }
         let opening = self.opening.take().map(|opening| (self.slot, opening));
         let entries = chosen.iter().collect();
         let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing));
-        let (header, origins) = (*fragment.header(), runs.iter().map(|(origin, ..)| *origin).collect::<Vec<_>>());
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         ctx.send(to.into_iter().chain([self.duty.leader]), Delivery::Urgent, propose);
-        for (origin, run, received) in runs {
-            let (first, ids) = (run.start as u32, fragment.entries().ids()[run.clone()].to_vec());
-            let placed = Message::Placed { header, first, ids, path: fragment.tree().path(run), received };
-            ctx.send([origin], Delivery::Urgent, placed);
+        for (origin, _) in origins.iter().zip(want_signed).filter(|(_, wanted)| *wanted) {
+            if let Some(placed) = Message::placed(&fragment, origin, Vec::new()) {
+                ctx.send([origin.gateway], Delivery::Urgent, placed);
+            }
         }
         chain.insert(ctx, fragment.clone(), false);
         chain.store(ctx, &fragment.id().hash);
-        (self.tip, self.cut_at) = (header.header, ctx.now);
+        (self.tip, self.cut_at) = (fragment.header().header, ctx.now);
         self.unsaved.push_back(Unsaved { fragment, origins, signed_at: ctx.now });
     }
 

@@ -1,6 +1,7 @@
 //! A gateway: routes messages and timers to the parts that admit, lead, witness and vote.
 
 mod candidate;
+mod collector;
 mod intake;
 mod leader;
 mod outbox;
@@ -21,6 +22,7 @@ use tidewater_rules::{
 
 use self::{
     candidate::Candidate,
+    collector::Collector,
     intake::Intake,
     leader::Leader,
     outbox::Outbox,
@@ -61,6 +63,7 @@ pub(crate) struct Gateway {
     tally: Tally,
     seen: Seen,
     witness: Witness,
+    collector: Collector,
     candidate: Candidate,
     intake: Intake,
     leader: Option<Leader>,
@@ -89,6 +92,7 @@ impl Gateway {
             tally: Tally::default(),
             seen: Seen::default(),
             witness: Witness::new(witnessed),
+            collector: Collector::default(),
             candidate: Candidate::default(),
             intake: Intake::default(),
             leader: None,
@@ -140,6 +144,7 @@ impl Gateway {
                 self.seen.add(&fragment);
                 self.seen.forget_before(fragment.header().slot);
             }
+            (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::SignOff(slot), Standing::Voting(voter)) => voter.sign_off(&mut base.ctx, slot.saturating_add(1)),
@@ -204,23 +209,33 @@ impl Gateway {
         let Some(from) = ctx.schedule.id_of(from).filter(|_| ctx.me.is_some()) else { return self.follow_chain(base) };
         let mut certificate = None;
         match message {
-            Message::Forward { slot, stream, from: start, to, entries }
+            Message::Forward { slot, stream, from: start, to, entries, signed }
                 if slot >= chain.running() && ctx.leads(slot) =>
             {
-                self.intake.add(from, slot, stream, start, to, entries);
+                self.intake.add(from, slot, stream, (start, to), entries, signed);
             }
-            Message::Placed { header, first, ids, path, received } if ctx.leader(header.slot) == Some(from) => {
-                self.outbox.placed(ctx, header, first, ids, &path, received);
-                certificate = self.tally.header(&ctx.schedule, &header);
+            Message::Placed { header, .. } if ctx.duty(header.slot).is_some_and(|duty| duty.involves(from)) => {
+                let receipts = message.placed_certificate();
+                self.outbox.placed(ctx, &message, receipts.clone());
+                receipts.into_iter().for_each(|receipts| chain.certify(ctx, receipts));
             }
             Message::Propose { fragment, origins } if ctx.leader(fragment.header().slot) == Some(from) => {
-                certificate = self.tally.header(&ctx.schedule, fragment.header());
-                self.stirred |= fragment.header().closing;
-                self.witness.propose(ctx, fragment.id(), origins);
+                let header = fragment.header();
+                certificate = self.tally.header(&ctx.schedule, header);
+                if header.closing {
+                    (self.candidate.closing, self.stirred) = (Some(header.header), true);
+                }
+                if let Some(own) = origins.iter().find(|origin| Some(origin.gateway) == ctx.me) {
+                    self.outbox.taken(ctx, header.slot, own.taken);
+                }
+                self.witness.propose(ctx, fragment.id(), &origins);
+                self.collector.propose(ctx, fragment, origins);
             }
-            Message::Vote(vote) => certificate = self.tally.vote(&ctx.schedule, &vote),
+            Message::Vote(vote) => {
+                self.leader.iter_mut().for_each(|leader| leader.routes.hear(ctx, &vote));
+                certificate = self.tally.vote(&ctx.schedule, &vote);
+            }
             Message::Certified { certificate, vote } => {
-                self.outbox.certified(ctx, &certificate);
                 if let Standing::Voting(voter) = &mut self.standing
                     && vote
                     && ctx.leader(certificate.header.slot) == Some(from)
@@ -270,7 +285,7 @@ impl Gateway {
             ctx.send_keys(ctx.keys(self.roster.audience.iter().copied()), Delivery::Urgent, message);
         }
         self.stirred |= certificate.header.closing;
-        self.outbox.certified(ctx, &certificate);
+        self.collector.certified(ctx, &certificate);
         chain.certify(ctx, certificate);
     }
 
@@ -297,6 +312,7 @@ impl Gateway {
                 Change::Final(fragments) => {
                     self.seen.finalize(&fragments);
                     self.witness.finalize(&fragments);
+                    self.collector.forget_through(chain.root());
                     lost.extend(self.outbox.finalize(ctx, &fragments));
                     if fragments.iter().any(|fragment| fragment.opening().is_some()) {
                         self.roster.follow_schedule(ctx, chain.root().position.slot);

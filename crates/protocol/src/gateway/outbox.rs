@@ -9,9 +9,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tidewater_rules::{
-    Certificate, Fragment, FragmentId, Hash, PublicKey, Refusal, SignedHeader, Slot, Transaction, merkle::Tree,
-};
+use tidewater_rules::{Certificate, Fragment, FragmentId, Hash, PublicKey, Refusal, Slot, Transaction, merkle::Tree};
 
 use crate::{
     Delivery, Message, Output, Ticket,
@@ -55,17 +53,10 @@ struct Stream {
     resends: u32,
 }
 
-/// Where a leader has put some of this gateway's transactions.
-struct Placement {
-    first: u32,
-    ids: Vec<Hash>,
-    tree: Arc<Tree>,
-    at: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Outbox {
     stream_id: u64,
+    pub wants_signed: bool,
     queue: VecDeque<Item>,
     /// The offsets of the first item, and of the first one that is waiting.
     front: u64,
@@ -75,7 +66,7 @@ pub(super) struct Outbox {
     waiting_bytes: usize,
     by_sender: HashMap<PublicKey, u32>,
     streams: BTreeMap<Slot, Stream>,
-    placements: BTreeMap<FragmentId, Placement>,
+
     /// When a transaction was last saved, or the first began to wait.
     progress_at: u64,
     /// Moving averages of the time from forwarded, and from submitted, to saved.
@@ -87,7 +78,7 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(stream_id: u64) -> Outbox {
-        Outbox { stream_id, ..Outbox::default() }
+        Outbox { stream_id, save_time: 16 * MS, ..Outbox::default() }
     }
 
     pub fn waiting(&self) -> usize {
@@ -172,13 +163,14 @@ impl Outbox {
     }
 
     /// Marks those of `ids` that are waiting as saved in `fragment`, and gives their tickets with their offsets in it.
-    fn save(&mut self, ctx: &Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Vec<(Ticket, u32)> {
+    fn save(&mut self, ctx: &mut Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Vec<(Ticket, u32)> {
         let (mut tickets, mut measured) = (Vec::new(), false);
         for (id, place) in ids.iter().zip(first..) {
             let Some(offset) = self.waiting.get(id).copied() else { continue };
             if !std::mem::replace(&mut measured, true) {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(500 * MS)) / 8;
+                ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.wait_time = (3 * self.wait_time + ctx.since(submitted_at)) / 4;
                 self.progress_at = ctx.now;
             }
@@ -187,56 +179,35 @@ impl Outbox {
         tickets
     }
 
-    pub fn placed(
-        &mut self,
-        ctx: &mut Context,
-        header: SignedHeader,
-        first: u32,
-        ids: Vec<Hash>,
-        path: &[Hash],
-        taken: u64,
-    ) {
-        if let Some(stream) = self.streams.get_mut(&header.slot).filter(|s| taken > s.taken && taken <= s.sent) {
-            (stream.taken, stream.progress_at, stream.resends) = (taken, ctx.now, 0);
-        }
-        let tree = Tree::from_run(header.count as usize, first as usize, &ids, path);
+    /// The quick way to an answer: a fragment of which only this gateway's part is known, with or without receipts.
+    pub fn placed(&mut self, ctx: &mut Context, message: &Message, certificate: Option<Arc<Certificate>>) {
+        let Message::Placed { header, first, ids, path, taken, .. } = message else { return };
+        self.taken(ctx, header.slot, *taken);
+        let tree = Tree::from_run(header.count as usize, *first as usize, ids, path);
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
-        let (mut tickets, mut oldest) = (Vec::new(), None);
-        for (id, place) in ids.iter().zip(first..) {
-            let Some(item) = self.waiting.get(id).map(|offset| &self.queue[(offset - self.front) as usize]) else {
-                continue;
-            };
-            oldest.get_or_insert(item.forwarded_at.max(item.submitted_at));
-            if let State::Waiting { ticket, repeats } = &item.state {
+        if let Some(certificate) = certificate {
+            let tickets = self.save(ctx, header.id(), *first, ids);
+            return ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Saved { tickets, certificate, tree }));
+        }
+        let mut tickets = Vec::new();
+        for (offset, place) in ids.iter().zip(*first..).filter_map(|(id, place)| Some((self.waiting.get(id)?, place))) {
+            if let State::Waiting { ticket, repeats } = &self.queue[(offset - self.front) as usize].state {
                 tickets.extend(ticket.iter().chain(repeats).map(|ticket| (*ticket, place)));
             }
         }
-        let Some(oldest) = oldest else { return };
-        ctx.stage("order", oldest);
-        ctx.outputs.push(Output::Signed { tickets, header, tree: tree.clone() });
-        self.placements.insert(header.id(), Placement { first, ids, tree, at: ctx.now });
-        if self.placements.len() > 256 {
-            self.placements.pop_first();
-        }
+        ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Signed { tickets, header: *header, tree }));
     }
 
-    /// The quick way to an answer: receipts for a fragment of which only this gateway's part is known.
-    pub fn certified(&mut self, ctx: &mut Context, certificate: &Arc<Certificate>) {
-        let id = certificate.header.id();
-        let Some(Placement { first, ids, tree, at }) = self.placements.remove(&id) else { return };
-        ctx.stage("save", at);
-        let tickets = self.save(ctx, id, first, &ids);
-        if !tickets.is_empty() {
-            ctx.outputs.push(Output::Saved { tickets, certificate: certificate.clone(), tree });
+    /// The leader of `slot` has taken the stream up to this offset.
+    pub fn taken(&mut self, ctx: &Context, slot: Slot, taken: u64) {
+        if let Some(stream) = self.streams.get_mut(&slot).filter(|stream| taken > stream.taken && taken <= stream.sent)
+        {
+            (stream.taken, stream.progress_at, stream.resends) = (taken, ctx.now, 0);
         }
     }
 
     /// The sure way: the log itself, which also shows repeats sent elsewhere and tails adopted in a takeover.
     pub fn logged(&mut self, ctx: &mut Context, fragment: &Fragment, certificate: Option<Arc<Certificate>>) {
-        if let Some(certificate) = &certificate {
-            self.certified(ctx, certificate);
-        }
-        self.placements.remove(&fragment.id());
         if self.waiting.is_empty() {
             return;
         }
@@ -280,7 +251,7 @@ impl Outbox {
         while self.queue.pop_front_if(|first| matches!(first.state, State::Done)).is_some() {
             self.front += 1;
         }
-        self.placements.retain(|id, _| id.position > root);
+
         lost
     }
 
@@ -338,7 +309,7 @@ impl Outbox {
         ctx.send(
             ctx.leader(slot),
             Delivery::Urgent,
-            Message::Forward { slot, stream: self.stream_id, from, to, entries },
+            Message::Forward { slot, stream: self.stream_id, from, to, entries, signed: self.wants_signed },
         );
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);

@@ -15,13 +15,15 @@ use super::{
     voter::Voter,
 };
 use crate::{
-    Event, Message,
+    Event, Message, Origin,
     chain::Chain,
     context::{Context, Deferred},
     node::Base,
 };
 
 const MAX_PROPOSALS_PER_SLOT: usize = 256;
+/// The receipt for one fragment in this many goes to all witnesses, so that they learn what is saved without the leader.
+const SHARE_EVERY: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Witness {
@@ -29,7 +31,7 @@ pub(super) struct Witness {
     pub receipts: BTreeMap<Slot, FragmentId>,
     /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them.
     lost: BTreeSet<Slot>,
-    /// By slot and sequence number, the fragments that await a receipt, and the gateways whose users are in them.
+    /// By slot and sequence number, the fragments that await a receipt, and the collectors that want it.
     proposals: BTreeMap<Slot, BTreeMap<u32, (FragmentId, Vec<GatewayId>)>>,
 }
 
@@ -38,11 +40,12 @@ impl Witness {
         Witness { receipts: witnessed.into_iter().map(|id| (id.position.slot, id)).collect(), ..Witness::default() }
     }
 
-    pub fn propose(&mut self, ctx: &Context, id: FragmentId, origins: Vec<GatewayId>) {
+    pub fn propose(&mut self, ctx: &Context, id: FragmentId, origins: &[Origin]) {
         let Position { slot, sequence } = id.position;
-        if ctx.duty(slot).zip(ctx.me).is_some_and(|(duty, me)| duty.witnesses.contains(&me)) {
+        if let Some((duty, _)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.witnesses.contains(me)) {
+            let collects = |id: &GatewayId| origins.iter().any(|origin| origin.collector == *id);
             let proposals = self.proposals.entry(slot).or_default();
-            proposals.entry(sequence).or_insert((id, origins));
+            proposals.entry(sequence).or_insert((id, duty.witnesses.into_iter().filter(collects).collect()));
             if proposals.len() > MAX_PROPOSALS_PER_SLOT {
                 proposals.pop_first();
             }
@@ -129,9 +132,12 @@ impl Witness {
             self.receipts.insert(slot, id);
         }
         to.push(duty.leader);
-        to.extend(duty.witnesses);
-        if chain.connected(&id.hash).is_some_and(|header| header.closing) {
-            to.extend(audience);
+        match chain.connected(&id.hash) {
+            Some(header) if header.closing => to.extend(audience),
+            Some(header) if header.count == 0 || header.sequence.is_multiple_of(SHARE_EVERY) => {
+                to.extend(duty.witnesses)
+            }
+            _ => {}
         }
         let vote = Vote::sign(ctx.schedule.chain(), &ctx.key, me, VoteKind::Receipt, id);
         ctx.after_sync(Deferred::Send(to, Message::Vote(vote)));
