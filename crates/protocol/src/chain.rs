@@ -39,6 +39,7 @@ pub(crate) struct Chain {
     pub checkpoint: Arc<Certificate>,
     /// The highest certificate whose chain is all here: the end of the log.
     pub held: Arc<Certificate>,
+    pub held_id: FragmentId,
     /// The highest certificate heard of.
     pub best: Arc<Certificate>,
     /// When `best` last rose.
@@ -63,6 +64,7 @@ impl Chain {
         Chain {
             root: checkpoint.header.id(),
             held: checkpoint.clone(),
+            held_id: checkpoint.header.id(),
             best: checkpoint.clone(),
             checkpoint,
             progress_at: now,
@@ -230,7 +232,7 @@ impl Chain {
         }
         if id.position > self.held.position() {
             self.move_log(ctx, &id.hash);
-            self.held = certificate.clone();
+            (self.held, self.held_id) = (certificate.clone(), id);
         }
         match (self.place_in_log(&id), certificate.kind) {
             (None, VoteKind::Receipt) => {}

@@ -110,6 +110,12 @@ pub enum Message {
     /// Recent headers, to be compared with the receiver's.
     Headers(Vec<SignedHeader>),
     Offence(Arc<Offence>),
+    /// Leader to gateway, in answer to an empty [`Message::Forward`]: this part of its stream has not arrived.
+    Gap {
+        slot: Slot,
+        from: u64,
+        to: u64,
+    },
 }
 
 impl Message {
@@ -163,7 +169,11 @@ impl Verify for Message {
                 headers.iter().try_for_each(|header| header.collect(schedule, batch))
             }
             Message::Offence(offence) => offence.collect(schedule, batch),
-            Message::Presence(_) | Message::Armed { .. } | Message::Fetch { .. } | Message::Restarted { .. } => Ok(()),
+            Message::Gap { .. }
+            | Message::Presence(_)
+            | Message::Armed { .. }
+            | Message::Fetch { .. }
+            | Message::Restarted { .. } => Ok(()),
         }
     }
 }

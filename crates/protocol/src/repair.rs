@@ -56,6 +56,8 @@ pub(crate) struct Repair {
     resume: Option<Position>,
     /// A saved fragment that has not arrived, and since when it is known.
     awaited: Option<(Position, u64)>,
+    /// The end of the log, and since when it has stood there.
+    held: (Position, u64),
     /// When the bytes served so far will have been paid for.
     served_until: [u64; 2],
 }
@@ -82,7 +84,13 @@ impl Repair {
         let (held, best) = (chain.held.position(), chain.best.position());
         self.awaited =
             self.awaited.filter(|(position, _)| *position > held).or((best > held).then_some((best, ctx.now)));
-        if self.lag(ctx) > RELAY_WAIT || ctx.since(chain.progress_at) > SILENCE {
+        // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
+        if held != self.held.0 {
+            self.held = (held, ctx.now);
+        }
+        let stuck = self.lag(ctx).min(ctx.since(self.held.1)) > RELAY_WAIT;
+        let catching_up = self.lag(ctx) > RELAY_WAIT && (self.resume.is_some() || self.lag(ctx) > 5 * RELAY_WAIT);
+        if stuck || catching_up || ctx.since(chain.progress_at) > SILENCE {
             let want = Want { sources: Vec::new(), next_at: ctx.now, tries: 0, renewed_at: 0 };
             let want = self.wants.entry(None).or_insert(want);
             want.renewed_at = ctx.now;
@@ -94,7 +102,7 @@ impl Repair {
         self.wants
             .retain(|tip, want| is_open(tip) && ctx.since(want.renewed_at) < if tip.is_some() { 30 * MS } else { 1 });
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
-            want.next_at = ctx.now + (RETRY << (want.tries / 2).min(3));
+            want.next_at = ctx.now + (RETRY << (want.tries / 2 + u32::from(tip.is_none())).min(3));
             want.tries += 1;
             let Some(source) = ctx.pick(&want.sources) else { continue };
             let tip = tip.or((best > held).then(|| chain.best.header.hash())).and_then(|tip| chain.missing(&tip));

@@ -8,6 +8,7 @@ use super::outbox::WINDOW_BYTES;
 
 /// Charged for each piece, so that empty ones fill a queue too.
 const PIECE_OVERHEAD: usize = 64;
+const MAX_GAPS: usize = 8;
 
 #[derive(Default)]
 struct Stream {
@@ -78,6 +79,21 @@ impl Intake {
             stream.received = stream.received.max(to);
             stream.queue.push_back((stream.received, entries));
         }
+    }
+
+    /// The first parts of a stream below `sent` that have not arrived.
+    pub fn gaps(&self, origin: GatewayId, slot: Slot, id: u64, sent: u64) -> Vec<(u64, u64)> {
+        let stream = self.streams.get(&(origin, slot)).filter(|stream| stream.id == id);
+        let early = stream.into_iter().flat_map(|stream| &stream.early).map(|(from, (to, _))| (*from, *to));
+        let mut whole = stream.map_or(0, |stream| stream.received);
+        let mut gaps = Vec::new();
+        for (from, to) in early.chain([(sent, sent)]) {
+            if from > whole && gaps.len() < MAX_GAPS {
+                gaps.push((whole, from));
+            }
+            whole = whole.max(to);
+        }
+        gaps
     }
 
     pub fn forget_before(&mut self, slot: Slot) {

@@ -212,7 +212,16 @@ impl Gateway {
             Message::Forward { slot, stream, from: start, to, entries, signed }
                 if slot >= chain.running() && ctx.leads(slot) =>
             {
-                self.intake.add(from, slot, stream, (start, to), entries, signed);
+                if start < to {
+                    self.intake.add(from, slot, stream, (start, to), entries, signed);
+                } else {
+                    for (start, to) in self.intake.gaps(from, slot, stream, to) {
+                        ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
+                    }
+                }
+            }
+            Message::Gap { slot, from: start, to } if ctx.leader(slot) == Some(from) => {
+                self.outbox.fill_gap(ctx, slot, start, to);
             }
             Message::Placed { header, .. } if ctx.duty(header.slot).is_some_and(|duty| duty.involves(from)) => {
                 let receipts = message.placed_certificate();

@@ -50,7 +50,8 @@ struct Stream {
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
     progress_at: u64,
-    resends: u32,
+    /// How often the leader has been asked for gaps since it last took anything.
+    probes: u32,
 }
 
 #[derive(Default)]
@@ -202,7 +203,7 @@ impl Outbox {
     pub fn taken(&mut self, ctx: &Context, slot: Slot, taken: u64) {
         if let Some(stream) = self.streams.get_mut(&slot).filter(|stream| taken > stream.taken && taken <= stream.sent)
         {
-            (stream.taken, stream.progress_at, stream.resends) = (taken, ctx.now, 0);
+            (stream.taken, stream.progress_at, stream.probes) = (taken, ctx.now, 0);
         }
     }
 
@@ -255,7 +256,7 @@ impl Outbox {
         lost
     }
 
-    /// Sends what is new to the leaders of `running` and of `next`, and again what the running one has not taken.
+    /// Sends what is new to the leaders of `running` and of `next`, and asks the running one about what it has not taken.
     pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>) {
         self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
         self.next_flush = None;
@@ -272,27 +273,40 @@ impl Outbox {
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
-            } else if ctx.since(stream.progress_at) > (2 * self.save_time + 20 * MS) << stream.resends.min(4) {
-                let Stream { taken, resends, .. } = stream;
-                stream = Stream { sent: taken, taken, progress_at: ctx.now, resends: resends + 1, ..Stream::default() };
+            } else if ctx.since(stream.progress_at) > (2 * self.save_time + 20 * MS) << stream.probes.min(4) {
+                // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
+                self.send_piece(ctx, slot, stream.sent, stream.sent);
+                (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
             }
             while stream.sent < self.end() && stream.in_flight_bytes < WINDOW_BYTES {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
                     break;
                 }
-                self.send_piece(ctx, slot, &mut stream);
+                let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end());
+                stream.in_flight.push_back((end, bytes));
+                (stream.sent, stream.in_flight_bytes) = (end, stream.in_flight_bytes + bytes);
                 self.flushed_at = ctx.now;
             }
             self.streams.insert(slot, stream);
         }
     }
 
-    fn send_piece(&mut self, ctx: &mut Context, slot: Slot, stream: &mut Stream) {
-        let (from, mut to) = (stream.sent, stream.sent.max(self.first_waiting));
+    /// Sends a part of a stream again, if the leader was asked what it lacks.
+    pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, to: u64) {
+        let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
+        let (mut from, to) = (from, to.min(stream.sent));
+        while from < to {
+            from = self.send_piece(ctx, slot, from, to).0;
+        }
+    }
+
+    /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
+    fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64) -> (u64, usize) {
+        let mut to = from.max(self.first_waiting).min(limit);
         let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
-        for item in self.queue.range_mut((to - self.front) as usize..) {
-            if bytes >= PIECE_BYTES {
+        for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
+            if bytes >= PIECE_BYTES || to == limit {
                 break;
             }
             to += 1;
@@ -314,8 +328,6 @@ impl Outbox {
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
         }
-        stream.sent = to;
-        stream.in_flight.push_back((to, bytes));
-        stream.in_flight_bytes += bytes;
+        (to, bytes)
     }
 }

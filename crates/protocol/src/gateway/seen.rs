@@ -107,8 +107,9 @@ impl Seen {
 
     /// Makes the table hold the whole log, and perhaps fragments that extend it.
     pub fn include_log(&mut self, chain: &Chain) {
-        let held = chain.held.header.id();
-        if held != chain.root() && self.place(&held).is_none() {
+        let held = chain.held_id;
+        let is_tip = self.branch.back().is_some_and(|last| last.id() == held);
+        if !is_tip && held != chain.root() && self.place(&held).is_none() {
             self.move_to(chain, &held.hash);
         }
     }
