@@ -107,7 +107,17 @@ async fn a_forgetful_replica_waits(rolled_back: bool) {
     sleep(Duration::from_secs(5)).await;
     assert!(cluster.status(forgetful).waiting_for.unwrap().contains("empty, damaged or old"));
     assert!(!cluster.status(ignorant).ready);
+
+    // With a full disk the third replica says where it stands and does nothing else, so only the floor prevents a fork.
+    cluster.cut(knowing, true);
     cluster.start(knowing).await;
+    cluster.nodes[knowing].disk.set_full(true);
+    cluster.cut(knowing, false);
+    until(|| cluster.status(forgetful).waiting_for.is_none_or(|why| why.contains("no leader"))).await;
+    sleep(Duration::from_secs(3)).await;
+    assert!(!cluster.status(forgetful).ready && !cluster.status(ignorant).ready);
+
+    cluster.nodes[knowing].disk.set_full(false);
     cluster.settle().await;
     mended(&cluster, forgetful).await;
     cluster.check().await;
