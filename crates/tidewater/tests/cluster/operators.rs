@@ -1,8 +1,8 @@
 use std::{fs, path::Path};
 
 use serde_json::{Value, json};
-use tidewater_client::keys;
-use tidewater_node::cluster::Ports;
+use tidewater_client::{Rpc, keys};
+use tidewater_node::{Role, cluster::Ports};
 
 use crate::harness::*;
 
@@ -75,4 +75,41 @@ fn the_printed_defaults_are_a_valid_file() {
     assert!(succeeds(folder.path(), "config check config.toml").contains("datagram_bytes = 1200"));
     fails(folder.path(), "run --config config.toml", "genesis.json");
     fails(folder.path(), "run --config missing.toml", "missing.toml");
+}
+
+#[tokio::test]
+async fn a_slot_with_too_few_witnesses_waits_for_a_sign_off() {
+    let mut bench = Bench::start(16, 0).await;
+    let mut promises = vec![save(&gateways(&bench.cluster), "before").await];
+    assert_settles(&bench.client("gateway-0"), &promises).await;
+
+    // A slot that has just begun is still running when its witnesses die.
+    let api = bench.node("gateway-0").api.clone();
+    let earlier = ready(&api).await.slot;
+    let running = eventually("a slot begins", async || Some(ready(&api).await).filter(|now| now.slot > earlier)).await;
+    let lost = &running.witnesses[..5];
+    for (node, process) in bench.cluster.nodes.iter().zip(&mut bench.processes) {
+        process.take_if(|_| lost.contains(&node.name));
+    }
+    let left: Vec<_> = bench.cluster.with_role(Role::Gateway).filter(|node| !lost.contains(&node.name)).collect();
+    let waiting = async || {
+        for node in &left {
+            let status = Rpc::new(&node.api).unwrap().status().await.unwrap();
+            assert_eq!(status.slot, running.slot, "the chain went on without its witnesses");
+            if status.idle_ms > 5_000 && status.waiting_for.is_some() {
+                return status.waiting_for;
+            }
+        }
+        None
+    };
+    let reason = eventually("the wait has outlasted the grace period", waiting).await;
+    assert!(reason.contains(&format!("slot {}", running.slot)), "{reason}");
+
+    for node in &left {
+        let line = format!("sign-off --config nodes/{}/config.toml --slot {}", node.name, running.slot);
+        succeeds(bench.folder.path(), &line);
+    }
+    ready(&left[0].api).await;
+    promises.push(save(&gateways(&bench.cluster), "after").await);
+    assert_settles(&bench.client(&left[1].name), &promises).await;
 }
