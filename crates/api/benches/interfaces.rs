@@ -1,5 +1,5 @@
 //! Times the API alone. The node behind it turns down each checked transaction at once, so what is measured is reading,
-//! checking, handing over and answering. Run `ulimit -n 30000` first.
+//! checking, handing over and answering. It opens two files for each idle stream.
 
 #[path = "../tests/api/node.rs"]
 #[allow(dead_code, reason = "the tests use the rest")]
@@ -17,6 +17,8 @@ use crate::{
     node::{Conduct, Node, client},
     world::World,
 };
+
+const IDLE_STREAMS: u64 = 8000;
 
 async fn latency(what: &str, mut once: impl AsyncFnMut()) {
     let mut times = Vec::new();
@@ -52,12 +54,19 @@ async fn main() {
     let world = World::new();
     let node = Node::start(&world).acting(Conduct::Refusing(Refusal::BacklogFull));
     let (before, mut idle) = (resident_kib(), Vec::new());
-    for _ in 0..10_000 {
+    for _ in 0..IDLE_STREAMS {
         idle.push(stream::connect(&node.url, false).await.unwrap());
     }
-    println!("memory for each of 10,000 idle streams, both ends: {} KiB", (resident_kib() - before) / 10_000);
+    println!(
+        "memory for each of {IDLE_STREAMS} idle streams, both ends: {} KiB",
+        (resident_kib() - before) / IDLE_STREAMS
+    );
 
     let transactions = world.transactions(300_000, 80);
+    for size in [1, 2, 4, 16, 64] {
+        let check = async || drop(Transaction::check_each(&world.chain, &transactions[..size]));
+        latency(&format!("checking {size} alone"), check).await;
+    }
     let (sender, receiver) = &mut idle[0];
     for burst in [1, 16] {
         latency(&format!("round trip of {burst} on a stream"), async || {

@@ -3,9 +3,11 @@
 use std::{fs, path::Path};
 
 use serde_json::{Value, json};
+use tidewater_api::Ledger;
+use tidewater_client::{Level, read_genesis};
 use tidewater_node::Role;
 
-use crate::harness::{Bench, Folder, fails, succeeds};
+use crate::harness::{Bench, Folder, fails, gateways, succeeds};
 
 fn parse(text: &str) -> Value {
     serde_json::from_str(text).unwrap()
@@ -43,6 +45,12 @@ async fn a_user_sends_verifies_and_reads_back() {
     assert_eq!(entries, [json!([0, sender, "68656c6c6f"]), json!([1, sender, "00ff"])]);
     assert_eq!(succeeds(dir, &format!("log {gateway} {genesis} --level settled --from 1")).lines().count(), 1);
     assert!(succeeds(dir, &format!("balance {follower} {genesis} --key user.key")).starts_with("0 as of block"));
+
+    // What a node serves below its own window.
+    let from_ledger = tidewater_ledger_client::Client::new(read_genesis(&bench.cluster.genesis).unwrap());
+    let page = Ledger::page(&from_ledger, 1, 1 << 20).await.unwrap().unwrap();
+    page.answers(1, Level::Settled).unwrap();
+    gateways(&bench.cluster).verify(&page).await.unwrap();
 
     let status = parse(&succeeds(dir, &format!("status {gateway} --json")));
     assert_eq!((&status["settled"], status["witnesses"].as_array().unwrap().len()), (&json!(2), 7));
