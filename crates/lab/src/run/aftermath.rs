@@ -66,7 +66,7 @@ impl Run {
             if findings.stalled.is_none() && self.layout.scenario.has_liars() {
                 self.await_claim_windows(claimant);
             }
-            eprintln!("checking");
+            self.say("verifying the answers");
             let record = load::verify(outcomes, &self.chain.verifier);
             self.check(&record, &views, claimant, &mut findings);
         }
@@ -108,7 +108,7 @@ impl Run {
     }
 
     fn await_settlement(&self, highest: Option<Position>, claimant: &mut Claimant) -> bool {
-        eprintln!("waiting for settlement");
+        self.say("waiting for settlement");
         self.await_goal(|| {
             claimant.claim();
             let tip = self.chain.latest().map(|block| block.tip.position);
@@ -118,7 +118,7 @@ impl Run {
 
     /// Waits until every equivocator is slashed and every window has closed.
     fn await_claim_windows(&self, claimant: &mut Claimant) {
-        eprintln!("waiting for the claim windows to close");
+        self.say("waiting for the claim windows to close");
         let Noted { conflicts, proofs, .. } = self.read_notes();
         let convicts = proofs.into_iter().map(|proof| proof.offender);
         let convicts: BTreeSet<String> =
@@ -143,6 +143,7 @@ impl Run {
     fn check(&self, record: &Record, views: &[Result<View, String>], claimant: &Claimant, findings: &mut Findings) {
         let (history, schedule, scenario) = (self.history(), self.chain.schedule(), &self.layout.scenario);
         let violations = &mut findings.violations;
+        self.say("reading the ledger's log");
         // One host checking every signature in the log is enough: the others have the same blocks.
         let thorough = self.layout.gateways().next().is_some_and(|gateway| gateway.is_local());
         let log = self.chain.latest().map(|block| readers::read_ledger(&self.chain, &block, thorough, violations));
@@ -161,10 +162,12 @@ impl Run {
                 Err(why) => violations.add(Kind::ReadersDisagree, || why.clone()),
             }
         }
+        self.say("reading the nodes' logs");
         let behind = readers::compare_nodes(&self.layout, &self.chain, &history, &log, violations);
         if !behind.is_empty() {
             findings.warnings.push(format!("running, but without the end of the settled log: {}", behind.join(" ")));
         }
+        self.say("checking the record");
         let liars = history.liars();
         let liars = self.layout.nodes.iter().filter(|node| liars.contains(&*node.name));
         let liars = liars.filter_map(|node| schedule.id_of(&node.key.public())).collect();

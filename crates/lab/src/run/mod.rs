@@ -7,7 +7,7 @@ use std::{
     path::Path,
     pin::pin,
     sync::{Arc, Mutex, atomic::Ordering, mpsc},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Result, bail, ensure};
@@ -205,6 +205,11 @@ impl Run {
         tidewater_node::write_json(&self.layout.dir.join("faults.json"), &state)
     }
 
+    /// Prints a line of progress, with the measured second.
+    fn say(&self, what: &str) {
+        eprintln!("{:7.2} s  {what}", self.clock.now_us() as f64 / 1e6 - self.layout.scenario.warmup_s);
+    }
+
     fn show_progress(&self) {
         let (measured, mut before) = (self.layout.scenario.measured(), [0; 2]);
         for at_us in (PROGRESS_US..=measured.end).step_by(PROGRESS_US as usize).filter(|_| !self.traffic.is_empty()) {
@@ -212,12 +217,8 @@ impl Run {
             let now = [&self.live.sent, &self.live.saved].map(|count| count.load(Ordering::Relaxed));
             let [sent, saved] = [0, 1].map(|n| (now[n] - before[n]) * 1_000_000 / PROGRESS_US);
             let longest_ms = self.live.longest_wait_us.swap(0, Ordering::Relaxed) as f64 / 1e3;
-            let (second, settled) =
-                ((at_us as f64 - measured.start as f64) / 1e6, self.chain.latest().map(|block| block.settled));
-            eprintln!(
-                "{second:7.2} s  sent {sent}/s, saved {saved}/s, longest wait {longest_ms:.1} ms, settled {}",
-                settled.unwrap_or(0)
-            );
+            let settled = self.chain.latest().map_or(0, |block| block.settled);
+            self.say(&format!("sent {sent}/s, saved {saved}/s, longest wait {longest_ms:.1} ms, settled {settled}"));
             before = now;
         }
     }
@@ -248,9 +249,8 @@ impl Run {
                 cost: cost.join().expect("no panic"),
             }
         });
-        let started = Instant::now();
         let findings = self.conclude(seen, &mut claimant)?;
-        eprintln!("settled and checked in {:.1} s", started.elapsed().as_secs_f64());
+        self.say("done");
         let (scenario, chain, cluster_size) =
             (layout.scenario.clone(), layout.genesis.chain().hash, layout.nodes.len());
         Ok(Part { version: Part::VERSION, scenario, chain, cluster_size, findings })
