@@ -1,0 +1,285 @@
+"""Holds a record against each promise of README.md. A check yields what it finds broken."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+
+from . import formats as f
+from . import record as r
+from .borsh import Json
+from .history import History
+
+Findings = Iterator[str]
+RESUME_S = 10
+PROOF_S = f.SLOT_MS / 1000
+BUSY = {"overloaded", "unavailable", "backlog_full", "schedule_ended", "rate_limited"}
+
+
+def _disagreements(h: History, levels: tuple[int, ...]) -> Iterator[tuple[f.Header, str]]:
+    """Promises and reads at these levels that the settled log does not bear out."""
+    for p in h.record[r.Promised]:
+        if p.level in levels and h.entries.get(p.place) != p.id:
+            yield h.headers[p.fragment], f"{p}, but the log has {h.entries.get(p.place)}"
+    for read in h.record[r.Read]:
+        for hash in read.fragments if read.level in levels else ():
+            header = h.headers[hash]
+            if hash not in h.settled and h.in_scope(header):
+                shown = f"{read.node} served {header} as {f.LEVELS[read.level]}"
+                yield header, f"{shown}, but the log has {h.holder(header.first_index)}"
+
+
+def evidence(h: History) -> Findings:
+    for broken in h.record[r.Broken]:
+        yield f"{broken.node} at {broken.time:.3f}: {broken.rule}: {str(broken.answer)[:400]}"
+
+
+def saved_settles(h: History) -> Findings:
+    for header, finding in _disagreements(h, (f.SAVED,)):
+        if not h.forked_by(header):
+            yield finding
+
+
+def one_log(h: History) -> Findings:
+    for header, finding in _disagreements(h, (f.FINAL, f.SETTLED)):
+        # Other clients' entries may still have been on their way to the ledger at the end.
+        if header.first_index < h.length or finding.startswith("Promised"):
+            yield finding
+
+
+def one_ledger(h: History) -> Findings:
+    known: dict[tuple[str, int], Json] = {}
+    for published in h.record[r.Published]:
+        value = published.signed["value"]
+        number = value["height" if published.kind == "block" else "number"]
+        if known.setdefault((published.kind, number), value) != value:
+            yield f"{published.node} has another {published.kind} {number}: {value}"
+    for (kind, number), value in known.items():
+        before = known.get((kind, number - 1))
+        if kind == "epoch":
+            if before and before["end_slot"] != value["first_slot"]:
+                yield f"epoch {number} does not start where the last one ends"
+            continue
+        if before and value["parent"] != f.tagged("block", f.BLOCK, before):
+            yield f"block {number} has another parent"
+        if before and value["settled"] < before["settled"]:
+            yield f"block {number} shortens the log"
+        tip, last = h.headers.get(value["tip"]["hash"]), h.holder(value["settled"] - 1)
+        if (tip and tip.end != value["settled"]) or (last and last.end != value["settled"]):
+            yield f"block {number} does not end with a fragment of the log"
+
+
+def one_history(h: History) -> Findings:
+    for (before, _), (after, _) in pairwise(h.log):
+        # Pages leave out empty fragments, so the parent may be one that nobody showed.
+        parent = h.headers.get(after.parent)
+        while parent and not parent.entries and parent != before:
+            parent = h.headers.get(parent.parent)
+        joined = after.first_index == before.end and before[:2] < after[:2]
+        if not joined or before.conflicts(after) or parent not in (None, before):
+            yield f"{after} is settled after {before}"
+    for slot, pair in h.forks.items():
+        if h.leader(slot) not in h.liars:
+            yield f"{h.leader(slot)}, which is honest, signed both of {pair}"
+
+
+def _proved(h: History) -> set[str]:
+    return {proved.offender for proved in h.record[r.Proved]}
+
+
+def proof_spreads(h: History) -> Findings:
+    first: dict[str, float] = {}
+    polls = sorted(h.record[r.Polled], key=lambda polled: polled.answered)
+    for polled in polls:
+        if not h.disturbed(polled.node, polled.asked - PROOF_S, polled.answered + PROOF_S):
+            for offender in polled.offenders:
+                first.setdefault(offender, polled.answered)
+    for offender, time in first.items():
+        late = {
+            polled.node: round(polled.asked - time, 2)
+            for polled in polls
+            if polled.asked > time + PROOF_S
+            and offender not in polled.offenders
+            and polled.node not in h.liars
+            and not h.disturbed(polled.node, time - RESUME_S, polled.answered)
+        }
+        if late:
+            yield f"seconds for which nodes lacked the proof against {offender} of {time}: {late}"
+    served = {hash for read in h.record[r.Read] if read.level >= f.SAVED for hash in read.fragments}
+    for slot, pair in h.forks.items():
+        if h.leader(slot) not in _proved(h) and all(header.hash in served for header in pair):
+            yield f"no node has a proof, though nodes served both of {pair}"
+
+
+def liars_slashed(h: History) -> Findings:
+    slashings = {slashing["name"]: slashing for slashing in h.holdings("slashing")}
+    for name in sorted(_proved(h) - set(slashings)):
+        yield f"{name} is proved a liar and not slashed"
+    for gateway in h.holdings("gateway"):
+        if gateway["member"]["name"] in slashings and gateway["stake"]:
+            yield f"a slashed gateway keeps stake: {gateway}"
+
+
+def honest_unharmed(h: History) -> Findings:
+    accused = _proved(h) | {slashing["name"] for slashing in h.holdings("slashing")}
+    for name in sorted(accused - h.liars):
+        proof = next((p.offence for p in h.record[r.Proved] if p.offender == name), None)
+        yield f"{name} is honest, and convicted by {str(proof)[:1500]}"
+
+
+def losers_paid(h: History) -> Findings:
+    slashings = {slashing["name"]: slashing for slashing in h.holdings("slashing")}
+    fates = {(fate.id, fate.slot): fate for fate in h.record[r.Fate]}
+    for p in h.record[r.Promised]:
+        header = h.headers[p.fragment]
+        lost = p.level >= f.SAVED and h.entries.get(p.place) != p.id and h.forked_by(header)
+        if lost and (p.id, header.slot) not in fates:
+            yield f"{p} lost, and has no fate"
+    owed: Counter[str] = Counter()
+    for fate in fates.values():
+        owed[fate.sender] += fate.amount
+        slashing, told = slashings.get(h.leader(fate.slot)), fate._replace(promise=None)
+        kept = h.entries.get(fate.promise["index"]) == fate.id
+        if kept != (fate.fate == "settled"):
+            yield f"the log contradicts {told}"
+        elif kept:
+            continue
+        elif fate.fate != "paid":
+            if fate.level >= f.SAVED or slashing:
+                yield f"not paid: {told}; the slashing is {slashing}"
+        elif slashing and fate.amount < _share(slashing, saved=fate.level >= f.SAVED):
+            yield f"paid too little: {told} from {slashing}"
+    balances = {account["key"]: account["balance"] for account in h.holdings("account")}
+    for sender, amount in owed.items():
+        if balances.get(sender, 0) < amount:
+            yield f"{sender} was paid {amount} and has {balances.get(sender, 0)}"
+
+
+def _share(slashing: Json, *, saved: bool) -> int:
+    stake, pool = slashing["stake"], slashing["stake"] * 45 // 100
+    each = min(stake // 100, pool // max(1, slashing["saved_claims"]))
+    left = pool - each * slashing["saved_claims"]
+    return int(each if saved else min(stake // 10_000, left // max(1, slashing["signed_claims"])))
+
+
+def money_adds_up(h: History) -> Findings:
+    genesis = h.began.genesis
+    supply = genesis["stake"] * len(genesis["gateways"]) + sum(n for _, n in genesis["balances"])
+    if not h.holdings("totals"):
+        yield "no node gave the ledger's state"
+    for totals in h.holdings("totals"):
+        parts = totals["balances"] + totals["stakes"] + totals["pools"] + totals["burnt"]
+        balances = sum(account["balance"] for account in h.holdings("account"))
+        stakes = sum(gateway["stake"] for gateway in h.holdings("gateway"))
+        if not supply == totals["supply"] == parts:
+            yield f"{totals} do not make the supply of {supply}"
+        if (balances, stakes) != (totals["balances"], totals["stakes"]):
+            yield f"accounts hold {balances} and gateways {stakes}, against {totals}"
+
+
+def once_only(h: History) -> Findings:
+    for place, id in h.entries.items():
+        if h.places[id][0] != place:
+            yield f"{id} is at {h.places[id][0]} and at {place}"
+
+
+def valid_entries(h: History) -> Findings:
+    for header, transactions in h.log:
+        for place, transaction in enumerate(transactions, header.first_index):
+            ours = h.submissions.get(h.entries[place])
+            signed_here = bool(ours and not ours[0].flaw)
+            if flaw := h.chain.flaw(transaction, header.slot, trust_signature=signed_here):
+                yield f"entry {place} in slot {header.slot} is {flaw}: {transaction[:200].hex()}"
+    for sent in h.record[r.Sent]:
+        cause = h.refusal(sent)
+        # A node judges an expiry by its own idea of the slot, and may do so before the signature.
+        if cause and cause not in BUSY | {sent.flaw, "expired", "expiry_too_far"}:
+            yield f"{sent} is refused as {cause}"
+
+
+def connection_order(h: History) -> Findings:
+    last: dict[str, tuple[r.Sent, int, int]] = {}
+    for sent in h.record[r.Sent]:
+        if sent.id not in h.places or len(h.submissions[sent.id]) > 1 or h.refusal(sent):
+            continue
+        place, slot = h.places[sent.id]
+        if sent.node in h.liars or h.leader(slot) in h.liars:
+            continue
+        before = last.get(sent.lane)
+        if before and before[1] > place:
+            yield f"{sent} is at {place} (slot {slot}), before {before}"
+        last[sent.lane] = sent, place, slot
+
+
+def refusal_is_final(h: History) -> Findings:
+    for id, submissions in h.submissions.items():
+        if id in h.places and all(h.refusal(s) and s.node not in h.liars for s in submissions):
+            answers = [h.declined[sent.lane, sent.number] for sent in submissions]
+            yield f"{submissions} got {answers}, and is at (index, slot) {h.places[id]}"
+
+
+def no_censorship(h: History) -> Findings:
+    """A transaction that an undisturbed gateway took may not sit out two honest leaders' turns."""
+    times: dict[int, list[float]] = defaultdict(list)
+    for p in h.record[r.Promised]:
+        if p.level == f.SAVED:
+            times[h.headers[p.fragment].slot].append(p.time)
+    turns = sorted(
+        (min(seen), slot)
+        for slot, seen in times.items()
+        if sorted(seen)[len(seen) // 2] - min(seen) > 0.5
+        and h.leader(slot) not in h.liars
+        and not h.disturbed(h.leader(slot), min(seen), min(seen) + PROOF_S)
+    )
+    for sent in h.record[r.Sent]:
+        if sent.flaw or not sent.lane.startswith("stream") or sent.node in h.liars:
+            continue
+        second = bisect_right(turns, (sent.time, 0)) + 1
+        if second >= len(turns):
+            continue
+        (time, slot), placed = turns[second], h.places.get(sent.id)
+        if slot > sent.expiry or (placed and placed[1] <= slot):
+            continue
+        declined = h.declined.get((sent.lane, sent.number))
+        if declined and declined.time < time + PROOF_S and declined.outcome != "unknown":
+            continue
+        if not h.disturbed(sent.node, sent.time - RESUME_S, time + PROOF_S):
+            yield f"{sent} was passed over in slot {slot}; it is at {placed}, with {declined}"
+
+
+def saving_resumes(h: History) -> Findings:
+    times = saved_times(h)
+    for start, end in h.calm_periods():
+        within = times[bisect_left(times, start) : bisect_right(times, end)]
+        for before, after in pairwise([start, *within, end]):
+            if after - before > RESUME_S:
+                yield f"with no fault, nothing was saved from {before:.3f} to {after:.3f}"
+
+
+def saved_times(h: History) -> list[float]:
+    """When each fragment was first known to a sender as saved."""
+    first: dict[str, float] = {}
+    for p in h.record[r.Promised]:
+        if p.level >= f.SAVED:
+            first[p.fragment] = min(p.time, first.get(p.fragment, p.time))
+    return sorted(first.values())
+
+
+def nodes_recover(h: History) -> Findings:
+    gone = {node for fault in h.faults if fault.end is None for node in fault.nodes}
+    for probed in h.record[r.Probed]:
+        if probed.failure and probed.node not in gone | h.liars:
+            yield f"{probed.node} fails at the end: {probed.failure}"
+
+
+def subscriptions(h: History) -> Findings:
+    for rewound in h.record[r.Rewound]:
+        if rewound.level != f.SAVED or rewound.place < rewound.start or not h.forks:
+            yield f"{rewound} has no cause"
+
+
+CHECKS: list[Callable[[History], Findings]] = [
+    evidence, saved_settles, one_log, one_ledger, one_history, proof_spreads, liars_slashed,
+    honest_unharmed, losers_paid, money_adds_up, once_only, valid_entries, connection_order,
+    refusal_is_final, no_censorship, saving_resumes, nodes_recover, subscriptions,
+]  # fmt: skip

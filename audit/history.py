@@ -1,0 +1,114 @@
+"""The record, indexed for the checks."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from math import inf
+
+from . import formats as f
+from . import record as r
+from .borsh import Json
+from .chain import Chain
+from .formats import Header
+
+LIES = frozenset(
+    (
+        "twin",
+        "dawdle",
+        "equivocate",
+        "equivocate-saved",
+        "withhold",
+        "fork",
+        "lie",
+        "censor",
+        "junk",
+    )
+)
+Submission = tuple[str, int]
+
+
+class History:
+    def __init__(self, record: r.Record) -> None:
+        self.record = record
+        self.began, self.ended = record[r.Began][0], record[r.Ended][0].time
+        self.chain = Chain(self.began.genesis)
+        for published in record[r.Published]:
+            if published.kind == "epoch":
+                self.chain.add_epoch(published.signed)
+        signed = [event.header for event in record[r.Signed]]
+        for proved in record[r.Proved]:
+            signed += proved.offence.get("conflicting_headers", [])
+        unique = {header["signature"]: header["header"] for header in signed}
+        self.headers = {header.hash: header for header in map(Header.of, unique.values())}
+
+        self.log: list[tuple[Header, list[bytes]]] = []
+        self.entries: dict[int, str] = {}
+        self.places: dict[str, tuple[int, int]] = {}
+        for settled in record[r.Settled]:
+            header = self.headers[settled.fragment]
+            transactions = f.split_transactions(bytes.fromhex(settled.transactions))
+            self.log.append((header, transactions))
+            for place, id in enumerate(map(f.transaction_id, transactions), header.first_index):
+                self.entries[place] = id
+                self.places.setdefault(id, (place, header.slot))
+        self.settled = {header.hash for header, _ in self.log}
+        self._full = [header for header, _ in self.log if header.entries]
+        self.length = self.log[-1][0].end if self.log else self.began.first_index
+
+        self.submissions: dict[str, list[r.Sent]] = defaultdict(list)
+        for sent in record[r.Sent]:
+            self.submissions[sent.id].append(sent)
+        self.declined: dict[Submission, r.Declined] = {
+            (event.lane, event.number): event for event in record[r.Declined]
+        }
+        self.faults = record[r.Fault]
+        self.liars = {node for fault in self.faults if fault.action in LIES for node in fault.nodes}
+        self.forks = dict(self._forks())
+
+    def _forks(self) -> Iterator[tuple[int, tuple[Header, Header]]]:
+        """For each slot with conflicting headers, the lowest such pair."""
+        slots: dict[int, list[Header]] = defaultdict(list)
+        for header in sorted(self.headers.values()):
+            slots[header.slot].append(header)
+        for slot, headers in slots.items():
+            if pair := next((p for p in pairwise(headers) if p[0].conflicts(p[1])), None):
+                yield slot, pair
+
+    def leader(self, slot: int) -> str:
+        return self.chain.name(self.chain.duty(slot).leader)
+
+    def forked_by(self, header: Header) -> bool:
+        """Whether its leader signed against this fragment or an ancestor in its slot."""
+        pair = self.forks.get(header.slot)
+        return pair is not None and pair[0].sequence <= header.sequence
+
+    def holder(self, place: int) -> Header | None:
+        """The settled fragment that has this index."""
+        at = bisect_right(self._full, place, key=lambda header: header.first_index)
+        return self._full[at - 1] if at and place < self.length else None
+
+    def in_scope(self, header: Header) -> bool:
+        return header.entries > 0 and header.first_index >= self.began.first_index
+
+    def refusal(self, sent: r.Sent) -> str | None:
+        declined = self.declined.get((sent.lane, sent.number))
+        return declined.cause if declined and declined.outcome == "refused" else None
+
+    def disturbed(self, node: str, start: float, end: float) -> bool:
+        return any(
+            node in fault.nodes and fault.start <= end and start <= (fault.end or inf)
+            for fault in self.faults
+        )
+
+    def calm_periods(self) -> Iterator[tuple[float, float]]:
+        """The periods under load in which no fault that has an end is in force."""
+        start = self.began.time
+        for fault in sorted(self.faults, key=lambda fault: fault.start):
+            if fault.start > start:
+                yield start, min(fault.start, self.ended)
+            start = max(start, fault.end or fault.start)
+        yield start, self.ended
+
+    def holdings(self, kind: str) -> list[Json]:
+        return [i[kind] for state in self.record[r.Holdings] for i in state.items if kind in i]

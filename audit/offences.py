@@ -1,0 +1,116 @@
+"""Verifies proofs of lying."""
+
+from . import formats as f
+from .borsh import U64, Json, require, variant
+from .chain import Chain, require_chain
+from .formats import Header
+
+
+def offender(chain: Chain, offence: Json) -> int:
+    """The id of the gateway that the proof convicts."""
+    kind, proof = variant(offence)
+    rules = {
+        "conflicting_headers": _headers,
+        "conflicting_receipts": _receipts,
+        "conflicting_arms": _arms,
+        "false_seal": _seal,
+    }
+    return rules[kind](chain, proof)
+
+
+def _position(fragment: Json) -> tuple[int, int]:
+    return fragment["position"]["slot"], fragment["position"]["sequence"]
+
+
+def _key(chain: Chain, gateway: int) -> str:
+    keys = [m["key"] for epoch in chain.epochs for m in epoch["members"] if m["id"] == gateway]
+    require(keys, "an unknown gateway signed")
+    return str(keys[0])
+
+
+def _vote(chain: Chain, vote: Json) -> int:
+    chain.votes(vote["kind"], vote["fragment"], [(vote["signer"], vote["signature"])])
+    return int(vote["signer"])
+
+
+def _arm(chain: Chain, vote: Json) -> int:
+    require(vote["previous"] < vote["slot"], "an arming vote runs backwards")
+    message = U64.encode(vote["slot"]) + U64.encode(vote["previous"])
+    chain.signature(_key(chain, vote["signer"]), "arm", message, vote["signature"])
+    return int(vote["signer"])
+
+
+def _headers(chain: Chain, pair: Json) -> int:
+    first, second = map(chain.header, pair)
+    require(first.conflicts(second), "the headers do not conflict")
+    return chain.duty(first.slot).leader
+
+
+def _receipts(chain: Chain, proof: Json) -> int:
+    signer = _vote(chain, proof["low"])
+    require(signer == _vote(chain, proof["high"]), "the receipts have different signers")
+    require(proof["low"]["kind"] == proof["high"]["kind"] == "receipt", "a vote is no receipt")
+    low, high, fork = proof["low"]["fragment"], proof["high"]["fragment"], proof["fork"]
+    slot, sequence = _position(low)
+    links = [Header.of(link) for link in fork["links"]]
+    if not links:
+        require(_position(low) == _position(high) and low != high, "the receipts agree")
+        return signer
+    require_chain(links)
+    require(all(link.slot == slot for link in links) and links[-1].id == high, "a bad fork")
+    rival = links[0].sequence == sequence + 1 and links[0].parent != low["hash"]
+    shown = fork["low"] and Header.of(fork["low"])
+    require(rival or (shown and shown.id == low and shown.conflicts(links[0])), "no fork is shown")
+    return signer
+
+
+def _arms(chain: Chain, proof: Json) -> int:
+    armed, denial = proof["armed"], proof["denial"]
+    signer = _arm(chain, armed)
+    require(signer == _arm(chain, denial), "the arming votes have different signers")
+    require(denial["previous"] < armed["slot"] < denial["slot"], "the arming votes agree")
+    return signer
+
+
+def _covers(seal: Json, slot: int) -> bool:
+    floor = seal["floor"]["header"]["header"]["slot"]
+    return bool(max(seal["covers_from"], floor) <= slot < seal["slot"])
+
+
+def _denies_vote(seal: Json, kind: str, fragment: Json) -> bool:
+    slot, sequence = _position(fragment)
+    if not _covers(seal, slot):
+        return False
+    for report in seal["reports"] if kind == "receipt" else []:
+        tip = report["tip"]["header"]
+        if tip["slot"] == slot and tip["sequence"] >= sequence:
+            shown = map(Header.of, [*report["ancestors"], tip])
+            return any(h.sequence == sequence and h.hash != fragment["hash"] for h in shown)
+    return (slot, sequence) > Header.of(seal["floor"]["header"]["header"])[:2]
+
+
+def _seal(chain: Chain, proof: Json) -> int:
+    seal, (kind, denied), loss = proof["seal"]["seal"], variant(proof["denied"]), proof["loss"]
+    message = bytes.fromhex(f.tagged("seal", f.SEAL, seal))
+    chain.signature(_key(chain, seal["signer"]), "seal", message, proof["seal"]["signature"])
+    if kind == "arm":
+        signer, slot = _arm(chain, denied), denied["slot"]
+        require(_covers(seal, slot) and slot not in seal["armed"], "the seal denies nothing")
+    else:
+        signer, slot = _vote(chain, denied), _position(denied["fragment"])[0]
+        require(_denies_vote(seal, denied["kind"], denied["fragment"]), "the seal denies nothing")
+    require(signer == seal["signer"], "the seal and the statement have different signers")
+    if loss is None:
+        require(slot >= seal["restarted_below"], "the statement is from before a restart")
+        return signer
+    saved, winner = loss["saved"], loss["winner"]
+    header, level = chain.promise(saved)
+    require(level in (f.SAVED, f.FINAL) and chain.promise(winner)[1] >= f.FINAL, "a weak loss")
+    require(saved["index"] == winner["index"] and saved["id"] != winner["id"], "nothing was lost")
+    if kind == "arm":
+        require(header.slot == slot, "the loss is in another slot")
+    else:
+        top = chain.certificate(saved["backing"]["certificate"]["certificate"])
+        hidden = top.id == denied["fragment"] and _denies_vote(seal, denied["kind"], header.id)
+        require(hidden, "the seal did not hide the lost promise")
+    return signer

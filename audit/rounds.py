@@ -1,0 +1,124 @@
+"""Plays rounds of overlapping faults on a devnet, each round aimed at one handoff."""
+
+import asyncio
+import signal
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import cycle
+
+from .borsh import Json
+from .devnet import Process
+from .observer import Observer
+from .record import Fault
+from .session import NoAnswerError, Session, wait_until
+
+ACTIONS = ("kill", "terminate", "pause", "wipe", "rollback")
+AIM_S = 0.5
+CALM_S = 11
+
+
+@dataclass(frozen=True)
+class Blow:
+    """One fault of a round. The two times are ranges to draw from."""
+
+    target: str
+    action: str
+    offset_ms: tuple[float, float] = (0, 0)
+    for_s: tuple[float, float] = (0, 0)
+    count: int = 1
+
+    def __post_init__(self) -> None:
+        if self.action not in ACTIONS:
+            raise ValueError(f"unknown action {self.action}")
+
+
+class Rounds:
+    def __init__(self, scenario: Json, processes: dict[str, Process]) -> None:
+        self.rounds = [[Blow(**blow) for blow in entry["faults"]] for entry in scenario["round"]]
+        self.duration_s = scenario["duration_s"]
+        self.processes = processes
+        self.hit: set[str] = set()
+
+    async def __call__(self, session: Session, observer: Observer) -> None:
+        self.session, self.observer = session, observer
+        end = time.time() + self.duration_s
+        await asyncio.sleep(2)
+        for blows in cycle(session.random.sample(self.rounds, len(self.rounds))):
+            if time.time() > end:
+                break
+            slot = await self._approach_handoff()
+            self.hit.clear()
+            aimed = [(blow, name) for blow in blows for name in await self._choose(blow, slot)]
+            handoff = session.chain.slot_start(slot + 1)
+            await asyncio.gather(*(self._strike(blow, name, handoff) for blow, name in aimed))
+            await self._await_progress()
+        await asyncio.sleep(CALM_S)
+
+    async def _await_progress(self) -> None:
+        """Gives a stalled chain more than its 10 s, so that the next round cannot excuse it."""
+        await asyncio.sleep(0.3)
+        saved = self.observer.highest("saved")
+        await wait_until(lambda: self.observer.highest("saved") > saved, CALM_S)
+
+    async def _approach_handoff(self) -> int:
+        """Returns the running slot shortly before it ends."""
+        chain = self.session.chain
+        while True:
+            slot = max(self.observer.highest("slot"), chain.clock_slot(time.time()))
+            if AIM_S - 0.1 < chain.slot_start(slot + 1) - time.time() <= AIM_S:
+                return slot
+            await asyncio.sleep(0.01)
+
+    async def _choose(self, blow: Blow, slot: int) -> list[str]:
+        names = [name for name in await self._candidates(blow.target, slot) if name not in self.hit]
+        chosen = names if blow.target in ("zone", "all") else names[: blow.count]
+        self.hit.update(chosen)
+        return chosen
+
+    async def _candidates(self, target: str, slot: int) -> list[str]:
+        chain, cluster, random = self.session.chain, self.session.cluster, self.session.random
+        nodes = random.sample(cluster.nodes, len(cluster.nodes))
+        match target:
+            case "leader":
+                return [chain.name(chain.duty(slot).leader)]
+            case "successors":
+                return [chain.name(chain.duty(slot + n).leader) for n in range(1, 8)]
+            case "witnesses" | "next-witnesses":
+                witnesses = chain.duty(slot + (target != "witnesses")).witnesses
+                return [chain.name(id) for id in random.sample(witnesses, 7)]
+            case "gateways" | "followers" | "ledger":
+                return [node.name for node in nodes if node.role == target.removesuffix("s")]
+            case "ledger-leader":
+                for node in cluster.having("ledger"):
+                    with suppress(NoAnswerError):
+                        if (await self.session.call(node, "tw_status", 0.1))["is_leader"]:
+                            return [node.name]
+                return []
+            case "zone":
+                return [node.name for node in nodes if node.zone == nodes[0].zone]
+            case "all":
+                return [node.name for node in nodes]
+        raise ValueError(f"unknown target {target}")
+
+    async def _strike(self, blow: Blow, name: str, handoff: float) -> None:
+        process, random = self.processes[name], self.session.random
+        due, length = handoff + random.uniform(*blow.offset_ms) / 1000, random.uniform(*blow.for_s)
+        start = time.time() if blow.action == "rollback" else due
+        if blow.action == "rollback":
+            await process.back_up()
+        await asyncio.sleep(due - time.time())
+        if process.gone():
+            # A node that died by itself stays dead, so that the last probe reports it.
+            return
+        if blow.action == "pause":
+            process.signal(signal.SIGSTOP)
+            await asyncio.sleep(length)
+            process.signal(signal.SIGCONT)
+        else:
+            await process.end(signal.SIGTERM if blow.action == "terminate" else signal.SIGKILL)
+            if blow.action in ("wipe", "rollback"):
+                await process.replace_data(restore=blow.action == "rollback")
+            await asyncio.sleep(length)
+            process.start()
+        self.session.add(Fault(start, time.time(), blow.action, [name]))

@@ -1,0 +1,91 @@
+"""One run: clients in several processes, faults beside them, then settlement and claims."""
+
+import asyncio
+import math
+import multiprocessing
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+from .claims import SETTLE_BLOCKS
+from .observer import Observer
+from .reader import Reader
+from .record import VERSION, Began, Ended
+from .sender import Sender
+from .session import Cluster, Session, open_session, wait_until
+
+RATE_PER_PROCESS = 750
+START_S = 60
+
+Faults = Callable[[Session, Observer], Awaitable[None]]
+
+
+@dataclass(frozen=True)
+class Load:
+    seed: int
+    rate: float
+    readers: int
+
+
+def _client(
+    name: str, cluster: Cluster, seed: int, out: Path, first_index: int, rate: float, stop: Event
+) -> None:
+    parent = multiprocessing.parent_process()
+
+    def stopped() -> bool:
+        return stop.is_set() or not (parent and parent.is_alive())
+
+    async def work() -> None:
+        async with open_session(name, cluster, seed, out) as session:
+            if rate:
+                await Sender(session, first_index, stopped).run(rate)
+            else:
+                await Reader(session, first_index, stopped).run()
+
+    asyncio.run(work())
+
+
+async def audit(cluster: Cluster, load: Load, out: Path, faults: Faults) -> None:
+    """Writes a record of clients that run until `faults` returns."""
+    out.mkdir(parents=True)
+    async with open_session("observer", cluster, load.seed, out) as session:
+        observer = Observer(session)
+        if not await wait_until(lambda: observer.highest("ready"), START_S):
+            raise RuntimeError("no node of the cluster is ready")
+        first_index = observer.highest("settled")
+        observer.follow(first_index)
+        context = multiprocessing.get_context("spawn")
+        stop, senders = context.Event(), math.ceil(load.rate / RATE_PER_PROCESS)
+        rates = {f"sender{n}": load.rate / senders for n in range(senders)}
+        rates |= {f"reader{n}": 0 for n in range(load.readers)}
+        clients = [
+            context.Process(
+                target=_client,
+                args=(name, cluster, load.seed, out, first_index, rate, stop),
+                daemon=True,
+            )
+            for name, rate in rates.items()
+        ]
+        for client in clients:
+            client.start()
+        session.add(Began(VERSION, time.time(), cluster.genesis, first_index))
+        await faults(session, observer)
+        stop.set()
+        session.add(Ended(time.time()))
+        await observer.probe_gateways()
+
+        block_s = cluster.genesis["block_ms"] / 1000
+        await asyncio.sleep(1)
+        await _settle(observer, observer.highest("saved"), SETTLE_BLOCKS * block_s)
+        await wait_until(lambda: all(client.exitcode is not None for client in clients), math.inf)
+        if any(client.exitcode for client in clients):
+            raise RuntimeError("a client process failed")
+        await _settle(observer, observer.highest("settled"), block_s)
+        await observer.probe_readers()
+        await observer.record_holdings()
+
+
+async def _settle(observer: Observer, length: int, seconds: float) -> None:
+    await wait_until(lambda: observer.settled >= length, seconds)

@@ -1,0 +1,195 @@
+"""Each check finds a record that was doctored to break its promise."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from audit import formats as f
+from audit import record as r
+from audit.checks import CHECKS
+from audit.report import summarize
+
+from .story import Story
+
+Doctor = Callable[[Story], object]
+CASES: list[tuple[str, Doctor]] = []
+
+
+def breaks(check: str) -> Callable[[Doctor], None]:
+    return lambda doctor: CASES.append((check, doctor))
+
+
+@breaks("evidence")
+def an_answer_does_not_verify(story: Story) -> None:
+    story.events.append(r.Broken(3, story.honest, "too few signatures", {}))
+
+
+@breaks("saved_settles")
+def a_saved_entry_moves(story: Story) -> None:
+    story.change(r.Promised, 0, place=1)
+
+
+@breaks("saved_settles")
+def a_saved_tail_never_settles(story: Story) -> None:
+    story.sign(10, 2, [story.send(21.9)])
+
+
+@breaks("saved_settles")
+def a_later_lie_does_not_excuse_an_earlier_loss(story: Story) -> None:
+    story.change(r.Promised, 8, id="00" * 32)
+
+
+@breaks("one_log")
+def a_reader_has_another_settled_log(story: Story) -> None:
+    story.events.append(r.Read("follower", f.SETTLED, [story.loser.hash]))
+
+
+@breaks("one_log")
+def a_final_promise_loses_to_a_lie(story: Story) -> None:
+    story.change(r.Promised, 10, level=f.FINAL)
+
+
+@breaks("one_ledger")
+def a_block_changes(story: Story) -> None:
+    block = story.all(r.Published)[1].signed["value"]
+    story.events.append(r.Published("follower", "block", {"value": block | {"time_ms": 1}}))
+
+
+@breaks("one_ledger")
+def a_block_has_another_parent(story: Story) -> None:
+    story.all(r.Published)[0].signed["value"]["time_ms"] = 1
+
+
+@breaks("one_history")
+def a_leader_builds_on_a_lost_fragment(story: Story) -> None:
+    story.settle(11, 0, [story.transaction()], parent=story.loser.hash)
+
+
+@breaks("one_history")
+def both_rivals_settle(story: Story) -> None:
+    story.events.append(r.Fault(20, 21, "equivocate", [story.chain.name(story.chain.duty(10)[0])]))
+    story.settle(10, 1, [story.transaction()])
+
+
+@breaks("one_history")
+def an_honest_leader_signs_twice(story: Story) -> None:
+    story.sign(10, 1, [story.transaction()])
+
+
+@breaks("proof_spreads")
+def a_node_lacks_the_proof_after_a_slot(story: Story) -> None:
+    story.change(r.Polled, 2, offenders=[])
+
+
+@breaks("proof_spreads")
+def nobody_notices_two_served_rivals(story: Story) -> None:
+    story.forget(r.Proved)
+
+
+@breaks("liars_slashed")
+def a_liar_keeps_its_stake(story: Story) -> None:
+    del story.holdings[1]
+
+
+@breaks("honest_unharmed")
+def a_crashed_gateway_is_slashed(story: Story) -> None:
+    story.change(r.Fault, 0, action="rollback")
+
+
+@breaks("losers_paid")
+def a_claim_is_not_paid(story: Story) -> None:
+    story.change(r.Fate, 0, fate="lost", amount=0)
+
+
+@breaks("losers_paid")
+def a_claim_is_paid_too_little(story: Story) -> None:
+    story.change(r.Fate, 0, amount=1)
+
+
+@breaks("losers_paid")
+def a_payment_goes_to_someone_else(story: Story) -> None:
+    story.holdings[2]["account"]["key"] = "00" * 32
+
+
+@breaks("money_adds_up")
+def money_vanishes(story: Story) -> None:
+    story.holdings[0]["totals"]["burnt"] -= 1
+
+
+@breaks("once_only")
+def an_entry_repeats(story: Story) -> None:
+    data = story.transaction()
+    story.settle(11, 0, [data, data])
+
+
+@breaks("valid_entries")
+def an_entry_is_forged(story: Story) -> None:
+    story.settle(11, 0, [story.transaction()[:-64] + story.transaction()[-64:]])
+
+
+@breaks("valid_entries")
+def an_entry_has_expired(story: Story) -> None:
+    story.settle(11, 0, [story.transaction(expiry=10)])
+
+
+@breaks("valid_entries")
+def a_valid_transaction_is_called_forged(story: Story) -> None:
+    story.send(21, "stream/1")
+    number = story.all(r.Sent)[-1].number
+    story.events.append(r.Declined(21, "stream/1", number, "refused", "bad_signature"))
+
+
+@breaks("connection_order")
+def two_transactions_swap(story: Story) -> None:
+    first, second = story.send(21.9), story.send(21.9)
+    story.settle(10, 2, [second, first])
+
+
+@breaks("refusal_is_final")
+def a_refused_transaction_is_ordered(story: Story) -> None:
+    story.events.append(r.Declined(2, "stream/0", 1, "refused", "overloaded"))
+
+
+@breaks("no_censorship")
+def a_transaction_is_left_out(story: Story) -> None:
+    story.send(9)
+
+
+@breaks("saving_resumes")
+def nothing_is_saved_after_the_fault(story: Story) -> None:
+    story.change(r.Ended, 0, time=32)
+
+
+@breaks("nodes_recover")
+def a_node_stays_down(story: Story) -> None:
+    story.change(r.Probed, 0, failure="connection refused")
+
+
+@breaks("subscriptions")
+def a_final_subscription_rewinds(story: Story) -> None:
+    story.change(r.Rewound, 0, level=f.FINAL)
+
+
+def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
+    recorder = r.Recorder(tmp_path / "all.jsonl")
+    for event in Story().events:
+        recorder.add(event)
+    recorder.close()
+    report = summarize(r.Record.load(tmp_path))
+    assert report["violations"] == {}
+    assert (report["entries"], report["lost_promises"]) == (40, {"saved": 1})
+
+
+@pytest.mark.parametrize(("check", "doctor"), CASES, ids=[doctor.__name__ for _, doctor in CASES])
+def test_a_doctored_record_is_caught(check: str, doctor: Doctor) -> None:
+    story = Story()
+    doctor(story)
+    assert check in summarize(r.Record(story.events))["violations"]
+
+
+def test_every_check_has_a_doctored_record_and_a_listed_promise() -> None:
+    names = {check.__name__ for check in CHECKS}
+    assert {check for check, _ in CASES} == names
+    listed = (Path(__file__).parents[1] / "README.md").read_text()
+    assert [name for name in names if f"`{name}`" not in listed] == []
