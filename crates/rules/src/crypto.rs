@@ -86,6 +86,9 @@ pub trait Scheme: Sync {
 
 struct Ed25519;
 
+/// A batch costs about 50 µs and 4 µs for each signature, and a signature alone 16 µs.
+const MIN_BATCH: usize = 5;
+
 impl Scheme for Ed25519 {
     fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
         let signature = key.inner.sign(&purpose.namespace(chain), message);
@@ -106,21 +109,21 @@ impl Scheme for Ed25519 {
             let (Ok(key), Ok(signature)) = (key, signature) else { return false };
             parsed.push((namespace, key, signature));
         }
-        match &parsed[..] {
-            [] => true,
-            [(namespace, key, signature)] => key.verify(&namespaces[*namespace].1, &checks[0].message, signature),
-            _ => signing::VerifyingKey::verify_batch(
-                &mut rand::rng(),
-                &parsed,
-                |i, (namespace, public_key, signature)| BatchEntry {
-                    namespace: &namespaces[*namespace].1,
-                    message: &checks[i].message,
-                    public_key,
-                    signature,
-                },
-                &Sequential,
-            ),
+        if parsed.len() < MIN_BATCH {
+            let mut each = parsed.iter().zip(checks);
+            return each.all(|((n, key, signature), check)| key.verify(&namespaces[*n].1, &check.message, signature));
         }
+        signing::VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &parsed,
+            |i, (namespace, public_key, signature)| BatchEntry {
+                namespace: &namespaces[*namespace].1,
+                message: &checks[i].message,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
     }
 }
 
