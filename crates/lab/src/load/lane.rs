@@ -36,6 +36,8 @@ struct Gateway {
     owed: u32,
     /// Its last answer, or the sending after which it owed one.
     heard_us: u64,
+    /// The latest transaction that it has saved.
+    newest_saved: usize,
     /// While it counts as failed: when to probe it next.
     probe_us: Option<u64>,
 }
@@ -158,7 +160,7 @@ impl<'a> Lane<'a> {
         }
     }
 
-    /// Returns which sending of the transaction this was. If it gets nowhere, the gateway's silence will show that.
+    /// Returns which sending of the transaction this was. If it gets nowhere, a timeout will show that.
     fn send(&mut self, n: usize, gateway: usize) -> u16 {
         self.dial(gateway);
         let (gateway, sent) = (&mut self.gateways[gateway], &mut self.outcome.sent[n]);
@@ -166,8 +168,8 @@ impl<'a> Lane<'a> {
         if gateway.owed == 0 {
             gateway.heard_us = self.now_us;
         }
-        gateway.owed += 1;
-        if let Some(link) = &mut gateway.link {
+        gateway.owed += u32::from(!gateway.link.as_ref().is_some_and(Link::is_full));
+        if let Some(link) = gateway.link.as_mut().filter(|link| !link.is_full()) {
             link.push(u64::from(sent.sends) << 32 | n as u64, self.traffic.bytes(n));
             if sent.sends == 1 {
                 sent.connection = link.number;
@@ -189,6 +191,10 @@ impl<'a> Lane<'a> {
     }
 
     fn retry(&mut self, n: usize, gateway: usize) {
+        if self.gateways[gateway].link.as_ref().is_some_and(Link::is_congested) {
+            return self.wake(n, 2 * PROBE_US);
+        }
+        self.outcome.sent[n].refused &= self.attempts[n].gateway.is_none();
         let (send, retries) = (self.send(n, gateway), self.attempts[n].retries.saturating_add(1));
         self.attempts[n] = Attempt { send, gateway: Some(gateway as u16), retries, done: false };
         self.wake(n, (RETRY_US + self.setting.slack_us) << retries.min(2));
@@ -207,7 +213,8 @@ impl<'a> Lane<'a> {
 
     /// Sends a transaction through another gateway at once, if there is one that has not failed.
     fn move_on(&mut self, n: usize) {
-        match self.route(n, self.attempts[n].gateway) {
+        let failed = self.attempts[n].gateway.take();
+        match self.route(n, failed) {
             Some(gateway) => self.retry(n, gateway),
             None => self.sit_out(n, PROBE_US),
         }
@@ -260,6 +267,7 @@ impl<'a> Lane<'a> {
     fn finish(&mut self, gateway: usize, tag: u64) {
         if let Some((n, _)) = self.answered(gateway, tag).filter(|(n, _)| !self.attempts[*n].done) {
             self.attempts[n].done = true;
+            self.gateways[gateway].newest_saved = n.max(self.gateways[gateway].newest_saved);
             self.setting.live.note_saved(self.now_us - self.traffic.offers[n].due_us);
         }
     }
@@ -299,14 +307,22 @@ impl<'a> Lane<'a> {
         (0..self.gateways.len()).for_each(|gateway| self.watch(gateway));
     }
 
-    /// With every gateway counted as failed, it takes them in turn.
+    /// Sending again helps only if the transaction's gateway has failed or has passed it over. One that is merely slow
+    /// is waited for, since copies would slow it further.
     fn time_out(&mut self, n: usize) {
         let (attempt, count) = (self.attempts[n], self.gateways.len());
-        let in_turn = (usize::from(self.traffic.offers[n].gateway) + usize::from(attempt.retries)) % count;
-        if attempt.gateway.is_some() {
-            self.outcome.sent[n].refused = false;
+        let target = match attempt.gateway.map(|gateway| &self.gateways[usize::from(gateway)]) {
+            Some(gateway) if gateway.probe_us.is_none() && gateway.newest_saved < n => None,
+            Some(gateway) if gateway.link.is_some() => self.route(n, attempt.gateway),
+            // With every gateway counted as failed, it takes them in turn.
+            _ => self
+                .route(n, None)
+                .or(Some((usize::from(self.traffic.offers[n].gateway) + usize::from(attempt.retries)) % count)),
+        };
+        match target {
+            Some(gateway) => self.retry(n, gateway),
+            None => self.wake(n, 2 * PROBE_US),
         }
-        self.retry(n, self.route(n, attempt.gateway).unwrap_or(in_turn));
     }
 
     fn watch(&mut self, gateway: usize) {

@@ -12,8 +12,9 @@ use bytes::{Buf, BytesMut};
 use socket2::{Domain, Socket, Type};
 use tidewater_client::stream::{Answer, decode_answer, encode_submission, handshake};
 
-/// A gateway that leaves this much unread has failed.
-const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// With this much waiting for the socket, a link takes no retries, and with that much nothing at all.
+const CONGESTED_BYTES: usize = 256 << 10;
+const FULL_BYTES: usize = 16 << 20;
 
 static CONNECTIONS: AtomicU32 = AtomicU32::new(0);
 
@@ -56,6 +57,14 @@ impl Link {
         })
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.unsent.len() > CONGESTED_BYTES
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unsent.len() > FULL_BYTES
+    }
+
     pub fn push(&mut self, tag: u64, transaction: &[u8]) {
         encode_submission(&mut self.unsent, tag, transaction);
     }
@@ -66,7 +75,7 @@ impl Link {
         if !bytes.is_empty() {
             bytes.advance(unless_blocked(self.socket.write(bytes))?.unwrap_or(0));
         }
-        if self.unsent.len() > MAX_UNSENT_BYTES { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
+        Ok(())
     }
 
     /// Reads once, by way of `buffer`, and adds the answers that are whole to `answers`.
