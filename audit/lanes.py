@@ -133,6 +133,10 @@ class Lane:
 class Stream(Lane):
     kind = "stream"
 
+    @property
+    def usable(self) -> bool:
+        return super().usable and not self._writer.is_closing()
+
     def send(self, transactions: list[Transaction]) -> None:
         frames = (
             U32.encode(len(t.data)) + U64.encode(self.enter(t, f.SAVED)) + t.data

@@ -52,14 +52,15 @@ class Rounds:
             aimed = [(blow, name) for blow in blows for name in await self._choose(blow, slot)]
             handoff = session.chain.slot_start(slot + 1)
             await asyncio.gather(*(self._strike(blow, name, handoff) for blow, name in aimed))
-            await self._await_progress()
+            if not await self._resumes():
+                break
         await asyncio.sleep(CALM_S)
 
-    async def _await_progress(self) -> None:
+    async def _resumes(self) -> bool:
         """Gives a stalled chain more than its 10 s, so that the next round cannot excuse it."""
         await asyncio.sleep(0.3)
         saved = self.observer.highest("saved")
-        await wait_until(lambda: self.observer.highest("saved") > saved, CALM_S)
+        return await wait_until(lambda: self.observer.highest("saved") > saved, CALM_S)
 
     async def _approach_handoff(self) -> int:
         """Returns the running slot shortly before it ends."""
