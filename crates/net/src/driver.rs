@@ -36,6 +36,10 @@ const RECEIVER_BYTES: usize = 48 << 10;
 /// A worker that has fallen behind takes this much at once, and sends each peer its share in one batch.
 const ROUND_BYTES: usize = 128 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// More often than missing datagrams are counted as lost.
+const OVERFLOW_CHECK_EVERY: Micros = 20_000;
+/// A quiet link finds out this much later that datagrams are missing.
+const OVERFLOW_SHADOW: Micros = 700_000;
 /// The worker that runs the timers. The `Urgent` workers follow it.
 const BACKGROUND: usize = 0;
 
@@ -230,8 +234,14 @@ impl Driver {
     }
 
     fn receive(&self, handler: impl Fn(PublicKey, Bytes)) {
-        let mut out = Output::default();
+        let (mut out, mut overflows, mut look_at) = (Output::default(), 0, 0);
         while !self.stopping.load(Relaxed) {
+            if self.now() >= look_at {
+                look_at = self.now() + OVERFLOW_CHECK_EVERY;
+                if std::mem::replace(&mut overflows, self.socket.overflows()) != overflows {
+                    self.endpoint.shared.overflow_until.store(self.now() + OVERFLOW_SHADOW, Relaxed);
+                }
+            }
             let result = self.socket.receive(&mut |from, batch, segment| {
                 self.endpoint.receive(self.now(), from, batch, segment, &mut out);
                 out.delivered.drain(..).for_each(|(sender, message)| handler(sender, message));

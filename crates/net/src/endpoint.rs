@@ -9,6 +9,8 @@ use std::{
     sync::Arc,
 };
 
+use std::sync::atomic::AtomicU64;
+
 use parking_lot::{Mutex, RwLock};
 use tidewater_rules::PublicKey;
 
@@ -36,13 +38,16 @@ pub struct Shared {
     pub prior: Mutex<Tally>,
     pub redundancy: Mutex<Bucket>,
     pub pool: Pool,
+    /// Until then, missing datagrams are put down to this node's own full buffer. Redundancy would only fill it more.
+    pub overflow_until: AtomicU64,
 }
 
 impl Shared {
     pub fn new(config: Config) -> Self {
         let rate = config.node_redundancy_bytes_per_s;
         let redundancy = Mutex::new(Bucket::new(rate, rate / 10));
-        Self { config, counters: Counters::default(), prior: Mutex::default(), redundancy, pool: Pool::default() }
+        let (counters, prior, pool, overflow_until) = Default::default();
+        Self { config, counters, prior, redundancy, pool, overflow_until }
     }
 
     /// Half of what the `redundancy` bucket holds.

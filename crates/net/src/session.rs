@@ -275,7 +275,11 @@ impl Session {
         let Some(number) = number_of(datagram).filter(|number| self.arrivals.is_new(*number)) else { return false };
         let Some(body) = unseal(&self.keys, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
+        let counts = self.arrivals.counts;
         self.arrivals.record(now, number);
+        if now < step.shared.overflow_until.load(std::sync::atomic::Ordering::Relaxed) {
+            self.arrivals.counts = counts;
+        }
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
         if body.ask && now >= self.answer_at {
             (self.report_at, self.answer_at) = (now, now + 2 * MS);

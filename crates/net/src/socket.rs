@@ -3,6 +3,7 @@
 use std::{
     io::{self, IoSliceMut, PipeReader, PipeWriter},
     net::SocketAddr,
+    os::fd::AsRawFd,
 };
 
 use parking_lot::Mutex;
@@ -22,6 +23,11 @@ pub trait Socket: Send + Sync {
 
     /// Waits for datagrams, then calls `each(from, batch, segment)` for those that have come.
     fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()>;
+
+    /// A count that changes whenever the kernel drops datagrams because the receive buffer is full.
+    fn overflows(&self) -> u32 {
+        0
+    }
 
     /// Makes the current and all later calls of `receive` return without waiting.
     fn close(&self);
@@ -85,6 +91,16 @@ impl Socket for UdpSocket {
             each(from, &mut slot[..meta.len], meta.stride);
         }
         Ok(())
+    }
+
+    fn overflows(&self) -> u32 {
+        let mut counters = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+        let (socket, mut bytes) = (self.socket.as_raw_fd(), size_of_val(&counters) as libc::socklen_t);
+        // SAFETY: the kernel writes at most `bytes` bytes to `counters`.
+        unsafe {
+            libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, counters.as_mut_ptr().cast(), &mut bytes)
+        };
+        counters[libc::SK_MEMINFO_DROPS as usize]
     }
 
     fn close(&self) {

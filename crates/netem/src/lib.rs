@@ -135,6 +135,10 @@ impl Socket for Netem {
         })
     }
 
+    fn overflows(&self) -> u32 {
+        self.inner.overflows()
+    }
+
     fn close(&self) {
         self.inner.close();
     }
