@@ -78,10 +78,11 @@ impl Driver {
         let machine = builder.build(&shared, recovered)?;
         let bounds = Bounds { bytes: MAX_UNPUBLISHED_BYTES, sender_bytes: MAX_UNPUBLISHED_BYTES };
         let relay = shared.relay.clone();
-        let publisher = Lane::new(Spec { name: "publish", threads: 1, bounds, batch_bytes: 0 }, move |jobs| {
-            // Followers fetch what a full relay has missed.
-            _ = relay.offer(jobs.into_iter().map(|(_, job)| job), MAX_FRAGMENT_BYTES);
-        });
+        let publisher =
+            Lane::new(Spec { name: "publish", threads: 1, bounds, batch_bytes: 0, background: false }, move |jobs| {
+                // Followers fetch what a full relay has missed.
+                _ = relay.offer(jobs.into_iter().map(|(_, job)| job), MAX_FRAGMENT_BYTES);
+            });
         Ok(Driver { shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
     }
 
@@ -178,6 +179,7 @@ impl Driver {
 
 impl Turns for Driver {
     type Input = Command;
+    const URGENT: bool = true;
 
     fn turn(&mut self, commands: Vec<Command>) -> u64 {
         let started = self.shared.clocks.now();

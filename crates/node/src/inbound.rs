@@ -31,8 +31,11 @@ pub struct Inbound {
 impl Inbound {
     pub fn new(shared: &Arc<Shared>) -> Inbound {
         let lane = |name, threads, bytes, sender_bytes, batch_bytes| {
-            let (spec, shared) =
-                (Spec { name, threads, bounds: Bounds { bytes, sender_bytes }, batch_bytes }, shared.clone());
+            let background = ["shards", "strangers"].contains(&name);
+            let (spec, shared) = (
+                Spec { name, threads, bounds: Bounds { bytes, sender_bytes }, batch_bytes, background },
+                shared.clone(),
+            );
             Lane::new(spec, move |batch| process(&shared, batch))
         };
         let cores = cores();

@@ -1,6 +1,6 @@
 //! A queue with its own threads, which start when first needed and take work in batches.
 
-use std::{sync::Arc, thread};
+use std::{cell::Cell, sync::Arc, thread};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewater_rules::PublicKey;
@@ -11,12 +11,21 @@ use crate::queue::{Bounds, Queue};
 /// thread that is busy already.
 const WAKE_BYTES: usize = 2 << 10;
 
+thread_local!(static BACKGROUND: Cell<bool> = const { Cell::new(false) });
+
+/// Whether this thread may be kept waiting for the processor, so that it must not take on urgent work.
+pub fn in_background() -> bool {
+    BACKGROUND.get()
+}
+
 #[derive(Clone, Copy)]
 pub struct Spec {
     pub name: &'static str,
     pub threads: usize,
     pub bounds: Bounds,
     pub batch_bytes: usize,
+    /// No user waits for its work, so its threads yield to all others.
+    pub background: bool,
 }
 
 struct State<T> {
@@ -71,6 +80,10 @@ impl<T: Send + 'static> Lane<T> {
     }
 
     fn serve(self: &Arc<Self>) {
+        if self.spec.background {
+            BACKGROUND.set(true);
+            _ = rustix::process::nice(10);
+        }
         let mut state = self.state.lock();
         loop {
             let batch = state.queue.take(self.spec.batch_bytes);
@@ -93,7 +106,13 @@ mod tests {
     use super::*;
 
     fn spec(threads: usize) -> Spec {
-        Spec { name: "test", threads, bounds: Bounds { bytes: 1 << 30, sender_bytes: 1 << 30 }, batch_bytes: 4096 }
+        Spec {
+            name: "test",
+            threads,
+            bounds: Bounds { bytes: 1 << 30, sender_bytes: 1 << 30 },
+            batch_bytes: 4096,
+            background: false,
+        }
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub fn design(name: &str) -> bool {
 
 pub trait Turns: Send + 'static {
     type Input: Send;
+    /// Users wait for its turns, so a background thread leaves them to the pump's own.
+    const URGENT: bool = false;
 
     /// Handles the inputs and whatever is due. Returns when the next turn is due, in [`Clocks::micros`].
     fn turn(&mut self, inputs: Vec<Self::Input>) -> u64;
@@ -102,6 +104,9 @@ impl<T: Turns> Pump<T> {
         }
         if waiting.taken || waiting.inputs.is_empty() {
             return;
+        }
+        if T::URGENT && crate::lane::in_background() {
+            return self.leave(&mut waiting, 0);
         }
         waiting.taken = true;
         if let Some(due) = self.turn(&mut waiting) {
