@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_protocol::{Message, Origin};
-use tidewater_rules::{Entries, Fragment, Header, Opening, SignedHeader, Transaction};
+use tidewater_rules::{Entries, Fragment, GatewayId, Header, Opening, PublicKey, SignedHeader, Transaction};
 
 use crate::stage::Stage;
 
@@ -49,29 +49,48 @@ impl Branch {
         self.tip.clone()
     }
 
-    /// The counterpart on this branch of a proposal or a promise.
-    pub fn shadow(&mut self, stage: &Stage, honest: &Message) -> Option<Message> {
-        match honest {
-            Message::Propose { fragment, origins } => {
-                let sequence = fragment.header().sequence;
-                if self.shadows.last_key_value().is_some_and(|(last, _)| *last < sequence) {
-                    let shadow = self.extend(stage, fragment.entries().clone());
-                    self.shadows.insert(sequence, shadow);
-                    if self.shadows.len() > REMEMBERED {
-                        self.shadows.pop_first();
-                    }
-                }
-                Some(Message::Propose { fragment: self.shadows.get(&sequence)?.clone(), origins: origins.clone() })
+    /// The counterpart on this branch of an honest proposal.
+    pub fn shadow(&mut self, stage: &Stage, honest: &Proposal) -> Option<Proposal> {
+        let (sequence, entries) = (honest.fragment.header().sequence, honest.fragment.entries());
+        if self.shadows.last_key_value().is_some_and(|(last, _)| *last < sequence) {
+            let shadow = self.extend(stage, entries.clone());
+            self.shadows.insert(sequence, shadow);
+            if self.shadows.len() > REMEMBERED {
+                self.shadows.pop_first();
             }
-            Message::Placed { header, ids, taken, .. } => {
-                let shadow = self.shadows.get(&header.sequence)?;
-                let all = shadow.entries().ids();
-                let first = all.iter().position(|id| [ids.first(), ids.last()].contains(&Some(id)))?;
-                let origin =
-                    Origin { gateway: 0, first: first as u32, count: ids.len() as u32, taken: *taken, collector: 0 };
-                Message::placed(shadow, &origin, Vec::new())
-            }
-            _ => None,
         }
+        let (fragment, mut origins) = (self.shadows.get(&sequence)?.clone(), honest.origins.clone());
+        if fragment.entries() != entries {
+            origins.iter_mut().for_each(|origin| origin.first = fragment.header().count - origin.first - origin.count);
+        }
+        Some(Proposal { fragment, origins })
+    }
+}
+
+#[derive(Clone)]
+pub struct Proposal {
+    pub fragment: Arc<Fragment>,
+    pub origins: Vec<Origin>,
+}
+
+impl Proposal {
+    /// Sends it to `to`, and promises its positions to the users' gateways other than `kept_from`.
+    pub fn send(self, stage: &mut Stage, to: Vec<PublicKey>, kept_from: &[PublicKey]) {
+        for origin in &self.origins {
+            let mut gateway = stage.keys([origin.gateway]);
+            gateway.retain(|key| !kept_from.contains(key));
+            Message::placed(&self.fragment, origin, Vec::new())
+                .into_iter()
+                .for_each(|m| stage.send(gateway.clone(), m));
+        }
+        let to = to.into_iter().filter(|key| !kept_from.contains(key)).collect();
+        stage.send(to, Message::Propose { fragment: self.fragment, origins: self.origins });
+    }
+
+    /// Has the receipts sent to every witness, so that one that lies can sign for a fragment that it was not shown.
+    pub fn shared_among(mut self, witnesses: &[GatewayId]) -> Proposal {
+        let empty = |id: &GatewayId| Origin { gateway: *id, first: 0, count: 0, taken: 0, collector: *id };
+        self.origins.extend(witnesses.iter().map(empty));
+        self
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use fastrand::Rng;
-use tidewater_protocol::Message;
+use tidewater_protocol::{Message, Origin};
 use tidewater_rules::{
     ArmVote, Certificate, Fragment, FragmentId, Hash, Header, MAX_FRAGMENT_BYTES, MAX_PAYLOAD_BYTES, Position,
     PublicKey, Segment, SignedHeader, Transaction, Vote, VoteKind, encode,
@@ -18,8 +18,8 @@ const PERIOD: u64 = 10 * MS;
 /// How many peers get each piece.
 const FANOUT: usize = 4;
 const KEPT: usize = 64;
-/// One piece in this many is over half a megabyte.
-const HUGE_ONE_IN: u32 = 200;
+/// One oversized message in this many is over half a megabyte.
+const HUGE_ONE_IN: u32 = 12;
 
 #[derive(Default)]
 pub struct Junk {
@@ -125,7 +125,7 @@ fn forged(stage: &mut Stage) -> Message {
 }
 
 fn oversized(stage: &mut Stage) -> Message {
-    if stage.rng.u32(..HUGE_ONE_IN / 16) == 0 {
+    if stage.rng.u32(..HUGE_ONE_IN) == 0 {
         let payloads = [MAX_PAYLOAD_BYTES; MAX_FRAGMENT_BYTES / MAX_PAYLOAD_BYTES + 1];
         let entries = forged_fragment(stage, &payloads).entries().clone();
         return Message::Forward { slot: stage.running, stream: 0, from: 0, to: u64::MAX, entries, signed: true };
@@ -134,7 +134,7 @@ fn oversized(stage: &mut Stage) -> Message {
     if stage.rng.bool() {
         Message::Headers(vec![*fragment.header(); 500])
     } else {
-        let origin = |gateway| tidewater_protocol::Origin { gateway, first: 0, count: 1, taken: 0, collector: gateway };
-        Message::Propose { fragment, origins: (0..10_000).map(origin).collect() }
+        let origin = Origin { gateway: 0, first: u32::MAX, count: u32::MAX, taken: u64::MAX, collector: 0 };
+        Message::Propose { fragment, origins: vec![origin; 1_000] }
     }
 }

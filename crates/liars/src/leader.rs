@@ -7,7 +7,7 @@ use tidewater_rules::{Entries, Fragment, GatewayId, PublicKey, RECEIPTS, Segment
 
 use crate::{
     Lie, Signed,
-    branch::Branch,
+    branch::{Branch, Proposal},
     fork::Case,
     stage::{MS, Stage},
 };
@@ -53,8 +53,8 @@ enum Scheme {
 struct Plot {
     first: Arc<Fragment>,
     scheme: Scheme,
-    /// Proposals and promises whose counterparts are sent later.
-    held: Vec<(Vec<PublicKey>, Message)>,
+    /// Proposals whose counterparts are sent later.
+    held: Vec<(Vec<PublicKey>, Proposal)>,
 }
 
 #[derive(Default)]
@@ -66,14 +66,6 @@ pub struct Leader {
     waiting_since: Option<u64>,
     /// The slots in which it has signed two branches.
     hushed: BTreeSet<Slot>,
-}
-
-fn header_of(message: &Message) -> Option<&SignedHeader> {
-    match message {
-        Message::Propose { fragment, .. } => Some(fragment.header()),
-        Message::Placed { header, .. } => Some(header),
-        _ => None,
-    }
 }
 
 fn signed(fragments: &[&Fragment]) -> Vec<Signed> {
@@ -104,8 +96,10 @@ impl Leader {
         }
         let Some(plot) = &mut self.plot else { return stage.outputs.push(output) };
         match output {
-            Output::Send { to, message, .. } if header_of(&message).is_some_and(|header| plot.includes(header)) => {
-                plot.show(stage, to, message);
+            Output::Send { to, message: Message::Propose { fragment, origins }, .. }
+                if plot.includes(fragment.header()) =>
+            {
+                plot.show(stage, to, Proposal { fragment, origins });
             }
             output if plot.hides(&output) => {}
             output => stage.outputs.push(output),
@@ -219,9 +213,15 @@ impl Plot {
         header.slot == self.slot() && header.sequence >= self.first.header().sequence
     }
 
-    /// Whether an output other than a proposal or a promise would give away what it is hiding.
+    /// Whether an output other than a proposal would give away what it is hiding.
     fn hides(&self, output: &Output) -> bool {
         let tells_of_the_log = match output {
+            // It makes its own promises. Users still get their receipts, which is what puts them at risk.
+            Output::Send { message: Message::Placed { header, receipts, .. }, to, .. } if self.includes(header) => {
+                let told = |kept_from: &[PublicKey]| to.iter().any(|key| kept_from.contains(key));
+                return receipts.is_empty()
+                    || matches!(&self.scheme, Scheme::Withholding { kept_from } if told(kept_from));
+            }
             Output::Publish { .. } | Output::Serve { .. } => true,
             Output::Send { message, .. } => {
                 matches!(
@@ -240,35 +240,36 @@ impl Plot {
 
     fn replace(&mut self, stage: &mut Stage, branch: Branch, only: Option<Vec<PublicKey>>) {
         self.scheme = Scheme::Replaced { branch, only };
-        for (to, message) in std::mem::take(&mut self.held) {
-            self.show(stage, to, message);
+        for (to, proposal) in std::mem::take(&mut self.held) {
+            self.show(stage, to, proposal);
         }
     }
 
-    /// Deals with an honest proposal or promise that the plot includes.
-    fn show(&mut self, stage: &mut Stage, to: Vec<PublicKey>, message: Message) {
-        let depth = header_of(&message).map_or(0, |header| header.sequence - self.first.header().sequence);
-        let is_promise = matches!(message, Message::Placed { .. });
-        let without = |hidden: &[PublicKey]| to.iter().copied().filter(|key| !hidden.contains(key)).collect();
+    /// Deals with an honest proposal that the plot includes.
+    fn show(&mut self, stage: &mut Stage, to: Vec<PublicKey>, honest: Proposal) {
+        let depth = honest.fragment.header().sequence - self.first.header().sequence;
+        let witnesses = stage.duty(self.slot()).map(|duty| duty.witnesses).unwrap_or_default();
         match &mut self.scheme {
             Scheme::Halves { branch, others } => {
-                let side = |other| to.iter().copied().filter(|k| is_promise || others.contains(k) == other).collect();
-                let shadow = branch.shadow(stage, &message);
-                stage.send(side(false), message);
-                shadow.into_iter().for_each(|shadow| stage.send(side(true), shadow));
+                let (second, first) = to.into_iter().partition(|key| others.contains(key));
+                let shadow = branch.shadow(stage, &honest);
+                for (proposal, to) in [(honest, first)].into_iter().chain(shadow.map(|shadow| (shadow, second))) {
+                    proposal.shared_among(&witnesses).send(stage, to, &[]);
+                }
             }
             Scheme::Replaced { branch, only } => {
-                let to = only.clone().filter(|_| !is_promise).unwrap_or(to);
-                branch.shadow(stage, &message).into_iter().for_each(|shadow| stage.send(to.clone(), shadow));
+                if let Some(shadow) = branch.shadow(stage, &honest) {
+                    shadow.send(stage, only.clone().unwrap_or(to), &[]);
+                }
             }
-            Scheme::Withholding { kept_from } if depth < WITHHELD_FRAGMENTS => stage.send(without(kept_from), message),
+            Scheme::Withholding { kept_from } if depth < WITHHELD_FRAGMENTS => honest.send(stage, to, kept_from),
             Scheme::Withholding { .. } => {}
             scheme @ (Scheme::Bait { .. } | Scheme::Collecting { .. }) => {
                 if let (Scheme::Bait { others, .. }, 0) = (scheme, depth) {
-                    stage.send(without(others), message.clone());
+                    honest.clone().send(stage, to.clone(), others);
                 }
                 if self.held.len() < MAX_HELD {
-                    self.held.push((to, message));
+                    self.held.push((to, honest));
                 }
             }
         }

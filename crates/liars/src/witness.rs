@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tidewater_protocol::{Message, Output};
-use tidewater_rules::{Certificate, FragmentId, GatewayId, Seal, Vote, VoteKind};
+use tidewater_rules::{Certificate, FragmentId, Seal, Vote, VoteKind};
 
 use crate::{Lie, Signed, stage::Stage};
 
@@ -20,20 +20,17 @@ impl Witness {
             return;
         }
         match message {
-            Message::Propose { fragment, origins } => {
-                let collectors: Vec<GatewayId> = origins.iter().map(|origin| origin.collector).collect();
-                self.vote(stage, VoteKind::Receipt, fragment.id(), &collectors);
-            }
+            Message::Propose { fragment, .. } => self.vote(stage, VoteKind::Receipt, fragment.id()),
             // Another witness's receipt is all that it needs to know of a branch that it was not shown.
-            Message::Vote(vote) if vote.kind == VoteKind::Receipt => self.vote(stage, vote.kind, vote.fragment, &[]),
+            Message::Vote(vote) if vote.kind == VoteKind::Receipt => self.vote(stage, vote.kind, vote.fragment),
             Message::Certified { certificate, vote: true } => {
-                self.vote(stage, VoteKind::Checkpoint, certificate.header.id(), &[]);
+                self.vote(stage, VoteKind::Checkpoint, certificate.header.id());
             }
             _ => {}
         }
     }
 
-    fn vote(&mut self, stage: &mut Stage, kind: VoteKind, fragment: FragmentId, origins: &[GatewayId]) {
+    fn vote(&mut self, stage: &mut Stage, kind: VoteKind, fragment: FragmentId) {
         let slot = fragment.position.slot;
         let (Some(me), Some(duty)) = (stage.me(), stage.duty(slot)) else { return };
         let is_receipt = kind == VoteKind::Receipt;
@@ -44,7 +41,7 @@ impl Witness {
             self.voted.pop_first();
         }
         let vote = Vote::sign(stage.chain(), &stage.key, me, kind, fragment);
-        let others = duty.witnesses.iter().filter(|_| is_receipt).chain(origins).copied();
+        let others = duty.witnesses.iter().filter(|_| is_receipt).copied();
         stage.send(stage.keys(others.chain([duty.leader])), Message::Vote(vote));
         stage.report(Lie::Lie, slot, vec![Signed::Vote(vote)]);
     }
