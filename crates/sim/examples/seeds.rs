@@ -1,12 +1,32 @@
-//! `seeds FIRST COUNT` runs a campaign, and `seeds SEED` traces one run.
+//! `seeds MIX FIRST COUNT` runs a campaign, and `seeds MIX SEED` traces one run. The mix is `crashes` or `liars`.
 
-use tidewater_sim::{Campaign, Plan, run};
+use std::process::ExitCode;
 
-fn main() {
-    let numbers: Vec<u64> = std::env::args().skip(1).map(|number| number.parse().expect("a number")).collect();
-    match numbers[..] {
-        [first, count] => println!("{}", Campaign::run(first..first + count)),
-        [seed] => println!("{:?}\n{:#?}", Plan::random(seed), run(&Plan::random(seed), true)),
-        _ => eprintln!("usage: seeds FIRST COUNT, or seeds SEED"),
-    }
+use tidewater_sim::{Campaign, Mix, Plan, run};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    let mut arguments = std::env::args().skip(1);
+    let mix = arguments.next().and_then(|mix| mix.parse::<Mix>().ok());
+    let numbers: Result<Vec<u64>, _> = arguments.map(|number| number.parse()).collect();
+    let passed = match (mix, numbers.as_deref()) {
+        (Some(mix), Ok(&[first, count])) => {
+            let campaign = Campaign::run(first..first.saturating_add(count), mix);
+            println!("{campaign}");
+            campaign.failures.is_empty()
+        }
+        (Some(mix), Ok(&[seed])) => {
+            let plan = Plan::of(seed, mix);
+            let outcome = run(&plan, true);
+            println!("{plan:?}\n{outcome:#?}");
+            outcome.violations.is_empty()
+        }
+        _ => {
+            eprintln!("usage: seeds crashes|liars FIRST COUNT, or seeds crashes|liars SEED");
+            return ExitCode::from(2);
+        }
+    };
+    ExitCode::from(u8::from(!passed))
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use tidewater_rules::{Certificate, ChainId, Fragment, Hash, Position, Record, Recovered, Segment, Votes};
 
+#[derive(Clone)]
 pub struct Disk {
     /// Each with the time at which it was written.
     journal: Vec<(u64, Record)>,

@@ -1,11 +1,13 @@
 //! Brings a plan's faults about, and undoes them.
 
 use tidewater_inbox::Request;
+use tidewater_liars::Lie;
 use tidewater_protocol::Input;
 use tidewater_rules::{Duty, GatewayId, Slot};
 
 use crate::{
     Action, Fault, Target,
+    host::Host,
     world::{Happening, World, member},
 };
 
@@ -24,7 +26,7 @@ impl World<'_> {
         let running = self.oracle.highest_saved.slot;
         let duty = self.duty(running);
         let (leader, witnesses) = (self.host_of(duty.leader), duty.witnesses.map(|id| self.host_of(id)));
-        let (hosts, gateways) = (0..self.hosts.len(), self.plan.gateways);
+        let (hosts, gateways) = (0..self.plan.gateways + self.plan.spares + self.plan.followers, self.plan.gateways);
         match target {
             Target::Leader => vec![leader],
             Target::Successors(count) => {
@@ -59,7 +61,11 @@ impl World<'_> {
                 self.oracle.signed_off_below = slot + 1;
                 hosts.iter().for_each(|host| self.at(self.time, Happening::Input(*host, Input::SignOff(slot))));
             }
-            _ => hosts.iter().for_each(|host| self.strike(*host, action)),
+            Action::Lie(_) | Action::Twin => {
+                self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
+                hosts.iter().for_each(|host| self.corrupt(*host, action));
+            }
+            _ => hosts.iter().for_each(|host| self.strike(*host, action, for_ms)),
         }
         if let Some(for_ms) = for_ms {
             self.at(self.time + for_ms * 1_000, Happening::Undo(hosts, action));
@@ -74,9 +80,37 @@ impl World<'_> {
         self.trace(format_args!("order of {host}: {outcome:?}"));
     }
 
-    fn strike(&mut self, host: usize, action: Action) {
+    fn corrupt(&mut self, index: usize, action: Action) {
+        let followers: Vec<_> = self.hosts.iter().filter(|host| !host.gateway).map(|host| host.key.public()).collect();
+        let (next, host) = (self.hosts.len(), &mut self.hosts[index]);
+        host.faults.push(action);
+        host.lied = true;
+        host.switch_lies();
+        host.process.iter_mut().for_each(|process| process.machine.introduce(followers.iter().copied()));
+        let id = self.ledger.state.gateway_of(&host.key.public()).map(|gateway| gateway.member.id);
+        let as_witness = matches!(action, Action::Twin | Action::Lie(Lie::Lie));
+        let provable = as_witness || matches!(action, Action::Lie(Lie::Equivocate | Lie::EquivocateSaved));
+        self.justice.suspects.extend(id.filter(|_| provable));
+        self.justice.false_witnesses.extend(id.filter(|_| as_witness));
+        if action == Action::Twin && host.twin.is_none() {
+            host.twin = Some(next);
+            let (zone, disk) = (self.rng.usize(..self.plan.zones), host.disk.clone());
+            let mut twin = Host::new(host.key.clone(), host.gateway, zone, 0, disk, host.schedule.clone());
+            twin.lied = true;
+            twin.start(self.time, self.rng.u64(..));
+            self.hosts.push(twin);
+            self.at(self.time, Happening::Wake(next));
+            self.oracle.count("twin");
+        }
+    }
+
+    fn strike(&mut self, host: usize, action: Action, for_ms: Option<u64>) {
         let host = &mut self.hosts[host];
         host.faults.push(action);
+        host.troubles.push(self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000));
+        if action == Action::Rollback {
+            self.justice.false_witnesses.extend(self.ledger.schedule.id_of(&host.key.public()));
+        }
         if CRASHES.contains(&action) {
             host.process = None;
             host.held_up.clear();
@@ -103,9 +137,10 @@ impl World<'_> {
             if host.process.is_none() && !CRASHES.iter().any(|crash| host.has(*crash)) {
                 host.start(self.time, self.rng.u64(..));
             }
-            for happening in std::mem::take(&mut host.held_up) {
-                self.at(self.time, happening);
-            }
+            host.switch_lies();
+            let (held_up, twin) = (std::mem::take(&mut host.held_up), host.twin.take_if(|_| action == Action::Twin));
+            twin.into_iter().for_each(|twin| self.hosts[twin].process = None);
+            held_up.into_iter().for_each(|happening| self.at(self.time, happening));
             self.at(self.time, Happening::Wake(index));
         }
     }

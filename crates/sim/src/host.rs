@@ -1,5 +1,8 @@
 //! One simulated machine: its process, if one is running, its disk, and what is wrong with it.
 
+use std::ops::Range;
+
+use tidewater_liars::Liar;
 use tidewater_protocol::{Config, Input, Machine, Node, Now};
 use tidewater_relay::Relay;
 use tidewater_rules::{Schedule, SecretKey};
@@ -10,11 +13,13 @@ use crate::{Action, disk::Disk, world::Happening};
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
 
 pub struct Process {
-    pub machine: Box<dyn Machine>,
+    pub machine: Liar,
     pub relay: Relay,
     /// When its next timer is set for.
     pub wake_at: u64,
     pub told_relay_at: u64,
+    /// How many of the ledger's slashings it has been told of.
+    pub told_slashings: usize,
 }
 
 pub struct Host {
@@ -22,12 +27,18 @@ pub struct Host {
     pub gateway: bool,
     pub zone: usize,
     pub disk: Disk,
-    pub process: Option<Process>,
+    pub process: Option<Box<Process>>,
     /// Counts its starts, so that nothing meant for one process reaches the next.
     pub life: u32,
     pub skew_ms: i64,
     /// The faults in force, each as often as it is.
     pub faults: Vec<Action>,
+    /// When it was under a fault other than a lie. One still in force has no end.
+    pub troubles: Vec<Range<u64>>,
+    /// It has been made to lie.
+    pub lied: bool,
+    /// The host that runs a second process with its key.
+    pub twin: Option<usize>,
     /// What has come for it while it is paused, and the syncs that a full disk holds up.
     pub held_up: Vec<Happening>,
     /// The schedule as it last got it from the ledger.
@@ -35,6 +46,29 @@ pub struct Host {
 }
 
 impl Host {
+    pub fn new(key: SecretKey, gateway: bool, zone: usize, skew_ms: i64, disk: Disk, schedule: Schedule) -> Host {
+        let (process, life, faults, troubles, lied, twin, held_up) = Default::default();
+        Host { key, gateway, zone, disk, process, life, skew_ms, faults, troubles, lied, twin, held_up, schedule }
+    }
+
+    /// How much of `span` it spent under faults, counting overlaps twice.
+    pub fn trouble_in(&self, span: Range<u64>) -> u64 {
+        self.troubles.iter().map(|bad| bad.end.min(span.end).saturating_sub(bad.start.max(span.start))).sum()
+    }
+
+    /// Whether it has never lied, and was under no fault in `span`.
+    pub fn is_sound_in(&self, span: Range<u64>) -> bool {
+        !self.lied && self.trouble_in(span) == 0
+    }
+
+    /// Tells its process which lies are in force.
+    pub fn switch_lies(&mut self) {
+        let lies = self.faults.iter().filter_map(|fault| if let Action::Lie(lie) = fault { Some(*lie) } else { None });
+        if let Some(process) = &mut self.process {
+            process.machine.set(lies);
+        }
+    }
+
     pub fn has(&self, action: Action) -> bool {
         self.faults.contains(&action)
     }
@@ -53,12 +87,16 @@ impl Host {
     pub fn start(&mut self, time: u64, seed: u64) {
         let now = self.now(time);
         let config = Config { key: self.key.clone(), gateway: self.gateway, seed, max_backlog_bytes: u64::MAX };
-        let mut machine = Box::new(Node::new(config, self.schedule.clone(), self.disk.recover(), now));
+        let node = Node::new(config.clone(), self.schedule.clone(), self.disk.recover(), now);
+        let mut machine = Liar::new(node, &config, &self.schedule);
         for fragment in &self.disk.log {
             machine.handle(now, Input::Replay(fragment.clone()));
         }
+        machine.handle(now, Input::WantSigned(seed.is_multiple_of(4)));
         let relay = Relay::new(tidewater_relay::Config::new(self.key.clone(), seed), self.schedule.clone(), now);
         self.life += 1;
-        self.process = Some(Process { machine, relay, wake_at: u64::MAX, told_relay_at: 0 });
+        self.process =
+            Some(Box::new(Process { machine, relay, wake_at: u64::MAX, told_relay_at: 0, told_slashings: 0 }));
+        self.switch_lies();
     }
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tidewater_inbox::{Command, Outcome, Posting, Rejection, Request, State, check_batch};
-use tidewater_rules::{Fragment, Genesis, Hash, Schedule, SecretKey, Segment};
+use tidewater_rules::{
+    Backing, Fragment, Genesis, Hash, LedgerStatement, Promise, Schedule, SecretKey, Segment, SignedBlock, merkle::Tree,
+};
 
 use crate::scheme::Checksum;
 
@@ -15,12 +17,23 @@ pub struct Ledger {
     pub log: Vec<Arc<Fragment>>,
     pub settled: usize,
     pub outages: u32,
+    key: SecretKey,
+    /// Each with the place in `log` of its first fragment, and the tree of its fragments.
+    blocks: Vec<(usize, Arc<SignedBlock>, Tree)>,
 }
 
 impl Ledger {
-    pub fn new(genesis: Genesis) -> Ledger {
+    pub fn new(genesis: Genesis, key: SecretKey) -> Ledger {
         let schedule = Schedule::new(genesis.clone()).with_scheme(&Checksum);
-        Ledger { state: State::new(genesis).with_scheme(&Checksum), schedule, log: Vec::new(), settled: 0, outages: 0 }
+        Ledger {
+            state: State::new(genesis).with_scheme(&Checksum),
+            schedule,
+            log: Vec::new(),
+            settled: 0,
+            outages: 0,
+            key,
+            blocks: Vec::new(),
+        }
     }
 
     pub fn post(&mut self, key: &SecretKey, batch: Segment, unix_ms: u64) -> Result<(), Rejection> {
@@ -37,18 +50,37 @@ impl Ledger {
         self.state.apply(request.check(&self.schedule)?, unix_ms)
     }
 
-    /// Ends the block if it is due, and says whether that changed the gateway set.
-    pub fn seal(&mut self, entropy: Hash, unix_ms: u64) -> bool {
+    /// The evidence for a settled entry.
+    pub fn settled_promise(&self, index: u64) -> Option<Promise> {
+        let place = self.log[..self.settled].partition_point(|fragment| fragment.header().end_index() <= index);
+        let fragment = self.log[..self.settled].get(place)?;
+        let (first, block, tree) = self.blocks.iter().rfind(|(first, ..)| *first <= place)?;
+        let (offset, entry) = (place - first, (index - fragment.header().first_index) as usize);
+        Some(Promise {
+            id: fragment.entries().ids()[entry],
+            index,
+            fragment: *fragment.header(),
+            path: fragment.tree().path(entry..entry + 1),
+            backing: Backing::Block {
+                block: block.clone(),
+                offset: offset as u32,
+                path: tree.path(offset..offset + 1),
+            },
+        })
+    }
+
+    /// Ends the block if it is due, and then says whether that changed the gateway set.
+    pub fn seal(&mut self, entropy: Hash, unix_ms: u64) -> Option<bool> {
+        let Ok(Outcome::Sealed(sealed)) = self.state.apply(Command::Seal { entropy }, unix_ms) else { return None };
+        let signatures = vec![(0, sealed.block.sign(self.schedule.chain(), &self.key))];
+        let block = Arc::new(SignedBlock { value: sealed.block, signatures });
+        self.blocks.push((self.settled, block, Tree::new(&sealed.fragments)));
+        self.settled += sealed.fragments.len();
         let mut changed = false;
-        if self.state.block_due(unix_ms)
-            && let Ok(Outcome::Sealed(sealed)) = self.state.apply(Command::Seal { entropy }, unix_ms)
-        {
-            self.settled += sealed.fragments.len();
-            for epoch in sealed.epochs {
-                changed |= self.schedule.epochs().next_back().is_some_and(|last| last.members != epoch.members);
-                self.schedule.insert(epoch);
-            }
+        for epoch in sealed.epochs {
+            changed |= self.schedule.epochs().next_back().is_some_and(|last| last.members != epoch.members);
+            self.schedule.insert(epoch);
         }
-        changed
+        Some(changed)
     }
 }

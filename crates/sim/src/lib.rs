@@ -3,23 +3,28 @@
 //! A seed gives a [`Plan`]: a cluster, traffic and faults. A run plays the faults, heals the cluster, demands progress,
 //! and holds everything that was signed and answered against the settled log.
 
+mod claims;
 mod disk;
 mod faults;
 mod host;
+mod intrigue;
+mod justice;
 mod ledger;
 mod oracle;
 mod plan;
+mod rounds;
 mod scheme;
 mod world;
 
 use std::collections::BTreeMap;
 
-pub use plan::{Action, Fault, Plan, Target};
+pub use plan::{Action, Fault, Mix, Plan, Target};
 use rayon::prelude::*;
+pub use tidewater_liars::Lie;
 use tidewater_rules::Hash;
 
 /// Paths that ordinary traffic never takes. A campaign fails if one of them never ran.
-pub const RARE_PATHS: [&str; 9] = [
+const RARE_PATHS: [&str; 9] = [
     "takeover",
     "late seals",
     "adopted tail",
@@ -31,6 +36,24 @@ pub const RARE_PATHS: [&str; 9] = [
     "fetch from disk",
 ];
 
+/// The same for a campaign with liars, beside those above.
+const LIARS_PATHS: [&str; 14] = [
+    "dawdle",
+    "equivocate",
+    "equivocate-saved",
+    "withhold",
+    "fork",
+    "false vote",
+    "false seal",
+    "censor",
+    "junk",
+    "twin",
+    "equivocator exposed",
+    "saved branch beat a longer one",
+    "slashing",
+    "claim paid",
+];
+
 /// What one run showed.
 #[derive(Debug, Default)]
 pub struct Outcome {
@@ -39,6 +62,8 @@ pub struct Outcome {
     pub counts: BTreeMap<&'static str, u64>,
     /// The longest time in which no fragment was saved, in milliseconds.
     pub longest_gap_ms: u64,
+    /// The longest time from two conflicting headers reaching honest nodes to a connected node holding a proof.
+    pub slowest_proof_ms: u64,
     /// Two runs of one plan have the same digest.
     pub digest: Option<Hash>,
 }
@@ -59,9 +84,9 @@ pub struct Campaign {
 
 impl Campaign {
     /// Runs each seed's plan, on all cores.
-    pub fn run(seeds: std::ops::Range<u64>) -> Campaign {
+    pub fn run(seeds: std::ops::Range<u64>, mix: Mix) -> Campaign {
         let one = |seed| {
-            let Outcome { violations, counts, .. } = run(&Plan::random(seed), false);
+            let Outcome { violations, counts, .. } = run(&Plan::of(seed, mix), false);
             Campaign {
                 runs: 1,
                 failures: (!violations.is_empty()).then_some((seed, violations)).into_iter().collect(),
@@ -80,8 +105,9 @@ impl Campaign {
         self
     }
 
-    pub fn paths_never_run(&self) -> Vec<&'static str> {
-        RARE_PATHS.into_iter().filter(|path| !self.counts.contains_key(path)).collect()
+    pub fn paths_never_run(&self, mix: Mix) -> Vec<&'static str> {
+        let liars = LIARS_PATHS.into_iter().filter(|_| mix == Mix::Liars);
+        RARE_PATHS.into_iter().chain(liars).filter(|path| !self.counts.contains_key(path)).collect()
     }
 }
 

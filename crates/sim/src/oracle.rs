@@ -7,9 +7,11 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use tidewater_protocol::{Message, Ticket};
-use tidewater_rules::{Fragment, FragmentId, GatewayId, Hash, Position, RECEIPTS, Refusal, Schedule, Slot, VoteKind};
+use tidewater_rules::{
+    Basis, Fragment, FragmentId, GatewayId, Hash, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind, walk::walk,
+};
 
-use crate::Outcome;
+use crate::{Outcome, world::World};
 
 pub enum Answer {
     /// The index, and the slot of the fragment if the answer named it.
@@ -18,10 +20,12 @@ pub enum Answer {
 }
 
 pub struct Submission {
-    pub id: Hash,
+    pub transaction: Transaction,
     /// The host and its life: one connection.
     pub connection: (usize, u32),
     pub at: u64,
+    /// It does not expire before the run ends.
+    pub lasting: bool,
     pub answer: Option<Answer>,
 }
 
@@ -30,10 +34,8 @@ pub struct Oracle {
     pub outcome: Outcome,
     /// By ticket.
     pub submissions: Vec<Submission>,
-    /// Gateways that have been made to lie.
-    pub liars: BTreeSet<GatewayId>,
-    /// Who has sent a receipt for each fragment, whether or not anyone got it.
-    receipts: BTreeMap<FragmentId, Vec<GatewayId>>,
+    /// Who has sent a receipt for each fragment, whether or not anyone got it, and when the first did.
+    receipts: BTreeMap<FragmentId, (Vec<GatewayId>, u64)>,
     /// The longest final log that any node has had.
     final_log: Vec<Hash>,
     last_saved_at: Option<u64>,
@@ -49,7 +51,13 @@ impl Oracle {
     }
 
     pub fn count(&mut self, name: &'static str) {
-        *self.outcome.counts.entry(name).or_default() += 1;
+        self.add(name, 1);
+    }
+
+    pub fn add(&mut self, name: &'static str, count: u64) {
+        if count > 0 {
+            *self.outcome.counts.entry(name).or_default() += count;
+        }
     }
 
     pub fn sent(&mut self, time: u64, message: &Message) {
@@ -57,7 +65,7 @@ impl Oracle {
         if vote.kind != VoteKind::Receipt {
             return;
         }
-        let signers = self.receipts.entry(vote.fragment).or_default();
+        let (signers, _) = self.receipts.entry(vote.fragment).or_insert((Vec::new(), time));
         if !signers.contains(&vote.signer) {
             signers.push(vote.signer);
             if signers.len() == RECEIPTS {
@@ -84,59 +92,92 @@ impl Oracle {
             }
         }
     }
+}
 
-    /// The checks that need the whole settled log. Whatever was saved up to `due` must be in it.
-    pub fn judge(&mut self, schedule: &Schedule, settled: &[Arc<Fragment>], due: Position) {
-        self.finalized(usize::MAX, settled, 0);
-        self.outcome.digest = Some(Hash::tagged("digest", &(&self.final_log, self.submissions.len() as u64)));
-        let lies = |slot: Slot| schedule.duty(slot).is_ok_and(|duty| self.liars.contains(&duty.leader));
-        let mut found = Vec::new();
+impl World<'_> {
+    /// Whether the protocol's stated limit was passed: a liar was among a fragment's holders, the honest ones all stayed
+    /// out of reach through most of the grace period, and the takeover did without them.
+    fn all_holders_failed(&self, id: &FragmentId) -> bool {
+        let ((signers, signed_at), schedule) = (&self.oracle.receipts[id], &self.ledger.schedule);
+        let Some(next) = self.ledger.log.iter().find(|next| next.header().slot > id.position.slot) else {
+            return false;
+        };
+        let Some(Basis::Takeover { floor, seals }) = next.opening().map(|opening| &opening.basis) else { return false };
+        let seals: Vec<_> = seals.iter().map(|signed| &signed.seal).collect();
+        let late = walk(schedule, next.header().slot, &floor.header, &seals).is_ok_and(|outcome| outcome.late);
+        let opened_at = self.oracle.receipts.get(&next.id()).map_or(self.time, |(_, at)| *at);
+        let lies = |signer: &GatewayId| self.justice.false_witnesses.contains(signer);
+        let away = |signer: &GatewayId| {
+            self.hosts[self.host_of(*signer)].trouble_in(*signed_at..opened_at) >= schedule.genesis().grace_ms * 750
+        };
+        let with_liars = !self.justice.lies.is_empty() && signers.iter().any(lies);
+        late && with_liars && signers.iter().all(|signer| lies(signer) || away(signer))
+    }
 
+    /// Demands each fragment saved up to `due`, and gives the slots in which one was lost as the promises allow.
+    fn judge_saved(&mut self, due: Position) -> BTreeSet<Slot> {
+        let settled = &self.ledger.log[..self.ledger.settled];
         let at: HashMap<Position, Hash> = settled.iter().map(|f| (f.id().position, f.id().hash)).collect();
-        let saved = self.receipts.iter().filter(|(id, signers)| signers.len() >= RECEIPTS && id.position <= due);
-        for (id, _) in saved.filter(|(id, _)| id.position.slot >= self.signed_off_below) {
-            // A different fragment at the same position is a conflict that its signer signed, which the promise exempts.
-            if !at.get(&id.position).is_some_and(|hash| *hash == id.hash || lies(id.position.slot)) {
-                found.push(format!("saved fragment {id:?} did not settle"));
+        let saved = self.oracle.receipts.iter().filter(|(id, (by, _))| by.len() >= RECEIPTS && id.position <= due);
+        let lost: Vec<_> = saved.map(|(id, _)| *id).filter(|id| at.get(&id.position) != Some(&id.hash)).collect();
+        for id in &lost {
+            let leader = self.ledger.schedule.duty(id.position.slot).map(|duty| duty.leader);
+            if id.position.slot < self.oracle.signed_off_below {
+                self.oracle.count("saved fragment signed off");
+            } else if at.contains_key(&id.position) && leader.is_ok_and(|id| self.justice.suspects.contains(&id)) {
+                self.oracle.count("saved fragment lost to its signer's other one");
+            } else if self.all_holders_failed(id) {
+                self.oracle.count("saved fragment lost with all five holders");
+            } else {
+                self.oracle.violation(format!("saved fragment {id:?} did not settle"));
             }
         }
+        lost.iter().map(|id| id.position.slot).collect()
+    }
 
-        let mut places: HashMap<Hash, (u64, Slot)> = HashMap::default();
+    /// The checks that need the whole settled log. Whatever was saved up to `due` must be in it.
+    pub fn judge_log(&mut self, due: Position) {
+        let lost_in = self.judge_saved(due);
+        let (oracle, settled) = (&mut self.oracle, &self.ledger.log[..self.ledger.settled]);
+        oracle.finalized(usize::MAX, settled, 0);
+        oracle.outcome.digest = Some(Hash::tagged("digest", &(&oracle.final_log, oracle.submissions.len() as u64)));
+        let mut found = Vec::new();
+
+        let mut places: HashMap<Hash, u64> = HashMap::default();
         for fragment in settled {
-            let slot = fragment.header().slot;
             for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
-                if places.insert(*id, (index, slot)).is_some() || !transaction.is_valid_in(slot) {
+                if places.insert(*id, index).is_some() || !transaction.is_valid_in(fragment.header().slot) {
                     found.push(format!("entry {index} is a repeat or has expired"));
                 }
             }
         }
 
         let mut sent = HashSet::default();
-        let repeated: HashSet<Hash> = self.submissions.iter().map(|s| s.id).filter(|id| !sent.insert(*id)).collect();
+        let ids = oracle.submissions.iter().map(|submission| submission.transaction.id());
+        let repeated: HashSet<Hash> = ids.filter(|id| !sent.insert(*id)).collect();
         let end = settled.last().map_or(0, |last| last.header().end_index());
         let mut last_index: HashMap<(usize, u32), u64> = HashMap::default();
-        for (ticket, Submission { id, connection, answer, .. }) in self.submissions.iter().enumerate() {
-            let place = places.get(id).copied();
+        for (ticket, Submission { transaction, connection, answer, .. }) in oracle.submissions.iter().enumerate() {
+            let (place, is_repeated) = (places.get(&transaction.id()).copied(), repeated.contains(&transaction.id()));
             match answer {
-                Some(Answer::Saved(index, slot)) if *index < end && place.is_none_or(|(at, _)| at != *index) => {
-                    let excused =
-                        slot.map_or(!self.liars.is_empty(), |slot| lies(slot) || slot < self.signed_off_below);
-                    if !excused {
+                Some(Answer::Saved(index, slot)) if *index < end && place != Some(*index) => {
+                    if !slot.map_or(!lost_in.is_empty(), |slot| lost_in.contains(&slot)) {
                         found.push(format!("submission {ticket} was promised index {index} and settled at {place:?}"));
                     }
                 }
-                Some(Answer::Refused(refusal)) if place.is_some() && !repeated.contains(id) => {
+                Some(Answer::Refused(refusal)) if place.is_some() && !is_repeated => {
                     found.push(format!("submission {ticket} was refused ({refusal}) and ordered"));
                 }
                 _ => {}
             }
-            if let Some((index, _)) = place.filter(|_| !repeated.contains(id) && self.liars.is_empty())
+            // A leader that lies may reorder.
+            if let Some(index) = place.filter(|_| !is_repeated && self.justice.lies.is_empty())
                 && last_index.insert(*connection, index).is_some_and(|last| last > index)
             {
                 found.push(format!("submission {ticket} overtook an earlier one of its connection"));
             }
         }
-        self.outcome.violations.extend(found);
-        *self.outcome.counts.entry("transactions settled").or_default() += end;
+        oracle.outcome.violations.extend(found);
+        oracle.add("transactions settled", end);
     }
 }

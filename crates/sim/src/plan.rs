@@ -1,7 +1,28 @@
 //! What a run does: the cluster, the network, the traffic and the faults.
 
 use fastrand::Rng;
+use tidewater_liars::Lie;
 use tidewater_rules::SLOT_MS;
+
+/// The kinds of fault that random plans are made of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mix {
+    Crashes,
+    /// Lies and twins, among crashes.
+    Liars,
+}
+
+impl std::str::FromStr for Mix {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Mix, Self::Err> {
+        match name {
+            "crashes" => Ok(Mix::Crashes),
+            "liars" => Ok(Mix::Liars),
+            _ => Err("the mix is crashes or liars"),
+        }
+    }
+}
 
 /// Chosen when the fault fires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +62,9 @@ pub enum Action {
     Join,
     /// Every running gateway's operator signs off the running slot and the next.
     SignOff,
+    Lie(Lie),
+    /// A second process runs with the same key and a copy of the disk.
+    Twin,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +92,7 @@ pub struct Plan {
     pub skew_ms: u64,
     pub epoch_slots: u64,
     pub lookahead_slots: u64,
+    pub claim_blocks: u64,
     /// Bursts of transactions a second. Each fault brings more.
     pub bursts_per_s: u64,
     /// All faults that have an end are undone by this time.
@@ -90,6 +115,7 @@ impl Plan {
             skew_ms: 0,
             epoch_slots: 32,
             lookahead_slots: 150,
+            claim_blocks: 5,
             bursts_per_s: 5,
             heal_ms: 10 * SLOT_MS,
             faults: Vec::new(),
@@ -101,8 +127,15 @@ impl Plan {
         self
     }
 
-    pub fn random(seed: u64) -> Plan {
-        let rng = &mut Rng::with_seed(seed);
+    pub fn of(seed: u64, mix: Mix) -> Plan {
+        match mix {
+            Mix::Crashes => Plan::crashes(seed),
+            Mix::Liars => crate::intrigue::plan(seed),
+        }
+    }
+
+    /// A cluster and its network, with no faults but changes of the set.
+    pub(crate) fn random_cluster(seed: u64, rng: &mut Rng) -> Plan {
         let gateways = match rng.u32(..200) {
             0 => 64,
             1..4 => rng.usize(20..=32),
@@ -125,6 +158,12 @@ impl Plan {
                 plan = plan.with(rng.u64(..6_000), Target::Gateways(1), Action::Leave, None);
             }
         }
+        plan
+    }
+
+    fn crashes(seed: u64) -> Plan {
+        let rng = &mut Rng::with_seed(seed);
+        let mut plan = Plan::random_cluster(seed, rng);
         // With more than two disks lost, the chain may rightly wait for its operators.
         let mut disks_to_lose = 2;
         let mut at_ms = 0;
@@ -136,18 +175,18 @@ impl Plan {
                 _ => rng.u64(1..9) * SLOT_MS + 30 - pick(rng, [0, 30, 100, 250]) - rng.u64(..40),
             }
             .min(plan.heal_ms - 1_000);
-            let fault = random_fault(rng, at_ms, gateways, &mut disks_to_lose);
+            let fault = random_fault(rng, at_ms, plan.gateways, &mut disks_to_lose);
             plan.faults.push(Fault { for_ms: fault.for_ms.map(|length| length.min(plan.heal_ms - at_ms)), ..fault });
         }
         plan
     }
 }
 
-fn pick<T: Copy, const N: usize>(rng: &mut Rng, among: [T; N]) -> T {
+pub(crate) fn pick<T: Copy, const N: usize>(rng: &mut Rng, among: [T; N]) -> T {
     among[rng.usize(..N)]
 }
 
-fn random_fault(rng: &mut Rng, at_ms: u64, gateways: usize, disks_to_lose: &mut usize) -> Fault {
+pub(crate) fn random_fault(rng: &mut Rng, at_ms: u64, gateways: usize, disks_to_lose: &mut usize) -> Fault {
     use {Action::*, Target::*};
     let for_ms = Some(pick(rng, [20, 150, 600, 2_500, 6_000]) + rng.u64(..300));
     if *disks_to_lose > 0 && rng.u32(..5) == 0 {

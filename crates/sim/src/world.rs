@@ -1,31 +1,34 @@
-//! The event loop: time, the network, the clients, and the ledger's rounds.
+//! The event loop: time, the network, and what the nodes ask of them.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use fastrand::Rng;
 use foldhash::HashMap;
 use tidewater_inbox::Request;
-use tidewater_protocol::{Event, Input, Message, Output, check};
-use tidewater_rules::{Genesis, Hash, Member, PublicKey, Replica, SecretKey, Transaction, encode};
+use tidewater_protocol::{Event, Input, Machine, Message, Output, check};
+use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Replica, SecretKey, Transaction, encode};
 
 use crate::{
     Action, Fault, Outcome, Plan,
+    claims::Claims,
     disk::Disk,
     host::{EPOCH_MS, Host},
+    justice::Justice,
     ledger::Ledger,
     oracle::{Answer, Oracle, Submission},
 };
 
-const SECOND: u64 = 1_000_000;
+pub const SECOND: u64 = 1_000_000;
 /// Saving must have resumed this long after the last fault ends.
 const RESUME_WITHIN: u64 = 10 * SECOND;
 /// And everything must have been answered, spread and settled within this much more.
 const SETTLE_WITHIN: u64 = 30 * SECOND;
-const ROUND: u64 = SECOND / 4;
+pub const ROUND: u64 = SECOND / 4;
 
 pub enum Happening {
     /// From, to, and what.
@@ -49,13 +52,15 @@ pub struct World<'a> {
     pub by_key: HashMap<PublicKey, usize>,
     pub ledger: Ledger,
     pub oracle: Oracle,
+    pub justice: Justice,
+    pub claims: Claims,
     pub joined: usize,
     agenda: BTreeMap<(u64, u64), Box<Happening>>,
     serial: u64,
-    user: SecretKey,
-    recent: VecDeque<Transaction>,
+    pub users: Vec<SecretKey>,
+    pub recent: VecDeque<Transaction>,
     /// Proofs that are on their way to the ledger.
-    reports: Vec<Request>,
+    pub reports: Vec<Request>,
     trace: bool,
 }
 
@@ -85,29 +90,29 @@ impl<'a> World<'a> {
         let operators = plan.gateways + plan.spares;
         let keys: Vec<SecretKey> = (0..operators + plan.followers).map(|n| key(plan.seed, n)).collect();
         let members = keys[..plan.gateways].iter().enumerate().map(|(host, key)| member(host, key, plan)).collect();
-        let replica =
-            Replica { name: "ledger".into(), key: key(plan.seed, usize::MAX).public(), address: String::new() };
+        let ledger_key = key(plan.seed, usize::MAX);
+        let replica = Replica { name: "ledger".into(), key: ledger_key.public(), address: String::new() };
         let mut genesis = Genesis::new("simulated", EPOCH_MS, vec![replica], members);
         (genesis.block_ms, genesis.epoch_slots, genesis.lookahead_slots) =
             (1_000, plan.epoch_slots, plan.lookahead_slots);
+        genesis.claim_blocks = plan.claim_blocks;
         genesis.balances = keys[plan.gateways..operators].iter().map(|key| (key.public(), genesis.stake)).collect();
-        let ledger = Ledger::new(genesis);
-        let host = |(n, key): (usize, &SecretKey)| Host {
-            key: key.clone(),
-            gateway: n < operators,
-            zone: n % plan.zones,
-            disk: Disk::initialised(ledger.schedule.chain()),
-            process: None,
-            life: 0,
-            skew_ms: rng.i64(-(plan.skew_ms as i64)..=plan.skew_ms as i64),
-            faults: Vec::new(),
-            held_up: Vec::new(),
-            schedule: ledger.schedule.clone(),
+        let ledger = Ledger::new(genesis, ledger_key);
+        let host = |(n, key): (usize, &SecretKey)| {
+            let (skew_ms, schedule) = (rng.i64(-(plan.skew_ms as i64)..=plan.skew_ms as i64), ledger.schedule.clone());
+            Host::new(
+                key.clone(),
+                n < operators,
+                n % plan.zones,
+                skew_ms,
+                Disk::initialised(schedule.chain()),
+                schedule,
+            )
         };
         let hosts = keys.iter().enumerate().map(host).collect();
         let by_key = keys.iter().enumerate().map(|(host, key)| (key.public(), host)).collect();
-        let (oracle, agenda, recent, reports) = Default::default();
-        let user = key(plan.seed, usize::MAX - 1);
+        let (oracle, justice, claims, agenda, recent, reports) = Default::default();
+        let users = (1..=16).map(|n| key(plan.seed, usize::MAX - n)).collect();
         World {
             plan,
             rng,
@@ -116,10 +121,12 @@ impl<'a> World<'a> {
             by_key,
             ledger,
             oracle,
+            justice,
+            claims,
             joined: 0,
             agenda,
             serial: 0,
-            user,
+            users,
             recent,
             reports,
             trace,
@@ -166,7 +173,9 @@ impl<'a> World<'a> {
             self.at(fault.at_ms * 1_000, Happening::Fault(*fault));
             for _ in 0..12 {
                 let near = (fault.at_ms * 1_000 + self.rng.u64(..40_000)).saturating_sub(35_000);
-                self.at(near, Happening::Burst);
+                // A lie needs transactions to be about, and a crash needs them to be under way.
+                let after = if matches!(fault.action, Action::Lie(_)) { self.rng.u64(..80_000) } else { 0 };
+                self.at(near + after, Happening::Burst);
             }
         }
         let healed = self.plan.heal_ms * 1_000;
@@ -181,7 +190,9 @@ impl<'a> World<'a> {
         if !self.run_until(by + SETTLE_WITHIN, |world| world.unfinished(due, by).is_none()) {
             self.oracle.violation(self.unfinished(due, by).unwrap_or_default());
         }
-        self.oracle.judge(&self.ledger.schedule, &self.ledger.log[..self.ledger.settled], due);
+        self.judge_log(due);
+        self.judge_liars();
+        self.judge_claims();
         self.oracle.outcome
     }
 
@@ -195,10 +206,17 @@ impl<'a> World<'a> {
         let unsettled = self.ledger.state.block().is_none_or(|block| block.tip.position < due);
         let unsettled = unsettled.then(|| format!("{due:?} has not settled"));
         let behind = behind.map(|host| format!("node {host} has not caught up"));
-        unsettled.or(behind).or(unanswered.map(|ticket| format!("submission {ticket} has no answer")))
+        let dropped = self.claims.lost.iter().find(|ticket| {
+            let submission = &self.oracle.submissions[**ticket as usize];
+            let holds = |fragment: &Arc<Fragment>| fragment.entries().ids().contains(&submission.transaction.id());
+            submission.lasting && is_open(submission) && !self.ledger.log.iter().any(holds)
+        });
+        let dropped = dropped.map(|ticket| format!("submission {ticket} lost its place and was not ordered again"));
+        let unanswered = unanswered.map(|ticket| format!("submission {ticket} has no answer"));
+        unsettled.or(behind).or(unanswered).or(dropped).or(self.is_owed().then(|| "claims are not paid".into()))
     }
 
-    fn happen(&mut self, happening: Happening) {
+    pub fn happen(&mut self, happening: Happening) {
         let index = match happening {
             Happening::Message(_, host, _) | Happening::Relayed(_, host, _) | Happening::Input(host, _) => host,
             Happening::Synced(host, ..) | Happening::Wake(host) => host,
@@ -224,6 +242,9 @@ impl<'a> World<'a> {
         match happening {
             Happening::Message(_, _, message) => {
                 for checked in check(&host.schedule, &host.key.public(), vec![(from, message)]).into_iter().flatten() {
+                    if !host.lied {
+                        self.justice.delivered(&self.ledger.schedule, index, self.time, checked.message());
+                    }
                     process.machine.handle(now, Input::Message(checked));
                 }
             }
@@ -255,6 +276,16 @@ impl<'a> World<'a> {
                 let _ = process.relay.publish(now, slot, encode(&segment).into(), &holders);
             } else {
                 self.carry_out(index, output);
+            }
+        }
+        if self.hosts[index].lied {
+            process.machine.take_deeds().into_iter().for_each(|deed| self.note_deed(index, deed));
+            for (to, bytes) in process.machine.take_malformed() {
+                let bytes = Bytes::from(bytes);
+                self.transmit(index, &[to], |to| match borsh::from_slice(&bytes) {
+                    Ok(message) => Happening::Message(index, to, message),
+                    Err(_) => Happening::Relayed(index, to, bytes.clone()),
+                });
             }
         }
         if process.relay.deadline() <= self.time {
@@ -307,19 +338,9 @@ impl<'a> World<'a> {
                 self.transmit(index, &[to], |to| Happening::Message(index, to, message.clone()));
             }
             Output::Saved { tickets, certificate, tree } => {
-                let header = &certificate.header;
+                let header = certificate.header;
+                self.promised(&tickets, header, &tree, Some(certificate));
                 for (ticket, offset) in tickets {
-                    let (id, place) = (self.oracle.submissions[ticket as usize].id, offset as usize);
-                    let path = tree.path(place..place + 1);
-                    if !tidewater_rules::merkle::includes(
-                        &header.entries_root,
-                        header.count as usize,
-                        place,
-                        &id,
-                        &path,
-                    ) {
-                        self.oracle.violation(format!("the evidence for submission {ticket} is wrong"));
-                    }
                     self.oracle
                         .answer(ticket, Answer::Saved(header.first_index + u64::from(offset), Some(header.slot)));
                 }
@@ -331,13 +352,16 @@ impl<'a> World<'a> {
             Output::Refused { ticket, refusal } => self.oracle.answer(ticket, Answer::Refused(refusal)),
             Output::Offence(offence) => {
                 let (offender, reporter) = (offence.offender(&self.ledger.schedule), host.key.public());
-                if !offender.as_ref().is_ok_and(|offender| self.oracle.liars.contains(offender)) {
+                if !offender.as_ref().is_ok_and(|offender| self.justice.suspects.contains(offender)) {
                     self.oracle.violation(format!("honest gateway {offender:?} was convicted: {offence:?}"));
                 }
+                self.trace(format_args!("node {index}: proof of {} by {offender:?}", offence.kind()));
+                offender.into_iter().for_each(|offender| self.justice.proved(index, offender, self.time));
                 self.reports.push(Request::Report { offence, reporter });
             }
             Output::Event(event) => self.note(index, event),
-            Output::Publish { .. } | Output::Signed { .. } => {}
+            Output::Signed { tickets, header, tree } => self.promised(&tickets, header, &tree, None),
+            Output::Publish { .. } => {}
         }
     }
 
@@ -362,8 +386,8 @@ impl<'a> World<'a> {
     }
 
     fn transmit(&mut self, from: usize, to: &[PublicKey], happening: impl Fn(usize) -> Happening) {
-        for key in to {
-            let Some(&to) = self.by_key.get(key) else { continue };
+        let hosts = |key| self.by_key.get(key).into_iter().flat_map(|host| [Some(*host), self.hosts[*host].twin]);
+        for to in to.iter().flat_map(hosts).flatten().collect::<Vec<_>>() {
             let (sender, receiver) = (&self.hosts[from], &self.hosts[to]);
             let cut = sender.has(Action::Mute)
                 || receiver.has(Action::Deafen)
@@ -375,71 +399,6 @@ impl<'a> World<'a> {
             let distance = if sender.zone == receiver.zone { 50 } else { self.plan.delay_us };
             let delay = distance + self.rng.u64(..=if flaky { SECOND } else { self.plan.jitter_us / 2 });
             self.at(self.time + delay, happening(to));
-        }
-    }
-
-    /// A few transactions on one gateway's connection, now and then with a repeat of an earlier one.
-    fn burst(&mut self) {
-        let index =
-            self.rng.usize(..self.plan.gateways + self.plan.spares).min(self.rng.usize(..self.plan.gateways + 4));
-        let host = &self.hosts[index];
-        if host.process.is_none() {
-            return;
-        }
-        let slot = self.ledger.schedule.genesis().slot_at(self.unix_ms());
-        let mut submissions = Vec::new();
-        for _ in 0..self.rng.usize(1..5) {
-            let ticket = self.oracle.submissions.len() as u64;
-            let repeat = self.rng.choice(&self.recent).filter(|_| self.rng.u32(..10) == 0).cloned();
-            let transaction = repeat.unwrap_or_else(|| {
-                let expiry = slot + if self.rng.u32(..10) == 0 { self.rng.u64(..2) } else { 20 };
-                Transaction::sign(self.ledger.schedule.chain(), &self.user, ticket, expiry, b"")
-                    .expect("the payload is small")
-            });
-            let (id, connection) = (transaction.id(), (index, host.life));
-            self.oracle.submissions.push(Submission { id, connection, at: self.time, answer: None });
-            self.recent.truncate(40);
-            self.recent.push_front(transaction.clone());
-            submissions.push((ticket, transaction));
-        }
-        self.happen(Happening::Input(index, Input::Submit(submissions)));
-    }
-
-    /// The traffic of the next quarter second, and all dealings with the ledger.
-    fn round(&mut self) {
-        self.at(self.time + ROUND, Happening::Round);
-        for _ in 0..(self.plan.bursts_per_s * ROUND).div_ceil(SECOND) {
-            let time = self.time + self.rng.u64(..ROUND);
-            self.at(time, Happening::Burst);
-        }
-        if self.ledger.outages > 0 {
-            return;
-        }
-        let unix_ms = self.unix_ms();
-        if let Ok(duty) = self.ledger.schedule.duty(self.ledger.schedule.genesis().slot_at(unix_ms)) {
-            let poster = &self.hosts[self.host_of(duty.leader)];
-            let batch = poster.disk.read_after(self.ledger.state.tip().position(), usize::MAX);
-            if poster.is_online()
-                && let Err(rejection) = self.ledger.post(&poster.key, batch, unix_ms)
-            {
-                self.trace(format_args!("batch refused: {rejection}"));
-            }
-        }
-        for report in std::mem::take(&mut self.reports) {
-            if self.ledger.request(report, unix_ms).is_ok() {
-                self.oracle.count("slashing");
-            }
-        }
-        if self.ledger.seal(Hash::tagged("entropy", &self.rng.u64(..)), unix_ms) {
-            self.oracle.count("set change");
-        }
-        for index in 0..self.hosts.len() {
-            let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);
-            if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
-                host.schedule = schedule.clone();
-                host.process.iter_mut().for_each(|process| process.relay.set_schedule(schedule.clone()));
-                self.happen(Happening::Input(index, Input::Schedule(schedule.clone())));
-            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Particular failures, each on several seeds. A run checks every promise and demands progress afterwards.
 
-use tidewater_sim::{Action::*, Campaign, Outcome, Plan, Target::*, run};
+use tidewater_sim::{Action::*, Campaign, Mix, Outcome, Plan, Target::*, run};
 
 fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
     let checked = |seed| {
@@ -25,15 +25,15 @@ fn longest_gap(outcomes: &[Outcome]) -> u64 {
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
-    let campaign = Campaign::run(0..64);
+    let campaign = Campaign::run(0..64, Mix::Crashes);
     assert!(campaign.failures.is_empty(), "{campaign}");
-    assert_eq!(campaign.paths_never_run(), Vec::<&str>::new());
+    assert_eq!(campaign.paths_never_run(Mix::Crashes), Vec::<&str>::new());
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 100..103 {
-        let (first, second) = (run(&Plan::random(seed), false), run(&Plan::random(seed), false));
+    for plan in (100..103).flat_map(|seed| [Mix::Crashes, Mix::Liars].map(|mix| Plan::of(seed, mix))) {
+        let (first, second) = (run(&plan, false), run(&plan, false));
         assert_eq!((first.digest, first.counts), (second.digest, second.counts));
     }
 }

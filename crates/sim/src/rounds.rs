@@ -1,0 +1,99 @@
+//! What goes on around the cluster: the users' traffic, and the dealings with the ledger.
+
+use tidewater_protocol::{Input, Message};
+use tidewater_rules::{Hash, Transaction};
+
+use crate::{
+    oracle::Submission,
+    world::{Happening, ROUND, SECOND, World},
+};
+
+/// How many slots ahead most transactions expire, which is beyond the end of a run's faults.
+pub const LONG_EXPIRY: u64 = 20;
+/// Nodes hear of a slashing from the ledger this many blocks later, so that it cannot stand in for their own gossip.
+const SLASHING_NEWS_BLOCKS: u64 = 4;
+
+impl World<'_> {
+    /// A few transactions on one gateway's connection, now and then with a repeat of an earlier one.
+    pub fn burst(&mut self) {
+        let index =
+            self.rng.usize(..self.plan.gateways + self.plan.spares).min(self.rng.usize(..self.plan.gateways + 4));
+        let host = &self.hosts[index];
+        if host.process.is_none() {
+            return;
+        }
+        let slot = self.ledger.schedule.genesis().slot_at(self.unix_ms());
+        let mut submissions = Vec::new();
+        for _ in 0..self.rng.usize(1..5) {
+            let ticket = self.oracle.submissions.len() as u64;
+            let repeat = self.rng.choice(&self.recent).filter(|_| self.rng.u32(..10) == 0).cloned();
+            let transaction = repeat.unwrap_or_else(|| {
+                let expiry = slot + if self.rng.u32(..10) == 0 { self.rng.u64(..2) } else { LONG_EXPIRY };
+                // The first users are the busiest.
+                let user = &self.users[(ticket % 16).min(ticket % 19) as usize];
+                Transaction::sign(self.ledger.schedule.chain(), user, ticket, expiry, b"")
+                    .expect("the payload is small")
+            });
+            let (connection, lasting) = ((index, host.life), transaction.fields().expiry() >= slot + LONG_EXPIRY);
+            let submission =
+                Submission { transaction: transaction.clone(), connection, at: self.time, lasting, answer: None };
+            self.oracle.submissions.push(submission);
+            self.recent.truncate(40);
+            self.recent.push_front(transaction.clone());
+            submissions.push((ticket, transaction));
+        }
+        self.happen(Happening::Input(index, Input::Submit(submissions)));
+    }
+
+    /// The traffic of the next quarter second, and all dealings with the ledger.
+    pub fn round(&mut self) {
+        self.at(self.time + ROUND, Happening::Round);
+        for _ in 0..(self.plan.bursts_per_s * ROUND).div_ceil(SECOND) {
+            let time = self.time + self.rng.u64(..ROUND);
+            self.at(time, Happening::Burst);
+        }
+        if self.ledger.outages > 0 {
+            return;
+        }
+        let unix_ms = self.unix_ms();
+        if let Ok(duty) = self.ledger.schedule.duty(self.ledger.schedule.genesis().slot_at(unix_ms)) {
+            let poster = &self.hosts[self.host_of(duty.leader)];
+            let batch = poster.disk.read_after(self.ledger.state.tip().position(), usize::MAX);
+            if poster.is_online()
+                && let Err(rejection) = self.ledger.post(&poster.key, batch, unix_ms)
+            {
+                self.trace(format_args!("batch refused: {rejection}"));
+            }
+        }
+        for report in std::mem::take(&mut self.reports) {
+            if self.ledger.request(report, unix_ms).is_ok() {
+                self.oracle.count("slashing");
+            }
+        }
+        if let Some(changed) = self.ledger.seal(Hash::tagged("entropy", &self.rng.u64(..)), unix_ms) {
+            self.oracle.add("set change", changed.into());
+            self.claim();
+        }
+        for index in 0..self.hosts.len() {
+            let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);
+            if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
+                host.schedule = schedule.clone();
+                host.process.iter_mut().for_each(|process| process.relay.set_schedule(schedule.clone()));
+                self.happen(Happening::Input(index, Input::Schedule(schedule.clone())));
+            }
+            self.tell_of_slashings(index);
+        }
+    }
+
+    fn tell_of_slashings(&mut self, index: usize) {
+        let (state, host) = (&self.ledger.state, &mut self.hosts[index]);
+        let old = || state.slashings().filter(|slashing| slashing.height + SLASHING_NEWS_BLOCKS <= state.height());
+        let online = host.is_online();
+        if let Some(process) = host.process.as_mut().filter(|process| online && process.told_slashings < old().count())
+        {
+            process.told_slashings = old().count();
+            let proofs: Vec<_> = old().filter_map(|slashing| state.proof(slashing.gateway)).cloned().collect();
+            proofs.into_iter().for_each(|proof| self.happen(Happening::Message(index, index, Message::Offence(proof))));
+        }
+    }
+}
