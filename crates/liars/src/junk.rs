@@ -5,8 +5,8 @@ use std::{collections::VecDeque, sync::Arc};
 use fastrand::Rng;
 use tidewater_protocol::{Message, Origin};
 use tidewater_rules::{
-    ArmVote, Certificate, Fragment, FragmentId, Hash, Header, MAX_FRAGMENT_BYTES, MAX_PAYLOAD_BYTES, Position,
-    PublicKey, Segment, SignedHeader, Transaction, Vote, VoteKind, encode,
+    ArmVote, Certificate, Fragment, FragmentId, Hash, Header, MAX_FRAGMENT_BYTES, MAX_PAYLOAD_BYTES, Offence, Position,
+    PublicKey, SecretKey, Segment, SignedHeader, Transaction, Vote, VoteKind, encode,
 };
 
 use crate::{
@@ -84,6 +84,11 @@ impl Junk {
     }
 }
 
+/// Forgeries are not signed with its own key, or damage to the signer's number could turn one into a true statement.
+fn stranger() -> SecretKey {
+    SecretKey::from_seed([7; 32])
+}
+
 /// A fragment of the running slot under a signature that is not its leader's, with a transaction under none.
 fn forged_fragment(stage: &mut Stage, payloads: &[usize]) -> Fragment {
     let (slot, nonce) = (stage.running, stage.rng.u64(..));
@@ -95,8 +100,7 @@ fn forged_fragment(stage: &mut Stage, payloads: &[usize]) -> Fragment {
     };
     let transactions: Vec<_> = payloads.iter().filter_map(forge).collect();
     let parent = Header { slot, sequence: stage.rng.u32(..200), closing: false, ..Header::genesis(stage.chain()) };
-    let stranger = tidewater_rules::SecretKey::from_seed([7; 32]);
-    Fragment::sign(stage.chain(), &stranger, &parent, None, transactions.iter().collect(), false)
+    Fragment::sign(stage.chain(), &stranger(), &parent, None, transactions.iter().collect(), false)
 }
 
 fn forged(stage: &mut Stage) -> Message {
@@ -108,9 +112,9 @@ fn forged(stage: &mut Stage) -> Message {
     match stage.rng.u32(..7) {
         0 => Message::Forward { slot, stream: 0, from: 0, to: 1, entries: fragment.entries().clone(), signed: true },
         1 => Message::Propose { fragment, origins: Vec::new() },
-        2 => Message::Vote(Vote::sign(stage.chain(), &stage.key, victim, VoteKind::Receipt, id)),
-        3 => Message::Arm(ArmVote::sign(stage.chain(), &stage.key, victim, slot + 1, 0)),
-        4 => Message::Offence(Arc::new(tidewater_rules::Offence::ConflictingHeaders(
+        2 => Message::Vote(Vote::sign(stage.chain(), &stranger(), victim, VoteKind::Receipt, id)),
+        3 => Message::Arm(ArmVote::sign(stage.chain(), &stranger(), victim, slot + 1, 0)),
+        4 => Message::Offence(Arc::new(Offence::ConflictingHeaders(
             header,
             SignedHeader { header: Header { closing: true, ..header.header }, ..header },
         ))),

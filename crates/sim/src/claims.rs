@@ -27,6 +27,9 @@ impl World<'_> {
         certificate: Option<Arc<Certificate>>,
     ) {
         let leader = self.ledger.schedule.duty(fragment.slot).map(|duty| duty.leader);
+        // A gateway that was paused can pass a promise on after the claim window, which is short here.
+        let closed = |id| self.ledger.state.slashings().any(|slashing| slashing.gateway == id && slashing.closed);
+        let worth_keeping = leader.is_ok_and(|leader| self.justice.suspects.contains(&leader) && !closed(leader));
         let backing =
             certificate.map_or(Backing::None, |certificate| Backing::Certificate { links: vec![], certificate });
         for &(ticket, offset) in tickets {
@@ -35,13 +38,13 @@ impl World<'_> {
             let promise = Promise { id, index, fragment, path, backing: backing.clone() };
             if promise.check_inclusion().is_err() {
                 self.oracle.violation(format!("the evidence for submission {ticket} is wrong"));
-            } else if leader.as_ref().is_ok_and(|leader| self.justice.suspects.contains(leader)) {
+            } else if worth_keeping {
                 self.claims.open.push((ticket, promise));
             }
         }
     }
 
-    /// After a block: claims for each promise that has lost and whose signer is slashed.
+    /// Claims for each promise that has lost and whose signer is slashed.
     pub fn claim(&mut self) {
         let Some(block) = self.ledger.state.block().copied() else { return };
         for (ticket, promise) in std::mem::take(&mut self.claims.open) {

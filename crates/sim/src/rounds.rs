@@ -70,9 +70,9 @@ impl World<'_> {
                 self.oracle.count("slashing");
             }
         }
+        self.claim();
         if let Some(changed) = self.ledger.seal(Hash::tagged("entropy", &self.rng.u64(..)), unix_ms) {
             self.oracle.add("set change", changed.into());
-            self.claim();
         }
         for index in 0..self.hosts.len() {
             let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);
