@@ -13,6 +13,8 @@ use crate::{
 const COMPARE_EVERY: u64 = 100 * MS;
 /// For this long a proof also goes with each comparison, to reach nodes that the flood missed.
 const REPEAT_FOR: u64 = 10_000 * MS;
+/// And it goes to this many of the nodes that compare with this one, since some are in nobody's sample.
+const MAX_CALLERS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Accuser {
@@ -21,6 +23,8 @@ pub(crate) struct Accuser {
     convicted: BTreeMap<GatewayId, (Arc<Offence>, u64)>,
     unsent: Vec<Arc<Offence>>,
     compare: Every,
+    /// Nodes that have sent headers since the last comparison.
+    callers: Vec<PublicKey>,
 }
 
 impl Accuser {
@@ -71,6 +75,12 @@ impl Accuser {
         }
     }
 
+    pub fn called_by(&mut self, peer: PublicKey) {
+        if self.callers.len() < MAX_CALLERS && !self.callers.contains(&peer) {
+            self.callers.push(peer);
+        }
+    }
+
     fn convict(&mut self, ctx: &mut Context, offence: Arc<Offence>) {
         if let Ok(offender) = offence.offender(&ctx.schedule)
             && !self.is_convicted(offender)
@@ -99,9 +109,12 @@ impl Accuser {
         if !headers.is_empty() {
             ctx.send_keys(vec![peer], Delivery::Gossip, Message::Headers(headers));
         }
+        let mut to = std::mem::take(&mut self.callers);
+        to.retain(|caller| *caller != peer && *caller != ctx.key.public());
+        to.push(peer);
         for (offence, since) in self.convicted.values() {
             if ctx.since(*since) < REPEAT_FOR {
-                ctx.send_keys(vec![peer], Delivery::Gossip, Message::Offence(offence.clone()));
+                ctx.send_keys(to.clone(), Delivery::Gossip, Message::Offence(offence.clone()));
             }
         }
     }

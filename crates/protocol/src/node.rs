@@ -69,6 +69,7 @@ impl Node {
             Message::Certified { certificate, .. } | Message::Horizon { floor: certificate, .. } => {
                 chain.certify(ctx, certificate.clone());
             }
+            Message::Headers(_) => accuser.called_by(from),
             Message::Seal(seal) => chain.certify(ctx, seal.floor.clone()),
             _ => {}
         }
