@@ -29,7 +29,7 @@ use tidewater_node::{
     cluster::{Deal, Placement, Ports, Shape},
     read_json, read_text,
 };
-use tidewater_sim::{Campaign, Plan};
+use tidewater_sim::{Campaign, Mix, Plan};
 
 use crate::{
     report::{Part, Report},
@@ -51,6 +51,9 @@ enum Command {
     Run(Common),
     /// Run the nodes' logic under simulated time, network and disks, with random faults. Fails if a promise was broken.
     Sim {
+        /// The faults: `crashes`, or `liars` for every lie among crashes.
+        #[arg(long, value_name = "MIX", default_value = "crashes")]
+        mix: Mix,
         /// The first seed.
         #[arg(long, value_name = "N", default_value_t = 1)]
         seed: u64,
@@ -169,19 +172,19 @@ fn publish(parts: Vec<Part>, out: &Path) -> Result<()> {
     std::process::exit((!kinds.is_empty()).into())
 }
 
-fn simulate(seed: u64, runs: u64, trace: bool) -> Result<()> {
+fn simulate(mix: Mix, seed: u64, runs: u64, trace: bool) -> Result<()> {
     if trace {
-        let plan = Plan::random(seed);
+        let plan = Plan::of(seed, mix);
         println!("{plan:?}");
         let outcome = tidewater_sim::run(&plan, true);
         println!("{outcome:#?}");
         ensure!(outcome.violations.is_empty(), "a promise was broken");
         return Ok(());
     }
-    let campaign = Campaign::run(seed..seed.checked_add(runs).context("the last seed is too large")?);
+    let campaign = Campaign::run(seed..seed.checked_add(runs).context("the last seed is too large")?, mix);
     println!("{campaign}");
-    ensure!(campaign.failures.is_empty(), "promises were broken; see one with --seed N --trace");
-    let missed = campaign.paths_never_run();
+    ensure!(campaign.failures.is_empty(), "promises were broken; see one with the same --mix and --seed N --trace");
+    let missed = campaign.paths_never_run(mix);
     ensure!(runs < COVERING_RUNS || missed.is_empty(), "these rare paths never ran: {}", missed.join(", "));
     Ok(())
 }
@@ -196,7 +199,7 @@ fn execute(command: Command) -> Result<()> {
             drop(run);
             publish(vec![part], &common.out)
         }
-        Command::Sim { seed, runs, trace } => simulate(seed, runs, trace),
+        Command::Sim { mix, seed, runs, trace } => simulate(mix, seed, runs, trace),
         Command::Cluster { common, linger } => {
             let scenario = common.scenario()?;
             let (placements, _ports) = on_loopback(&scenario)?;

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tidewater_protocol::{Message, Output};
-use tidewater_rules::{Entries, Fragment, GatewayId, PublicKey, RECEIPTS, Segment, SignedHeader, Slot, VoteKind};
+use tidewater_rules::{
+    Duty, Entries, Fragment, GatewayId, Header, PublicKey, RECEIPTS, Segment, SignedHeader, Slot, VoteKind,
+};
 
 use crate::{
     Lie, Signed,
@@ -25,28 +27,15 @@ const HUSHED_SLOTS: usize = 16;
 
 enum Scheme {
     /// `others` get the second branch, and the rest the first.
-    Halves {
-        branch: Branch,
-        others: BTreeSet<PublicKey>,
-    },
+    Halves { branch: Branch, others: BTreeSet<PublicKey> },
     /// The first fragment is with five witnesses. `others` get a longer branch once it is saved.
-    Bait {
-        others: Vec<PublicKey>,
-        receipts: BTreeSet<GatewayId>,
-        retry_at: u64,
-    },
+    Bait { others: Vec<PublicKey>, receipts: BTreeSet<GatewayId>, retry_at: u64 },
     /// The opening has not left yet.
-    Collecting {
-        until: u64,
-    },
+    Collecting { until: u64 },
     /// Only the second branch is shown: to `only` if given, or else to whoever the first was meant for.
-    Replaced {
-        branch: Branch,
-        only: Option<Vec<PublicKey>>,
-    },
-    Withholding {
-        kept_from: Vec<PublicKey>,
-    },
+    Replaced { branch: Branch, only: Option<Vec<PublicKey>> },
+    /// `closes_for` is the slot that is to be shown a false closing.
+    Withholding { kept_from: Vec<PublicKey>, closes_for: Option<Slot> },
 }
 
 /// A lie about one slot, from its fragment `first` on.
@@ -64,6 +53,8 @@ pub struct Leader {
     /// The newest fragment that the honest node has proposed.
     newest: (Slot, u32),
     waiting_since: Option<u64>,
+    /// The last slot whose leader has said that it is armed.
+    armed: Slot,
     /// The slots in which it has signed two branches.
     hushed: BTreeSet<Slot>,
 }
@@ -74,6 +65,9 @@ fn signed(fragments: &[&Fragment]) -> Vec<Signed> {
 
 impl Leader {
     pub fn hear(&mut self, stage: &Stage, message: &Message) {
+        if let Message::Armed { slot } = message {
+            self.armed = *slot;
+        }
         if stage.is_on(Lie::Fork) {
             self.case.hear(stage, message);
         }
@@ -113,8 +107,15 @@ impl Leader {
             return;
         }
         self.newest = (header.slot, header.sequence);
-        let applies = |lie: &Lie| stage.is_on(*lie) && (*lie != Lie::Fork || header.sequence == 0);
-        let lie = [Lie::Fork, Lie::EquivocateSaved, Lie::Equivocate, Lie::Withhold].into_iter().find(applies);
+        let applies = |lie: &Lie| match lie {
+            _ if !stage.is_on(*lie) => false,
+            Lie::Fork => header.sequence == 0,
+            Lie::CloseEarly => self.armed > header.slot && !header.closing,
+            _ => true,
+        };
+        let lie = [Lie::Fork, Lie::EquivocateSaved, Lie::Equivocate, Lie::CloseEarly, Lie::Withhold]
+            .into_iter()
+            .find(applies);
         let Some(lie) = lie.filter(|_| self.plot.as_ref().is_none_or(|plot| plot.slot() < header.slot)) else {
             self.waiting_since = None;
             return;
@@ -131,8 +132,11 @@ impl Leader {
                 Scheme::Bait { others, receipts: BTreeSet::new(), retry_at }
             }
             _ => {
-                stage.report(Lie::Withhold, header.slot, Vec::new());
-                Scheme::Withholding { kept_from: kept_in_the_dark(stage, header.slot) }
+                let closes_for = (lie == Lie::CloseEarly).then_some(self.armed);
+                if closes_for.is_none() {
+                    stage.report(lie, header.slot, Vec::new());
+                }
+                Scheme::Withholding { kept_from: kept_in_the_dark(stage, header.slot), closes_for }
             }
         };
         if lie != Lie::Withhold && self.hushed.insert(header.slot) && self.hushed.len() > HUSHED_SLOTS {
@@ -143,7 +147,7 @@ impl Leader {
 
     pub fn poll(&mut self, stage: &mut Stage) {
         self.plot.take_if(|plot| match plot.scheme {
-            Scheme::Withholding { .. } => !stage.is_on(Lie::Withhold),
+            Scheme::Withholding { .. } => !stage.is_on(Lie::Withhold) && !stage.is_on(Lie::CloseEarly),
             _ => stage.running > plot.slot(),
         });
         let Some(plot) = &mut self.plot else { return };
@@ -193,6 +197,16 @@ fn halves(stage: &mut Stage, honest: &Arc<Fragment>) -> Scheme {
     Scheme::Halves { branch, others: witnesses.into_iter().chain(other_half.iter().copied()).collect() }
 }
 
+/// Shows those who serve in the next slot a closing in place of `honest`.
+fn close_early(stage: &mut Stage, honest: &Fragment, next: Duty) {
+    let header = SignedHeader::sign(stage.chain(), &stage.key, Header { closing: true, ..honest.header().header });
+    let closing = Fragment::assemble(header, honest.opening().cloned(), honest.entries().clone());
+    let fragment = Arc::new(closing.expect("only the flag differs"));
+    stage.report(Lie::CloseEarly, header.slot, signed(&[honest, &fragment]));
+    let to = stage.keys(next.witnesses.into_iter().chain([next.leader]));
+    stage.send(to, Message::Propose { fragment, origins: Vec::new() });
+}
+
 /// The next leader, and the two witnesses that the slot can best do without.
 fn kept_in_the_dark(stage: &mut Stage, slot: Slot) -> Vec<PublicKey> {
     let Some(mut witnesses) = stage.duty(slot).map(|duty| duty.witnesses) else { return Vec::new() };
@@ -220,7 +234,7 @@ impl Plot {
             Output::Send { message: Message::Placed { header, receipts, .. }, to, .. } if self.includes(header) => {
                 let told = |kept_from: &[PublicKey]| to.iter().any(|key| kept_from.contains(key));
                 return receipts.is_empty()
-                    || matches!(&self.scheme, Scheme::Withholding { kept_from } if told(kept_from));
+                    || matches!(&self.scheme, Scheme::Withholding { kept_from, .. } if told(kept_from));
             }
             Output::Publish { .. } | Output::Serve { .. } => true,
             Output::Send { message, .. } => {
@@ -262,7 +276,12 @@ impl Plot {
                     shadow.send(stage, only.clone().unwrap_or(to), &[]);
                 }
             }
-            Scheme::Withholding { kept_from } if depth < WITHHELD_FRAGMENTS => honest.send(stage, to, kept_from),
+            Scheme::Withholding { kept_from, closes_for } if depth < WITHHELD_FRAGMENTS => {
+                honest.send(stage, to, kept_from);
+                if let Some(next) = closes_for.take_if(|_| depth > 0).and_then(|slot| stage.duty(slot)) {
+                    close_early(stage, &self.first, next);
+                }
+            }
             Scheme::Withholding { .. } => {}
             scheme @ (Scheme::Bait { .. } | Scheme::Collecting { .. }) => {
                 if let (Scheme::Bait { others, .. }, 0) = (scheme, depth) {

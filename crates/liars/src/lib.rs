@@ -31,6 +31,8 @@ pub enum Lie {
     EquivocateSaved,
     /// As leader, has its last fragments saved out of its successor's sight, and falls silent.
     Withhold,
+    /// Like [`Lie::Withhold`] at the end of its slot, and shows its successor a closing below what it has hidden.
+    CloseEarly,
     /// Opens its slot on the oldest fragment that it can make a case for, or with a false case.
     Fork,
     /// Votes for any fragment that it hears of, and owns up to nothing in its seals.

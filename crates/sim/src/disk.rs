@@ -102,6 +102,20 @@ impl Disk {
         recovered
     }
 
+    /// The log above `after` as far as the last receipts, which no checkpoint covers yet.
+    pub fn read_unfinal(&self, after: Position) -> Option<Segment> {
+        let last = self.journal.iter().rev().find_map(|(_, record)| match record {
+            Record::Certificate(certificate) => Some(certificate),
+            _ => None,
+        });
+        let last = last.filter(|last| last.position() > self.checkpoint().position().max(after))?;
+        let parent = |child: &&Arc<Fragment>| self.fragments.get(&child.header().parent);
+        let ancestry = std::iter::successors(self.fragments.get(&last.header.hash()), parent);
+        let mut fragments: Vec<_> = ancestry.take_while(|fragment| fragment.id().position > after).cloned().collect();
+        fragments.reverse();
+        Some(Segment { fragments, certificates: vec![last.clone()] })
+    }
+
     /// The final log above `after`, through at most `checkpoints` checkpoints.
     pub fn read_after(&self, after: Position, checkpoints: usize) -> Segment {
         let later = self.checkpoints.iter().filter(|checkpoint| checkpoint.position() > after);

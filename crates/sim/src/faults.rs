@@ -89,7 +89,8 @@ impl World<'_> {
         host.process.iter_mut().for_each(|process| process.machine.introduce(followers.iter().copied()));
         let id = self.ledger.state.gateway_of(&host.key.public()).map(|gateway| gateway.member.id);
         let as_witness = matches!(action, Action::Twin | Action::Lie(Lie::Lie));
-        let provable = as_witness || matches!(action, Action::Lie(Lie::Equivocate | Lie::EquivocateSaved | Lie::Fork));
+        let provable = as_witness
+            || matches!(action, Action::Lie(Lie::Equivocate | Lie::EquivocateSaved | Lie::CloseEarly | Lie::Fork));
         self.justice.suspects.extend(id.filter(|_| provable));
         self.justice.false_witnesses.extend(id.filter(|_| as_witness));
         if action == Action::Twin && host.twin.is_none() {

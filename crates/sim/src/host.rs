@@ -7,7 +7,7 @@ use tidewater_protocol::{Config, Input, Machine, Node, Now};
 use tidewater_relay::Relay;
 use tidewater_rules::{Schedule, SecretKey};
 
-use crate::{Action, disk::Disk, world::Happening};
+use crate::{Action, disk::Disk, statements::Statements, world::Happening};
 
 /// The wall clock at the start of a run.
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
@@ -35,6 +35,8 @@ pub struct Host {
     pub faults: Vec<Action>,
     /// When it was under a fault other than a lie. One still in force has no end.
     pub troubles: Vec<Range<u64>>,
+    /// What it has signed in all its lives.
+    pub statements: Statements,
     /// It has been made to lie.
     pub lied: bool,
     /// The host that runs a second process with its key.
@@ -47,8 +49,23 @@ pub struct Host {
 
 impl Host {
     pub fn new(key: SecretKey, gateway: bool, zone: usize, skew_ms: i64, disk: Disk, schedule: Schedule) -> Host {
-        let (process, life, faults, troubles, lied, twin, held_up) = Default::default();
-        Host { key, gateway, zone, disk, process, life, skew_ms, faults, troubles, lied, twin, held_up, schedule }
+        let (process, life, faults, troubles, statements, lied, twin, held_up) = Default::default();
+        Host {
+            key,
+            gateway,
+            zone,
+            disk,
+            process,
+            life,
+            skew_ms,
+            faults,
+            troubles,
+            statements,
+            lied,
+            twin,
+            held_up,
+            schedule,
+        }
     }
 
     /// How much of `span` it spent under faults, counting overlaps twice.

@@ -14,15 +14,8 @@ use crate::{
     plan::{pick, random_fault},
 };
 
-const LEADERS_LIES: [Lie; 7] = [
-    Lie::Equivocate,
-    Lie::Equivocate,
-    Lie::EquivocateSaved,
-    Lie::EquivocateSaved,
-    Lie::Withhold,
-    Lie::Dawdle,
-    Lie::Censor,
-];
+const LEADERS_LIES: [Lie; 6] =
+    [Lie::Equivocate, Lie::EquivocateSaved, Lie::Withhold, Lie::CloseEarly, Lie::Dawdle, Lie::Censor];
 
 struct Intrigue {
     rng: Rng,
@@ -40,11 +33,11 @@ pub fn plan(seed: u64) -> Plan {
         let (before, rng) = (intrigue.plan.faults.len(), &mut intrigue.rng);
         let offset = pick(rng, [0, 10, 500, 1_000, 1_700, 1_900, 1_960]) + rng.u64(..40);
         let at_ms = rng.u64(1..8) * SLOT_MS + offset;
-        match rng.u32(..if faults == 0 { 9 } else { 12 }) {
-            0..2 => intrigue.lone_leader(at_ms),
-            2..7 => intrigue.collusion(at_ms),
-            7 => intrigue.twin(at_ms),
-            8 => intrigue.junk(at_ms),
+        match rng.u32(..if faults == 0 { 11 } else { 15 }) {
+            0..4 => intrigue.lone_leader(at_ms),
+            4..9 => intrigue.collusion(at_ms),
+            9 => intrigue.twin(at_ms),
+            10 => intrigue.junk(at_ms),
             _ => intrigue.crash(at_ms),
         }
         faults += intrigue.plan.faults.len() - before;
@@ -80,7 +73,8 @@ impl Intrigue {
             let successors = Successors(self.rng.usize(1..=2));
             self.add(at_ms, successors, Action::Lie(Lie::Fork), 6_000);
         }
-        let lies = [Lie::Withhold, Lie::Withhold, Lie::Equivocate, Lie::EquivocateSaved].map(Action::Lie);
+        let lies =
+            [Lie::Withhold, Lie::Withhold, Lie::CloseEarly, Lie::Equivocate, Lie::EquivocateSaved].map(Action::Lie);
         let action = if self.rng.u32(..6) == 0 { PowerLoss } else { pick(&mut self.rng, lies) };
         let for_ms = pick(&mut self.rng, [500, 4_000]);
         self.add(at_ms, Leader, action, for_ms);

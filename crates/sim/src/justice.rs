@@ -83,6 +83,7 @@ impl World<'_> {
             (Lie::Equivocate, _) => "equivocate",
             (Lie::EquivocateSaved, _) => "equivocate-saved",
             (Lie::Withhold, _) => "withhold",
+            (Lie::CloseEarly, _) => "close-early",
             (Lie::Fork, _) => "fork",
             (Lie::Lie, Some(Signed::Seal(_))) => "false seal",
             (Lie::Lie, _) => "false vote",

@@ -14,6 +14,7 @@ mod oracle;
 mod plan;
 mod rounds;
 mod scheme;
+mod statements;
 mod world;
 
 use std::collections::BTreeMap;
@@ -37,11 +38,12 @@ const RARE_PATHS: [&str; 9] = [
 ];
 
 /// The same for a campaign with liars, beside those above.
-const LIARS_PATHS: [&str; 14] = [
+const LIARS_PATHS: [&str; 15] = [
     "dawdle",
     "equivocate",
     "equivocate-saved",
     "withhold",
+    "close-early",
     "fork",
     "false vote",
     "false seal",
@@ -64,6 +66,8 @@ pub struct Outcome {
     pub longest_gap_ms: u64,
     /// The longest time from two conflicting headers reaching honest nodes to a connected node holding a proof.
     pub slowest_proof_ms: u64,
+    /// The longest time from a submission to its being answered as saved.
+    pub slowest_answer_ms: u64,
     /// Two runs of one plan have the same digest.
     pub digest: Option<Hash>,
 }

@@ -76,7 +76,11 @@ impl Oracle {
         }
     }
 
-    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+    pub fn answer(&mut self, time: u64, ticket: Ticket, answer: Answer) {
+        if matches!(answer, Answer::Saved(..)) {
+            let took_ms = (time - self.submissions[ticket as usize].at) / 1_000;
+            self.outcome.slowest_answer_ms = self.outcome.slowest_answer_ms.max(took_ms);
+        }
         if self.submissions[ticket as usize].answer.replace(answer).is_some() {
             self.violation(format!("submission {ticket} was answered twice"));
         }
@@ -156,14 +160,13 @@ impl World<'_> {
         let ids = oracle.submissions.iter().map(|submission| submission.transaction.id());
         let repeated: HashSet<Hash> = ids.filter(|id| !sent.insert(*id)).collect();
         let end = settled.last().map_or(0, |last| last.header().end_index());
+        let excused = |slot: Option<Slot>| slot.map_or(!lost_in.is_empty(), |slot| lost_in.contains(&slot));
         let mut last_index: HashMap<(usize, u32), u64> = HashMap::default();
         for (ticket, Submission { transaction, connection, answer, .. }) in oracle.submissions.iter().enumerate() {
             let (place, is_repeated) = (places.get(&transaction.id()).copied(), repeated.contains(&transaction.id()));
             match answer {
-                Some(Answer::Saved(index, slot)) if *index < end && place != Some(*index) => {
-                    if !slot.map_or(!lost_in.is_empty(), |slot| lost_in.contains(&slot)) {
-                        found.push(format!("submission {ticket} was promised index {index} and settled at {place:?}"));
-                    }
+                Some(Answer::Saved(index, slot)) if *index < end && place != Some(*index) && !excused(*slot) => {
+                    found.push(format!("submission {ticket} was promised index {index} and settled at {place:?}"));
                 }
                 Some(Answer::Refused(refusal)) if place.is_some() && !is_repeated => {
                     found.push(format!("submission {ticket} was refused ({refusal}) and ordered"));

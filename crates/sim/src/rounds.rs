@@ -58,6 +58,10 @@ impl World<'_> {
         let unix_ms = self.unix_ms();
         if let Ok(duty) = self.ledger.schedule.duty(self.ledger.schedule.genesis().slot_at(unix_ms)) {
             let poster = &self.hosts[self.host_of(duty.leader)];
+            let hasty = poster.lied.then(|| poster.disk.read_unfinal(self.ledger.state.tip().position())).flatten();
+            if hasty.is_some_and(|batch| self.ledger.post(&poster.key, batch, unix_ms).is_ok()) {
+                self.oracle.violation("the inbox took a batch that ends on receipts".into());
+            }
             let batch = poster.disk.read_after(self.ledger.state.tip().position(), usize::MAX);
             if poster.is_online()
                 && let Err(rejection) = self.ledger.post(&poster.key, batch, unix_ms)

@@ -318,6 +318,9 @@ impl<'a> World<'a> {
         match output {
             Output::Send { to, message, .. } => {
                 self.oracle.sent(self.time, &message);
+                if let Some(offence) = (!host.lied).then(|| host.statements.add(&message)).flatten() {
+                    self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
+                }
                 self.transmit(index, &to, |to| Happening::Message(index, to, message.clone()));
             }
             Output::Store(record) => {
@@ -341,15 +344,18 @@ impl<'a> World<'a> {
                 let header = certificate.header;
                 self.promised(&tickets, header, &tree, Some(certificate));
                 for (ticket, offset) in tickets {
-                    self.oracle
-                        .answer(ticket, Answer::Saved(header.first_index + u64::from(offset), Some(header.slot)));
+                    self.oracle.answer(
+                        self.time,
+                        ticket,
+                        Answer::Saved(header.first_index + u64::from(offset), Some(header.slot)),
+                    );
                 }
             }
             Output::Found { ticket, index } => {
                 self.oracle.count("answer from the log");
-                self.oracle.answer(ticket, Answer::Saved(index, None));
+                self.oracle.answer(self.time, ticket, Answer::Saved(index, None));
             }
-            Output::Refused { ticket, refusal } => self.oracle.answer(ticket, Answer::Refused(refusal)),
+            Output::Refused { ticket, refusal } => self.oracle.answer(self.time, ticket, Answer::Refused(refusal)),
             Output::Offence(offence) => {
                 let (offender, reporter) = (offence.offender(&self.ledger.schedule), host.key.public());
                 if !offender.as_ref().is_ok_and(|offender| self.justice.suspects.contains(offender)) {

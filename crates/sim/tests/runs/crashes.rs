@@ -1,27 +1,6 @@
-//! Particular failures, each on several seeds. A run checks every promise and demands progress afterwards.
+use tidewater_sim::{Action::*, Campaign, Mix, Plan, Target::*, run};
 
-use tidewater_sim::{Action::*, Campaign, Mix, Outcome, Plan, Target::*, run};
-
-fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
-    let checked = |seed| {
-        let outcome = run(&plan(seed), false);
-        assert_eq!(outcome.violations, Vec::<String>::new(), "seed {seed}");
-        outcome
-    };
-    (0..seeds).map(checked).collect()
-}
-
-fn short(seed: u64, gateways: usize) -> Plan {
-    Plan { heal_ms: 9_000, ..Plan::calm(seed, gateways) }
-}
-
-fn count(outcomes: &[Outcome], path: &str) -> u64 {
-    outcomes.iter().filter_map(|outcome| outcome.counts.get(path)).sum()
-}
-
-fn longest_gap(outcomes: &[Outcome]) -> u64 {
-    outcomes.iter().map(|outcome| outcome.longest_gap_ms).max().unwrap()
-}
+use crate::{count, each_seed, longest_gap, short};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {

@@ -1,0 +1,90 @@
+use tidewater_sim::{Action::*, Campaign, Lie as L, Mix, Plan, Target::*};
+
+use crate::{count, each_seed, longest_gap, short};
+
+fn busy(seed: u64, gateways: usize) -> Plan {
+    Plan { bursts_per_s: 100, claim_blocks: 1, heal_ms: 7_000, ..short(seed, gateways) }
+}
+
+#[test]
+fn random_lies_break_no_promise_and_every_lie_fires() {
+    let campaign = Campaign::run(0..40, Mix::Liars);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.paths_never_run(Mix::Liars).iter().all(|path| path.ends_with("disk")), "{campaign}");
+}
+
+#[test]
+fn an_equivocator_is_proved_to_every_node_and_pays_its_victims() {
+    let plan = |seed| Plan { followers: 20, ..busy(seed, 12) }.with(3_900, Leader, Lie(L::Equivocate), Some(2_000));
+    for outcome in each_seed(3, plan) {
+        assert_eq!((outcome.counts["equivocator exposed"], outcome.counts["slashing"]), (1, 1));
+        assert!(outcome.counts["claim paid"] > 0 && outcome.slowest_proof_ms < 500, "{outcome:?}");
+    }
+}
+
+#[test]
+fn the_branch_with_five_receipts_beats_a_longer_one() {
+    let plan = |seed| busy(seed, 10).with(3_000, Leader, Lie(L::EquivocateSaved), Some(2_000));
+    assert_eq!(count(&each_seed(6, plan), "saved branch beat a longer one"), 6);
+}
+
+#[test]
+fn a_hidden_tail_survives_two_lying_witnesses_and_a_forking_successor() {
+    let plan = |seed| {
+        let plan = busy(seed, 12).with(3_000, Witnesses(2), Lie(L::Lie), Some(3_000));
+        plan.with(3_000, Successors(1), Lie(L::Fork), Some(3_000)).with(3_100, Leader, Lie(L::Withhold), Some(3_000))
+    };
+    let outcomes = each_seed(8, plan);
+    assert_eq!((count(&outcomes, "withhold"), count(&outcomes, "fork")), (8, 8));
+    assert!(count(&outcomes, "false seal") >= 8 && count(&outcomes, "slashing") >= 8);
+}
+
+#[test]
+fn a_leader_that_opens_on_an_older_fragment_at_a_clean_handoff_loses_its_slot() {
+    let outcomes = each_seed(4, |seed| busy(seed, 10).with(3_000, Successors(1), Lie(L::Fork), Some(3_000)));
+    assert_eq!(["fork", "takeover", "slashing"].map(|path| count(&outcomes, path)), [4, 4, 0]);
+}
+
+#[test]
+fn what_a_leader_censors_or_sits_on_is_saved_under_the_next() {
+    for (lie, path) in [(L::Censor, "censor"), (L::Dawdle, "dawdle")] {
+        let outcomes = each_seed(2, |seed| busy(seed, 10).with(2_500, Leader, Lie(lie), None));
+        assert!(count(&outcomes, path) >= 2 && count(&outcomes, "slashing") == 0);
+        let slowest = outcomes.iter().map(|outcome| outcome.slowest_answer_ms).max().unwrap();
+        assert!((200..2_000).contains(&slowest), "{lie:?}: {slowest} ms");
+    }
+}
+
+#[test]
+fn a_twin_is_slashed_if_both_of_its_processes_lead() {
+    let outcomes = each_seed(3, |seed| busy(seed, 10).with(2_200, Successors(1), Twin, Some(4_000)));
+    assert!(
+        count(&outcomes, "slashing") > 0 && count(&outcomes, "slashing") == count(&outcomes, "equivocator exposed")
+    );
+}
+
+#[test]
+fn junk_from_every_node_changes_nothing() {
+    let outcomes =
+        each_seed(2, |seed| Plan { followers: 4, ..busy(seed, 9) }.with(3_000, All, Lie(L::Junk), Some(2_000)));
+    assert!(count(&outcomes, "junk") >= 26 && longest_gap(&outcomes) < 50);
+    assert_eq!(count(&outcomes, "takeover") + count(&outcomes, "slashing"), 0);
+}
+
+#[test]
+fn a_closing_that_no_witness_has_saved_cuts_off_nothing() {
+    let outcomes = each_seed(4, |seed| busy(seed, 20).with(3_000, Leader, Lie(L::CloseEarly), Some(2_000)));
+    assert_eq!(count(&outcomes, "close-early"), 4);
+}
+
+/// No gateway had these two in its sample, so when the flood missed them only the ledger told them.
+#[test]
+fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
+    let plan = |seed| {
+        let set =
+            Plan { epoch_slots: 1, lookahead_slots: 2, followers: 1, loss: 0.05, heal_ms: 15_000, ..short(seed, 10) };
+        set.with(100, Gateways(1), Leave, None).with(13_000, Leader, Lie(L::EquivocateSaved), Some(500))
+    };
+    let outcomes = each_seed(4, plan);
+    assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (8, 4));
+}

@@ -1,0 +1,27 @@
+//! Particular failures, each on several seeds. A run checks every promise and demands progress afterwards.
+
+mod crashes;
+mod liars;
+
+use tidewater_sim::{Outcome, Plan, run};
+
+fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
+    let checked = |seed| {
+        let outcome = run(&plan(seed), false);
+        assert_eq!(outcome.violations, Vec::<String>::new(), "seed {seed}");
+        outcome
+    };
+    (0..seeds).map(checked).collect()
+}
+
+fn short(seed: u64, gateways: usize) -> Plan {
+    Plan { heal_ms: 9_000, ..Plan::calm(seed, gateways) }
+}
+
+fn count(outcomes: &[Outcome], path: &str) -> u64 {
+    outcomes.iter().filter_map(|outcome| outcome.counts.get(path)).sum()
+}
+
+fn longest_gap(outcomes: &[Outcome]) -> u64 {
+    outcomes.iter().map(|outcome| outcome.longest_gap_ms).max().unwrap()
+}
