@@ -60,7 +60,6 @@ impl Inbound {
             _ if !shared.peers.is_gateway(&from) => &self.strangers,
             None => &self.shards,
             Some(Channel::Notes) => return process(shared, vec![(from, bytes)]),
-            Some(Channel::Votes) if crate::pump::design("inline-votes") => return process(shared, vec![(from, bytes)]),
             Some(Channel::Votes) => &self.votes,
             Some(Channel::Transactions) => &self.transactions,
             Some(Channel::Log) => &self.log,

@@ -17,13 +17,6 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 /// The longest that the timer is set for.
 const MAX_SLEEP_MICROS: u64 = 60_000_000;
 
-/// Which rival design to run, for measurement: `own-thread`, `inline-votes`, or by default neither.
-pub fn design(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TIDEWATER_DESIGN").unwrap_or_default());
-    *CHOSEN == name
-}
-
 pub trait Turns: Send + 'static {
     type Input: Send;
     /// Users wait for its turns, so a background thread leaves them to the pump's own.
@@ -48,7 +41,6 @@ pub struct Pump<T: Turns> {
     /// Another thread can move it without waking the one that waits, and it has no slack.
     timer: OwnedFd,
     clocks: Clocks,
-    arrived: parking_lot::Condvar,
 }
 
 impl<T: Turns> Pump<T> {
@@ -56,7 +48,7 @@ impl<T: Turns> Pump<T> {
     pub fn new(clocks: Clocks) -> io::Result<Arc<Pump<T>>> {
         let waiting = Mutex::new(Waiting { inputs: Vec::new(), bytes: 0, taken: true, alarm: None });
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        Ok(Arc::new(Pump { waiting, machine: Mutex::new(None), timer, clocks, arrived: Default::default() }))
+        Ok(Arc::new(Pump { waiting, machine: Mutex::new(None), timer, clocks }))
     }
 
     pub fn start(self: &Arc<Self>, name: &str, machine: T) -> io::Result<()> {
@@ -97,11 +89,6 @@ impl<T: Turns> Pump<T> {
     }
 
     fn help(&self, mut waiting: MutexGuard<Waiting<T::Input>>) {
-        if design("own-thread") {
-            drop(waiting);
-            self.arrived.notify_one();
-            return;
-        }
         if waiting.taken || waiting.inputs.is_empty() {
             return;
         }
@@ -138,11 +125,6 @@ impl<T: Turns> Pump<T> {
         let mut waiting = self.waiting.lock();
         while let Some(due) = self.turn(&mut waiting) {
             if due <= self.clocks.micros() {
-                continue;
-            }
-            if design("own-thread") {
-                let wait = due.saturating_sub(self.clocks.micros()).min(MAX_SLEEP_MICROS);
-                self.arrived.wait_for(&mut waiting, Duration::from_micros(wait));
                 continue;
             }
             self.leave(&mut waiting, due);
