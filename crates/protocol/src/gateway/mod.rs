@@ -4,6 +4,7 @@ mod candidate;
 mod collector;
 mod intake;
 mod leader;
+mod load;
 mod outbox;
 mod pacemaker;
 mod rejoin;
@@ -45,6 +46,9 @@ use crate::{
 const TICK: u64 = 10 * MS;
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
+
+/// With no new saved fragment for this long, a takeover is near, and transactions wait for it rather than be refused.
+const STALLED: u64 = 80 * MS;
 
 enum Standing {
     /// Just started, with what its disk says if that can be believed.
@@ -180,6 +184,7 @@ impl Gateway {
         let (running, saved_len) = (chain.running(), chain.saved_len());
         let now_slot = ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(running);
         let current = self.hears_quorum && repair.lag(ctx) < BEHIND;
+        let flowing = ctx.since(chain.progress_at) < STALLED;
         for (ticket, transaction) in submissions {
             let (id, expiry) = (transaction.id(), transaction.fields().expiry());
             if self.outbox.join(ticket, &id) {
@@ -195,7 +200,7 @@ impl Gateway {
                 _ if closed.is_some() => closed,
                 _ if expiry > now_slot + MAX_EXPIRY_SLOTS => Some(Refusal::ExpiryTooFar),
                 _ if expiry > running + VALIDITY_SLOTS => Some(Refusal::Unavailable),
-                _ => (!self.outbox.has_room_for(&transaction)).then_some(Refusal::Overloaded),
+                _ => (!self.outbox.has_room_for(ctx, &transaction, flowing)).then_some(Refusal::Overloaded),
             };
             match refusal {
                 Some(refusal) => ctx.outputs.push(Output::Refused { ticket, refusal }),

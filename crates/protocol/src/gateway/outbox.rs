@@ -9,8 +9,9 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tidewater_rules::{Certificate, Fragment, FragmentId, Hash, PublicKey, Refusal, Slot, Transaction, merkle::Tree};
+use tidewater_rules::{Certificate, Fragment, FragmentId, Hash, Refusal, Slot, Transaction, merkle::Tree};
 
+use super::load::Load;
 use crate::{
     Delivery, Message, Output, Ticket,
     context::{Context, MS},
@@ -19,14 +20,8 @@ use crate::{
 /// How much a gateway sends beyond what the leader has taken.
 pub(super) const WINDOW_BYTES: usize = 2 << 20;
 const PIECE_BYTES: usize = 32 * 1024;
-const MAX_WAITING: usize = 100_000;
-const MAX_WAITING_BYTES: usize = 48 << 20;
 /// Submissions of one transaction that may wait at once.
 const MAX_TICKETS: usize = 64;
-/// While the queue is congested, a sender may have this many waiting.
-const FAIR_SHARE: u32 = 16;
-/// The queue is congested once what is saved has waited this long, and a window's worth more is waiting.
-const CONGESTED_WAIT: u64 = 150 * MS;
 
 enum State {
     Waiting { ticket: Option<Ticket>, repeats: Vec<Ticket> },
@@ -64,15 +59,14 @@ pub(super) struct Outbox {
     first_waiting: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
-    waiting_bytes: usize,
-    by_sender: HashMap<PublicKey, u32>,
+    load: Load,
     streams: BTreeMap<Slot, Stream>,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: u64,
-    /// Moving averages of the time from forwarded, and from submitted, to saved.
+    /// A moving average of the time from forwarded to saved.
     pub save_time: u64,
-    wait_time: u64,
+
     flushed_at: u64,
     next_flush: Option<u64>,
 }
@@ -114,13 +108,10 @@ impl Outbox {
         true
     }
 
-    /// When there is little room, it goes to the senders that use least.
-    pub fn has_room_for(&self, transaction: &Transaction) -> bool {
-        let (count, bytes) = (self.waiting.len(), self.waiting_bytes);
-        let congested = self.wait_time > CONGESTED_WAIT && bytes > WINDOW_BYTES;
-        let tight = congested || count >= MAX_WAITING / 2 || bytes >= MAX_WAITING_BYTES / 2;
-        let is_small = || self.by_sender.get(&transaction.fields().sender()).is_none_or(|count| *count < FAIR_SHARE);
-        count < MAX_WAITING && bytes < MAX_WAITING_BYTES && (!tight || is_small())
+    /// `flowing` unless the whole log has stalled.
+    pub fn has_room_for(&self, ctx: &Context, transaction: &Transaction, flowing: bool) -> bool {
+        let oldest = self.queue.get((self.first_waiting - self.front) as usize);
+        self.load.has_room_for(transaction, oldest.filter(|_| flowing).map_or(0, |item| ctx.since(item.submitted_at)))
     }
 
     pub fn push(&mut self, ctx: &Context, ticket: Option<Ticket>, transaction: Transaction) {
@@ -128,8 +119,7 @@ impl Outbox {
             self.progress_at = ctx.now;
         }
         self.waiting.insert(transaction.id(), self.end());
-        self.waiting_bytes += transaction.bytes().len();
-        *self.by_sender.entry(transaction.fields().sender()).or_default() += 1;
+        self.load.add(&transaction);
         let state = State::Waiting { ticket, repeats: Vec::new() };
         self.queue.push_back(Item { transaction, state, submitted_at: ctx.now, forwarded_at: 0 });
     }
@@ -145,14 +135,10 @@ impl Outbox {
     fn resolve(&mut self, id: &Hash, state: State) -> impl Iterator<Item = Ticket> + use<> {
         let mut tickets = (None, Vec::new());
         if let Some(offset) = self.waiting.remove(id) {
-            let item = self.item(offset);
-            let (sender, bytes) = (item.transaction.fields().sender(), item.transaction.bytes().len());
+            let item = &mut self.queue[(offset - self.front) as usize];
+            self.load.remove(&item.transaction);
             if let State::Waiting { ticket, repeats } = std::mem::replace(&mut item.state, state) {
                 tickets = (ticket, repeats);
-            }
-            self.waiting_bytes -= bytes;
-            if self.by_sender.get_mut(&sender).is_some_and(|count| std::mem::replace(count, *count - 1) == 1) {
-                self.by_sender.remove(&sender);
             }
             while self.first_waiting < self.end()
                 && !matches!(self.item(self.first_waiting).state, State::Waiting { .. })
@@ -172,7 +158,7 @@ impl Outbox {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(500 * MS)) / 8;
                 ctx.stage("trip", forwarded_at.max(submitted_at));
-                self.wait_time = (3 * self.wait_time + ctx.since(submitted_at)) / 4;
+                self.load.tick(ctx.now);
                 self.progress_at = ctx.now;
             }
             tickets.extend(self.resolve(id, State::Saved(fragment)).map(|ticket| (ticket, place)));
