@@ -1,7 +1,7 @@
 //! The settled log, reduced to headers and ids while it streams past.
 
 use rayon::prelude::*;
-use tidewater_rules::{Basis, Hash, Header, Position, Schedule, Segment, SignedHeader, Verify};
+use tidewater_rules::{Basis, Hash, Header, Position, Schedule, Segment, SignedHeader, Slot, Verify};
 
 use super::{Kind, Violations};
 use crate::record::Sent;
@@ -13,7 +13,7 @@ pub struct Stretch {
     ids: Vec<Hash>,
     /// The last fragment that a checkpoint of the segment makes final.
     checkpoint: Option<Header>,
-    takeovers: u64,
+    takeovers: Vec<Slot>,
     violations: Violations,
 }
 
@@ -31,7 +31,7 @@ impl Stretch {
                 stretch.violations.add(Kind::InvalidEntry, || format!("{}: {invalid}", describe(header)));
             }
             let basis = fragment.opening().map(|opening| &opening.basis);
-            stretch.takeovers += u64::from(matches!(basis, Some(Basis::Takeover { .. })));
+            stretch.takeovers.extend(matches!(basis, Some(Basis::Takeover { .. })).then_some(header.slot));
             stretch.headers.push(*header);
             stretch.ids.extend_from_slice(fragment.entries().ids());
         }
@@ -55,7 +55,8 @@ pub struct View {
 pub struct Log {
     pub headers: Vec<SignedHeader>,
     pub ids: Vec<Hash>,
-    pub takeovers: u64,
+    /// The slots that were opened on seals.
+    pub takeovers: Vec<Slot>,
     /// Each id's first bytes and its index, in order.
     sorted: Vec<(u64, u64)>,
 }
@@ -72,7 +73,7 @@ impl Log {
             violations.merge(&stretch.violations);
             log.headers.extend(stretch.headers);
             log.ids.extend(stretch.ids);
-            log.takeovers += stretch.takeovers;
+            log.takeovers.extend(stretch.takeovers);
             checkpoint = stretch.checkpoint.or(checkpoint);
         }
         let mut parent = Header::genesis(schedule.chain());

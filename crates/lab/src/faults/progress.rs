@@ -19,15 +19,21 @@ pub fn too_few_nodes(history: &History, schedule: &Schedule, slot: Slot) -> Opti
         return Some(format!("only {replicas} of {} ledger replicas are up", genesis.ledger.len()));
     }
     let epoch = schedule.epoch(slot).ok()?;
-    let up = epoch.members.iter().filter(|member| !is_out(&member.name));
+    // A disk that was lost since then stays lost, though its node is back.
+    let hit_since =
+        |name: &str, by: fn(Action) -> bool| history.on(name).any(|fired| fired.slot + 1 >= slot && by(fired.action));
+    let up =
+        epoch.members.iter().filter(|member| !is_out(&member.name) && !hit_since(&member.name, Action::harms_disk));
     let up: BTreeSet<GatewayId> = up.map(|member| member.id).collect();
     if up.len() < epoch.quorum() {
-        return Some(format!("only {} gateways are up and honest, and a quorum is {}", up.len(), epoch.quorum()));
+        return Some(format!(
+            "only {} gateways are up, honest and whole, and a quorum is {}",
+            up.len(),
+            epoch.quorum()
+        ));
     }
-    let restarted = |id: &GatewayId| {
-        let hits = epoch.member(*id).into_iter().flat_map(|member| history.on(&member.name));
-        hits.filter(|fired| fired.slot >= slot).any(|fired| fired.action.ends_process() || fired.action == Action::Twin)
-    };
+    let restarted =
+        |id: &GatewayId| epoch.member(*id).is_some_and(|member| hit_since(&member.name, Action::ends_process));
     // The slot after the last may have been armed too.
     for armed in slot..slot + 2 {
         let Ok(duty) = schedule.duty(armed) else { break };
@@ -40,4 +46,27 @@ pub fn too_few_nodes(history: &History, schedule: &Schedule, slot: Slot) -> Opti
     let duties = (slot + 1..slot + 16).filter_map(|slot| schedule.duty(slot).ok());
     let mut staffed = duties.filter(|duty| duty.witnesses.iter().filter(|id| up.contains(id)).count() >= RECEIPTS);
     (!staffed.any(|duty| up.contains(&duty.leader))).then(|| "no coming slot has its leader and five witnesses".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{check::fixture::schedule, faults::Fired, scenario::Target};
+
+    #[test]
+    fn only_lasting_losses_excuse_a_wait() {
+        let excuse = |action, nodes: &[&str], slot, ended_us| {
+            let nodes = nodes.iter().map(|node| node.to_string()).collect();
+            let fired = Fired { fault: 0, round: 0, action, target: Target::All, nodes, slot, at_us: 0, ended_us };
+            too_few_nodes(&History(vec![fired]), &schedule(), 9).unwrap_or_default()
+        };
+        let three = ["gateway-0", "gateway-1", "gateway-2"];
+        assert!(excuse(Action::Kill, &three, 9, None).contains("quorum is 6"));
+        assert!(excuse(Action::Wipe, &three, 9, Some(1)).contains("quorum is 6"));
+        assert!(excuse(Action::Pause, &["ledger-0"], 9, None).contains("ledger"));
+        assert_eq!(excuse(Action::Kill, &three[..2], 9, None), "");
+        assert_eq!(excuse(Action::Kill, &three, 9, Some(1)), "");
+        assert_eq!(excuse(Action::Wipe, &three, 2, Some(1)), "");
+        assert_eq!(excuse(Action::SlowDisk, &three, 9, None), "");
+    }
 }

@@ -7,13 +7,16 @@ use std::{
 };
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use tidewater_inbox::Query;
 use tidewater_rules::{Level, Position, SLOT_MS, Verify};
+use tokio::time::timeout;
 
 use super::{Run, readers};
 use crate::{
     check::{Kind, Log, Noted, ProofHeld, View, check_record, find_conflicts},
     claims::Claimant,
+    cluster::Node,
     faults::{History, too_few_nodes},
     load::{self, Lane, Offer, Outcome},
     measure::{Growth, Tally},
@@ -55,7 +58,8 @@ impl Run {
             let (highest, probe) = (highest_saved(&outcomes), self.probe());
             let resumed = highest_saved(&probe).is_some();
             if !resumed {
-                let evidence = || "after the traffic and the faults, no gateway saved a transaction within 10 s".into();
+                let evidence =
+                    || format!("after the traffic, no gateway saved a transaction in 10 s{}", self.diagnosis());
                 findings.violations.add(Kind::SavingNotResumed, evidence);
             }
             let excuse = too_few_nodes(&history, &self.chain.schedule(), highest.map_or(1, |position| position.slot));
@@ -79,6 +83,19 @@ impl Run {
         self.keepers.deaths().into_iter().for_each(|death| findings.violations.add(Kind::NodeDied, || death));
         findings.history = self.local_part(history);
         Ok(findings)
+    }
+
+    /// What the gateways say that they are waiting for.
+    fn diagnosis(&self) -> String {
+        let ask = async |node: &Node| {
+            let status = timeout(Duration::from_secs(1), node.rpc.status()).await.ok()?.ok()?;
+            let unready = (!status.ready).then(|| "not ready".into());
+            Some(format!("; {} in slot {}: {}", node.name, status.slot, status.waiting_for.or(unready)?))
+        };
+        let mut answers: Vec<_> =
+            self.chain.runtime.block_on(join_all(self.layout.gateways().map(ask))).into_iter().flatten().collect();
+        answers.sort_by_key(|answer| answer.ends_with("not ready"));
+        answers.into_iter().take(4).collect()
     }
 
     /// Sends one fresh transaction, which its client tries to get saved for the usual 10 s.
@@ -190,7 +207,10 @@ impl Run {
             findings.warnings.extend(self.pending_membership(&history, &log));
         }
         findings.tally = Tally::new(record, &log, &self.chain.settlement(self.clock), &scenario.measured());
-        (findings.takeovers, findings.entries_checked) = (log.takeovers, log.ids.len() as u64);
+        // What happened while the nodes were starting is not the run's.
+        let first_slot = log.holding(0).map_or(0, |header| header.slot);
+        findings.takeovers = log.takeovers.iter().filter(|slot| **slot > first_slot).count() as u64;
+        findings.entries_checked = log.ids.len() as u64;
         if scenario.cluster.followers > 0 {
             let saved = record.promises.iter().filter(|promises| promises.saved);
             let hosts = self.layout.gateways().count() / self.layout.gateways().filter(|node| node.is_local()).count();

@@ -27,14 +27,15 @@ use crate::{
     clock::{Clock, unix_micros},
     cluster::{Data, Keepers, Layout, Place},
     faults::{Fired, History, Player},
-    load::{self, Lane, Live, Setting, Signed, Signer},
+    load::{self, Lane, Live, Offer, Setting, Signed, Signer},
     observe::{self, Lags},
     report::{Part, faults_fired},
     scenario::Scenario,
 };
 
 /// How much later than planned a run may start, with its transactions' expiry still far enough ahead.
-const MAX_DELAY_MS: u64 = 36_000;
+const MAX_DELAY_MS: u64 = 30_000;
+const READY_MS: u64 = 120_000;
 /// With many hosts, the genesis lies this long before the start, which all of them know.
 const GENESIS_LEAD_MS: u64 = 20_000;
 const PROGRESS_US: u64 = 2_000_000;
@@ -99,8 +100,7 @@ impl Run {
         if with_traffic {
             eprintln!("signing {} transactions", draw.offers.len());
         }
-        let lanes = load::deal(scenario, draw, &local).into_par_iter();
-        let traffic = lanes.map(|offers| Arc::new(signer.sign(&layout.genesis, planned_ms, offers))).collect();
+        let traffic = sign(&signer, &layout, planned_ms, load::deal(scenario, draw, &local));
 
         eprintln!("starting {} nodes", layout.nodes.iter().filter(|node| node.is_local()).count());
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
@@ -127,15 +127,29 @@ impl Run {
                 unix_ms() - planned_ms
             );
         } else {
-            run.until_ready(planned_ms + MAX_DELAY_MS)?;
-            let earliest_us = (unix_micros() + 200_000).max(planned_ms * 1000) + scenario.measured().start;
-            let slot = run.layout.genesis.slot_at(earliest_us / 1000) + 1;
-            run.clock = Clock::starting_at(run.layout.genesis.slot_start_ms(slot) * 1000 - scenario.measured().start);
+            run.start_when_ready(planned_ms)?;
         }
         // It waits for the processes to have been started.
         run.keepers.usage();
         run.layout.publish(&run.keepers)?;
         Ok(run)
+    }
+
+    /// Sets the clock so that measured time starts with a slot, soon after every node is ready.
+    fn start_when_ready(&mut self, mut planned_ms: u64) -> Result<()> {
+        self.until_ready(unix_ms() + READY_MS)?;
+        if unix_ms() > planned_ms + MAX_DELAY_MS {
+            eprintln!("signing again, since the start was slow");
+            let lanes: Vec<_> = std::mem::take(&mut self.traffic).iter().map(|lane| lane.offers.clone()).collect();
+            let time: Duration = lanes.iter().map(|offers| self.signer.estimate(offers)).sum();
+            planned_ms = unix_ms() + time.as_millis() as u64;
+            self.traffic = sign(&self.signer, &self.layout, planned_ms, lanes);
+        }
+        let (genesis, warmup_us) = (&self.layout.genesis, self.layout.scenario.measured().start);
+        let earliest_us = (unix_micros() + 200_000).max(planned_ms * 1000) + warmup_us;
+        self.clock =
+            Clock::starting_at(genesis.slot_start_ms(genesis.slot_at(earliest_us / 1000) + 1) * 1000 - warmup_us);
+        Ok(())
     }
 
     fn until_ready(&self, deadline_ms: u64) -> Result<()> {
@@ -255,6 +269,10 @@ impl Run {
             (layout.scenario.clone(), layout.genesis.chain().hash, layout.nodes.len());
         Ok(Part { version: Part::VERSION, scenario, chain, cluster_size, findings })
     }
+}
+
+fn sign(signer: &Signer, layout: &Layout, start_unix_ms: u64, lanes: Vec<Vec<Offer>>) -> Vec<Arc<Signed>> {
+    lanes.into_par_iter().map(|offers| Arc::new(signer.sign(&layout.genesis, start_unix_ms, offers))).collect()
 }
 
 /// On SIGINT or SIGTERM, kills the nodes, deletes their data and exits.
