@@ -8,7 +8,9 @@ use rustix::process::{self, Resource, Rlimit, Signal};
 /// Makes the calling thread wake on time, and, if the user may, run ahead of the nodes that it is measuring.
 pub fn make_thread_punctual() {
     _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1));
-    _ = process::setpriority_process(Some(rustix::thread::gettid()), -15);
+    let lowest = libc::sched_param { sched_priority: 1 };
+    // SAFETY: the pointer is to a live value, and 0 names the calling thread.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &lowest) };
 }
 
 pub fn allow_many_files() -> Result<()> {

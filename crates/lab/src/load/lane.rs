@@ -19,8 +19,6 @@ use crate::{
     record::{PATIENCE_US, Sent},
 };
 
-/// Transactions that fall due this close together share a write.
-const ROUND_US: u64 = 60;
 const CHORES_US: u64 = 5_000;
 /// A gateway that owes answers and gives none for this long, plus a few round trips, has failed.
 const SILENCE_US: u64 = 300_000;
@@ -109,7 +107,7 @@ impl<'a> Lane<'a> {
                 self.send_what_is_due();
                 self.flush();
                 self.outcome.lateness.add(clock.now_us() - first_due_us);
-                round_us = self.now_us + ROUND_US;
+                round_us = self.now_us + self.setting.round_us;
             }
             if chores_us < self.now_us {
                 self.chores();

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// The rate that one thread carries with time to spare.
-const LANE_RATE: f64 = 75_000.0;
+const LANE_RATE: f64 = 150_000.0;
 /// Each connection of a thread adds to the cost of its every wait.
 const LANE_GATEWAYS: usize = 16;
 
@@ -41,6 +41,8 @@ pub struct Setting {
     pub gateways: Vec<SocketAddr>,
     /// Added to the clients' timeouts, for the network's round trips.
     pub slack_us: u64,
+    /// Transactions that fall due this close together share a write.
+    pub round_us: u64,
     /// Ask for the leader's bare promise too.
     pub signed_notices: bool,
     /// Gets every promise as it arrives.
@@ -65,11 +67,16 @@ impl Live {
     }
 }
 
+/// The lab's CPU goes to system calls, so at rates that need the cores for the nodes it writes less often.
+pub fn round_us(scenario: &Scenario) -> u64 {
+    if scenario.peak_rate() > LANE_RATE { 100 } else { 60 }
+}
+
 /// Deals the offers out to threads, gateway by gateway, so that the threads have about equal shares.
 pub fn deal(scenario: &Scenario, draw: Draw, local: &[bool]) -> Vec<Vec<Offer>> {
     let mut gateways: Vec<usize> = (0..local.len()).filter(|gateway| local[*gateway]).collect();
     let share = draw.offers.len() as f64 / draw.by_gateway.iter().sum::<u64>().max(1) as f64;
-    let peak = scenario.steps().iter().map(|step| step.rate * share).fold(0.0, f64::max);
+    let peak = scenario.peak_rate() * share;
     let lanes = ((peak / LANE_RATE).ceil() as usize).max(gateways.len().div_ceil(LANE_GATEWAYS)).max(2);
     let mut loads = vec![0; lanes.min(gateways.len())];
     let mut lane_of = vec![0; local.len()];

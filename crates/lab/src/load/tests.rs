@@ -72,7 +72,8 @@ fn send_to(manner: Manner) -> Record {
         address
     };
     let gateways = vec![listen(manner), listen(Manner::Saves)];
-    let setting = Setting { gateways, slack_us: 0, signed_notices: false, keeper: None, live: Arc::default() };
+    let setting =
+        Setting { gateways, slack_us: 0, round_us: 60, signed_notices: false, keeper: None, live: Arc::default() };
     let offer =
         |nonce| Offer { due_us: nonce, nonce, sender: 0, payload_bytes: 9, gateway: 0, copy_to: None, flaw: None };
     let genesis = schedule().genesis().clone();

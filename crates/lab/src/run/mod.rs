@@ -178,6 +178,7 @@ impl Run {
         Setting {
             gateways: self.layout.gateways().map(|gateway| gateway.api).collect(),
             slack_us: 3 * self.layout.scenario.network.longest_round_trip().as_micros() as u64,
+            round_us: load::round_us(&self.layout.scenario),
             signed_notices: keeper.is_some(),
             keeper,
             live: self.live.clone(),

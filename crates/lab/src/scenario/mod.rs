@@ -250,6 +250,10 @@ impl Scenario {
         valid * (1.0 + self.traffic.invalid_percent / 100.0)
     }
 
+    pub fn peak_rate(&self) -> f64 {
+        self.steps().iter().map(|step| step.rate).fold(0.0, f64::max)
+    }
+
     /// Measured time, in microseconds of run time.
     pub fn measured(&self) -> std::ops::Range<u64> {
         micros(self.warmup_s)..micros(self.warmup_s + self.duration_s)
