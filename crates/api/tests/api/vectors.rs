@@ -315,7 +315,11 @@ async fn ledger() {
         }
     }
     let conviction = json!({ "offender": offence.offender(&world.schedule()).unwrap(), "offence": offence });
-    pin("ledger.json", json!({ "fates": fates, "valid": valid, "invalid": invalid, "conviction": conviction }));
+    let transaction = hex::encode(victim[0].bytes());
+    pin(
+        "ledger.json",
+        json!({ "fates": fates, "transaction": transaction, "valid": valid, "invalid": invalid, "conviction": conviction }),
+    );
 }
 
 #[test]

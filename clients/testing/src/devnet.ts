@@ -1,0 +1,76 @@
+import assert from "node:assert/strict";
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+
+import { Client } from "@tidewater/client";
+
+import { ROOT, until } from "./support.js";
+
+const BINARY = process.env.TIDEWATER ?? `${ROOT}target/release/tidewater`;
+
+export interface DevnetNode {
+  name: string;
+  role: "ledger" | "gateway" | "follower";
+  pid: number;
+  api: string;
+}
+
+/** A real `tidewater devnet` of 8 gateways and 2 followers, in a folder of its own. */
+export class Devnet {
+  readonly genesis: string;
+
+  private constructor(
+    private readonly child: ChildProcess,
+    readonly dir: string,
+    readonly genesisPath: string,
+    readonly nodes: DevnetNode[],
+  ) {
+    this.genesis = readFileSync(genesisPath, "utf8");
+  }
+
+  static async start(): Promise<Devnet> {
+    const dir = mkdtempSync(join(tmpdir(), "tidewater-web-"));
+    const [home, listing] = [join(dir, "devnet"), join(dir, "devnet/cluster.json")];
+    const child = spawn(BINARY, ["devnet", "--dir", home, "--gateways", "8", "--followers", "2"], {
+      stdio: ["ignore", "ignore", "inherit"],
+    });
+    process.once("exit", () => child.kill("SIGINT"));
+    await once(child, "spawn");
+    await until("the devnet", () => child.exitCode !== null || existsSync(listing), 60_000);
+    const { genesis, nodes } = JSON.parse(readFileSync(listing, "utf8")) as { genesis: string; nodes: DevnetNode[] };
+    return new Devnet(child, dir, genesis, nodes);
+  }
+
+  node(role: DevnetNode["role"], place = 0): DevnetNode {
+    const node = this.nodes.filter((each) => each.role === role)[place];
+    assert(node);
+    return node;
+  }
+
+  /** Sends SIGKILL to the leader of a slot that has only just begun, so that the next one has to take over. */
+  async killLeader(allowed: (node: DevnetNode) => boolean = () => true): Promise<DevnetNode> {
+    const client = new Client(this.genesis, [this.node("follower").api]);
+    const { slot } = await client.status();
+    const leader = await until("a new slot", async () => {
+      const now = await client.status();
+      return now.slot > slot ? this.nodes.find((node) => node.name === now.leader && allowed(node)) : undefined;
+    });
+    process.kill(leader.pid, "SIGKILL");
+    return leader;
+  }
+
+  /** Runs a user's command against a node, and returns what it prints. */
+  async run(command: string, node: DevnetNode, ...rest: string[]): Promise<string> {
+    const args = [command, "--genesis", this.genesisPath, "--node", node.api, "--json", ...rest];
+    return (await promisify(execFile)(BINARY, args)).stdout;
+  }
+
+  async stop() {
+    if (this.child.kill("SIGINT")) await once(this.child, "exit");
+    rmSync(this.dir, { recursive: true });
+  }
+}

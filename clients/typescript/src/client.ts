@@ -1,0 +1,206 @@
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+
+import { Clock } from "./clock.js";
+import { bool, bytes32, option, u64 } from "./codec.js";
+import type { Key } from "./crypto.js";
+import { BrokenPromiseError, check, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
+import { Evidence, type Item, Judgement, LedgerAnswer, Level, Query, Status } from "./formats.js";
+import { reaches } from "./fragment.js";
+import { deriveFate, type Fate, verifyAnswer } from "./ledger.js";
+import { Nodes, type Patience } from "./nodes.js";
+import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
+import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
+import { sleep, within } from "./time.js";
+import { parseTransaction, signTransaction, type Transaction } from "./transaction.js";
+import { Verifier } from "./verifier.js";
+
+const TIMEOUT_MS = { call: 10_000, wait: 120_000, claim: 600_000 };
+const HEDGE_MS = 1000;
+const POLL_MS = 5000;
+
+export interface CallOptions {
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+export interface SendOptions extends CallOptions {
+  /** `saved` by default. The timeout applies to getting it saved, and again to any wait beyond that. */
+  wait?: Level;
+  /** Random by default, so that two sends of one payload are two transactions. */
+  nonce?: bigint;
+}
+
+function patience({ timeoutMs = TIMEOUT_MS.call, signal }: CallOptions): Patience {
+  return { timeoutMs, hedgeMs: HEDGE_MS, signal };
+}
+
+/** A client of one chain. Everything that it returns, except `status`, is verified from the genesis file. */
+export class Client {
+  readonly verifier: Verifier;
+  readonly #nodes: Nodes;
+  readonly #clock: Clock;
+
+  /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
+  constructor(genesis: string, nodes?: readonly string[]) {
+    this.verifier = new Verifier(genesis);
+    const gateways = this.verifier.genesis.gateways.map(({ api }) => api);
+    const turn = Math.floor(Math.random() * gateways.length);
+    this.#nodes = new Nodes(nodes ?? [...gateways.slice(turn), ...gateways.slice(0, turn)], this.verifier);
+    this.#clock = new Clock(this.#nodes, this.verifier);
+  }
+
+  /** Signs a transaction that expires in about 40 s. Text is sent as UTF-8. */
+  async sign(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Transaction> {
+    const nonce = options.nonce ?? new DataView(crypto.getRandomValues(new Uint8Array(8)).buffer).getBigUint64(0);
+    const bytes = typeof payload === "string" ? utf8ToBytes(payload) : payload;
+    return signTransaction(this.verifier.chain, key, nonce, await this.#clock.expiry(patience(options)), bytes);
+  }
+
+  /** Signs, submits and waits. After `UnconfirmedError`, retry with `submit`: a second `send` is a second transaction. */
+  async send(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Preconfirmation> {
+    return this.submit((await this.sign(key, payload, options)).bytes, options);
+  }
+
+  /** Submits signed bytes through as many gateways as it takes. They are ordered once, however often they are sent. */
+  async submit(bytes: Uint8Array, options: SendOptions = {}): Promise<Preconfirmation> {
+    const [transaction, level] = [parseTransaction(bytes), Level.read(options.wait ?? "saved")];
+    const params = {
+      transaction: bytesToHex(bytes),
+      wait: level === "signed" ? level : "saved",
+      timeout_ms: POLL_MS,
+    } as const;
+    const promised = await this.#nodes
+      .ask(patience(options), async (peer) => {
+        const evidence = await peer.call("tw_submit", params, Evidence);
+        const proved = await peer.verify((verifier) => preconfirmation(verifier, evidence, transaction));
+        check(reaches(proved.level, params.wait), "the promise's level is too low");
+        return proved;
+      })
+      .catch((error: unknown) => {
+        this.#clock.forget();
+        throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error) : error;
+      });
+    if (reaches(promised.level, level)) return promised;
+    return this.wait(promised, level, options).catch((error: unknown) => {
+      throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error) : error;
+    });
+  }
+
+  /** Waits until a promise's position is final or settled. Throws `BrokenPromiseError` if another transaction has it. */
+  async wait(promised: Preconfirmation, level: Level, options: CallOptions = {}): Promise<Preconfirmation> {
+    const held = this.verify(promised);
+    if (reaches(held.level, level)) return held;
+    const lasting = level === "settled" ? level : "final";
+    const limits = {
+      ...patience({ ...options, timeoutMs: options.timeoutMs ?? TIMEOUT_MS.wait }),
+      hedgeMs: POLL_MS + HEDGE_MS,
+    };
+    const winner = await this.#nodes.ask(limits, async (peer) => {
+      const promise = await peer.promiseAt(held.index, lasting, POLL_MS);
+      if (!promise) throw new NodeError(`the entry is not ${lasting} yet`, "unknown", 0);
+      return promise;
+    });
+    if (winner.id !== held.id) throw new BrokenPromiseError(held);
+    return preconfirmation(this.verifier, winner, transactionOf(held));
+  }
+
+  /** Checks a preconfirmation from anywhere, given as parsed JSON, with no network. Throws `InvalidError`. */
+  verify(json: unknown): Preconfirmation {
+    return verifyPreconfirmation(this.verifier, json);
+  }
+
+  /** A promise for a transaction, or null if no node that answers has it in its window. Null is not a proof. */
+  async lookup(id: string, options: CallOptions = {}): Promise<Preconfirmation | null> {
+    const [params, absent] = [
+      { id: bytes32.read(id) },
+      new NodeError("it does not hold the transaction", "absent", null),
+    ];
+    return this.#nodes
+      .fork()
+      .ask({ ...patience(options), once: true }, async (peer) => {
+        const evidence = await peer.call("tw_lookup", params, option(Evidence));
+        if (!evidence) throw absent;
+        check(evidence.id === id, "the promise is for another transaction");
+        return peer.verify((verifier) => preconfirmation(verifier, evidence));
+      })
+      .catch((error: unknown) => {
+        if (error instanceof NoAnswerError && [...error.failures.values()].includes(absent)) return null;
+        throw error;
+      });
+  }
+
+  /** The log's entries in order, with no gap and no repeat, from whichever node works. */
+  subscribe(options: SubscribeOptions = {}): AsyncGenerator<Update, void> {
+    const [from, level] = [u64.read(options.from ?? 0), Level.read(options.level ?? "saved")];
+    return new Reader(this.#nodes.fork(), from, level).updates(options);
+  }
+
+  /** What became of a promise, as of the block at `height`. */
+  async fate(promised: Preconfirmation, options: CallOptions = {}): Promise<Fate & { height: number }> {
+    const promise = this.verify(promised).evidence;
+    return this.#nodes.ask(patience(options), async (peer) => {
+      const judgement = await peer.call("tw_fate", { promise }, Judgement);
+      const fate = await peer.verify((verifier) => deriveFate(verifier, promise, judgement));
+      return { ...fate, height: judgement.block.value.height };
+    });
+  }
+
+  /**
+   * Follows a promise to its end: resolves with `settled` if it was kept, and otherwise claims and resolves with `paid`.
+   * It resolves with `lost` if the ledger refuses the claim for good.
+   */
+  async claim(promised: Preconfirmation, { timeoutMs = TIMEOUT_MS.claim, signal }: CallOptions = {}): Promise<Fate> {
+    const { evidence: promise, transaction } = this.verify(promised);
+    check(transaction, "a claim needs the preconfirmation's transaction");
+    const pauseMs = Math.min(this.verifier.genesis.block_ms / 4, 2000);
+    return within(timeoutMs, signal, async (signal) => {
+      for (; ; await sleep(pauseMs, signal)) {
+        const fate = await this.fate(promised, { timeoutMs: Infinity, signal });
+        if (fate.fate === "settled" || fate.fate === "paid") return fate;
+        const refused = fate.fate !== "claimed" && (await this.#claimIsRefused(promise, transaction, signal));
+        if (refused && fate.fate === "lost") return fate;
+        // A node may show an old block, or drop a claim that it says it has passed on.
+        this.#nodes.demote(this.#nodes.first);
+      }
+    });
+  }
+
+  /** Makes one claim. True only if the nodes that reached the ledger all say that it is refused for good. */
+  async #claimIsRefused(promise: Evidence, transaction: string, signal: AbortSignal): Promise<boolean> {
+    try {
+      await this.#nodes.ask({ ...patience({ signal }), once: true }, (peer) =>
+        peer.call("tw_claim", { promise, transaction }, bool),
+      );
+      return false;
+    } catch (error) {
+      if (!(error instanceof NoAnswerError)) throw error;
+      const retries = [...error.failures.values()].flatMap((failure) =>
+        failure instanceof NodeError && failure.reason === "ledger_rejected" ? [failure.retryAfterMs] : [],
+      );
+      return retries.length > 0 && retries.every((ms) => ms === null);
+    }
+  }
+
+  /** The ledger's items in a range of keys, as of the block at `height`. If `more` is set, ask again from that key. */
+  async query(
+    query: Query,
+    options: CallOptions = {},
+  ): Promise<{ height: number; items: Item[]; more?: Query["first"] }> {
+    const params = { query: Query.read(query) };
+    return this.#nodes.ask(patience(options), async (peer) => {
+      const { block, answer } = await peer.call("tw_ledger", params, LedgerAnswer);
+      return { height: block.value.height, ...verifyAnswer(this.verifier.block(block), params.query, answer) };
+    });
+  }
+
+  /** A public key's balance on the base ledger, where compensation is paid. */
+  async balance(account: string, options: CallOptions = {}): Promise<bigint> {
+    const [item] = (await this.query({ first: { account }, last: { account } }, options)).items;
+    return item && "account" in item ? item.account.balance : 0n;
+  }
+
+  /** What the first node that answers says about itself. It is not signed. */
+  status(options: CallOptions = {}): Promise<Status> {
+    return this.#nodes.ask(patience(options), (peer) => peer.call("tw_status", {}, Status));
+  }
+}

@@ -1,0 +1,51 @@
+import { check, NodeError } from "./errors.js";
+import { Status } from "./formats.js";
+import type { Nodes, Patience } from "./nodes.js";
+import { SLOT_MS, slotAt } from "./schedule.js";
+import type { Verifier } from "./verifier.js";
+
+/** A gateway takes an expiry from 0 to 30 slots ahead, so this leaves room for error on both sides. */
+const EXPIRY_SLOTS = 20;
+const TOLERANCE_SLOTS = 5;
+const FRESH_MS = 30_000;
+
+/**
+ * Chooses expiries. Neither this machine's clock nor one node is believed alone, if there is a second opinion: a wrong
+ * clock would get every transaction refused, and a lying node could have one signed that stays valid for days.
+ */
+export class Clock {
+  #reading?: { slot: number; at: number };
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly verifier: Verifier,
+  ) {}
+
+  forget() {
+    this.#reading = undefined;
+  }
+
+  async expiry(patience: Patience): Promise<number> {
+    if (!this.#reading || Math.abs(Date.now() - this.#reading.at) > FRESH_MS) {
+      this.#reading = { slot: await this.#slot(patience), at: Date.now() };
+    }
+    return this.#reading.slot + Math.floor((Date.now() - this.#reading.at) / SLOT_MS) + EXPIRY_SLOTS;
+  }
+
+  async #slot(patience: Patience): Promise<number> {
+    const opinions = new Map([["", slotAt(this.verifier.genesis, Date.now())]]);
+    const ask = (once: boolean) =>
+      this.nodes.ask({ ...patience, once }, async (peer) => {
+        const status = await peer.call("tw_status", {}, Status);
+        if (status.chain !== this.verifier.chain) throw new NodeError("it serves another chain", "wrong_chain", null);
+        const slot = Math.max(status.slot, status.clock_slot);
+        const backed = [...opinions].some(
+          ([url, other]) => url !== peer.url && Math.abs(other - slot) <= TOLERANCE_SLOTS,
+        );
+        opinions.set(peer.url, slot);
+        check(backed || !once, "no other clock agrees with its own");
+        return slot;
+      });
+    return ask(true).catch(() => ask(false));
+  }
+}

@@ -1,0 +1,199 @@
+/** Each format is described once, as a codec that both checks its JSON form and writes its Borsh form. */
+
+import { hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+
+import { check, InvalidError } from "./errors.js";
+
+export interface Codec<T> {
+  /** Returns a copy of `json`, or throws `InvalidError` if it has any other shape. */
+  read(json: unknown): T;
+  write(value: T, out: number[]): void;
+}
+
+export type Value<C> = C extends Codec<infer T> ? T : never;
+type Fields = Record<string, Codec<unknown>>;
+type Struct<F extends Fields> = { [K in keyof F]: Value<F[K]> };
+type Variant<V extends Record<string, Codec<unknown> | null>> = {
+  [K in keyof V]: V[K] extends null ? K : { [Name in K]: Value<V[K]> };
+}[keyof V];
+
+export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
+  const out: number[] = [];
+  codec.write(value, out);
+  return Uint8Array.from(out);
+}
+
+/** `JSON.parse`, except that an integer which a double cannot hold becomes a string of its digits. */
+export function parseJson(text: string): unknown {
+  const quoteLarge = (token: string) => (/^\d+$/.test(token) && !Number.isSafeInteger(+token) ? `"${token}"` : token);
+  try {
+    return JSON.parse(
+      /[:,[]\s*\d{16}/.test(text) ? text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"?|[\d.eE+-]+/g, quoteLarge) : text,
+    );
+  } catch {
+    throw new InvalidError("not JSON");
+  }
+}
+
+export function isObject(json: unknown): json is Record<string, unknown> {
+  return typeof json === "object" && json !== null && !Array.isArray(json);
+}
+
+function writeInteger(value: bigint, bytes: number, out: number[]) {
+  for (let place = 0; place < bytes; place++, value >>= 8n) out.push(Number(value & 255n));
+}
+
+function writeBytes(bytes: Uint8Array, out: number[]) {
+  for (const byte of bytes) out.push(byte);
+}
+
+function integer(bytes: number, max: number): Codec<number> {
+  return {
+    read(json) {
+      check(typeof json === "number" && Number.isInteger(json) && json >= 0 && json <= max, `expected 0 to ${max}`);
+      return json;
+    },
+    write: (value, out) => writeInteger(BigInt(value), bytes, out),
+  };
+}
+
+export const u32 = integer(4, 0xffff_ffff);
+/** A `u64` that counts slots, entries or blocks, and so fits a double. */
+export const u64 = integer(8, Number.MAX_SAFE_INTEGER);
+
+/** A `u64` that may use all its bits: money, or a nonce. */
+export const amount: Codec<bigint> = {
+  read(json) {
+    const exact = typeof json === "bigint" || (typeof json === "string" && /^\d{1,20}$/.test(json));
+    const value = BigInt(exact ? json : u64.read(json));
+    check(value >= 0n && value < 1n << 64n, "expected an unsigned 64-bit integer");
+    return value;
+  },
+  write: (value, out) => writeInteger(value, 8, out),
+};
+
+export const bool: Codec<boolean> = {
+  read(json) {
+    check(typeof json === "boolean", "expected true or false");
+    return json;
+  },
+  write: (value, out) => out.push(value ? 1 : 0),
+};
+
+function sized(read: (json: unknown) => string, toBytes: (value: string) => Uint8Array): Codec<string> {
+  return {
+    read,
+    write(value, out) {
+      const bytes = toBytes(value);
+      u32.write(bytes.length, out);
+      writeBytes(bytes, out);
+    },
+  };
+}
+
+export const text = sized((json) => {
+  check(typeof json === "string", "expected a string");
+  return json;
+}, utf8ToBytes);
+
+export const hex = sized((json) => {
+  check(typeof json === "string" && json.length % 2 === 0 && !/[^0-9a-f]/.test(json), "expected lower-case hex");
+  return json;
+}, hexToBytes);
+
+function fixedHex(bytes: number): Codec<string> {
+  return {
+    read(json) {
+      const value = hex.read(json);
+      check(value.length === 2 * bytes, `expected ${bytes} bytes`);
+      return value;
+    },
+    write: (value, out) => writeBytes(hexToBytes(value), out),
+  };
+}
+
+export const bytes32 = fixedHex(32);
+export const bytes64 = fixedHex(64);
+
+export function list<T>(item: Codec<T>): Codec<T[]> {
+  return {
+    read(json) {
+      check(Array.isArray(json), "expected an array");
+      return json.map((each) => item.read(each));
+    },
+    write(values, out) {
+      u32.write(values.length, out);
+      for (const value of values) item.write(value, out);
+    },
+  };
+}
+
+export function option<T>(some: Codec<T>): Codec<T | null> {
+  return {
+    read: (json) => (json === null || json === undefined ? null : some.read(json)),
+    write(value, out) {
+      bool.write(value !== null, out);
+      if (value !== null) some.write(value, out);
+    },
+  };
+}
+
+export function pair<A, B>(first: Codec<A>, second: Codec<B>): Codec<[A, B]> {
+  return {
+    read(json) {
+      check(Array.isArray(json) && json.length === 2, "expected a pair");
+      return [first.read(json[0]), second.read(json[1])];
+    },
+    write([a, b], out) {
+      first.write(a, out);
+      second.write(b, out);
+    },
+  };
+}
+
+/** Fields in encoding order. With `others` set to `ignore`, fields that are not listed are dropped and not refused. */
+export function struct<F extends Fields>(fields: F, others: "refuse" | "ignore" = "refuse"): Codec<Struct<F>> {
+  const entries = Object.entries(fields);
+  return {
+    read(json) {
+      check(isObject(json), "expected an object");
+      const unknown = others === "refuse" ? Object.keys(json).find((name) => !Object.hasOwn(fields, name)) : undefined;
+      if (unknown !== undefined) throw new InvalidError(`unknown field ${JSON.stringify(unknown.slice(0, 64))}`);
+      const readField = ([name, codec]: [string, Codec<unknown>]) => {
+        try {
+          return [name, codec.read(json[name])];
+        } catch (error) {
+          throw error instanceof InvalidError ? new InvalidError(`${name}: ${error.message}`) : error;
+        }
+      };
+      return Object.fromEntries(entries.map(readField)) as Struct<F>;
+    },
+    write(value, out) {
+      for (const [name, codec] of entries) codec.write(value[name], out);
+    },
+  };
+}
+
+/** Variants in encoding order; null stands for one with no contents. */
+export function variants<V extends Record<string, Codec<unknown> | null>>(all: V): Codec<Variant<V>> {
+  const names = Object.keys(all);
+  const split = (value: unknown): [string, unknown] => {
+    const [only, extra] = isObject(value) ? Object.entries(value) : [];
+    const [name, contents] = only && !extra ? only : [value, undefined];
+    const known = typeof name === "string" && names.includes(name) && (all[name] === null) === (name === value);
+    check(known, `expected one of ${names.join(", ")}`);
+    return [name, contents];
+  };
+  return {
+    read(json) {
+      const [name, contents] = split(json);
+      const codec = all[name];
+      return (codec ? { [name]: codec.read(contents) } : name) as Variant<V>;
+    },
+    write(value, out) {
+      const [name, contents] = split(value);
+      out.push(names.indexOf(name));
+      all[name]?.write(contents, out);
+    },
+  };
+}

@@ -1,0 +1,59 @@
+import type { Preconfirmation } from "./preconfirmation.js";
+
+/** Something does not decode or does not verify. */
+export class InvalidError extends Error {
+  override name = "InvalidError";
+}
+
+/** Evidence names a slot whose epoch the verifier does not hold. */
+export class UnknownSlotError extends InvalidError {
+  override name = "UnknownSlotError";
+  constructor(readonly slot: number) {
+    super(`the epoch of slot ${slot} is not known`);
+  }
+}
+
+/** A node's refusal or error. It is that node's own word. */
+export class NodeError extends Error {
+  override name = "NodeError";
+  constructor(
+    message: string,
+    /** A `cause` of the API, such as `overloaded`. */
+    readonly reason: string,
+    /** When the same call is worth making again on that node; null if never. */
+    readonly retryAfterMs: number | null,
+  ) {
+    super(message);
+  }
+}
+
+/** No node gave an answer that verifies. `failures` holds the last error of each one that was tried. */
+export class NoAnswerError extends Error {
+  override name = "NoAnswerError";
+  constructor(readonly failures: ReadonlyMap<string, Error>) {
+    super(`no node gave an answer: ${[...failures].map(([url, error]) => `${url}: ${error.message}`).join("; ")}`);
+  }
+}
+
+/** A transaction got no promise, but may still be ordered until it expires. Submit the same bytes again. */
+export class UnconfirmedError extends Error {
+  override name = "UnconfirmedError";
+  constructor(
+    readonly transaction: Uint8Array,
+    override readonly cause: NoAnswerError,
+  ) {
+    super(`the transaction is not confirmed; ${cause.message}`);
+  }
+}
+
+/** Another transaction has the promised position for good. Pass `preconfirmation` to `Client.claim`. */
+export class BrokenPromiseError extends Error {
+  override name = "BrokenPromiseError";
+  constructor(readonly preconfirmation: Preconfirmation) {
+    super(`another transaction took index ${preconfirmation.index}`);
+  }
+}
+
+export function check(condition: unknown, otherwise: string): asserts condition {
+  if (!condition) throw new InvalidError(otherwise);
+}

@@ -1,0 +1,164 @@
+/** The structures of docs/formats.md. Hashes, keys and signatures are lower-case hex. */
+
+import { amount, bool, bytes32, bytes64, hex, list, option, pair, struct, text, u32, u64, variants } from "./codec.js";
+import type { Value } from "./codec.js";
+
+export const Level = variants({ signed: null, saved: null, final: null, settled: null });
+export type Level = Value<typeof Level>;
+
+const Member = struct({ id: u32, name: text, key: bytes32, zone: text, address: text, api: text });
+export type Member = Value<typeof Member>;
+
+export const Genesis = struct({
+  version: u32,
+  name: text,
+  time_ms: u64,
+  block_ms: u64,
+  epoch_slots: u64,
+  lookahead_slots: u64,
+  grace_ms: u64,
+  claim_blocks: u64,
+  stake: amount,
+  ledger: list(struct({ name: text, key: bytes32, address: text })),
+  gateways: list(Member),
+  balances: list(pair(bytes32, amount)),
+});
+export type Genesis = Value<typeof Genesis>;
+
+const Signatures = list(pair(u32, bytes64));
+export type Signatures = Value<typeof Signatures>;
+
+export const Epoch = struct({ number: u64, first_slot: u64, end_slot: u64, seed: bytes32, members: list(Member) });
+export type Epoch = Value<typeof Epoch>;
+export const SignedEpoch = struct({ value: Epoch, signatures: Signatures });
+export type SignedEpoch = Value<typeof SignedEpoch>;
+
+export const Header = struct({
+  slot: u64,
+  sequence: u32,
+  first_index: u64,
+  count: u32,
+  parent: bytes32,
+  entries_root: bytes32,
+  closing: bool,
+  opening: option(bytes32),
+});
+export type Header = Value<typeof Header>;
+export const SignedHeader = struct({ header: Header, signature: bytes64 });
+export type SignedHeader = Value<typeof SignedHeader>;
+export const FragmentId = struct({ position: struct({ slot: u64, sequence: u32 }), hash: bytes32 });
+
+const Certificate = struct({
+  kind: variants({ receipt: null, checkpoint: null }),
+  header: SignedHeader,
+  signatures: Signatures,
+});
+export type Certificate = Value<typeof Certificate>;
+
+export const Block = struct({
+  height: u64,
+  time_ms: u64,
+  parent: bytes32,
+  tip: FragmentId,
+  settled: u64,
+  fragment_count: u32,
+  fragments_root: bytes32,
+  state_root: bytes32,
+});
+export type Block = Value<typeof Block>;
+export const SignedBlock = struct({ value: Block, signatures: Signatures });
+export type SignedBlock = Value<typeof SignedBlock>;
+
+const Backing = variants({
+  none: null,
+  certificate: struct({ links: list(Header), certificate: Certificate }),
+  block: struct({ block: SignedBlock, offset: u32, path: list(bytes32) }),
+});
+export type Backing = Value<typeof Backing>;
+
+/** What the API calls a promise. */
+export const Evidence = struct({
+  id: bytes32,
+  index: u64,
+  fragment: SignedHeader,
+  path: list(bytes32),
+  backing: Backing,
+});
+export type Evidence = Value<typeof Evidence>;
+
+export const Page = struct({
+  fragments: list(struct({ fragment: SignedHeader, transactions: list(hex) })),
+  backing: Backing,
+});
+export type Page = Value<typeof Page>;
+
+export const Item = variants({
+  totals: struct({ supply: amount, balances: amount, stakes: amount, pools: amount, burnt: amount }),
+  gateway: struct({
+    member: Member,
+    stake: amount,
+    standing: variants({ active: null, leaving: null, absent: null, slashed: null }),
+    first_slot: option(u64),
+    end_slot: u64,
+    unlock_height: option(u64),
+    seen: bool,
+    quiet_slots: u64,
+    missed_turns: u32,
+  }),
+  slashing: struct({
+    gateway: u32,
+    name: text,
+    offence: text,
+    proof: bytes32,
+    height: u64,
+    slot: u64,
+    reporter: bytes32,
+    stake: amount,
+    reward: amount,
+    burnt: amount,
+    pool: amount,
+    paid: amount,
+    saved_claims: u64,
+    signed_claims: u64,
+    closes_height: option(u64),
+    closed: bool,
+  }),
+  account: struct({ key: bytes32, balance: amount, nonce: amount, last_order: bytes32 }),
+  claim: struct({ id: bytes32, slot: u64, sender: bytes32, saved: bool, gateway: u32, paid: option(amount) }),
+});
+export type Item = Value<typeof Item>;
+
+const ItemKey = variants({ totals: null, gateway: u32, slashing: u32, account: bytes32, claim: pair(bytes32, u64) });
+export type ItemKey = Value<typeof ItemKey>;
+export const Query = struct({ first: ItemKey, last: ItemKey });
+export type Query = Value<typeof Query>;
+
+const StateAnswer = struct({ height: u64, count: u64, offset: u64, items: list(Item), path: list(bytes32) });
+export type StateAnswer = Value<typeof StateAnswer>;
+export const LedgerAnswer = struct({ block: SignedBlock, answer: StateAnswer });
+export type LedgerAnswer = Value<typeof LedgerAnswer>;
+
+/** The evidence in an answer to `tw_fate`. The node's own verdict is left out. */
+export const Judgement = struct(
+  { block: SignedBlock, winner: option(Evidence), slashings: StateAnswer, claim: StateAnswer },
+  "ignore",
+);
+export type Judgement = Value<typeof Judgement>;
+
+const lengths = { saved: u64, final: u64, settled: u64 };
+export const Lengths = struct(lengths, "ignore");
+
+export const Status = struct(
+  {
+    name: text,
+    chain: bytes32,
+    ready: bool,
+    slot: u64,
+    clock_slot: u64,
+    leader: option(text),
+    witnesses: list(text),
+    ...lengths,
+  },
+  "ignore",
+);
+export type Status = Value<typeof Status>;

@@ -1,0 +1,32 @@
+import { hexToBytes } from "@noble/hashes/utils.js";
+
+import { hash } from "./crypto.js";
+import { check } from "./errors.js";
+
+/** The root of a tree of `count` leaves, from the neighbouring `leaves` that start at `first`, and their path. */
+export function rootOfRun(count: number, first: number, leaves: readonly string[], path: readonly string[]): string {
+  check(leaves.length > 0 && first >= 0 && first + leaves.length <= count, "the leaves lie outside the tree");
+  let [nodes, used] = [[...leaves], 0];
+  const take = () => {
+    const next = path[used++];
+    check(next !== undefined, "the Merkle path is too short");
+    return next;
+  };
+  for (let width = count; width > 1; width = Math.ceil(width / 2), first /= 2) {
+    if (first % 2 === 1) {
+      nodes.unshift(take());
+      first -= 1;
+    }
+    if (nodes.length % 2 === 1 && first + nodes.length < width) nodes.push(take());
+    nodes = nodes.flatMap((left, place, level) => {
+      const right = level[place + 1];
+      return place % 2 === 1 ? [] : right === undefined ? left : hash(hexToBytes(left + right));
+    });
+  }
+  check(used === path.length, "the Merkle path is too long");
+  return nodes.join("");
+}
+
+export function merkleRoot(leaves: readonly string[]): string {
+  return leaves.length === 0 ? "0".repeat(64) : rootOfRun(leaves.length, 0, leaves, []);
+}

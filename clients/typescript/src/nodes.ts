@@ -1,0 +1,105 @@
+import { NoAnswerError, NodeError } from "./errors.js";
+import { Peer } from "./peer.js";
+import { sleep, within } from "./time.js";
+import type { Verifier } from "./verifier.js";
+
+const RETRY_MS = { least: 50, unreachable: 250, most: 2000 };
+
+export interface Patience {
+  timeoutMs: number;
+  /** How long one node may be silent before the next is asked as well. */
+  hedgeMs: number;
+  /** Ask no node twice. */
+  once?: boolean;
+  signal?: AbortSignal;
+}
+
+/** Failover among nodes, none of which is trusted. */
+export class Nodes {
+  #urls: string[];
+
+  constructor(
+    urls: readonly string[],
+    private readonly verifier: Verifier,
+  ) {
+    this.#urls = [...new Set(urls)];
+    const bad = this.#urls.find((url) => !URL.canParse(url) || !/^https?:/.test(url));
+    if (bad !== undefined) throw new TypeError(`${JSON.stringify(bad)} is not an http or https URL`);
+    if (urls.length === 0) throw new TypeError("a client needs at least one node");
+  }
+
+  /** The same nodes, with an order of their own. */
+  fork(): Nodes {
+    return new Nodes(this.#urls, this.verifier);
+  }
+
+  get first(): string {
+    return this.#urls[0] ?? "";
+  }
+
+  /** One attempt on the first node alone, for work that must not run twice at a time. */
+  async askFirst<T>(outer: AbortSignal, attempt: (peer: Peer) => Promise<T>): Promise<T> {
+    const url = this.first;
+    try {
+      return await within(Infinity, outer, (signal) => attempt(new Peer(url, this.verifier, signal)));
+    } catch (error) {
+      throw new NoAnswerError(new Map([[url, explain(error)]]));
+    }
+  }
+
+  /** Moves a node to the back of the line. */
+  demote(url: string) {
+    this.#urls = [...this.#urls.filter((other) => other !== url), url];
+  }
+
+  /**
+   * Resolves with the first `attempt` that succeeds. The next node joins in as soon as one fails or stays silent, and
+   * the earlier ones keep trying. Rejects with `NoAnswerError` when time is up or every node has refused for good.
+   */
+  ask<T>({ timeoutMs, hedgeMs, once, signal: outer }: Patience, attempt: (peer: Peer) => Promise<T>): Promise<T> {
+    const [waiting, failures] = [[...this.#urls], new Map<string, Error>()];
+    return within(timeoutMs, outer, (signal) => {
+      return new Promise<T>((resolve, reject) => {
+        let [left, hedge] = [waiting.length, undefined as ReturnType<typeof setTimeout> | undefined];
+        const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
+        const startNext = () => {
+          clearTimeout(hedge);
+          const url = waiting.shift();
+          if (url === undefined) return;
+          failures.set(url, new Error("no answer in time"));
+          hedge = setTimeout(() => passOver(url), hedgeMs);
+          persist(url).catch(fail);
+        };
+        const passOver = (url: string) => {
+          this.demote(url);
+          startNext();
+        };
+        const persist = async (url: string) => {
+          for (let tries = 0; ; tries++) {
+            try {
+              return resolve(await attempt(new Peer(url, this.verifier, signal)));
+            } catch (error) {
+              if (signal.aborted) return;
+              failures.set(url, explain(error));
+              if (tries === 0) passOver(url);
+              const pause = error instanceof NodeError ? error.retryAfterMs : RETRY_MS.unreachable;
+              if (once || pause === null) return --left === 0 ? fail() : undefined;
+              await sleep(Math.min(Math.max(pause, RETRY_MS.least), RETRY_MS.most), signal);
+            }
+          }
+        };
+        signal.addEventListener("abort", () => {
+          clearTimeout(hedge);
+          fail();
+        });
+        startNext();
+      });
+    });
+  }
+}
+
+/** Node's `fetch` keeps the useful part, such as a refused connection, in `cause`. */
+function explain(error: unknown): Error {
+  if (error instanceof TypeError && error.cause instanceof Error) return error.cause;
+  return error instanceof Error ? error : new Error(String(error));
+}

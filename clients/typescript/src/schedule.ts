@@ -1,0 +1,59 @@
+import { bytes32, struct, u32 } from "./codec.js";
+import { tagged } from "./crypto.js";
+import { check } from "./errors.js";
+import type { Epoch, Genesis, Member } from "./formats.js";
+
+export const SLOT_MS = 2000;
+const WITNESSES = 7;
+const Ticket = struct({ seed: bytes32, turn: u32, id: u32 });
+
+export interface Duty {
+  leader: Member;
+  witnesses: Member[];
+}
+
+export function slotAt(genesis: Genesis, unixMs: number): number {
+  return Math.max(0, Math.floor((unixMs - genesis.time_ms) / SLOT_MS));
+}
+
+export function firstEpoch(genesis: Genesis, chain: string): Epoch {
+  const end_slot = genesis.lookahead_slots + genesis.epoch_slots;
+  return { number: 0, first_slot: 0, end_slot, seed: chain, members: genesis.gateways };
+}
+
+export function checkEpoch({ first_slot, end_slot, members }: Epoch) {
+  check(first_slot < end_slot, "the epoch has no slots");
+  check(members.length >= 8 && members.length <= 256, "an epoch has 8 to 256 gateways");
+  check(isAscending(members.map((member) => member.id)), "the gateways' ids are not ascending");
+  check(new Set(members.map((member) => member.key)).size === members.length, "two gateways share a key");
+}
+
+export function isAscending(numbers: readonly number[]): boolean {
+  return numbers.every((number, place) => number > (numbers[place - 1] ?? -1));
+}
+
+export function quorum(epoch: Epoch): number {
+  return Math.ceil((epoch.members.length + 4) / 2);
+}
+
+function drawn({ seed, members }: Epoch, tag: string, turn: number): Member[] {
+  return members
+    .map((member) => ({ member, ticket: tagged(tag, Ticket, { seed, turn, id: member.id }) }))
+    .sort((a, b) => (a.ticket < b.ticket ? -1 : 1))
+    .map(({ member }) => member);
+}
+
+export function drawDuty(epoch: Epoch, slot: number): Duty {
+  const turn = (slot - epoch.first_slot) % epoch.members.length;
+  const leader = drawn(epoch, "leaders", 0)[turn];
+  check(leader, "the slot is before its epoch");
+  const candidates = drawn(epoch, "witnesses", turn);
+  const witnesses: Member[] = [];
+  for (let cap = 2; cap <= WITNESSES; cap++) {
+    for (const member of candidates) {
+      const free = witnesses.length < WITNESSES && member !== leader && !witnesses.includes(member);
+      if (free && witnesses.filter(({ zone }) => zone === member.zone).length < cap) witnesses.push(member);
+    }
+  }
+  return { leader, witnesses };
+}

@@ -1,0 +1,98 @@
+import { option } from "./codec.js";
+import { NoAnswerError, NodeError } from "./errors.js";
+import { Lengths, type Level, Page } from "./formats.js";
+import { levelOf, reaches } from "./fragment.js";
+import type { Nodes } from "./nodes.js";
+import type { Peer } from "./peer.js";
+import { sleep } from "./time.js";
+import { Trail } from "./trail.js";
+import type { Entry } from "./verifier.js";
+
+const POLL_MS = 1000;
+const AUDIT_MS = 1000;
+const RETRY_MS = 200;
+/** With this many fragments delivered and not final, reading waits for finality. */
+const MAX_TRAIL = 65_536;
+
+export type Update =
+  /** The next entries. Those below index `final`, in this update or earlier ones, will never be taken back. */
+  | { kind: "entries"; entries: Entry[]; final: number }
+  /** The entries from `index` on were replaced, and the next update starts there. Only at the saved level. */
+  | { kind: "rewind"; index: number };
+
+export interface SubscribeOptions {
+  /** The first index; 0 by default. */
+  from?: number;
+  /** `saved` by default. */
+  level?: Exclude<Level, "signed">;
+  /** Ends the subscription, with no error. */
+  signal?: AbortSignal;
+  /** Called whenever a node fails. The subscription goes on with the next node, unless this throws. */
+  onError?: (error: NoAnswerError) => void;
+}
+
+/** Reads the log by long polls, so that moving to another node is no different from the next read. */
+export class Reader {
+  readonly #trail = new Trail();
+  #next: number;
+  #auditAt = 0;
+  /** After a rewind the next page must be final, or a node on the losing branch could deliver it again. */
+  #rewound = false;
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly from: number,
+    private readonly level: Level,
+  ) {
+    this.#next = from;
+  }
+
+  async *updates({ signal = new AbortController().signal, onError }: SubscribeOptions): AsyncGenerator<Update, void> {
+    while (!signal.aborted) {
+      const url = this.nodes.first;
+      const began = performance.now();
+      const update = await this.nodes
+        .askFirst(signal, (peer) => this.#step(peer))
+        .catch((error: unknown) => {
+          if (!signal.aborted) onError?.(error as NoAnswerError);
+        });
+      if (update) {
+        yield update;
+        continue;
+      }
+      // A node with nothing new may be withholding it, so the next one gets a turn.
+      this.nodes.demote(url);
+      await sleep(Math.max(0, began + RETRY_MS - performance.now()), signal).catch(() => undefined);
+    }
+  }
+
+  async #step(peer: Peer): Promise<Update | undefined> {
+    if (this.#trail.length > 0 && performance.now() >= this.#auditAt) {
+      const { final } = await peer.call("tw_lengths", {}, Lengths);
+      const lost = await this.#trail.audit(peer, final);
+      if ((this.#trail.firstOpen ?? final) >= final) this.#auditAt = performance.now() + AUDIT_MS;
+      if (lost !== undefined) {
+        this.#next = Math.max(lost, this.from);
+        this.#rewound = true;
+        return { kind: "rewind", index: this.#next };
+      }
+    }
+    if (this.#trail.length >= MAX_TRAIL) return undefined;
+
+    const [index, level] = [this.#next, this.#rewound ? "final" : this.level] as const;
+    const page = await peer.call("tw_read", { index, level, timeout_ms: POLL_MS }, option(Page));
+    if (!page) return undefined;
+    const entries = await peer.verify((verifier) => verifier.page(page, index, level));
+    const headers = page.fragments.map(({ fragment }) => fragment.header);
+    const final = reaches(levelOf(page.backing), "final");
+    if (headers[0] && !(await this.#trail.continues(peer, headers[0], final))) {
+      // Only the final log can say which of the two branches has lost.
+      this.#auditAt = 0;
+      throw new NodeError("its log is on another branch", "other_branch", RETRY_MS);
+    }
+    this.#trail.extend(headers, final);
+    this.#next += entries.length;
+    this.#rewound = false;
+    return { kind: "entries", entries, final: Math.max(this.from, this.#trail.firstOpen ?? this.#next) };
+  }
+}

@@ -1,0 +1,56 @@
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+
+import { amount, encode, u32, u64 } from "./codec.js";
+import { hash, type Key } from "./crypto.js";
+import { check } from "./errors.js";
+
+export const MAX_PAYLOAD_BYTES = 131_072;
+const HEAD_BYTES = 61;
+const SIGNATURE_BYTES = 64;
+
+export interface Transaction {
+  id: string;
+  sender: string;
+  /** The application's own number. The sequencer gives it no meaning. */
+  nonce: bigint;
+  /** The last slot in which it may be ordered. */
+  expiry: number;
+  payload: Uint8Array;
+  bytes: Uint8Array;
+}
+
+export function signTransaction(
+  chain: string,
+  key: Key,
+  nonce: bigint,
+  expiry: number,
+  payload: Uint8Array,
+): Transaction {
+  check(payload.length <= MAX_PAYLOAD_BYTES, `a payload is at most ${MAX_PAYLOAD_BYTES} bytes`);
+  const body = concatBytes(
+    hexToBytes(`01${chain.slice(0, 16)}${key.public}`),
+    encode(amount, amount.read(nonce)),
+    encode(u64, u64.read(expiry)),
+    encode(u32, payload.length),
+    payload,
+  );
+  return parseTransaction(concatBytes(body, key.sign("transaction", chain, body)));
+}
+
+/** Splits the bytes into fields. It does not check the signature, which witnesses have done for any saved entry. */
+export function parseTransaction(bytes: Uint8Array): Transaction {
+  check(bytes.length >= HEAD_BYTES + SIGNATURE_BYTES, "the transaction is too short");
+  check(bytes[0] === 1, "the transaction's version is not known");
+  const view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+  const length = view.getUint32(57, true);
+  check(length <= MAX_PAYLOAD_BYTES, "the transaction's payload is too large");
+  check(bytes.length === HEAD_BYTES + length + SIGNATURE_BYTES, "the transaction's length is wrong");
+  return {
+    id: hash(bytes),
+    sender: bytesToHex(bytes.subarray(9, 41)),
+    nonce: view.getBigUint64(41, true),
+    expiry: u64.read(Number(view.getBigUint64(49, true))),
+    payload: bytes.subarray(HEAD_BYTES, HEAD_BYTES + length),
+    bytes,
+  };
+}

@@ -1,0 +1,158 @@
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+
+import { parseJson } from "./codec.js";
+import { isSignedBy, type Purpose, signedBytes, tagged } from "./crypto.js";
+import { check, UnknownSlotError } from "./errors.js";
+import { Block, Epoch, Genesis } from "./formats.js";
+import type { Backing, Certificate, Evidence, Level, Page } from "./formats.js";
+import type { Signatures, SignedBlock, SignedEpoch, SignedHeader } from "./formats.js";
+import { certificateOf, covers, endOf, fragmentId, headerHash, isChain, levelOf, reaches } from "./fragment.js";
+import { merkleRoot, rootOfRun } from "./merkle.js";
+import { Recent } from "./recent.js";
+import { checkEpoch, drawDuty, type Duty, firstEpoch, isAscending, quorum } from "./schedule.js";
+import { parseTransaction, type Transaction } from "./transaction.js";
+
+const RECEIPTS = 5;
+
+export interface Entry extends Transaction {
+  index: number;
+  slot: number;
+}
+
+/** Checks evidence against a genesis file, with no network. Each check throws `InvalidError`. */
+export class Verifier {
+  readonly genesis: Genesis;
+  readonly chain: string;
+  readonly #first: Epoch;
+  readonly #epochs = new Recent<number, SignedEpoch>(256);
+  readonly #duties = new Recent<number, Duty>(64);
+  /** Signatures that have verified. All of a fragment's promises share theirs. */
+  readonly #valid = new Recent<string, true>(4096);
+
+  /** `genesis` is the text of the genesis file. */
+  constructor(genesis: string) {
+    this.genesis = Genesis.read(parseJson(genesis));
+    check(this.genesis.version === 1, `genesis version ${this.genesis.version} is not known`);
+    this.chain = tagged("genesis", Genesis, this.genesis);
+    this.#first = firstEpoch(this.genesis, this.chain);
+    checkEpoch(this.#first);
+  }
+
+  addEpoch(signed: SignedEpoch) {
+    this.#statement("epoch", tagged("epoch", Epoch, signed.value), signed.signatures);
+    checkEpoch(signed.value);
+    this.#epochs.set(signed.value.number, signed);
+  }
+
+  /** Undefined in the epoch of the genesis, which nobody signs. */
+  signedEpoch(slot: number): SignedEpoch | undefined {
+    if (slot < this.#first.end_slot) return undefined;
+    const signed = [...this.#epochs.values()].find(({ value }) => value.first_slot <= slot && slot < value.end_slot);
+    if (!signed) throw new UnknownSlotError(slot);
+    return signed;
+  }
+
+  epoch(slot: number): Epoch {
+    return this.signedEpoch(slot)?.value ?? this.#first;
+  }
+
+  duty(slot: number): Duty {
+    const duty = this.#duties.get(slot) ?? drawDuty(this.epoch(slot), slot);
+    this.#duties.set(slot, duty);
+    return duty;
+  }
+
+  block({ value, signatures }: SignedBlock): Block {
+    this.#statement("block", tagged("block", Block, value), signatures);
+    return value;
+  }
+
+  /** Returns the level that the promise proves. */
+  promise({ id, index, fragment, path, backing }: Evidence): Level {
+    const { count, first_index, entries_root } = fragment.header;
+    check(rootOfRun(count, index - first_index, [id], path) === entries_root, "the fragment lacks that entry");
+    this.#backed(fragment, backing);
+    return levelOf(backing);
+  }
+
+  /** Returns the entries from `index` on, if the page answers a read of that index at that level. */
+  page({ fragments, backing }: Page, index: number, level: Level): Entry[] {
+    const [first, last] = [fragments[0]?.fragment.header, fragments.at(-1)?.fragment];
+    check(first && last && first.first_index <= index && index < endOf(first), "the page starts at another entry");
+    check(isChain(fragments.map(({ fragment }) => fragment.header)), "the page's fragments are not one chain");
+    check(backing !== "none" && reaches(levelOf(backing), level), "the page's level is too low");
+    const certificate = certificateOf(backing);
+    check(!certificate || covers(certificate, first), "the certificate does not cover the whole page");
+    this.#backed(last, backing);
+    return fragments.flatMap(({ fragment: { header }, transactions }) => {
+      const entries = transactions.map((bytes, place) => ({
+        index: header.first_index + place,
+        slot: header.slot,
+        ...parseTransaction(hexToBytes(bytes)),
+      }));
+      const whole = entries.length === header.count && merkleRoot(entries.map(({ id }) => id)) === header.entries_root;
+      check(whole, "the transactions are not the fragment's");
+      return entries.filter((entry) => entry.index >= index);
+    });
+  }
+
+  #backed(fragment: SignedHeader, backing: Backing) {
+    this.#header(fragment);
+    if (backing === "none") return;
+    if ("block" in backing) {
+      const { block, offset, path } = backing.block;
+      const root = rootOfRun(block.value.fragment_count, offset, [headerHash(fragment.header)], path);
+      check(root === this.block(block).fragments_root, "the block lacks that fragment");
+      return;
+    }
+    const { links, certificate } = backing.certificate;
+    const certified = certificate.header;
+    const same =
+      certified.signature === fragment.signature && headerHash(certified.header) === headerHash(fragment.header);
+    const linked = (same && links.length === 0) || isChain([fragment.header, ...links, certified.header]);
+    check(linked && covers(certificate, fragment.header), "the certificate does not cover the fragment");
+    this.#certificate(certificate);
+  }
+
+  #header({ header, signature }: SignedHeader) {
+    check(header.slot > 0 && (header.opening !== null) === (header.sequence === 0), "the header is malformed");
+    this.#signature("header", this.duty(header.slot).leader.key, fragmentId(header), signature);
+  }
+
+  #certificate({ kind, header, signatures }: Certificate) {
+    this.#header(header);
+    const { slot } = header.header;
+    const [signers, least] =
+      kind === "receipt" ? [this.duty(slot).witnesses, RECEIPTS] : [this.epoch(slot).members, quorum(this.epoch(slot))];
+    const keyOf = (id: number) => signers.find((member) => member.id === id)?.key;
+    this.#signatures(kind, fragmentId(header.header), signatures, least, keyOf);
+  }
+
+  #statement(purpose: "epoch" | "block", hash: string, signatures: Signatures) {
+    const { ledger } = this.genesis;
+    this.#signatures(purpose, hexToBytes(hash), signatures, Math.floor(ledger.length / 2) + 1, (n) => ledger[n]?.key);
+  }
+
+  #signatures(
+    purpose: Purpose,
+    message: Uint8Array,
+    all: Signatures,
+    least: number,
+    keyOf: (signer: number) => string | undefined,
+  ) {
+    check(all.length >= least, `too few ${purpose} signatures`);
+    check(isAscending(all.map(([signer]) => signer)), `the ${purpose} signers are not ascending`);
+    for (const [signer, signature] of all) {
+      const key = keyOf(signer);
+      check(key, `signer ${signer} has no say in this ${purpose}`);
+      this.#signature(purpose, key, message, signature);
+    }
+  }
+
+  #signature(purpose: Purpose, key: string, message: Uint8Array, signature: string) {
+    const name = `${purpose} ${key} ${signature} ${bytesToHex(message)}`;
+    if (this.#valid.has(name)) return;
+    check(isSignedBy(key, signature, signedBytes(purpose, this.chain, message)), `a wrong ${purpose} signature`);
+    this.#valid.set(name, true);
+  }
+}

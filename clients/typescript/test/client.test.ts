@@ -1,0 +1,136 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+import {
+  BrokenPromiseError,
+  Client,
+  type Evidence,
+  NodeError,
+  parseTransaction,
+  UnconfirmedError,
+} from "@tidewater/client";
+import { vectorText } from "@tidewater/testing";
+
+import { preconfirmation } from "#internal/preconfirmation";
+
+import { Branch, genesis, type Methods, type Params, reads, serve, statusAt, transaction, user } from "./mock.js";
+
+function gateway(branch: Branch): Methods {
+  const tw_submit = (params: Params) =>
+    branch.promise(branch.append(parseTransaction(hexToBytes(params.transaction))), "saved");
+  return { ...reads(() => branch), tw_submit };
+}
+
+function refuse(reason: string, retryAfterMs: number | null): never {
+  throw new NodeError(reason, reason, retryAfterMs);
+}
+
+test("a send offers the same bytes until one gateway proves them saved", async (context) => {
+  const offered: string[] = [];
+  const submits: ((params: Params) => unknown)[] = [
+    () => new Promise(() => undefined),
+    () => refuse("bad_signature", null),
+    () => new Branch("x").promise(0, "saved"),
+    (params) => ({ ...(gateway(new Branch()).tw_submit?.(params) as Evidence), backing: "none" }),
+    () => "junk",
+    (params) => gateway(new Branch("ab")).tw_submit?.(params),
+  ];
+  const urls = submits.map((submit) =>
+    serve(context, {
+      tw_status: () => statusAt(1),
+      tw_submit: (params) => (offered.push(params.transaction), submit(params)),
+    }),
+  );
+  const promised = await new Client(genesis, await Promise.all(urls)).send(user, "hello");
+  assert.deepEqual([promised.index, promised.level, promised.sender], [2, "saved", user.public]);
+  assert(offered.length >= submits.length);
+  assert.deepEqual(new Set(offered), new Set([promised.transaction]));
+});
+
+test("a busy gateway is asked again, and a refusal for good names its cause", async (context) => {
+  let calls = 0;
+  const honest = gateway(new Branch());
+  const busy = await serve(context, {
+    ...honest,
+    tw_submit: (params) => (++calls < 3 ? refuse("overloaded", 10) : honest.tw_submit?.(params)),
+  });
+  assert.equal((await new Client(genesis, [busy]).send(user, "hello")).index, 0);
+
+  const [follower, { bytes }] = [
+    await serve(context, { tw_submit: () => refuse("not_a_gateway", null) }),
+    transaction("x"),
+  ];
+  const named = (error: unknown) =>
+    error instanceof UnconfirmedError && error.transaction === bytes && /not_a_gateway/.test(error.message);
+  await assert.rejects(new Client(genesis, [follower]).submit(bytes, { timeoutMs: Infinity }), named);
+});
+
+test("a send ends at its timeout or its signal", async (context) => {
+  const client = new Client(genesis, [await serve(context, { tw_submit: () => new Promise(() => undefined) })]);
+  await assert.rejects(client.submit(transaction("x").bytes, { timeoutMs: 50 }), UnconfirmedError);
+  const stop = new AbortController();
+  const sending = client.submit(transaction("x").bytes, { signal: stop.signal });
+  stop.abort();
+  await assert.rejects(sending, { name: "AbortError" });
+});
+
+test("an expiry rests on two clocks that agree, or on the only node", async (context) => {
+  const at = (slot: number) => serve(context, { tw_status: () => statusAt(slot) });
+  const expiry = async (...slots: number[]) =>
+    (await new Client(genesis, await Promise.all(slots.map(at))).sign(user, "x")).expiry;
+  assert.equal(await expiry(900_000, 5000, 5000), 5020);
+  assert.equal(await expiry(5000), 5020);
+});
+
+test("a wait throws if another transaction takes the position, and not if the fragment alone changes", async (context) => {
+  const [loser, winner] = [new Branch("a.bc"), new Branch("abX")];
+  winner.final = 3;
+  const client = new Client(genesis, [
+    await serve(
+      context,
+      reads(() => winner),
+    ),
+  ]);
+  const held = (index: number) => preconfirmation(client.verifier, loser.promise(index, "saved") ?? assert.fail());
+  assert.equal((await client.wait(held(1), "final")).level, "final");
+  await assert.rejects(client.wait(held(2), "final"), BrokenPromiseError);
+});
+
+test("a lookup gives null only if no node has the transaction", async (context) => {
+  const branch = new Branch("a");
+  const [lacks, holds] = await Promise.all(
+    [null, branch.promise(0, "saved")].map((found) => serve(context, { tw_lookup: () => found })),
+  );
+  const client = new Client(genesis, [lacks ?? "", holds ?? ""]);
+  assert.equal((await client.lookup(transaction("a").id))?.index, 0);
+  assert.equal(await client.lookup(transaction("b").id), null);
+});
+
+test("a claim goes on until the ledger proves the payment", async (context) => {
+  const ledger = JSON.parse(vectorText("ledger")) as {
+    fates: { promise: Evidence; result: { fate: string; amount: number } }[];
+    transaction: string;
+  };
+  const step = (fate: string) => ledger.fates.find(({ result }) => result.fate === fate) ?? assert.fail();
+  const script = [
+    { ...step("lost").result, fate: "paid" },
+    ...["claimable", "claimed", "paid"].map((fate) => step(fate).result),
+  ];
+  let claims = 0;
+  const url = await serve(context, {
+    tw_fate: () => script.shift(),
+    tw_claim: () => ++claims > 1 || refuse("ledger_rejected", 2000),
+  });
+  const closed = await serve(context, {
+    tw_fate: () => step("lost").result,
+    tw_claim: () => refuse("ledger_rejected", null),
+  });
+
+  const client = new Client(vectorText("genesis"), [url]);
+  const held = preconfirmation(client.verifier, step("lost").promise, parseTransaction(hexToBytes(ledger.transaction)));
+  const fate = await client.claim(held);
+  assert(fate.fate === "paid");
+  assert.deepEqual([fate.amount, claims], [BigInt(step("paid").result.amount), 2]);
+  assert.equal((await new Client(vectorText("genesis"), [closed]).claim(held)).fate, "lost");
+});

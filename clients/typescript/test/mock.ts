@@ -1,0 +1,152 @@
+/** A chain whose keys the test holds, and nodes that serve any branch of it. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import {
+  type Evidence,
+  Key,
+  type Level,
+  NodeError,
+  signTransaction,
+  type Transaction,
+  Verifier,
+} from "@tidewater/client";
+import { vectorText } from "@tidewater/testing";
+
+import type { Backing, Header, Page, SignedHeader } from "#internal/formats";
+import { endOf, fragmentId, headerHash } from "#internal/fragment";
+import { merkleRoot } from "#internal/merkle";
+
+const keyOf = (id: number) => new Key(new Uint8Array(32).fill(id));
+const template = JSON.parse(vectorText("genesis")) as { gateways: { id: number }[] };
+const gateways = template.gateways.slice(0, 8).map((member) => ({ ...member, key: keyOf(member.id).public }));
+export const genesis = JSON.stringify({ ...template, time_ms: Date.now(), gateways });
+export const user = keyOf(99);
+const verifier = new Verifier(genesis);
+export const { chain } = verifier;
+
+export function transaction(payload: string): Transaction {
+  return signTransaction(chain, user, 0n, 20, utf8ToBytes(payload));
+}
+
+/** One log in slot 1, of one transaction a fragment, with its first `final` entries final. */
+export class Branch {
+  final = 0;
+  #tip?: Header;
+  #entries: { fragment: SignedHeader; transaction: Transaction }[] = [];
+
+  /** Each letter is an entry with that payload, and a dot is an empty fragment. */
+  constructor(letters = "") {
+    this.grow(letters);
+  }
+
+  get saved(): number {
+    return this.#entries.length;
+  }
+
+  grow(letters: string) {
+    for (const letter of letters) this.append(letter === "." ? undefined : transaction(letter));
+  }
+
+  append(transaction?: Transaction): number {
+    const [tip, ids] = [this.#tip, transaction ? [transaction.id] : []];
+    const place = tip
+      ? { sequence: tip.sequence + 1, first_index: endOf(tip), parent: headerHash(tip), opening: null }
+      : { sequence: 0, first_index: 0, parent: chain, opening: chain };
+    const header = { slot: 1, count: ids.length, entries_root: merkleRoot(ids), closing: false, ...place };
+    const signature = bytesToHex(keyOf(verifier.duty(1).leader.id).sign("header", chain, fragmentId(header)));
+    if (transaction) this.#entries.push({ fragment: { header, signature }, transaction });
+    this.#tip = header;
+    return header.first_index;
+  }
+
+  promise(index: number, level: Level): Evidence | null {
+    const entry = this.#entries[index];
+    if (!entry || (level === "final" && index >= this.final)) return null;
+    const [{ fragment }, kind] = [entry, level === "final" ? "checkpoint" : "receipt"] as const;
+    const signers = verifier
+      .duty(1)
+      .witnesses.map(({ id }) => id)
+      .sort()
+      .slice(0, kind === "receipt" ? 5 : 6);
+    const sign = (id: number): [number, string] => [
+      id,
+      bytesToHex(keyOf(id).sign(kind, chain, fragmentId(fragment.header))),
+    ];
+    const backing: Backing = {
+      certificate: { links: [], certificate: { kind, header: fragment, signatures: signers.map(sign) } },
+    };
+    return { id: entry.transaction.id, index, fragment, path: [], backing };
+  }
+
+  page(index: number, level: Level): Page | null {
+    const [promise, entry] = [this.promise(index, level), this.#entries[index]];
+    if (!promise || !entry) return null;
+    return {
+      fragments: [{ fragment: entry.fragment, transactions: [bytesToHex(entry.transaction.bytes)] }],
+      backing: promise.backing,
+    };
+  }
+}
+
+export interface Params {
+  index: number;
+  level: Level;
+  transaction: string;
+}
+export type Methods = Record<string, (params: Params) => unknown>;
+
+export function statusAt(slot: number) {
+  return {
+    name: "mock",
+    chain,
+    ready: true,
+    slot,
+    clock_slot: slot,
+    leader: null,
+    witnesses: [],
+    saved: 0,
+    final: 0,
+    settled: 0,
+  };
+}
+
+/** The reads of an honest node that holds whichever branch `current` returns. */
+export function reads(current: () => Branch): Methods {
+  return {
+    tw_status: () => statusAt(1),
+    tw_lengths: () => ({ saved: current().saved, final: current().final, settled: 0 }),
+    tw_promise: ({ index, level }) => current().promise(index, level),
+    tw_read: ({ index, level }) => current().page(index, level),
+  };
+}
+
+/** Serves JSON-RPC on loopback until the test ends, and returns the URL. A method refuses by throwing `NodeError`. */
+export async function serve(context: TestContext, methods: Methods): Promise<string> {
+  const answer = async (call: unknown) => {
+    const { method, params } = call as { method: string; params: Params };
+    try {
+      return { result: await (methods[method] ?? assert.fail(`unexpected call of ${method}`))(params) };
+    } catch (error) {
+      if (!(error instanceof NodeError)) throw error;
+      return {
+        error: { code: 1, message: error.message, data: { cause: error.reason, retry_after_ms: error.retryAfterMs } },
+      };
+    }
+  };
+  const server = createServer((request, response) => {
+    void json(request).then(
+      async (call) => response.end(JSON.stringify(await answer(call))),
+      () => response.end(),
+    );
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}

@@ -1,0 +1,168 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+
+import { Client, type SubscribeOptions } from "@tidewater/client";
+import { seeded, until } from "@tidewater/testing";
+
+import { Branch, genesis, reads, serve } from "./mock.js";
+
+/** Keeps a copy of the log as an application would, and checks each update against the contract. */
+function follow(context: TestContext, urls: string[], options: SubscribeOptions = {}) {
+  const [stop, from] = [new AbortController(), options.from ?? 0];
+  const copy = { log: "", rewinds: [] as number[], final: 0, errors: [] as string[] };
+  const onError = (error: Error) => copy.errors.push(error.message);
+  const done = (async () => {
+    for await (const update of new Client(genesis, urls).subscribe({ ...options, signal: stop.signal, onError })) {
+      if (update.kind === "rewind") {
+        assert(update.index >= copy.final && update.index < from + copy.log.length);
+        copy.rewinds.push(update.index);
+        copy.log = copy.log.slice(0, update.index - from);
+        continue;
+      }
+      assert.equal(update.entries[0]?.index, from + copy.log.length);
+      copy.log += update.entries.map(({ payload }) => new TextDecoder().decode(payload)).join("");
+      copy.final = update.final;
+    }
+  })();
+  context.after(() => (stop.abort(), done));
+  return Object.assign(copy, { reaches: (log: string) => until(`the log ${log}`, () => copy.log === log, 15_000) });
+}
+
+function finalized(letters: string): Branch {
+  const branch = new Branch(letters);
+  branch.final = branch.saved;
+  return branch;
+}
+
+test("it passes over nodes that forge, withhold or lag", async (context) => {
+  const branch = new Branch("ab.cd");
+  const forged = (index: number) => ({
+    ...new Branch("wxyz").page(index, "saved"),
+    backing: branch.page(index, "saved")?.backing,
+  });
+  const forger = await serve(context, { ...reads(() => branch), tw_read: ({ index }) => forged(index) });
+  const others = [new Branch(), new Branch("ab"), branch].map((held) =>
+    serve(
+      context,
+      reads(() => held),
+    ),
+  );
+  const copy = follow(context, [forger, ...(await Promise.all(others))]);
+  await copy.reaches("abcd");
+  assert.deepEqual(copy.rewinds, []);
+  assert.match(copy.errors[0] ?? "", /does not cover/);
+});
+
+test("a fork is taken back to its first entry, before anything of the winner is delivered", async (context) => {
+  let branch = new Branch("ab.cd.e");
+  const copy = follow(context, [
+    await serve(
+      context,
+      reads(() => branch),
+    ),
+  ]);
+  await copy.reaches("abcde");
+  branch = new Branch("ab.cXYZ");
+  await until("the other branch to be noticed", () => copy.errors.length > 1);
+  assert.equal(copy.log, "abcde");
+  branch.final = 6;
+  await copy.reaches("abcXYZ");
+  assert.deepEqual(copy.rewinds, [3]);
+});
+
+test("a winner that is shorter is noticed on a quiet chain, and no rewind goes below the start", async (context) => {
+  let branch = new Branch("abcde");
+  const copy = follow(
+    context,
+    [
+      await serve(
+        context,
+        reads(() => branch),
+      ),
+    ],
+    { from: 2 },
+  );
+  await copy.reaches("cde");
+  branch = finalized("aXY");
+  await copy.reaches("Y");
+  assert.deepEqual(copy.rewinds, [2]);
+});
+
+test("a node on the losing branch cannot take back or extend the winner", async (context) => {
+  const [winner, loser] = [new Branch("aX"), new Branch("abcd")];
+  const urls = await Promise.all(
+    [winner, loser].map((held) =>
+      serve(
+        context,
+        reads(() => held),
+      ),
+    ),
+  );
+  const copy = follow(context, urls);
+  await until("the loser to be asked", () => copy.errors.length > 1);
+  winner.grow("Y");
+  await copy.reaches("aXY");
+  assert.deepEqual(copy.rewinds, []);
+});
+
+test("a node that splices two branches is found out by the final log", async (context) => {
+  const [loser, winner] = [new Branch("ab"), new Branch("aX.YZ")];
+  const spliced = ({ index }: { index: number }) => (index < 2 ? loser : winner);
+  const splicer = await serve(context, {
+    ...reads(() => loser),
+    tw_read: (at) => spliced(at).page(at.index, at.level),
+    tw_promise: (at) => spliced(at).promise(at.index, at.level),
+  });
+  const copy = follow(context, [
+    splicer,
+    await serve(
+      context,
+      reads(() => winner),
+    ),
+  ]);
+  await copy.reaches("abYZ");
+  winner.final = 4;
+  await copy.reaches("aXYZ");
+  assert.deepEqual(copy.rewinds, [1]);
+});
+
+test("the final level waits for finality", async (context) => {
+  const branch = new Branch("a.bc");
+  branch.final = 2;
+  const lax = await serve(context, { tw_read: ({ index }) => branch.page(index, "saved") });
+  const copy = follow(
+    context,
+    [
+      lax,
+      await serve(
+        context,
+        reads(() => branch),
+      ),
+    ],
+    { level: "final" },
+  );
+  await until("a second refusal of a saved page", () => copy.errors.length > 1);
+  assert.deepEqual([copy.log, copy.final], ["ab", 2]);
+});
+
+test("random forks end with the winner's log and one exact rewind", { concurrency: true }, async (context) => {
+  const run = async (seed: number) => {
+    const random = seeded(seed);
+    const word = (letters: string) =>
+      Array.from({ length: 1 + random(4) }, () => letters[random(letters.length)]).join("");
+    const [shared, lost, won] = [`a${word("bc.")}`, `d${word("ef.")}`, `X${word("YZ.")}`];
+    const plain = (letters: string) => letters.replaceAll(".", "");
+    let branch = new Branch(shared + lost);
+    const copy = follow(context, [
+      await serve(
+        context,
+        reads(() => branch),
+      ),
+    ]);
+    await copy.reaches(plain(shared + lost));
+    branch = finalized(shared + won);
+    await copy.reaches(plain(shared + won));
+    assert.deepEqual(copy.rewinds, [plain(shared).length], `seed ${seed}`);
+  };
+  await Promise.all([1, 2, 3, 4, 5, 6].map((seed) => run(seed * 7919)));
+});
