@@ -1,0 +1,28 @@
+/** What the exchange's users put in a payload: one JSON object, whose numbers are positive integers. */
+
+export type Asset = "TIDE" | "USD";
+export type Side = "buy" | "sell";
+
+export type Command =
+  | { op: "issue" | "pay"; to: string; asset: Asset; amount: number }
+  | { op: Side; price: number; quantity: number }
+  | { op: "cancel"; order: string };
+
+const isHash = (value: unknown): value is string => typeof value === "string" && /^[0-9a-f]{64}$/.test(value);
+const isCount = (value: unknown): value is number => Number.isSafeInteger(value) && Number(value) > 0;
+
+/** The log holds whatever anyone sent, so a payload that is not a command is no error. */
+export function parseCommand(payload: Uint8Array): Command | undefined {
+  let json: unknown;
+  try {
+    json = JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(payload));
+  } catch {
+    return undefined;
+  }
+  const { op, to, asset, amount, price, quantity, order } = (json ?? {}) as Record<string, unknown>;
+  if ((op === "issue" || op === "pay") && isHash(to) && (asset === "TIDE" || asset === "USD") && isCount(amount)) {
+    return { op, to, asset, amount };
+  }
+  if ((op === "buy" || op === "sell") && isCount(price) && isCount(quantity)) return { op, price, quantity };
+  return op === "cancel" && isHash(order) ? { op, order } : undefined;
+}
