@@ -21,6 +21,7 @@ use crate::{
     jsonrpc::{self, Message},
     limits::MAX_REQUEST_BYTES,
     listener::Peer,
+    page,
     quota::{Lease, Resource},
     reads::Format,
     socket, stream, submit,
@@ -31,6 +32,7 @@ const JSON: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/jso
 pub(crate) fn router() -> Router {
     Router::new()
         .route("/", get(root).post(call).options(preflight))
+        .route("/page/{file}", get(page::file))
         .route("/stream", get(open_stream))
         .route("/log", get(read_log))
         .route("/healthz", get(async || "ok\n"))
@@ -67,8 +69,7 @@ async fn root(
 ) -> Response {
     match upgrade {
         Ok(upgrade) => socket::accept(upgrade, peer),
-        Err(_) => "Tidewater node. POST JSON-RPC here or open a WebSocket; `rpc.discover` lists the methods.\n"
-            .into_response(),
+        Err(_) => page::index().await,
     }
 }
 

@@ -13,6 +13,7 @@ mod limits;
 mod listener;
 mod methods;
 mod metrics;
+pub mod page;
 mod quota;
 mod reads;
 mod server;

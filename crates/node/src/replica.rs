@@ -63,7 +63,8 @@ pub async fn run(
     let replica = Replica::start(tidewater_ledger::Config { genesis, key, dir, listen, clock, gate, settings }, disk);
     let replica = replica.await.context("cannot start the ledger replica")?;
     let router = Router::new()
-        .route("/", post(call))
+        .route("/", post(call).get(tidewater_api::page::index))
+        .route("/page/{file}", get(tidewater_api::page::file))
         .route("/status", get(async |State(service): State<Arc<Service>>| Json(service.report())))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready))

@@ -1,0 +1,109 @@
+/** The parts of the API's answers that the page reads. */
+
+export type Level = "signed" | "saved" | "final" | "settled";
+
+export interface Lengths {
+  saved: number;
+  final: number;
+  settled: number;
+}
+
+export type NodeEvent = { unix_ms: number } & (
+  | { event: "handoff"; slot: number; leader: number; takeover: boolean; skipped: number; adopted: number }
+  | { event: "gave_up"; slot: number; reason: string }
+  | { event: "rewound"; index: number }
+  | { event: "opened" | "sealed" | "rejected" | "rejoined" | "diverged" }
+);
+
+export interface Status extends Lengths {
+  name: string;
+  role: "gateway" | "follower";
+  version: string;
+  chain: string;
+  ready: boolean;
+  slot: number;
+  leader: string | null;
+  lag: number;
+  waiting_for: string | null;
+  offences: { offender: number; name: string }[];
+  events: NodeEvent[];
+}
+
+export interface ReplicaStatus {
+  name: string;
+  role: "ledger";
+  ready: boolean;
+  leader_name: string | null;
+  term: number;
+  height: number;
+  settled: number;
+  waiting_for: string | null;
+}
+
+export interface Duty {
+  slot: number;
+  leader: string;
+  witnesses: string[];
+}
+
+interface SignedHeader {
+  header: { slot: number; sequence: number; first_index: number; entries_root: string };
+}
+interface SignedBlock {
+  value: { height: number; time_ms: number };
+}
+
+export interface Evidence {
+  id: string;
+  index: number;
+  fragment: SignedHeader;
+  backing:
+    "none" | { certificate: { certificate: { kind: "receipt" | "checkpoint" } } } | { block: { block: SignedBlock } };
+}
+
+export interface Page {
+  fragments: { fragment: SignedHeader; transactions: string[] }[];
+}
+
+export interface Judgement {
+  fate: "pending" | "settled" | "lost" | "claimable" | "claimed" | "paid";
+  closes_height?: number | null;
+  amount?: number;
+}
+
+export interface Slashing {
+  gateway: number;
+  name: string;
+  offence: string;
+  height: number;
+  stake: number;
+  burnt: number;
+  pool: number;
+  paid: number;
+  saved_claims: number;
+  signed_claims: number;
+  closed: boolean;
+}
+
+export interface Ledger {
+  block: SignedBlock;
+  answer: {
+    items: {
+      totals?: { stakes: number; pools: number; burnt: number };
+      gateway?: { member: { id: number; name: string }; standing: string };
+      slashing?: Slashing;
+      claim?: { id: string; paid: number | null };
+    }[];
+  };
+}
+
+export interface Results {
+  tw_status: Status | ReplicaStatus;
+  tw_schedule: Duty[];
+  tw_ledger: Ledger;
+  tw_read: Page | null;
+  tw_lookup: Evidence | null;
+  tw_promise: Evidence | null;
+  tw_fate: Judgement;
+  tw_claim: boolean;
+}

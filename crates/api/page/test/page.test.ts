@@ -1,0 +1,141 @@
+import assert from "node:assert/strict";
+import { after, test, type TestContext } from "node:test";
+
+import { Client, Key } from "@tidewater/client";
+import { Devnet, type DevnetNode, launchChromium, until, vectorText } from "@tidewater/testing";
+import type { Page } from "playwright-core";
+
+const [devnet, browser] = await Promise.all([Devnet.start(), launchChromium()]);
+after(() => Promise.all([devnet.stop(), browser.close()]));
+const [gateway, follower, key] = [devnet.node("gateway"), devnet.node("follower"), Key.generate()];
+const client = new Client(devnet.genesis, [gateway.api]);
+
+/** The test fails if the page throws, breaks its policy, opens a dialog or asks anything of another address. */
+async function open(context: TestContext, node: DevnetNode, hash = ""): Promise<Page> {
+  const [page, trouble] = [await browser.newPage(), [] as string[]];
+  page.on("pageerror", (error) => trouble.push(error.message));
+  page.on("dialog", (dialog) => trouble.push(dialog.message()));
+  page.on("console", (line) => /Policy|Trusted|404/.test(line.text()) && trouble.push(line.text()));
+  page.on("request", (request) => request.url().startsWith(`${node.api}/`) || trouble.push(request.url()));
+  context.after(async () => {
+    await page.close();
+    assert.deepEqual(trouble, []);
+  });
+  await page.goto(`${node.api}/${hash}`);
+  return page;
+}
+
+function shows(page: Page, selector: string, text: string | RegExp): Promise<void> {
+  return page.locator(selector, { hasText: text }).first().waitFor({ timeout: 45_000 });
+}
+
+async function search(page: Page, query: string) {
+  await page.fill("#query", query);
+  await page.keyboard.press("Enter");
+}
+
+test("the schedule moves along, with the leader and witnesses that the genesis gives", async (context) => {
+  const page = await open(context, follower);
+  await shows(page, "#health", /^ready$/);
+  const slot = (await client.status()).slot + 2;
+  const card = page.locator(".slot.running", { has: page.getByText(`slot ${slot}`, { exact: true }) });
+  const { leader, witnesses } = client.verifier.duty(slot);
+  const names = await card.evaluate((shown) => [...shown.querySelectorAll("b, li")].map((name) => name.textContent));
+  assert.deepEqual(
+    names,
+    [leader, ...witnesses].map(({ name }) => name),
+  );
+  await shows(page, "#events li", `slot ${slot} to ${leader.name}`);
+});
+
+test("hostile payloads and searches stay text", async (context) => {
+  const markup = ["<img src=x onerror=alert(1)>", "</code><script>alert(2)</script>", '"><svg onload=alert(3)>&amp;'];
+  const cases: [Uint8Array | string, string][] = [
+    ...markup.map((text): [string, string] => [text, text]),
+    ["pay \u202e001\u0000\n", "pay \\u{202e}001\\u{0}\\u{a}"],
+    [Uint8Array.of(0xff, 0x3c, 0xc0), "0xff3cc0"],
+    ["W".repeat(131_072), "W… (131,072 bytes)"],
+  ];
+  const promises = [];
+  for (const [payload] of cases) promises.push(await client.send(key, payload));
+  const page = await open(context, follower, `#${markup[0] ?? ""}`);
+  await shows(page, "#verdict", "Enter a transaction's id");
+  for (const [place, [, text]] of cases.entries()) {
+    await shows(page, "#latest .payload", text);
+    await search(page, promises[place]?.id ?? "");
+    await shows(page, "#facts .payload", text);
+  }
+  const [first] = promises;
+  await search(page, JSON.stringify({ ...first, evidence: { ...first?.evidence, id: markup[0] } }));
+  await shows(page, "#verdict", "The node refuses");
+  assert.equal(await page.locator("main :is(img, script, [onload]), .payload *").count(), 0);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await search(page, promises.at(-1)?.id ?? "");
+  await shows(page, "#facts .payload", "WWW");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+});
+
+test("a picked entry is followed to settlement, while the plots show traffic and a takeover", async (context) => {
+  const page = await open(context, gateway);
+  const promised = await client.send(key, "follow me");
+  await page.getByText("follow me").click();
+  await shows(page, "#facts", promised.id);
+  await shows(page, "#facts", key.public);
+
+  const stop = new AbortController();
+  const traffic = (async () => {
+    while (!stop.signal.aborted) await client.send(key, "more");
+  })();
+  try {
+    await shows(page, "#throughput .legend", /saved [1-9]/);
+    await shows(page, "#latency .legend", /median [\d.]+ m?s/);
+    const dead = await devnet.killLeader((node) => node !== gateway);
+    await shows(page, ".slot", new RegExp(`^slot \\d+${dead.name}.*cut short$`));
+    await shows(page, "#events li", "takeover");
+    await page.locator("#throughput .mark").first().waitFor({ state: "attached" });
+  } finally {
+    stop.abort();
+    await traffic;
+  }
+  await shows(page, "#verdict", /^Settled/);
+  await shows(page, ".tile.settled b", /^[1-9]/);
+  await shows(page, "#stakes", "8 active");
+});
+
+test("a broken promise is followed to its compensation", async (context) => {
+  const ledger = JSON.parse(vectorText("ledger")) as {
+    fates: { promise: { id: string }; result: { fate: string; amount: number; block: object; claim: object } }[];
+    valid: { result: object }[];
+    transaction: string;
+  };
+  const step = (fate: string) => ledger.fates.find(({ result }) => result.fate === fate) ?? assert.fail();
+  const [{ promise }, { result: paid }, page] = [step("lost"), step("paid"), await open(context, follower)];
+  let [fate, claimed] = ["claimable", undefined as unknown];
+  // The product cannot lie, so the ledger's side of this story comes from the shared vectors.
+  await page.route(`${follower.api}/`, (route) => {
+    const { method, params } = route.request().postDataJSON() as { method: string; params: object };
+    if (method === "tw_claim") claimed = params;
+    const state = "query" in params ? { block: paid.block, answer: paid.claim } : ledger.valid[0]?.result;
+    const result = { tw_fate: step(fate).result, tw_claim: true, tw_ledger: state }[method];
+    return result ? route.fulfill({ json: { result } }) : route.continue();
+  });
+  await search(page, JSON.stringify({ evidence: promise, transaction: ledger.transaction }, null, 2));
+  await page.getByRole("button", { name: "Claim compensation" }).click();
+  assert.deepEqual(await until("the claim", () => claimed), { promise, transaction: ledger.transaction });
+  fate = "claimed";
+  await shows(page, "#verdict", "The claim is recorded");
+  fate = "paid";
+  const compensated = `compensated with ${paid.amount.toLocaleString("en-US")}`;
+  await shows(page, "#verdict", compensated);
+  await shows(page, "#slashings li", /gateway-\d+ lost 1B .* for conflicting headers; 10M paid on 1 claim/);
+  await search(page, promise.id);
+  await shows(page, "#verdict", compensated);
+});
+
+test("a ledger replica serves the page too, and a dead node is shown as such", async (context) => {
+  const replica = devnet.node("ledger");
+  const page = await open(context, replica);
+  await shows(page, ".tile", /Leading replicaledger-\d/);
+  process.kill(replica.pid, "SIGKILL");
+  await shows(page, "#health", "no answer");
+});

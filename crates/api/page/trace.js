@@ -1,0 +1,199 @@
+/** The search, which follows one transaction until it settles or its sender is compensated. */
+/** @import { Evidence, Judgement, Level } from "./api.js" */
+
+import { byId, count, el, fill, payloadOf, senderOf, terms } from "./dom.js";
+import { call, Refusal, sleep } from "./node.js";
+
+const PAUSE_MS = 500;
+const ROADS = {
+  kept: ["signed", "saved", "final", "settled"],
+  broken: ["signed", "lost", "claimable", "claimed", "paid"],
+};
+/** @type {Record<string, string>} */
+const TONES = { signed: "saved", lost: "bad", claimable: "warn", claimed: "warn", paid: "saved" };
+const VERDICTS = {
+  unknown: "This node does not hold it. It may be on its way, or older than the node's window. Still looking.",
+  signed: "Its leader has promised the position, but this node does not hold it there.",
+  saved: "Saved: five witnesses have it on disk.",
+  final: "Final: a quorum holds it, and no handoff can drop it.",
+  settled: "Settled: it is on the base ledger, at the promised position.",
+  lost: "Another transaction took its position, and no slashed stake is open to claims.",
+  claimable: "Another transaction took its position. A slashed stake is open to claims.",
+  claimed: "The claim is recorded, and is paid when the claim window closes.",
+  paid: "Its sender has been compensated",
+};
+
+/**
+ * @typedef {object} Trace
+ * @property {string} [id]
+ * @property {number} [index]
+ * @property {Evidence} [promise] the first one seen, which is the one that may be broken
+ * @property {Evidence | null} [held] what the node holds for the id now
+ * @property {Judgement} [judgement]
+ * @property {string} [transaction]
+ */
+
+/** @type {Trace | undefined} */
+let followed;
+
+/**
+ * @param {string} query
+ * @returns {Trace | undefined}
+ */
+function parse(query) {
+  if (/^[0-9a-f]{64}$/i.test(query)) return { id: query.toLowerCase() };
+  if (/^\d[\d,]{0,17}$/.test(query)) return { index: Number(query.replaceAll(",", "")) };
+  try {
+    /** @type {unknown} */
+    const json = JSON.parse(query);
+    const { evidence, transaction } = /** @type {{ evidence: Evidence, transaction: unknown }} */ (json);
+    const whole = typeof evidence.id === "string" && Number.isInteger(evidence.index + evidence.fragment.header.slot);
+    return whole
+      ? { id: evidence.id, promise: evidence, transaction: typeof transaction === "string" ? transaction : undefined }
+      : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * @param {Evidence} promise
+ * @returns {Level}
+ */
+function levelOf({ backing }) {
+  if (backing === "none") return "signed";
+  if ("block" in backing) return "settled";
+  return backing.certificate.certificate.kind === "receipt" ? "saved" : "final";
+}
+
+/**
+ * The ledger may be down or have no block yet, which must not hide what the node itself knows.
+ * @param {unknown} error
+ */
+function withoutLedger(error) {
+  if (error instanceof Refusal && (error.cause === "no_block_yet" || error.cause === "ledger_unavailable"))
+    return undefined;
+  throw error;
+}
+
+/**
+ * A promise that lost is no longer in the log, but the ledger lists its claim under the transaction's id.
+ * @param {string} id
+ * @returns {Promise<Judgement | undefined>}
+ */
+async function claimFor(id) {
+  const query = { first: { claim: [id, 0] }, last: { claim: [id, Number.MAX_SAFE_INTEGER] } };
+  const ledger = await call("tw_ledger", { query }).catch(withoutLedger);
+  const claim = ledger?.answer.items.find((item) => item.claim?.id === id)?.claim;
+  return claim && (claim.paid === null ? { fate: "claimed" } : { fate: "paid", amount: claim.paid });
+}
+
+/** @param {Trace} trace */
+async function refresh(trace) {
+  const atIndex = trace.id === undefined ? await call("tw_promise", { index: trace.index }) : null;
+  trace.id ??= atIndex?.id;
+  if (trace.id === undefined) return;
+  const held = (trace.held = (await call("tw_lookup", { id: trace.id })) ?? atIndex);
+  if (held) {
+    trace.promise ??= held;
+    const { first_index, entries_root } = held.fragment.header;
+    const [part] =
+      trace.transaction === undefined ? ((await call("tw_read", { index: held.index }))?.fragments ?? []) : [];
+    if (part?.fragment.header.entries_root === entries_root)
+      trace.transaction = part.transactions[held.index - first_index];
+    show(trace);
+  }
+  const { id, promise } = trace;
+  trace.judgement = promise ? await call("tw_fate", { promise }).catch(withoutLedger) : await claimFor(id);
+}
+
+/**
+ * @param {Trace} trace
+ * @returns {keyof typeof VERDICTS}
+ */
+function stageOf({ promise, held, judgement }) {
+  if (judgement && judgement.fate !== "pending") return judgement.fate;
+  if (held && held.index === promise?.index) return levelOf(held);
+  return judgement ? "signed" : "unknown";
+}
+
+/** @param {Trace} trace */
+function show(trace) {
+  if (trace !== followed) return;
+  const [stage, { id, promise, held, judgement, transaction }] = [stageOf(trace), trace];
+  const road = ROADS.broken.indexOf(stage) > 0 ? ROADS.broken : ROADS.kept;
+  fill(
+    byId("steps"),
+    road.map((step, place) => el("li", place <= road.indexOf(stage) ? (TONES[step] ?? step) : "", step)),
+  );
+  say(stage === "paid" ? `${VERDICTS.paid} with ${count(judgement?.amount ?? 0)}.` : VERDICTS[stage]);
+  byId("claim").hidden = stage !== "claimable" || transaction === undefined;
+
+  /** @type {[string, Node | string][]} */
+  const facts = id === undefined ? [] : [["Id", el("code", "", id)]];
+  if (promise)
+    facts.push(["Position", `index ${count(promise.index)}, in slot ${count(promise.fragment.header.slot)}`]);
+  if (held && held.index !== promise?.index)
+    facts.push(["Ordered again", `index ${count(held.index)}, ${levelOf(held)}`]);
+  if (held && held.backing !== "none" && "block" in held.backing)
+    facts.push(["Ledger block", count(held.backing.block.block.value.height)]);
+  if (judgement?.closes_height) facts.push(["Claims close", `at block ${count(judgement.closes_height)}`]);
+  if (transaction !== undefined)
+    facts.push(["Sender", el("code", "", senderOf(transaction))], ["Payload", payloadOf(transaction, 512)]);
+  fill(byId("facts"), terms(facts));
+}
+
+/** @param {string} text */
+function say(text) {
+  if (byId("verdict").textContent !== text) byId("verdict").textContent = text;
+}
+
+/** @param {string} query */
+async function follow(query) {
+  const trace = (followed = parse(query));
+  byId("trace").hidden = query === "";
+  byId("claim").hidden = true;
+  for (const part of ["steps", "facts"]) fill(byId(part), []);
+  say(trace ? "Looking." : "Enter a transaction's id (64 hex digits), a log index, or a preconfirmation as JSON.");
+  while (trace && trace === followed) {
+    try {
+      await refresh(trace);
+      show(trace);
+      if (["settled", "paid"].includes(stageOf(trace))) return;
+    } catch (error) {
+      if (trace === followed)
+        say(error instanceof Refusal ? `The node refuses: ${error.message}.` : "The node does not answer.");
+      if (error instanceof Refusal && String(error.cause).startsWith("invalid")) return;
+    }
+    await sleep(PAUSE_MS);
+  }
+}
+
+async function claim() {
+  const [button, { promise, transaction } = {}] = [byId("claim"), followed];
+  button.textContent = await call("tw_claim", { promise, transaction }).then(
+    () => "Claimed: the next block will show it",
+    (/** @type {unknown} */ error) =>
+      `Try again: ${error instanceof Refusal ? error.message : "the node does not answer"}`,
+  );
+}
+
+/** An id or an index goes in the address, so that a search can be linked to. */
+export function startSearch() {
+  const input = /** @type {HTMLInputElement} */ (byId("query"));
+  const search = (/** @type {string} */ query) => {
+    history.replaceState(null, "", /^\w{1,64}$/.test(query) ? `#${query}` : location.pathname);
+    byId("claim").textContent = "Claim compensation";
+    void follow((input.value = query));
+    if (query !== "") scrollTo({ top: 0 });
+  };
+  byId("search").addEventListener("submit", (event) => {
+    event.preventDefault();
+    search(input.value.trim());
+  });
+  byId("close").addEventListener("click", () => search(""));
+  byId("claim").addEventListener("click", () => void claim());
+  addEventListener("hashchange", () => search(location.hash.slice(1)));
+  byId("search").hidden = false;
+  search(location.hash.slice(1));
+}
