@@ -137,6 +137,18 @@ impl Chain {
         Some(lowest.map_or(*tip, |link| link.fragment.header().parent)).filter(|hash| self.connected(hash).is_none())
     }
 
+    /// The absent parents of fragments above the end of the log, in a fixed order.
+    pub fn gaps(&self) -> Vec<Hash> {
+        let is_ahead = |child: &Hash| self.links[child].fragment.id().position > self.held_id.position;
+        let open = self
+            .orphans
+            .iter()
+            .filter(|(parent, children)| !self.links.contains_key(parent) && children.iter().any(is_ahead));
+        let mut gaps: Vec<Hash> = open.map(|(parent, _)| *parent).collect();
+        gaps.sort_unstable();
+        gaps
+    }
+
     fn place_in_log(&self, id: &FragmentId) -> Option<usize> {
         self.log.binary_search_by_key(id, |fragment| fragment.id()).ok()
     }

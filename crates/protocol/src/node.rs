@@ -61,8 +61,8 @@ impl Node {
                 let news = segment.fragments.iter().any(|fragment| is_new(fragment.id()));
                 segment.fragments.iter().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
                 segment.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
-                if let Some(last) = segment.fragments.last().filter(|_| from != ctx.key.public()) {
-                    repair.answered(ctx, chain, last, news);
+                if from != ctx.key.public() {
+                    repair.answered(ctx, chain, segment, news);
                 }
             }
             Message::Propose { fragment, .. } => chain.insert(ctx, fragment.clone(), false),

@@ -8,12 +8,13 @@ use crate::{
     Delivery, Message, Output,
     chain::Chain,
     context::{Context, MS},
+    node::BEHIND,
 };
 
 /// An answer stops after the fragment that takes it past this size.
 pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
-/// How long the relay gets to deliver a saved fragment before it is fetched.
-const RELAY_WAIT: u64 = 100 * MS;
+/// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
+const RELAY_WAIT: u64 = 70 * MS;
 /// After this much silence a node asks around, in case the relay has passed it by.
 const SILENCE: u64 = 150 * MS;
 /// Fragments overtake each other, so a gap is given a moment to close.
@@ -58,6 +59,7 @@ pub(crate) struct Repair {
     awaited: Option<(Position, u64)>,
     /// The end of the log, and since when it has stood there.
     held: (Position, u64),
+    usual_lag: u64,
     /// When the bytes served so far will have been paid for.
     served_until: [u64; 2],
 }
@@ -82,15 +84,17 @@ impl Repair {
     /// `sources` gives the nodes that may have more of the log.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain, sources: impl FnOnce(&Context) -> Vec<PublicKey>) {
         let (held, best) = (chain.held.position(), chain.best.position());
-        self.awaited =
-            self.awaited.filter(|(position, _)| *position > held).or((best > held).then_some((best, ctx.now)));
-        // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
+        if let Some((_, since)) = self.awaited.take_if(|(position, _)| *position <= held) {
+            self.usual_lag = (7 * self.usual_lag + ctx.since(since).min(BEHIND)) / 8;
+        }
+        self.awaited = self.awaited.or((best > held).then_some((best, ctx.now)));
         if held != self.held.0 {
             self.held = (held, ctx.now);
         }
-        let stuck = self.lag(ctx).min(ctx.since(self.held.1)) > RELAY_WAIT;
-        let catching_up = self.lag(ctx) > RELAY_WAIT && (self.resume.is_some() || self.lag(ctx) > 5 * RELAY_WAIT);
-        if stuck || catching_up || ctx.since(chain.progress_at) > SILENCE {
+        // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
+        let stuck = self.lag(ctx).min(ctx.since(self.held.1)) > RELAY_WAIT + self.usual_lag;
+        let catching_up = self.lag(ctx) > RELAY_WAIT && (self.resume.is_some() || self.lag(ctx) > 2 * BEHIND);
+        if stuck || catching_up || ctx.since(chain.progress_at) > SILENCE + self.usual_lag {
             let want = Want { sources: Vec::new(), next_at: ctx.now, tries: 0, renewed_at: 0 };
             let want = self.wants.entry(None).or_insert(want);
             want.renewed_at = ctx.now;
@@ -105,19 +109,26 @@ impl Repair {
             want.next_at = ctx.now + (RETRY << (want.tries / 2 + u32::from(tip.is_none())).min(3));
             want.tries += 1;
             let Some(source) = ctx.pick(&want.sources) else { continue };
-            let tip = tip.or((best > held).then(|| chain.best.header.hash())).and_then(|tip| chain.missing(&tip));
+            // A gap with fragments above it is all that is needed, unless asking for it has not helped.
+            let gaps = if tip.is_none() && want.tries % 3 != 0 { chain.gaps() } else { Vec::new() };
+            let tip = tip
+                .or(ctx.pick(&gaps))
+                .or((best > held).then(|| chain.best.header.hash()))
+                .and_then(|tip| chain.missing(&tip));
             let after = self.resume.take().unwrap_or(held).max(chain.root().position);
             ctx.send_keys(vec![source], Delivery::Urgent, Message::Fetch { after, tip });
         }
     }
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
-    pub fn answered(&mut self, ctx: &Context, chain: &Chain, last: &Fragment, news: bool) {
+    pub fn answered(&mut self, ctx: &Context, chain: &Chain, answer: &Segment, news: bool) {
+        let Some(last) = answer.fragments.last() else { return };
+        // It was cut short, or came from a disk and ends where the peer's memory begins.
+        let is_part = answer.size() >= SEGMENT_BYTES || answer.certificates.iter().any(|c| c.is_checkpoint());
         let (id, root) = (last.id(), chain.root().position);
         let fits = id.position <= root || chain.connected(&id.hash).is_some();
         // An answer that does not fit is from another branch, which can part from the log anywhere above the checkpoint.
-        self.resume =
-            if fits { Some(id.position).filter(|_| !chain.in_log(&id) || self.lag(ctx) > 0) } else { Some(root) };
+        self.resume = if fits { Some(id.position).filter(|_| is_part || !chain.in_log(&id)) } else { Some(root) };
         for want in self.wants.values_mut().filter(|_| news || !fits || last.id().position < chain.held.position()) {
             (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { 0 } else { GAP_WAIT }), 0);
         }

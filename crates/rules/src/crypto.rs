@@ -7,9 +7,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
-use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
-use commonware_parallel::Sequential;
 
 use crate::{Hash, Invalid, Schedule, hash::hex_bytes};
 
@@ -63,7 +61,7 @@ impl Purpose {
         }
     }
 
-    fn namespace(self, chain: &Hash) -> Vec<u8> {
+    pub(crate) fn namespace(self, chain: &Hash) -> Vec<u8> {
         [b"tidewater/1/", self.name().as_bytes(), &chain.0].concat()
     }
 }
@@ -84,49 +82,6 @@ pub trait Scheme: Sync {
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool;
 }
 
-struct Ed25519;
-
-/// A batch costs about 50 µs and 4 µs for each signature, and a signature alone 16 µs.
-const MIN_BATCH: usize = 5;
-
-impl Scheme for Ed25519 {
-    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
-        let signature = key.inner.sign(&purpose.namespace(chain), message);
-        Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
-    }
-
-    fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
-        let mut namespaces: Vec<(Purpose, Vec<u8>)> = Vec::new();
-        let mut parsed = Vec::with_capacity(checks.len());
-        for check in checks {
-            let known = namespaces.iter().position(|(purpose, _)| *purpose == check.purpose);
-            let namespace = known.unwrap_or_else(|| {
-                namespaces.push((check.purpose, check.purpose.namespace(chain)));
-                namespaces.len() - 1
-            });
-            let key = signing::VerifyingKey::decode(commonware_codec::Copying(&check.key.0[..]));
-            let signature = signing::Signature::decode(commonware_codec::Copying(&check.signature.0[..]));
-            let (Ok(key), Ok(signature)) = (key, signature) else { return false };
-            parsed.push((namespace, key, signature));
-        }
-        if parsed.len() < MIN_BATCH {
-            let mut each = parsed.iter().zip(checks);
-            return each.all(|((n, key, signature), check)| key.verify(&namespaces[*n].1, &check.message, signature));
-        }
-        signing::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &parsed,
-            |i, (namespace, public_key, signature)| BatchEntry {
-                namespace: &namespaces[*namespace].1,
-                message: &checks[i].message,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
-    }
-}
-
 /// Names a chain by the hash of its genesis.
 #[derive(Clone, Copy)]
 pub struct ChainId {
@@ -136,7 +91,7 @@ pub struct ChainId {
 
 impl ChainId {
     pub fn new(hash: Hash) -> ChainId {
-        ChainId { hash, scheme: &Ed25519 }
+        ChainId { hash, scheme: crate::ed25519::fastest() }
     }
 
     pub fn with_scheme(self, scheme: &'static dyn Scheme) -> ChainId {
@@ -188,7 +143,7 @@ impl fmt::Debug for ChainId {
 /// An Ed25519 private key.
 #[derive(Clone)]
 pub struct SecretKey {
-    inner: signing::SigningKey,
+    pub(crate) inner: signing::SigningKey,
     public: PublicKey,
 }
 

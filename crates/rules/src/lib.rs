@@ -7,6 +7,7 @@ mod arming;
 mod block;
 mod certificate;
 mod crypto;
+pub mod ed25519;
 mod error;
 mod fragment;
 mod genesis;

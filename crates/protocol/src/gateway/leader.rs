@@ -21,8 +21,8 @@ use crate::{
 const BEAT: u64 = 25 * MS;
 const CHECKPOINT_EVERY: u64 = 500 * MS;
 /// Fragments are cut this many times in the time that one takes to be saved, so cutting adds a fixed share to the wait.
-const CUTS_PER_SAVE: u64 = 8;
-const CUT_PERIODS: std::ops::RangeInclusive<u64> = 400..=4 * MS;
+const CUTS_PER_SAVE: u64 = 5;
+const CUT_PERIODS: std::ops::RangeInclusive<u64> = 400..=BEAT;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNSAVED_BYTES: usize = 6 << 20;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.

@@ -24,6 +24,8 @@ const OVERTIME: u64 = (ARMING_LEAD_MS + 100) * MS;
 const PATIENCE: u64 = 80 * MS;
 /// How long a gateway's own transactions may go unordered, beyond its patience.
 const STARVATION: u64 = 200 * MS;
+/// The wishes of one round arrive up to this long before enough of them have for the round to be noticed.
+const ROUND_SPREAD: u64 = 45 * MS;
 /// Half of what the first leader gets for a takeover.
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
@@ -44,9 +46,10 @@ pub(super) struct Pacemaker {
     failed: bool,
     /// Since when it has wished for a successor.
     ending_since: Option<u64>,
-    /// Since when it, or enough others to block a quorum, have been giving up.
+    /// Since when enough gateways to block a quorum have been giving up.
     alert_since: Option<u64>,
-    /// Since when a quorum has.
+    /// Since when it has taken part in the present round of wishes, and since when a quorum has.
+    round_since: Option<u64>,
     quorum_since: Option<u64>,
     said: Presence,
     speak: Every,
@@ -72,7 +75,7 @@ impl Pacemaker {
                 self.backoff /= 2;
             }
             (self.running, self.running_since) = (running, base.ctx.now);
-            (self.ending_since, self.alert_since, self.quorum_since) = (None, None, None);
+            (self.ending_since, self.alert_since, self.round_since, self.quorum_since) = Default::default();
         }
         let (wish, give_up) = self.wishes(base, roster, voter, &health).unwrap_or_default();
         voter.wish(&mut base.ctx, wish);
@@ -116,8 +119,14 @@ impl Pacemaker {
         let giving_up = roster.ranked(ctx, epoch, |presence| presence.give_up);
         let (quorum, blocking) = (epoch.quorum(), epoch.members.len() - epoch.quorum() + 1);
         let at_least = |count: usize| giving_up.get(count - 1).is_some_and(|slot| *slot > self.running);
-        self.alert_since = (self.failed || at_least(blocking)).then(|| self.alert_since.unwrap_or(ctx.now));
-        self.quorum_since = at_least(quorum).then(|| self.quorum_since.unwrap_or(ctx.now));
+        let alert = at_least(blocking);
+        if alert != self.alert_since.is_some() {
+            (self.alert_since, self.round_since, self.quorum_since) = (alert.then_some(ctx.now), None, None);
+        }
+        let wishing = roster.ranked(ctx, epoch, |presence| if alert { presence.give_up } else { presence.wish });
+        let reached = |count: usize| wishing.get(count - 1).is_some_and(|slot| *slot > self.running);
+        self.round_since = reached(blocking).then(|| self.round_since.unwrap_or(ctx.now));
+        self.quorum_since = reached(quorum).then(|| self.quorum_since.unwrap_or(ctx.now));
         giving_up.get(quorum - 1)?;
 
         if let Some((slot, since)) = self.attempt {
@@ -139,7 +148,7 @@ impl Pacemaker {
         // Nothing below a slot that a blocking set is bound to can gather a quorum any more.
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking - 1).copied().unwrap_or(0);
         let first = [self.running + 1, due, self.passed + 1, bound, joined].into_iter().max()?;
-        // Every live gateway speaks up in an alert, so once they have had the time, silence means death.
+        // Every live gateway speaks up in a round of wishes, so once they have had the time, silence means death.
         let had_time = self.quorum_since.is_some_and(|since| ctx.since(since) > 20 * MS + self.patience() / 8);
         let since = if had_time { self.fresh_since(ctx) } else { ctx.now.saturating_sub(ALIVE_FOR) };
         let honest = |slot: Slot| ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader));
@@ -159,7 +168,8 @@ impl Pacemaker {
     /// A gateway that has not been heard from since this time is taken for dead.
     fn fresh_since(&self, ctx: &Context) -> u64 {
         let window = (2 * self.presence_period(ctx) + self.patience()).min(ALIVE_FOR);
-        ctx.now.saturating_sub(window).max(self.alert_since.map_or(0, |since| since.saturating_sub(30 * MS)))
+        let round = self.round_since.map_or(0, |since| since.saturating_sub(ROUND_SPREAD));
+        ctx.now.saturating_sub(window).max(round)
     }
 
     fn announce(

@@ -9,9 +9,9 @@ use crate::{
     context::{Context, MS},
 };
 
-pub(super) const PRESENCE_EVERY: u64 = 200 * MS;
+pub(super) const PRESENCE_EVERY: u64 = 500 * MS;
 /// A gateway counts as down after two presence messages in a row are missed.
-pub(super) const ALIVE_FOR: u64 = 500 * MS;
+pub(super) const ALIVE_FOR: u64 = 1_200 * MS;
 
 struct Peer {
     presence: Presence,
@@ -43,7 +43,7 @@ impl Roster {
         let old = self.peers.get(&from);
         // A lower serial is an overtaken message, unless the peer has been away and starts to count anew.
         let overtaken =
-            old.is_some_and(|old| presence.serial <= old.presence.serial && ctx.since(old.heard_at) < ALIVE_FOR);
+            old.is_some_and(|old| presence.serial <= old.presence.serial && ctx.since(old.heard_at) < PRESENCE_EVERY);
         if overtaken || self.audience.binary_search(&from).is_err() {
             return false;
         }
@@ -67,7 +67,7 @@ impl Roster {
     }
 
     /// The live members' values of a field, highest first.
-    pub fn ranked(&self, ctx: &Context, epoch: &Epoch, field: fn(&Presence) -> Slot) -> Vec<Slot> {
+    pub fn ranked(&self, ctx: &Context, epoch: &Epoch, field: impl Fn(&Presence) -> Slot) -> Vec<Slot> {
         let members = self.alive(ctx.now).filter(|(id, _)| epoch.member(*id).is_some());
         let mut values: Vec<Slot> = members.map(|(_, presence)| field(presence)).collect();
         values.sort_unstable_by(|a, b| b.cmp(a));

@@ -1,0 +1,83 @@
+//! Two implementations of Ed25519 under the ZIP-215 rules, which accept exactly the same signatures.
+
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing;
+use commonware_parallel::Sequential;
+
+use crate::{Hash, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
+
+/// The one that is faster on this processor.
+pub(crate) fn fastest() -> &'static dyn Scheme {
+    #[cfg(target_arch = "x86_64")]
+    if !is_x86_feature_detected!("avx512ifma") {
+        return &Zebra;
+    }
+    &Commonware
+}
+
+/// With AVX-512 IFMA a signature alone costs 16 µs, and a batch 50 µs plus 4 µs for each signature.
+pub struct Commonware;
+
+/// A quarter faster than [`Commonware`] on an x86 processor without IFMA.
+pub struct Zebra;
+
+impl Scheme for Commonware {
+    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
+        let signature = key.inner.sign(&purpose.namespace(chain), message);
+        Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
+    }
+
+    fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
+        const MIN_BATCH: usize = 5;
+        let mut namespaces: Vec<(Purpose, Vec<u8>)> = Vec::new();
+        let mut parsed = Vec::with_capacity(checks.len());
+        for check in checks {
+            let known = namespaces.iter().position(|(purpose, _)| *purpose == check.purpose);
+            let namespace = known.unwrap_or_else(|| {
+                namespaces.push((check.purpose, check.purpose.namespace(chain)));
+                namespaces.len() - 1
+            });
+            let key = signing::VerifyingKey::decode(Copying(&check.key.0[..]));
+            let signature = signing::Signature::decode(Copying(&check.signature.0[..]));
+            let (Ok(key), Ok(signature)) = (key, signature) else { return false };
+            parsed.push((namespace, key, signature));
+        }
+        if parsed.len() < MIN_BATCH {
+            let mut each = parsed.iter().zip(checks);
+            return each.all(|((n, key, signature), check)| key.verify(&namespaces[*n].1, &check.message, signature));
+        }
+        signing::VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &parsed,
+            |i, (namespace, public_key, signature)| BatchEntry {
+                namespace: &namespaces[*namespace].1,
+                message: &checks[i].message,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
+    }
+}
+
+impl Scheme for Zebra {
+    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
+        Commonware.sign(chain, purpose, key, message)
+    }
+
+    fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
+        let item = |check: &SignatureCheck| {
+            let namespace = check.purpose.namespace(chain);
+            let signed = [&[namespace.len() as u8], &namespace[..], &check.message].concat();
+            let signature = ed25519_zebra::Signature::from_bytes(&check.signature.0);
+            ed25519_zebra::batch::Item::from((check.key.0.into(), signature, &signed))
+        };
+        if checks.len() < 2 {
+            return checks.iter().all(|check| item(check).verify_single().is_ok());
+        }
+        let mut batch = ed25519_zebra::batch::Verifier::new();
+        checks.iter().for_each(|check| batch.queue(item(check)));
+        batch.verify(rand::rng()).is_ok()
+    }
+}
