@@ -76,8 +76,11 @@ fn hosts_that_never_talk_make_one_report() {
     let _machine = MACHINE.lock();
     let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'gateways', action = 'mute', for_s = 1 }");
     let [_, _, high, low] = std::process::id().to_be_bytes();
-    let hosts = [2, 3].map(|n| format!("127.{high}.{low}.{n}"));
-    let list = format!("{} east ledger*3 gateway*4\n{} west gateway*4 follower*2\n", hosts[0], hosts[1]);
+    let hosts = [2, 3, 4].map(|n| format!("127.{high}.{low}.{n}"));
+    let list = format!(
+        "{} east ledger*3 gateway*4\n{} west gateway*4 follower\n{} west follower\n",
+        hosts[0], hosts[1], hosts[2]
+    );
     fs::write(dir.path().join("hosts"), list).unwrap();
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     let command = |host| format!("host s.toml --hosts hosts --me {host} --start {start} --out {host}");
@@ -96,6 +99,7 @@ fn hosts_that_never_talk_make_one_report() {
     let whole = report(dir.path(), &format!("merge {} --out out", parts.join(" ")), 0);
     assert_all_settled(&whole);
     assert!(whole["faults_fired"] == 1 && whole["follower_lag_p99_ms"].is_number());
+    assert_eq!(whole["warnings"], json!([]));
     let half = report(dir.path(), &format!("merge {} --out out", parts[0]), 1);
     assert_eq!(half["violations"][0]["kind"], "host_missing");
 }

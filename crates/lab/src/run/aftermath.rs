@@ -44,6 +44,10 @@ fn highest_saved(outcomes: &[Outcome]) -> Option<Position> {
     answers.filter(|placed| placed.level() >= Level::Saved).map(|placed| placed.fragment.position()).max()
 }
 
+fn warn_of(behind: &[String]) -> Option<String> {
+    (!behind.is_empty()).then(|| format!("running, but without the end of the settled log: {}", behind.join(" ")))
+}
+
 impl Run {
     pub(super) fn conclude(&self, seen: Seen, claimant: &mut Claimant) -> Result<Findings> {
         let Seen { mut outcomes, lags, views, unfired, cost: Cost { usage, lab_cpu_s, metrics } } = seen;
@@ -54,6 +58,7 @@ impl Run {
         if self.traffic.is_empty() {
             // Long enough for the proof of a lie at the very end.
             std::thread::sleep(Duration::from_millis(2 * SLOT_MS));
+            self.check_without_clients(&views, &history, &mut findings);
         } else {
             let (highest, probe) = (highest_saved(&outcomes), self.probe());
             let resumed = highest_saved(&probe).is_some();
@@ -157,6 +162,25 @@ impl Run {
         });
     }
 
+    /// Whether the chain was right to stall, if it did, is for the hosts with clients to say.
+    fn check_without_clients(&self, views: &[Result<View, String>], history: &History, findings: &mut Findings) {
+        if self.layout.readers().next().is_none() {
+            return;
+        }
+        for why in views.iter().filter_map(|view| view.as_ref().err()) {
+            findings.violations.add(Kind::ReadersDisagree, || why.clone());
+        }
+        let last_slot = self.layout.genesis.slot_at(self.clock.unix_ms(self.layout.scenario.measured().end));
+        self.await_goal(|| {
+            let tip = self.chain.latest().map(|block| block.tip.position);
+            tip.is_none_or(|tip| tip.slot < last_slot).then_some(tip)
+        });
+        match readers::compare_ends(&self.layout, &self.chain, history, &mut findings.violations) {
+            Ok(behind) => findings.warnings.extend(warn_of(&behind)),
+            Err(error) => findings.warnings.push(format!("cannot read the end of the ledger's log: {error:#}")),
+        }
+    }
+
     fn check(&self, record: &Record, views: &[Result<View, String>], claimant: &Claimant, findings: &mut Findings) {
         let (history, schedule, scenario) = (self.history(), self.chain.schedule(), &self.layout.scenario);
         let violations = &mut findings.violations;
@@ -181,9 +205,7 @@ impl Run {
         }
         self.say("reading the nodes' logs");
         let behind = readers::compare_nodes(&self.layout, &self.chain, &history, &log, violations);
-        if !behind.is_empty() {
-            findings.warnings.push(format!("running, but without the end of the settled log: {}", behind.join(" ")));
-        }
+        findings.warnings.extend(warn_of(&behind));
         self.say("checking the record");
         let liars = history.liars();
         let liars = self.layout.nodes.iter().filter(|node| liars.contains(&*node.name));

@@ -103,6 +103,50 @@ pub async fn glance(layout: &Layout, verifier: &Verifier, clock: Clock) -> Vec<R
     views
 }
 
+/// Each of this host's running nodes' word on the settled entry at `index`, if it comes to have one.
+fn ask_running<'a>(
+    layout: &'a Layout,
+    chain: &Chain,
+    history: &History,
+    index: u64,
+) -> Vec<(&'a Node, Option<Result<Header, String>>)> {
+    let deadline = Instant::now() + CATCH_UP;
+    let ask = async |node| loop {
+        let header = settled_header(node, &chain.verifier, index, Duration::from_secs(1)).await;
+        if header.is_some() || Instant::now() > deadline {
+            return (node, header);
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    let running = layout.readers().filter(|node| !history.is_silent(&node.name));
+    chain.runtime.block_on(stream::iter(running).map(ask).buffered(64).collect())
+}
+
+/// Holds the last settled entry of this host's running nodes against the ledger's. Returns those that lack it.
+///
+/// For hosts without clients: a thousand of them cannot each read the whole log.
+pub fn compare_ends(
+    layout: &Layout,
+    chain: &Chain,
+    history: &History,
+    violations: &mut Violations,
+) -> Result<Vec<String>> {
+    let Some(last) = chain.latest().and_then(|block| block.settled.checked_sub(1)) else { return Ok(Vec::new()) };
+    let settled = chain.runtime.block_on(chain.ledger.promise(last))?.context("it lacks its last entry")?;
+    let mut behind = Vec::new();
+    for (node, end) in ask_running(layout, chain, history, last) {
+        match end {
+            Some(Ok(header)) if header == settled.fragment.header => {}
+            Some(Ok(_)) => {
+                violations.add(Kind::ReadersDisagree, || format!("{} has another settled entry {last}", node.name))
+            }
+            Some(Err(why)) => violations.add(Kind::ReadersDisagree, || why),
+            None => behind.push(node.name.clone()),
+        }
+    }
+    Ok(behind)
+}
+
 /// Holds this host's running nodes against `log`. Returns those that have not reached its end.
 pub fn compare_nodes(
     layout: &Layout,
@@ -112,18 +156,8 @@ pub fn compare_nodes(
     violations: &mut Violations,
 ) -> Vec<String> {
     let Some(last) = (log.ids.len() as u64).checked_sub(1) else { return Vec::new() };
-    let deadline = Instant::now() + CATCH_UP;
-    let ask = async |node| loop {
-        let header = settled_header(node, &chain.verifier, last, Duration::from_secs(1)).await;
-        if header.is_some() || Instant::now() > deadline {
-            return (node, header);
-        }
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    };
-    let running = layout.readers().filter(|node| !history.is_silent(&node.name));
-    let ends: Vec<_> = chain.runtime.block_on(stream::iter(running).map(ask).buffered(64).collect());
     let (mut behind, mut caught_up) = (Vec::new(), Vec::new());
-    for (node, end) in ends {
+    for (node, end) in ask_running(layout, chain, history, last) {
         match end {
             Some(Ok(header)) => {
                 log.compare(&View { reader: node.name.clone(), headers: vec![header] }, violations);
