@@ -41,6 +41,10 @@ def _verifies(key: str, message: bytes, signature: str) -> bool:
     return True
 
 
+def quorum(gateways: int) -> int:
+    return (gateways + 5) // 2
+
+
 def require_ascending(numbers: Iterable[int]) -> None:
     require(all(a < b for a, b in pairwise(numbers)), "numbers are not strictly ascending")
 
@@ -167,8 +171,8 @@ class Chain:
     def certificate(self, certificate: Json) -> Header:
         header, signatures = self.header(certificate["header"]), certificate["signatures"]
         require_ascending(signer for signer, _ in signatures)
-        quorum = (len(self.duty(header.slot).members) + 5) // 2
-        needed = 5 if certificate["kind"] == "receipt" else quorum
+        members = len(self.duty(header.slot).members)
+        needed = 5 if certificate["kind"] == "receipt" else quorum(members)
         require(len(signatures) >= needed, "a certificate has too few signatures")
         self.votes(certificate["kind"], header.id, signatures)
         return header

@@ -8,7 +8,7 @@ from itertools import pairwise
 from . import formats as f
 from . import record as r
 from .borsh import Json
-from .history import History
+from .history import SIGN_OFF, History, needs_sign_off
 
 Findings = Iterator[str]
 RESUME_S = 10
@@ -248,6 +248,10 @@ def no_censorship(h: History) -> Findings:
 
 
 def saving_resumes(h: History) -> Findings:
+    for fault in h.faults:
+        gateways = len(h.began.genesis["gateways"])
+        if fault.action == SIGN_OFF and not needs_sign_off(h.faults, fault.start, gateways):
+            yield f"the chain needed {fault}, though few disks were lost"
     times = saved_times(h)
     for start, end in h.calm_periods():
         within = times[bisect_left(times, start) : bisect_right(times, end)]
@@ -257,12 +261,13 @@ def saving_resumes(h: History) -> Findings:
 
 
 def saved_times(h: History) -> list[float]:
-    """When each fragment was first known to a sender as saved."""
-    first: dict[str, float] = {}
-    for p in h.record[r.Promised]:
-        if p.level >= f.SAVED:
-            first[p.fragment] = min(p.time, first.get(p.fragment, p.time))
-    return sorted(first.values())
+    """When senders saw the saved log grow. Answers to repeats show no progress."""
+    times, highest = [], -1
+    for p in sorted(h.record[r.Promised]):
+        if p.level >= f.SAVED and p.place > highest:
+            highest = p.place
+            times.append(p.time)
+    return times
 
 
 def nodes_recover(h: History) -> Findings:

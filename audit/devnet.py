@@ -68,6 +68,11 @@ class Process:
         self._child = launch(self.command, self.log)
         self._descriptor = os.pidfd_open(self._child.pid)
 
+    async def sign_off(self, slot: int) -> None:
+        config = self.command[self.command.index("--config") + 1]
+        command = [self.command[0], "sign-off", "--config", config, "--slot", slot]
+        await asyncio.to_thread(launch(command, self.log).wait)
+
     async def back_up(self) -> None:
         self.signal(signal.SIGSTOP)
         await asyncio.sleep(0.005)

@@ -9,7 +9,7 @@ from math import inf
 from . import formats as f
 from . import record as r
 from .borsh import Json
-from .chain import Chain
+from .chain import Chain, quorum
 from .formats import Header
 
 LIES = frozenset(
@@ -25,7 +25,24 @@ LIES = frozenset(
         "junk",
     )
 )
+DISK_LOSSES = ("wipe", "rollback", "corrupt")
+SIGN_OFF = "sign-off"
+# A slot can be armed 16 slots early, and a lost disk has no record until that one ends.
+NO_RECORD_S = 17 * f.SLOT_MS / 1000
 Submission = tuple[str, int]
+
+
+def needs_sign_off(faults: list[r.Fault], time: float, gateways: int) -> bool:
+    """Whether enough gateways may lack their record that the chain has to wait for operators."""
+    blank = {
+        node
+        for fault in faults
+        for node in fault.nodes
+        if fault.action in DISK_LOSSES
+        and node.startswith("gateway")
+        and time - NO_RECORD_S <= fault.start <= time
+    }
+    return len(blank) >= 5 or gateways - len(blank) < quorum(gateways)
 
 
 class History:

@@ -1,6 +1,7 @@
 """Plays rounds of overlapping faults on a devnet, each round aimed at one handoff."""
 
 import asyncio
+import re
 import signal
 import time
 from contextlib import suppress
@@ -8,9 +9,11 @@ from dataclasses import dataclass
 from itertools import cycle
 
 from .borsh import Json
+from .chain import quorum
 from .devnet import Process
+from .history import SIGN_OFF, needs_sign_off
 from .observer import Observer
-from .record import Fault
+from .record import Broken, Fault
 from .session import NoAnswerError, Session, wait_until
 
 ACTIONS = ("kill", "terminate", "pause", "wipe", "rollback")
@@ -39,6 +42,7 @@ class Rounds:
         self.duration_s = scenario["duration_s"]
         self.processes = processes
         self.hit: set[str] = set()
+        self.faults: list[Fault] = []
 
     async def __call__(self, session: Session, observer: Observer) -> None:
         self.session, self.observer = session, observer
@@ -52,7 +56,7 @@ class Rounds:
             aimed = [(blow, name) for blow in blows for name in await self._choose(blow, slot)]
             handoff = session.chain.slot_start(slot + 1)
             await asyncio.gather(*(self._strike(blow, name, handoff) for blow, name in aimed))
-            if not await self._resumes():
+            if not (await self._resumes() or await self._sign_off()):
                 break
         await asyncio.sleep(CALM_S)
 
@@ -61,6 +65,23 @@ class Rounds:
         await asyncio.sleep(0.3)
         saved = self.observer.highest("saved")
         return await wait_until(lambda: self.observer.highest("saved") > saved, CALM_S)
+
+    async def _sign_off(self, done: int = 0) -> bool:
+        """Acts as a bare quorum of operators, if the documents call for it. True if that helps."""
+        session, stalled = self.session, max(fault.start for fault in self.faults)
+        waits = " ".join(status["waiting_for"] or "" for status in self.observer.statuses.values())
+        slots = [int(slot) for slot in re.findall(r"slot (\d+)", waits)]
+        if not needs_sign_off(self.faults, stalled, len(session.gateways)):
+            return False
+        if not slots:
+            session.add(Broken(time.time(), "all", "no status names a slot to sign off", waits))
+            slots = [self.observer.highest("slot")]
+        if max(slots) <= done:
+            return False
+        for node in session.random.sample(session.gateways, quorum(len(session.gateways))):
+            await self.processes[node.name].sign_off(max(slots))
+        session.add(Fault(stalled, time.time(), SIGN_OFF, []))
+        return await self._resumes() or (not done and await self._sign_off(max(slots)))
 
     async def _approach_handoff(self) -> int:
         """Returns the running slot shortly before it ends."""
@@ -122,4 +143,5 @@ class Rounds:
                 await process.replace_data(restore=blow.action == "rollback")
             await asyncio.sleep(length)
             process.start()
-        self.session.add(Fault(start, time.time(), blow.action, [name]))
+        self.faults.append(Fault(start, time.time(), blow.action, [name]))
+        self.session.add(self.faults[-1])

@@ -161,6 +161,12 @@ def nothing_is_saved_after_the_fault(story: Story) -> None:
     story.change(r.Ended, 0, time=32)
 
 
+@breaks("saving_resumes")
+def two_lost_disks_need_operators(story: Story) -> None:
+    story.events.append(r.Fault(10, 11, "wipe", ["gateway-0", "gateway-1"]))
+    story.events.append(r.Fault(10, 21, "sign-off", []))
+
+
 @breaks("nodes_recover")
 def a_node_stays_down(story: Story) -> None:
     story.change(r.Probed, 0, failure="connection refused")
