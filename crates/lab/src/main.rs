@@ -107,7 +107,7 @@ enum Command {
         config: PathBuf,
     },
     #[command(hide = true)]
-    Exec { parent: i32, command: Vec<String> },
+    Exec { parent: i32, niceness: i32, command: Vec<String> },
 }
 
 #[derive(clap::Args)]
@@ -228,7 +228,7 @@ fn execute(command: Command) -> Result<()> {
             publish(parts.iter().map(|part| read_json(part)).collect::<Result<_>>()?, &out)
         }
         Command::Node { config } => wrapped::run(&config),
-        Command::Exec { parent, command } => system::exec_tethered(parent, &command),
+        Command::Exec { parent, niceness, command } => system::exec_tethered(parent, niceness, &command),
     }
 }
 

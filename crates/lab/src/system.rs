@@ -21,9 +21,10 @@ pub fn allow_many_files() -> Result<()> {
 /// Becomes `command`, which dies when the thread of `parent` that started it does.
 ///
 /// The lab cannot arrange that between fork and exec itself: forking its gigabytes of traffic would stall the load.
-pub fn exec_tethered(parent: i32, command: &[String]) -> Result<()> {
+pub fn exec_tethered(parent: i32, niceness: i32, command: &[String]) -> Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(process::getppid().is_some_and(|pid| pid.as_raw_pid() == parent), "the lab has ended");
+    process::nice(niceness)?;
     let (program, arguments) = command.split_first().context("no command")?;
     Err(Command::new(program).args(arguments).exec()).with_context(|| format!("cannot run {program}"))
 }

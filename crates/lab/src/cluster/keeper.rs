@@ -21,6 +21,9 @@ use crate::{scenario::Action, system, wrapped::Switches};
 /// How often a keeper looks whether its process has ended, and how often while it is being stopped.
 const LOOK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(10));
 
+/// Followers that outnumber the cores give way to gateways, as they would on machines of their own.
+const CROWD_NICENESS: i32 = 15;
+
 /// The state that the faults in force ask of a node.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Wanted {
@@ -66,11 +69,14 @@ impl Keepers {
     /// Starts this host's nodes.
     pub fn start(layout: &Layout) -> Result<Keepers> {
         let mut keepers = Keepers { orders: BTreeMap::new(), threads: Vec::new(), shared: Arc::default() };
+        let followers = layout.readers().filter(|node| node.role == Role::Follower).count();
+        let crowded = followers > std::thread::available_parallelism()?.get();
         for node in &layout.nodes {
             let Some(entry) = node.entry.clone() else { continue };
             let keeper = Keeper {
                 usage: Usage { node: entry.name.clone(), role: entry.role, cpu_s: 0.0, max_rss_mb: 0.0 },
                 control: layout.scenario.needs_injection().then_some(node.api),
+                niceness: if crowded && node.role == Role::Follower { CROWD_NICENESS } else { 0 },
                 entry,
                 shared: keepers.shared.clone(),
                 wanted: Wanted::default(),
@@ -156,6 +162,7 @@ impl Drop for Keepers {
 struct Keeper {
     entry: NodeEntry,
     control: Option<SocketAddr>,
+    niceness: i32,
     shared: Arc<Mutex<Shared>>,
     wanted: Wanted,
     switches: Switches,
@@ -222,7 +229,7 @@ impl Keeper {
             self.signal(Signal::CONT);
         }
         if begins(Action::Twin) {
-            self.twin = Some(spawn(&folders::make_twin(&self.entry)?)?);
+            self.twin = Some(spawn(&folders::make_twin(&self.entry)?, self.niceness)?);
         } else if !actions.contains(&Action::Twin) {
             kill(&mut self.twin);
         }
@@ -249,7 +256,7 @@ impl Keeper {
         }
         if self.child.is_none() && !self.died && !self.wanted.actions.iter().any(|action| action.ends_process()) {
             self.died = true;
-            let child = spawn(&self.entry)?;
+            let child = spawn(&self.entry, self.niceness)?;
             self.shared.lock().unwrap().pids.insert(self.entry.name.clone(), child.id());
             (self.child, self.died) = (Some(child), false);
             if self.wanted.actions.contains(&Action::Pause) {
@@ -282,10 +289,10 @@ impl Keeper {
     }
 }
 
-fn spawn(node: &NodeEntry) -> Result<Child> {
+fn spawn(node: &NodeEntry, niceness: i32) -> Result<Child> {
     let log = File::options().create(true).append(true).open(node.config.with_file_name("node.log"))?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["exec", &std::process::id().to_string(), "--"]).args(&node.command);
+    command.args(["exec", &std::process::id().to_string(), &niceness.to_string(), "--"]).args(&node.command);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn().context("cannot start the process")
 }
 
