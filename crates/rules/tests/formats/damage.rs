@@ -1,0 +1,158 @@
+//! Damaged bytes are refused, or decode to a value with that very encoding. None of them passes for signed.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fastrand::Rng;
+use tidewater_rules::{
+    ArmVote, Backing, Basis, Certificate, Entries, Fragment, Genesis, Header, Member, Offence, Opening, Promise,
+    Record, Replica, Report, Schedule, Seal, SecretKey, Segment, SignedHeader, Transaction, Verify, Vote, VoteKind,
+    Votes, encode,
+};
+
+const ROUNDS: u64 = 4_000;
+
+fn key(id: u32) -> SecretKey {
+    SecretKey::from_seed([id as u8; 32])
+}
+
+/// Slot 1 opened by a takeover, with two fragments and receipts for the second.
+struct Sample {
+    schedule: Schedule,
+    transactions: Vec<Transaction>,
+    segment: Segment,
+}
+
+fn sample() -> Sample {
+    let member = |id| Member {
+        id,
+        name: "g".into(),
+        key: key(id).public(),
+        zone: "z".into(),
+        address: "a".into(),
+        api: "u".into(),
+    };
+    let ledger = vec![Replica { name: "l".into(), key: key(99).public(), address: "a".into() }];
+    let schedule = Schedule::new(Genesis::new("sample", 0, ledger, (0..8).map(member).collect()));
+    let (chain, duty) = (schedule.chain(), *schedule.duty(1).unwrap());
+    let sign = |nonce| Transaction::sign(chain, &key(50), nonce, 9, &[7; 20][..nonce as usize * 5]).unwrap();
+    let transactions: Vec<_> = (0..5).map(sign).collect();
+    let floor = Arc::new(Certificate::genesis(chain));
+    let votes = (0..6).map(|id| ArmVote::sign(chain, &key(id), id, 1, 0)).collect();
+    let seals = (0..2).map(|id| Arc::new(seal(&schedule, 1, id).sign(chain, &key(id)))).collect();
+    let opening = Some((1, Opening { votes, basis: Basis::Takeover { floor: floor.clone(), seals } }));
+    let first =
+        Fragment::sign(chain, &key(duty.leader), &floor.header, opening, transactions[..3].iter().collect(), false);
+    let second =
+        Fragment::sign(chain, &key(duty.leader), first.header(), None, transactions[3..].iter().collect(), true);
+    let receipt = |id: &u32| (*id, Vote::sign(chain, &key(*id), *id, VoteKind::Receipt, second.id()).signature);
+    let mut signatures: Vec<_> = duty.witnesses[..5].iter().map(receipt).collect();
+    signatures.sort_unstable();
+    let certificates = vec![Arc::new(Certificate { kind: VoteKind::Receipt, header: *second.header(), signatures })];
+    Sample { schedule, transactions, segment: Segment { fragments: vec![first.into(), second.into()], certificates } }
+}
+
+fn seal(schedule: &Schedule, slot: u64, signer: u32) -> Seal {
+    let (covers_from, restarted_below, late_below, signed_off_below, armed, reports, passed_on) = Default::default();
+    let floor = Arc::new(Certificate::genesis(schedule.chain()));
+    Seal { slot, signer, covers_from, restarted_below, late_below, signed_off_below, floor, armed, reports, passed_on }
+}
+
+/// Copies of `bytes` that are cut short, or have a few bytes replaced by none, by extremes or by noise.
+fn damaged(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let damage = |seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (at, width) = (rng.usize(..bytes.len()), 1 << rng.u32(..4));
+        let (head, tail) = (&bytes[..at], bytes.get(at + width..).unwrap_or_default());
+        let filler = [0, 1, 0xff, rng.u8(..)][rng.usize(..4)];
+        match rng.u32(..8) {
+            0 => head.to_vec(),
+            1 => [head, &vec![filler; rng.usize(..12)], tail].concat(),
+            _ => [head, &vec![filler; width], tail].concat(),
+        }
+    };
+    (0..ROUNDS).map(damage).filter(move |copy| copy != bytes)
+}
+
+/// Gives `inspect` whatever still decodes.
+fn decode_damaged<T: BorshSerialize + BorshDeserialize>(value: &T, inspect: impl Fn(T)) {
+    let mut decoded = 0;
+    for bytes in damaged(&encode(value)) {
+        if let Ok(value) = borsh::from_slice::<T>(&bytes) {
+            assert_eq!(encode(&value), bytes);
+            inspect(value);
+            decoded += 1;
+        }
+    }
+    assert!(decoded > 50, "only {decoded} decoded");
+}
+
+fn no_damage_verifies<T: BorshSerialize + BorshDeserialize + Verify + std::fmt::Debug>(schedule: &Schedule, value: &T) {
+    assert_eq!(value.verify(schedule), Ok(()));
+    decode_damaged(value, |value| assert!(value.verify(schedule).is_err(), "{value:?}"));
+}
+
+#[test]
+fn segments() {
+    let Sample { schedule, segment, .. } = sample();
+    assert!(segment.fragments.iter().all(|fragment| fragment.check_contents(&schedule).is_ok()));
+    no_damage_verifies(&schedule, &segment);
+}
+
+#[test]
+fn promises() {
+    let Sample { schedule, transactions, segment } = sample();
+    let (first, certificate) = (&segment.fragments[0], segment.certificates[0].clone());
+    let (backing, path) = (Backing::Certificate { links: Vec::new(), certificate }, first.tree().path(1..2));
+    no_damage_verifies(
+        &schedule,
+        &Promise { id: transactions[1].id(), index: 1, fragment: *first.header(), path, backing },
+    );
+}
+
+#[test]
+fn seals_and_proofs() {
+    let Sample { schedule, segment, .. } = sample();
+    let (chain, tip) = (schedule.chain(), *segment.fragments[1].header());
+    let reports = vec![Report { ancestors: vec![segment.fragments[0].header().header], tip }];
+    no_damage_verifies(&schedule, &Seal { armed: vec![1], reports, ..seal(&schedule, 2, 3) }.sign(chain, &key(3)));
+    let rival = SignedHeader::sign(chain, &key(schedule.duty(1).unwrap().leader), Header { closing: false, ..*tip });
+    no_damage_verifies(&schedule, &Offence::ConflictingHeaders(tip, rival));
+}
+
+#[test]
+fn openings() {
+    let Sample { schedule, segment, .. } = sample();
+    decode_damaged(segment.fragments[0].opening().unwrap(), |opening| {
+        let fragment = Fragment::sign(
+            schedule.chain(),
+            &key(0),
+            &Header::genesis(schedule.chain()),
+            Some((1, opening)),
+            Entries::default(),
+            false,
+        );
+        assert!(fragment.check_contents(&schedule).is_err());
+    });
+}
+
+#[test]
+fn records() {
+    let Segment { fragments, certificates } = sample().segment;
+    let votes = Record::Votes(Votes { wished: 4, armed: vec![2, 3], ..Votes::default() });
+    let log = [Record::Fragment(fragments[0].clone()), Record::Certificate(certificates[0].clone())];
+    for record in log.into_iter().chain([votes, Record::Witnessed(fragments[1].id())]) {
+        decode_damaged(&record, drop);
+    }
+}
+
+#[test]
+fn transactions() {
+    let Sample { schedule, transactions, .. } = sample();
+    let parsed: Vec<_> =
+        damaged(transactions[4].bytes()).filter_map(|bytes| Transaction::parse(bytes.into()).ok()).collect();
+    assert!(parsed.len() > 1_000 && Transaction::check_each(schedule.chain(), &parsed).iter().all(Result::is_err));
+    decode_damaged(&transactions.iter().collect::<Entries>(), |entries| {
+        assert_eq!(entries.transactions().collect::<Vec<_>>().iter().collect::<Entries>(), entries);
+    });
+}
