@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidewater_protocol::{Config, Input, Machine, Message, Node, Now, Output, Status};
 use tidewater_rules::{GatewayId, Offence, PublicKey, Schedule};
 
-use crate::{Deed, Lie, intake::Intake, junk::Junk, leader::Leader, stage::Stage, witness::Witness};
+use crate::{Deed, Lie, intake::Intake, junk::Junk, leader::Leader, stage::Stage, wild, witness::Witness};
 
 pub struct Liar {
     node: Node,
@@ -96,6 +96,7 @@ impl Machine for Liar {
             {
                 continue;
             }
+            wild::echo(&mut self.stage, &output);
             if let Some(output) = self.witness.rewrite(&mut self.stage, output) {
                 self.leader.rewrite(&mut self.stage, output);
             }

@@ -11,6 +11,7 @@ mod junk;
 mod leader;
 mod liar;
 mod stage;
+mod wild;
 mod witness;
 
 use std::sync::Arc;
@@ -41,6 +42,8 @@ pub enum Lie {
     Censor,
     /// Sends malformed, oversized, replayed and wrongly signed messages.
     Junk,
+    /// Also sends correctly signed copies of its messages whose numbers are off or extreme.
+    Wild,
 }
 
 /// Something that the honest node did not sign.

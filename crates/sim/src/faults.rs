@@ -88,7 +88,7 @@ impl World<'_> {
         host.switch_lies();
         host.process.iter_mut().for_each(|process| process.machine.introduce(followers.iter().copied()));
         let id = self.ledger.state.gateway_of(&host.key.public()).map(|gateway| gateway.member.id);
-        let as_witness = matches!(action, Action::Twin | Action::Lie(Lie::Lie));
+        let as_witness = matches!(action, Action::Twin | Action::Lie(Lie::Lie | Lie::Wild));
         let provable = as_witness
             || matches!(action, Action::Lie(Lie::Equivocate | Lie::EquivocateSaved | Lie::CloseEarly | Lie::Fork));
         self.justice.suspects.extend(id.filter(|_| provable));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidewater_liars::Liar;
 use tidewater_protocol::{Config, Input, Machine, Node, Now};
 use tidewater_relay::Relay;
-use tidewater_rules::{Schedule, SecretKey};
+use tidewater_rules::{PublicKey, Schedule, SecretKey};
 
 use crate::{Action, disk::Disk, statements::Statements, world::Happening};
 
@@ -14,6 +14,7 @@ pub const EPOCH_MS: u64 = 1_800_000_000_000;
 
 pub struct Process {
     pub machine: Liar,
+    pub config: Config,
     pub relay: Relay,
     /// When its next timer is set for.
     pub wake_at: u64,
@@ -37,6 +38,8 @@ pub struct Host {
     pub troubles: Vec<Range<u64>>,
     /// What it has signed in all its lives.
     pub statements: Statements,
+    /// The messages that it has got, if it is being taped.
+    pub tape: Option<Vec<(Now, PublicKey, Vec<u8>)>>,
     /// It has been made to lie.
     pub lied: bool,
     /// The host that runs a second process with its key.
@@ -49,7 +52,7 @@ pub struct Host {
 
 impl Host {
     pub fn new(key: SecretKey, gateway: bool, zone: usize, skew_ms: i64, disk: Disk, schedule: Schedule) -> Host {
-        let (process, life, faults, troubles, statements, lied, twin, held_up) = Default::default();
+        let (process, life, faults, troubles, statements, tape, lied, twin, held_up) = Default::default();
         Host {
             key,
             gateway,
@@ -61,6 +64,7 @@ impl Host {
             faults,
             troubles,
             statements,
+            tape,
             lied,
             twin,
             held_up,
@@ -113,7 +117,7 @@ impl Host {
         let relay = Relay::new(tidewater_relay::Config::new(self.key.clone(), seed), self.schedule.clone(), now);
         self.life += 1;
         self.process =
-            Some(Box::new(Process { machine, relay, wake_at: u64::MAX, told_relay_at: 0, told_slashings: 0 }));
+            Some(Box::new(Process { machine, config, relay, wake_at: u64::MAX, told_relay_at: 0, told_slashings: 0 }));
         self.switch_lies();
     }
 }

@@ -33,10 +33,11 @@ pub fn plan(seed: u64) -> Plan {
         let (before, rng) = (intrigue.plan.faults.len(), &mut intrigue.rng);
         let offset = pick(rng, [0, 10, 500, 1_000, 1_700, 1_900, 1_960]) + rng.u64(..40);
         let at_ms = rng.u64(1..8) * SLOT_MS + offset;
-        match rng.u32(..if faults == 0 { 11 } else { 15 }) {
+        match rng.u32(..if faults == 0 { 13 } else { 17 }) {
             0..4 => intrigue.lone_leader(at_ms),
             4..9 => intrigue.collusion(at_ms),
-            9 => intrigue.twin(at_ms),
+            9 => intrigue.alone(at_ms, Twin),
+            11 | 12 => intrigue.alone(at_ms, Action::Lie(Lie::Wild)),
             10 => intrigue.junk(at_ms),
             _ => intrigue.crash(at_ms),
         }
@@ -86,12 +87,13 @@ impl Intrigue {
         }
     }
 
-    fn twin(&mut self, at_ms: u64) {
+    /// One gateway misbehaves in every role, for long enough to meet other faults.
+    fn alone(&mut self, at_ms: u64, action: Action) {
         if self.spare > 0 {
             self.spare -= 1;
             let target = pick(&mut self.rng, [Successors(1), Successors(1), Leader, Witnesses(1), Gateways(1)]);
             let for_ms = pick(&mut self.rng, [2_500, 6_000, 15_000]);
-            self.add(at_ms, target, Twin, for_ms);
+            self.add(at_ms, target, action, for_ms);
         }
     }
 

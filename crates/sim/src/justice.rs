@@ -84,6 +84,7 @@ impl World<'_> {
             (Lie::EquivocateSaved, _) => "equivocate-saved",
             (Lie::Withhold, _) => "withhold",
             (Lie::CloseEarly, _) => "close-early",
+            (Lie::Wild, _) => "wild",
             (Lie::Fork, _) => "fork",
             (Lie::Lie, Some(Signed::Seal(_))) => "false seal",
             (Lie::Lie, _) => "false vote",

@@ -15,12 +15,14 @@ mod plan;
 mod rounds;
 mod scheme;
 mod statements;
+mod tape;
 mod world;
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap, sync::Once};
 
 pub use plan::{Action, Fault, Mix, Plan, Target};
 use rayon::prelude::*;
+pub use tape::{Credulous, Tape};
 pub use tidewater_liars::Lie;
 use tidewater_rules::Hash;
 
@@ -38,7 +40,7 @@ const RARE_PATHS: [&str; 9] = [
 ];
 
 /// The same for a campaign with liars, beside those above.
-const LIARS_PATHS: [&str; 15] = [
+const LIARS_PATHS: [&str; 16] = [
     "dawdle",
     "equivocate",
     "equivocate-saved",
@@ -49,6 +51,7 @@ const LIARS_PATHS: [&str; 15] = [
     "false seal",
     "censor",
     "junk",
+    "wild",
     "twin",
     "equivocator exposed",
     "saved branch beat a longer one",
@@ -77,6 +80,22 @@ pub fn run(plan: &Plan, trace: bool) -> Outcome {
     world::World::new(plan, trace).run()
 }
 
+thread_local! {
+    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// A panic in a node ends a release build at once, and the seed must not be lost with it.
+fn name_seeds_in_panics() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            SEED.get().into_iter().for_each(|seed| eprintln!("seed {seed}: a panic"));
+            usual(panic);
+        }));
+    });
+}
+
 /// The sum of many runs.
 #[derive(Debug, Default)]
 pub struct Campaign {
@@ -89,8 +108,11 @@ pub struct Campaign {
 impl Campaign {
     /// Runs each seed's plan, on all cores.
     pub fn run(seeds: std::ops::Range<u64>, mix: Mix) -> Campaign {
+        name_seeds_in_panics();
         let one = |seed| {
+            SEED.set(Some(seed));
             let Outcome { violations, counts, .. } = run(&Plan::of(seed, mix), false);
+            SEED.set(None);
             Campaign {
                 runs: 1,
                 failures: (!violations.is_empty()).then_some((seed, violations)).into_iter().collect(),

@@ -162,7 +162,7 @@ impl<'a> World<'a> {
         false
     }
 
-    pub fn run(mut self) -> Outcome {
+    pub fn play_faults(&mut self) {
         for host in 0..self.hosts.len() {
             self.hosts[host].start(0, self.rng.u64(..));
             let first = self.rng.u64(..10_000);
@@ -178,9 +178,12 @@ impl<'a> World<'a> {
                 self.at(near + after, Happening::Burst);
             }
         }
-        let healed = self.plan.heal_ms * 1_000;
-        self.run_until(healed, |_| false);
+        self.run_until(self.plan.heal_ms * 1_000, |_| false);
+    }
 
+    pub fn run(mut self) -> Outcome {
+        self.play_faults();
+        let healed = self.plan.heal_ms * 1_000;
         let first = self.oracle.submissions.len();
         let is_saved = |submission: &Submission| matches!(submission.answer, Some(Answer::Saved(..)));
         if !self.run_until(healed + RESUME_WITHIN, |world| world.oracle.submissions[first..].iter().any(is_saved)) {
@@ -241,6 +244,7 @@ impl<'a> World<'a> {
         let Some(process) = &mut host.process else { return };
         match happening {
             Happening::Message(_, _, message) => {
+                host.tape.iter_mut().for_each(|tape| tape.push((now, from, encode(&message))));
                 for checked in check(&host.schedule, &host.key.public(), vec![(from, message)]).into_iter().flatten() {
                     if !host.lied {
                         self.justice.delivered(&self.ledger.schedule, index, self.time, checked.message());

@@ -1,6 +1,7 @@
 //! Particular failures, each on several seeds. A run checks every promise and demands progress afterwards.
 
 mod crashes;
+mod hostile;
 mod liars;
 
 use tidewater_sim::{Outcome, Plan, run};

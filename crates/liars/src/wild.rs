@@ -1,0 +1,132 @@
+//! A gateway that sends ahead of some of its messages a copy whose numbers are off or extreme, and correctly signed.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{Message, Output};
+use tidewater_rules::{ArmVote, Fragment, Header, Position, Report, Segment, SignedHeader, Vote};
+
+use crate::{Lie, stage::Stage};
+
+pub fn echo(stage: &mut Stage, output: &Output) {
+    let Output::Send { to, message, .. } = output else { return };
+    // The messages of a handoff are few, and they are the ones that matter most.
+    let one_in =
+        if matches!(message, Message::Vote(_) | Message::Propose { .. } | Message::Headers(_)) { 10 } else { 2 };
+    if stage.is_on(Lie::Wild) && stage.rng.u32(..one_in) == 0 {
+        let message = twisted(stage, message.clone());
+        stage.send(to.clone(), message);
+        stage.report(Lie::Wild, stage.running, Vec::new());
+    }
+}
+
+/// Leaves half of the numbers alone, so that a message gets past the first check.
+fn twist(stage: &mut Stage, number: &mut u64) {
+    let end = stage.schedule.end_slot();
+    let near = [number.wrapping_add(1), number.wrapping_sub(1), stage.running + stage.rng.u64(..20), end - 1, end];
+    let choices = [near, [0, 1, u64::MAX, u64::MAX - 1, 1 << 63]];
+    if stage.rng.bool() {
+        *number = choices.as_flattened()[stage.rng.usize(..10)];
+    }
+}
+
+fn twist_all<const N: usize>(stage: &mut Stage, numbers: [&mut u64; N]) {
+    numbers.into_iter().for_each(|number| twist(stage, number));
+}
+
+fn twist_short(stage: &mut Stage, number: &mut u32) {
+    let mut wide = u64::from(*number);
+    twist(stage, &mut wide);
+    *number = wide as u32;
+}
+
+fn twist_position(stage: &mut Stage, position: &mut Position) {
+    twist(stage, &mut position.slot);
+    twist_short(stage, &mut position.sequence);
+}
+
+/// A header like `model` in a slot of its own, whether that is running, past or to come.
+fn own_header(stage: &mut Stage, model: &Header) -> SignedHeader {
+    let first = model.slot.saturating_sub(stage.rng.u64(..3));
+    let slot = (first..stage.schedule.end_slot()).find(|slot| stage.leads(*slot)).unwrap_or(first);
+    let mut header = Header { slot, closing: stage.rng.u32(..4) == 0, ..*model };
+    twist_short(stage, &mut header.sequence);
+    twist(stage, &mut header.first_index);
+    SignedHeader::sign(stage.chain(), &stage.key, header)
+}
+
+fn own_fragment(stage: &mut Stage, model: &Arc<Fragment>) -> Arc<Fragment> {
+    let header = own_header(stage, model.header());
+    Fragment::assemble(header, model.opening().cloned(), model.entries().clone()).map_or(model.clone(), Arc::new)
+}
+
+fn twisted(stage: &mut Stage, mut message: Message) -> Message {
+    match &mut message {
+        Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [slot, stream, from, to]),
+        Message::Gap { slot, from, to } => twist_all(stage, [slot, from, to]),
+        Message::Armed { slot } | Message::Restarted { nonce: slot } => twist(stage, slot),
+        Message::Horizon { wished, seen, .. } => twist_all(stage, [wished, seen]),
+        Message::Fetch { after, .. } => twist_position(stage, after),
+        Message::Presence(said) => {
+            said.serial = said.serial.saturating_add(1);
+            let slots = [&mut said.fit_from, &mut said.wish, &mut said.give_up, &mut said.bound, &mut said.unix_ms];
+            twist_all(stage, slots);
+            twist_position(stage, &mut said.held);
+        }
+        Message::Placed { header, first, taken, receipts, .. } => {
+            twist_short(stage, first);
+            twist(stage, taken);
+            if stage.rng.bool() {
+                let mut model = header.header;
+                twist_short(stage, &mut model.count);
+                (*header, *receipts) = (own_header(stage, &model), Vec::new());
+            }
+        }
+        Message::Propose { fragment, origins } => {
+            for origin in origins {
+                for number in [&mut origin.gateway, &mut origin.first, &mut origin.count, &mut origin.collector] {
+                    twist_short(stage, number);
+                }
+                twist(stage, &mut origin.taken);
+            }
+            if stage.rng.u32(..4) == 0 {
+                *fragment = own_fragment(stage, fragment);
+            }
+        }
+        Message::Log(segment) => {
+            let fragments = segment.fragments.iter().take(1).map(|model| own_fragment(stage, model)).collect();
+            *segment = Segment { fragments, certificates: segment.certificates.clone() };
+        }
+        Message::Headers(headers) if stage.rng.u32(..4) == 0 => {
+            headers.iter_mut().for_each(|header| *header = own_header(stage, &header.header));
+        }
+        Message::Vote(vote) => {
+            twist_position(stage, &mut vote.fragment.position);
+            *vote = Vote::sign(stage.chain(), &stage.key, vote.signer, vote.kind, vote.fragment);
+        }
+        Message::Arm(vote) => {
+            twist_all(stage, [&mut vote.slot, &mut vote.previous]);
+            *vote = ArmVote::sign(stage.chain(), &stage.key, vote.signer, vote.slot, vote.previous);
+        }
+        Message::Seal(signed) => {
+            let mut seal = signed.seal.clone();
+            let bounds = [&mut seal.covers_from, &mut seal.restarted_below, &mut seal.late_below];
+            twist_all(stage, bounds);
+            twist(stage, &mut seal.signed_off_below);
+            match stage.rng.u32(..4) {
+                0 => twist(stage, &mut seal.slot),
+                1 => seal.armed = (seal.floor.header.slot..seal.slot).collect(),
+                2 => {
+                    // A chain that nobody holds.
+                    let model = Header { sequence: 0, opening: Some(seal.floor.header.parent), ..*seal.floor.header };
+                    seal.passed_on = vec![Report { ancestors: Vec::new(), tip: own_header(stage, &model) }];
+                    seal.reports = seal.passed_on.clone();
+                }
+                _ => {}
+            }
+            *signed = Arc::new(seal.sign(stage.chain(), &stage.key));
+        }
+        Message::Certified { vote, .. } => *vote = !*vote,
+        _ => {}
+    }
+    message
+}

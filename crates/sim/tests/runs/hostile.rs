@@ -1,0 +1,45 @@
+use fastrand::Rng;
+use rayon::prelude::*;
+use tidewater_liars::damage;
+use tidewater_protocol::Message;
+use tidewater_rules::encode;
+use tidewater_sim::{Action::*, Lie as L, Plan, Tape, Target::*};
+
+use crate::{count, each_seed, short};
+
+/// Each gateway's view of an equivocation, a takeover and a clean handoff.
+fn tapes() -> Vec<Tape> {
+    let plan = Plan { bursts_per_s: 20, heal_ms: 6_200, ..short(1, 8) };
+    let plan = plan.with(3_500, Leader, Lie(L::Equivocate), Some(300));
+    (0..8).into_par_iter().map(|host| Tape::record(&plan, host)).collect()
+}
+
+#[test]
+fn a_gateway_survives_damaged_messages_that_are_correctly_signed() {
+    tapes().par_iter().enumerate().for_each(|(host, tape)| {
+        assert!(tape.replay(|_, _| {}).slot >= 2);
+        let mut decoded = 0;
+        for seed in 0..40 {
+            let rng = &mut Rng::with_seed(seed * 8 + host as u64);
+            let one_in = [3, 30, 300][rng.usize(..3)];
+            tape.replay(|_, bytes| {
+                if rng.u32(..one_in) == 0 {
+                    damage(rng, bytes);
+                    let message = borsh::from_slice::<Message>(bytes);
+                    decoded += u32::from(message.is_ok());
+                    assert!(message.ok().is_none_or(|message| encode(&message) == *bytes));
+                }
+            });
+        }
+        assert!(decoded > 1_000);
+    });
+}
+
+#[test]
+fn two_gateways_that_sign_extreme_numbers_break_nothing() {
+    let plan = |seed| {
+        let plan = short(seed, 10).with(2_100, Witnesses(1), Lie(L::Wild), Some(6_000));
+        plan.with(2_100, Successors(1), Lie(L::Wild), Some(6_000)).with(3_000, Leader, PowerLoss, Some(1_000))
+    };
+    assert!(count(&each_seed(6, plan), "wild") >= 12);
+}
