@@ -103,8 +103,10 @@ impl Accuser {
             return;
         }
         self.watch.forget_before(final_slot.saturating_sub(4));
+        // A small sample may hold only liars, so a gateway turns to another gateway every other time.
         let gateway = ctx.pick(gateways);
-        let Some(peer) = ctx.pick(sample).or(ctx.keys(gateway).pop()) else { return };
+        let peers = Vec::from_iter(ctx.keys(gateway).into_iter().chain(ctx.pick(sample)));
+        let Some(peer) = ctx.pick(&peers) else { return };
         let headers = self.watch.sample(ctx.random());
         if !headers.is_empty() {
             ctx.send_keys(vec![peer], Delivery::Gossip, Message::Headers(headers));
