@@ -123,6 +123,7 @@ impl Verify for SignedHeader {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         require(self.slot > 0, "nobody signs in slot 0")?;
         require(self.opening.is_some() == (self.sequence == 0), "exactly the first fragment of a slot has an opening")?;
+        require(self.first_index.checked_add(self.count.into()).is_some(), "the log indexes overflow")?;
         let leader = schedule.key(schedule.duty(self.slot)?.leader)?;
         batch.push(Purpose::Header, leader, encode(&self.id()), self.signature);
         Ok(())

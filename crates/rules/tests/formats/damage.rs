@@ -156,3 +156,13 @@ fn transactions() {
         assert_eq!(entries.transactions().collect::<Vec<_>>().iter().collect::<Entries>(), entries);
     });
 }
+
+/// A gateway once passed such a promise on to its user, whose index then wrapped round.
+#[test]
+fn a_header_whose_indexes_overflow_is_refused() {
+    let Sample { schedule, segment, .. } = sample();
+    let (leader, header) = (key(schedule.duty(1).unwrap().leader), segment.fragments[1].header().header);
+    let verdict =
+        |first_index| SignedHeader::sign(schedule.chain(), &leader, Header { first_index, ..header }).verify(&schedule);
+    assert!(verdict(u64::MAX - 2).is_ok() && verdict(u64::MAX - 1).is_err());
+}
