@@ -1,4 +1,4 @@
-//! Single and batch checks must give the verdict of an independent ZIP-215 implementation, or nodes could disagree.
+//! Single and batch checks of both implementations must agree on every edge case, or nodes could disagree.
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
@@ -6,7 +6,10 @@ use curve25519_dalek::{
 };
 use ed25519_zebra::{SigningKey, VerificationKey};
 use sha2::{Digest, Sha512};
-use tidewater_rules::{Batch, ChainId, Hash, PublicKey, Purpose, SecretKey, Signature};
+use tidewater_rules::{
+    Batch, ChainId, Hash, PublicKey, Purpose, Scheme, SecretKey, Signature,
+    ed25519::{Commonware, Zebra},
+};
 
 const CHAIN: Hash = Hash([9; 32]);
 const MESSAGE: &[u8] = b"an edge case";
@@ -22,10 +25,17 @@ fn join(r: [u8; 32], s: [u8; 32]) -> Signature {
     Signature([r, s].as_flattened().try_into().unwrap())
 }
 
-/// Checks it alone and among good signatures, on both sides of each size at which the method changes.
+/// What ed25519-zebra says when it is called directly, which both schemes must say too.
 fn verdict(key: PublicKey, signature: Signature) -> bool {
     let reference = VerificationKey::try_from(key.0).and_then(|key| key.verify(&signature.0.into(), &signed_bytes()));
-    let (chain, expected) = (ChainId::new(CHAIN), reference.is_ok());
+    for scheme in [&Commonware as &'static dyn Scheme, &Zebra] {
+        agrees(ChainId::new(CHAIN).with_scheme(scheme), key, signature, reference.is_ok());
+    }
+    reference.is_ok()
+}
+
+/// Checks it alone and among good signatures, on both sides of each size at which the method changes.
+fn agrees(chain: ChainId, key: PublicKey, signature: Signature, expected: bool) {
     assert_eq!(key.verify(Purpose::Transaction, &chain, MESSAGE, &signature), expected, "{key} {signature}");
     let honest = SecretKey::from_seed([1; 32]);
     let good = honest.sign(Purpose::Transaction, &chain, MESSAGE);
@@ -37,7 +47,6 @@ fn verdict(key: PublicKey, signature: Signature) -> bool {
         assert_eq!(batch.verify(&chain).is_ok(), expected, "{key} {signature} among {size}");
         assert_eq!(chain.failures(&batch.0), Vec::from_iter((!expected).then_some(size / 2)));
     }
-    expected
 }
 
 /// The eight points of small order, and their six other encodings.
