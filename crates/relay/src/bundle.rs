@@ -99,7 +99,7 @@ impl Bundle {
             parts[DATA_SHARDS - 1] = last.into();
             parts.push(parity(size, parts.iter()).into());
         }
-        manifest.leaves = parts.iter().map(|part| Hash::of(part)).collect();
+        manifest.leaves = parts.iter().map(|part| leaf(part)).collect();
         let id = manifest.id();
         manifest.signature = key.sign(Purpose::Relay, chain, &id.0);
         let shards = parts.iter().zip(0..).map(|(part, index)| Some(Shard::new(&manifest, index, part))).collect();
@@ -136,7 +136,7 @@ impl Bundle {
         let at = usize::from(index);
         if self.shards.get(at)?.is_none() && self.needs() == 0 && !self.inconsistent {
             let data = self.rebuild();
-            self.inconsistent = Hash::of(&data) != self.manifest.leaves[at];
+            self.inconsistent = leaf(&data) != self.manifest.leaves[at];
             self.shards[at] = (!self.inconsistent).then(|| Shard::new(&self.manifest, index, &data));
         }
         self.shards[at].as_ref().map(|shard| shard.message.clone())
@@ -165,4 +165,9 @@ fn parity<'a>(size: usize, parts: impl Iterator<Item = &'a Bytes>) -> Vec<u8> {
         sum.iter_mut().zip(&part[..]).for_each(|(sum, byte)| *sum ^= byte);
     }
     sum
+}
+
+/// The hash of a shard. Every node hashes the whole stream for this, and BLAKE3 is four times as fast as SHA-256 there.
+pub fn leaf(shard: &[u8]) -> Hash {
+    Hash(blake3::hash(shard).into())
 }

@@ -81,7 +81,7 @@ impl Relay {
         };
         if (group.is_some() && (from != leader || manifest.is_whole()))
             || !(vouched || leader.verify(Purpose::Relay, self.schedule.chain(), &id.0, &manifest.signature))
-            || Hash::of(&data) != manifest.leaves[usize::from(index)]
+            || crate::bundle::leaf(&data) != manifest.leaves[usize::from(index)]
         {
             return Err(Junk);
         }
