@@ -111,7 +111,9 @@ impl<T: Turns> Pump<T> {
 
     fn leave(&self, waiting: &mut Waiting<T::Input>, due: u64) {
         waiting.taken = false;
-        if waiting.alarm.replace(due) != Some(due) {
+        // Most deadlines only recede. An early turn now and then costs less than moving the timer after each input.
+        if waiting.alarm.is_none_or(|alarm| due < alarm) {
+            waiting.alarm = Some(due);
             // A time of zero would switch the timer off.
             let wait = Duration::from_micros(due.saturating_sub(self.clocks.micros()).clamp(1, MAX_SLEEP_MICROS));
             let it_value = Timespec { tv_sec: wait.as_secs() as _, tv_nsec: wait.subsec_nanos() as _ };

@@ -133,7 +133,8 @@ impl Machine for Node {
     }
 
     fn deadline(&self) -> u64 {
-        let own = self.gateway.as_ref().map_or(self.base.ctx.now + FOLLOWER_TICK, Gateway::deadline);
+        let own =
+            self.gateway.as_ref().map_or(self.base.ctx.now + FOLLOWER_TICK, |gateway| gateway.deadline(&self.base));
         own.min(self.base.repair.deadline()).max(self.base.ctx.now + 1)
     }
 

@@ -38,12 +38,13 @@ use self::{
 use crate::{
     Config, Delivery, Event, Input, Message, Output, Status, Ticket,
     chain::{Chain, Change},
-    context::{Context, Every, MS},
+    context::{Context, MS},
     node::{BEHIND, Base},
 };
 
-/// The timers that need no precision run this often.
+/// The timers that need no precision run this often during a handoff, and otherwise.
 const TICK: u64 = 10 * MS;
+const CALM_TICK: u64 = 60 * MS;
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
 
@@ -76,7 +77,7 @@ pub(crate) struct Gateway {
     backlog_bytes: u64,
     draining_since: Option<u64>,
     hears_quorum: bool,
-    tick: Every,
+    ticked_at: u64,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
     pub stirred: bool,
 }
@@ -105,7 +106,7 @@ impl Gateway {
             backlog_bytes: 0,
             draining_since: None,
             hears_quorum: false,
-            tick: Every::default(),
+            ticked_at: 0,
             stirred: false,
         };
         gateway.follow_schedule(ctx, chain);
@@ -358,8 +359,9 @@ impl Gateway {
 
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
-        let ticked = self.tick.due(base.ctx.now, TICK);
+        let ticked = base.ctx.now >= self.next_tick(base);
         if ticked {
+            self.ticked_at = base.ctx.now;
             self.rejoin(base);
             self.intake.forget_before(base.chain.running());
             let epoch = base.ctx.schedule.epoch(base.chain.running());
@@ -402,9 +404,26 @@ impl Gateway {
         }
     }
 
-    pub fn deadline(&self) -> u64 {
+    fn next_tick(&self, base: &Base) -> u64 {
+        let calm_until = self.voter().and_then(|_| self.pacemaker.calm_until(base, &self.roster));
+        calm_until.unwrap_or(0).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)
+    }
+
+    pub fn deadline(&self, base: &Base) -> u64 {
         let leader = self.leader.as_ref().map_or(u64::MAX, Leader::deadline);
-        self.tick.next(TICK).min(leader).min(self.outbox.deadline())
+        self.next_tick(base).min(leader).min(self.outbox.deadline())
+    }
+
+    /// The last slot in which, as far as it has heard, any gateway can have signed.
+    fn highest_wish(&self) -> Slot {
+        match &self.standing {
+            Standing::Voting(voter) => {
+                self.roster.audience.iter().map(|id| self.roster.highest_wish(*id)).fold(voter.votes.wished, Slot::max)
+            }
+            Standing::Rejoining { rejoin, votes, .. } => {
+                rejoin.highest_wish().max(votes.as_ref().map_or(0, |votes| votes.wished))
+            }
+        }
     }
 
     pub fn describe(&self, base: &Base, status: &mut Status) {
@@ -413,7 +432,12 @@ impl Gateway {
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         status.pending = self.outbox.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
-        status.waiting_for = self.candidate.waiting_for.clone();
+        let short = (self.voter().is_none() || !self.hears_quorum) && ctx.since(base.chain.progress_at) > BEHIND;
+        status.waiting_for = self.candidate.waiting_for.clone().or_else(|| {
+            short.then(|| {
+                format!("a quorum of gateways with their disks, to speak for slot {}", self.highest_wish().max(running))
+            })
+        });
         let can_do_without = |slot: Slot| {
             let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {
                 return true;

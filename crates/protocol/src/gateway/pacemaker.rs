@@ -68,6 +68,22 @@ impl Pacemaker {
         PATIENCE << self.backoff
     }
 
+    /// When it next needs to look at anything, or `None` while a handoff is under way. News of wishes comes on top.
+    pub fn calm_until(&self, Base { ctx, chain, .. }: &Base, roster: &Roster) -> Option<u64> {
+        let running = chain.running();
+        let quiet =
+            !self.failed && self.round_since.is_none() && self.said.wish <= running && !chain.best.header.closing;
+        let end_ms = ctx.schedule.genesis().slot_start_ms(running + 1);
+        let left_ms = end_ms
+            .checked_sub(roster.clock_ms(ctx) + ARMING_LEAD_MS + 1)
+            .filter(|_| quiet && running == self.running)?;
+        Some(
+            (ctx.now + (left_ms + 1) * MS)
+                .min(chain.progress_at + self.patience())
+                .min(self.speak.next(PRESENCE_EVERY)),
+        )
+    }
+
     pub fn poll(&mut self, base: &mut Base, roster: &mut Roster, voter: &mut Voter, health: Health) {
         let running = base.chain.running();
         if running != self.running {

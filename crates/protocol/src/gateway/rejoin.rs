@@ -41,6 +41,10 @@ impl Rejoin {
         self.answers.values().filter(|(_, seen)| *seen > wished).count() > LIARS
     }
 
+    pub fn highest_wish(&self) -> Slot {
+        self.answers.values().map(|(wished, seen)| *wished.max(seen)).max().unwrap_or(0)
+    }
+
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, audience: &[GatewayId], running: Slot) -> Option<Slot> {
         let horizon = self.horizon(ctx, running);
