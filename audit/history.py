@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cache
 from itertools import pairwise
 from math import inf
 
@@ -82,6 +83,7 @@ class History:
         self.faults = record[r.Fault]
         self.liars = {node for fault in self.faults if fault.action in LIES for node in fault.nodes}
         self.forks = dict(self._forks())
+        self.forked_by = cache(self._forked_by)
 
     def _forks(self) -> Iterator[tuple[int, tuple[Header, Header]]]:
         """For each slot with conflicting headers, the lowest such pair."""
@@ -95,10 +97,16 @@ class History:
     def leader(self, slot: int) -> str:
         return self.chain.name(self.chain.duty(slot).leader)
 
-    def forked_by(self, header: Header) -> bool:
-        """Whether its leader signed against this fragment or an ancestor in its slot."""
+    def _forked_by(self, header: Header) -> bool:
+        """Whether its leader signed another fragment for the position of this one, which lost."""
         pair = self.forks.get(header.slot)
-        return pair is not None and pair[0].sequence <= header.sequence
+        if pair is None or pair[0].sequence > header.sequence:
+            return False
+        if sum(other[:2] == header[:2] for other in self.headers.values()) > 1:
+            return True
+        after = next((other for other, _ in self.log if other[:2] >= header[:2]), None)
+        # Pages leave out empty fragments, so the rival may be one that nobody showed.
+        return after is not None and (after.slot == header.slot or after.parent not in self.headers)
 
     def holder(self, place: int) -> Header | None:
         """The settled fragment that has this index."""

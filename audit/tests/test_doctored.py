@@ -40,6 +40,11 @@ def a_later_lie_does_not_excuse_an_earlier_loss(story: Story) -> None:
     story.change(r.Promised, 8, id="00" * 32)
 
 
+@breaks("saved_settles")
+def a_shorter_rival_does_not_excuse_a_loss(story: Story) -> None:
+    story.sign(3, 2, [story.send(7.9, "socket/1")], parent=story.loser.hash, first_index=11)
+
+
 @breaks("one_log")
 def a_reader_has_another_settled_log(story: Story) -> None:
     story.events.append(r.Read("follower", f.SETTLED, [story.loser.hash]))
