@@ -11,6 +11,8 @@ import type { Entry } from "./verifier.js";
 const POLL_MS = 1000;
 const AUDIT_MS = 1000;
 const RETRY_MS = 200;
+/** A node that shows no more of the final log for this long loses its turn, since it could be hiding a rewind. */
+const FINALITY_MS = 5000;
 /** With this many fragments delivered and not final, reading waits for finality. */
 const MAX_TRAIL = 65_536;
 
@@ -48,6 +50,7 @@ export class Reader {
   }
 
   async *updates({ signal = new AbortController().signal, onError }: SubscribeOptions): AsyncGenerator<Update, void> {
+    let progress = { final: this.from, at: performance.now() };
     while (!signal.aborted) {
       const url = this.nodes.first;
       const began = performance.now();
@@ -57,6 +60,10 @@ export class Reader {
           if (!signal.aborted) onError?.(error as NoAnswerError);
         });
       if (update) {
+        const final = update.kind === "entries" ? update.final : progress.final;
+        const stuck = final === progress.final && began - progress.at > FINALITY_MS;
+        if (stuck) this.nodes.demote(url);
+        if (stuck || final > progress.final) progress = { final, at: began };
         yield update;
         continue;
       }

@@ -126,6 +126,25 @@ test("a node that splices two branches is found out by the final log", async (co
   assert.deepEqual(copy.rewinds, [1]);
 });
 
+test("a node that keeps delivering and hides finality loses its turn", async (context) => {
+  const branch = new Branch("ab");
+  branch.final = 2;
+  const endless = ({ index }: { index: number }) => (branch.grow("c"), branch.page(index, "saved"));
+  const hider = await serve(context, {
+    ...reads(() => branch),
+    tw_read: endless,
+    tw_lengths: () => ({ saved: 2, final: 0, settled: 0 }),
+  });
+  const copy = follow(context, [
+    hider,
+    await serve(
+      context,
+      reads(() => branch),
+    ),
+  ]);
+  await until("the final length", () => copy.final === 2, 15_000);
+});
+
 test("the final level waits for finality", async (context) => {
   const branch = new Branch("a.bc");
   branch.final = 2;
