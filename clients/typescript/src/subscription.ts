@@ -62,15 +62,21 @@ export class Reader {
       if (update) {
         const final = update.kind === "entries" ? update.final : progress.final;
         const stuck = final === progress.final && began - progress.at > FINALITY_MS;
-        if (stuck) this.nodes.demote(url);
+        if (stuck) this.#leave(url);
         if (stuck || final > progress.final) progress = { final, at: began };
         yield update;
         continue;
       }
       // A node with nothing new may be withholding it, so the next one gets a turn.
-      this.nodes.demote(url);
+      this.#leave(url);
       await sleep(Math.max(0, began + RETRY_MS - performance.now()), signal).catch(() => undefined);
     }
+  }
+
+  /** The next node is audited at once, or the timer might only ever fall due on one that hides finality. */
+  #leave(url: string) {
+    this.nodes.demote(url);
+    this.#auditAt = 0;
   }
 
   async #step(peer: Peer): Promise<Update | undefined> {
@@ -93,8 +99,7 @@ export class Reader {
     const headers = page.fragments.map(({ fragment }) => fragment.header);
     const final = reaches(levelOf(page.backing), "final");
     if (headers[0] && !(await this.#trail.continues(peer, headers[0], final))) {
-      // Only the final log can say which of the two branches has lost.
-      this.#auditAt = 0;
+      // Only the final log can say which of the two branches has lost, and the next step's audit asks it.
       throw new NodeError("its log is on another branch", "other_branch", RETRY_MS);
     }
     this.#trail.extend(headers, final);
