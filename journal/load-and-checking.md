@@ -55,6 +55,11 @@ age of the first missing entry has the same distribution as the entries' lags: a
 and a stall of length L gives 0 to L evenly in both. It gives 20,000 samples in 40 s, enough for a p99 and not for a
 maximum.
 
+500 followers did not fit on the busy machine. In a run with 30, each took 0.065 of a core at 2,000 tx/s and 20% loss, so
+500 need about 32 cores before the gateways get any. At equal priority the gateways were starved into takeovers before
+the traffic began. The lab now lowers the priority of followers that outnumber the cores. In the one run with that, the
+followers were starved instead and never all became ready, so it moves the shortage and does not cure it.
+
 ## One design for one machine and for a thousand
 
 Records are too large to collect, and hosts have no channel for orders. So everything that hosts must agree on is

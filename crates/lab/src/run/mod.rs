@@ -7,7 +7,7 @@ use std::{
     path::Path,
     pin::pin,
     sync::{Arc, Mutex, atomic::Ordering, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -35,7 +35,8 @@ use crate::{
 
 /// How much later than planned a run may start, with its transactions' expiry still far enough ahead.
 const MAX_DELAY_MS: u64 = 30_000;
-const READY_MS: u64 = 120_000;
+const GATEWAYS_READY: Duration = Duration::from_secs(120);
+const FOLLOWERS_READY: Duration = Duration::from_secs(45);
 /// With many hosts, the genesis lies this long before the start, which all of them know.
 const GENESIS_LEAD_MS: u64 = 20_000;
 const PROGRESS_US: u64 = 2_000_000;
@@ -137,7 +138,7 @@ impl Run {
 
     /// Sets the clock so that measured time starts with a slot, soon after every node is ready.
     fn start_when_ready(&mut self, mut planned_ms: u64) -> Result<()> {
-        self.until_ready(unix_ms() + READY_MS)?;
+        self.until_ready()?;
         if unix_ms() > planned_ms + MAX_DELAY_MS {
             eprintln!("signing again, since the start was slow");
             let lanes: Vec<_> = std::mem::take(&mut self.traffic).iter().map(|lane| lane.offers.clone()).collect();
@@ -152,18 +153,25 @@ impl Run {
         Ok(())
     }
 
-    fn until_ready(&self, deadline_ms: u64) -> Result<()> {
+    /// Followers that are not ready in time are the run's to show, as lag. Gateways make it fail.
+    fn until_ready(&self) -> Result<()> {
+        let started = Instant::now();
         for node in self.layout.readers().filter(|node| !node.spare) {
-            loop {
+            while node.role == Role::Gateway || started.elapsed() < FOLLOWERS_READY {
                 let status = self.chain.runtime.block_on(node.rpc.status());
                 if let Some(trouble) = self.keepers.errors().into_iter().chain(self.keepers.deaths()).next() {
                     bail!("the cluster did not start: {trouble}");
                 }
-                let state = || status.as_ref().map(|status| (status.slot, status.gateways_alive, &status.waiting_for));
-                ensure!(unix_ms() < deadline_ms, "{} is not ready in time: {:?}", node.name, state());
-                if status.is_ok_and(|status| status.ready && status.slot > 0) {
+                if status.as_ref().is_ok_and(|status| status.ready && status.slot > 0) {
                     break;
                 }
+                let state = status.map_or_else(|error| Some(error.to_string()), |status| status.waiting_for);
+                ensure!(
+                    started.elapsed() < GATEWAYS_READY,
+                    "{} is not ready: {}",
+                    node.name,
+                    state.as_deref().unwrap_or("see its log")
+                );
                 std::thread::sleep(Duration::from_millis(50));
             }
         }
