@@ -20,9 +20,6 @@ use crate::{
 /// An idle leader signs an empty fragment this often, and any leader shows and relays what is saved this often.
 const BEAT: u64 = 25 * MS;
 const CHECKPOINT_EVERY: u64 = 500 * MS;
-/// Fragments are cut this many times in the time that one takes to be saved, so cutting adds a fixed share to the wait.
-const CUTS_PER_SAVE: u64 = 5;
-const CUT_PERIODS: std::ops::RangeInclusive<u64> = 400..=BEAT;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNSAVED_BYTES: usize = 6 << 20;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
@@ -31,6 +28,12 @@ const MAX_UNFINAL_BYTES: usize = 192 << 20;
 const SUCCESSOR_LEAD_MS: u64 = 120;
 /// How much of the log before a takeover is sent on, since the failed leader may not have relayed it.
 const TAIL_BYTES: usize = 512 * 1024;
+
+/// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
+/// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance.
+fn cut_period(save_time: u64) -> u64 {
+    (save_time / 5).max((save_time / 2).min(3 * MS)).clamp(400, BEAT)
+}
 
 struct Unsaved {
     fragment: Arc<Fragment>,
@@ -134,7 +137,7 @@ impl Leader {
             left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let busy = takes_more && intake.has_any(self.slot);
-        let period = (self.save_time / CUTS_PER_SAVE).clamp(*CUT_PERIODS.start(), *CUT_PERIODS.end());
+        let period = cut_period(self.save_time);
         if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
             self.next_cut = self.cut_at + if busy { period } else { BEAT };
             return;
