@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Where a fragment is saved this fast, a further leg costs less than the messages that it saves.
-const NEARBY: u64 = u64::MAX;
+const NEARBY: u64 = 4 * MS;
 /// A witness whose receipts trail the others' by this long is not made a collector.
 const TRAILING: u64 = 40 * MS;
 const MAX_PENDING: usize = 256;
