@@ -32,7 +32,7 @@ const ATTEMPT: u64 = 125 * MS;
 const MAX_BACKOFF: u32 = 5;
 /// A slot may start this many slots early, after a clean handoff and after a failure. Its leader then keeps the log for
 /// that much longer, and a transaction must expire later than that to be ordered.
-const EARLY_SLOTS: [Slot; 2] = [6, 16];
+pub(super) const EARLY_SLOTS: [Slot; 2] = [6, 16];
 
 #[derive(Default)]
 pub(super) struct Pacemaker {

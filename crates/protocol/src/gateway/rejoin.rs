@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{GatewayId, Slot};
 
+use super::pacemaker::EARLY_SLOTS;
 use crate::{
     Delivery, Message,
     context::{Context, Every, MS},
@@ -47,7 +48,7 @@ impl Rejoin {
 
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, audience: &[GatewayId], running: Slot) -> Option<Slot> {
-        let horizon = self.horizon(ctx, running);
+        let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= self.credible(ctx).max(running));
         if self.ask.due(ctx.now, 100 * MS) {
             // An answer that cannot be used may be out of date, so all are asked again now and then.
             let again = horizon.is_none() && ctx.random().is_multiple_of(8);
@@ -57,6 +58,16 @@ impl Rejoin {
         let (horizon, rank) = horizon?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
         (waited || rank > LIARS).then_some(horizon)
+    }
+
+    /// The highest wish that an honest peer can have made: by the clock, or on the word of more peers than can lie.
+    ///
+    /// A higher horizon would be safe, but a liar could name one that keeps this gateway out to the end of the schedule.
+    fn credible(&self, ctx: &Context) -> Slot {
+        let mut wishes: Vec<Slot> = self.answers.values().map(|(wished, _)| *wished).collect();
+        wishes.sort_unstable();
+        let by_the_clock = ctx.schedule.genesis().slot_at(ctx.unix_ms) + 1 + EARLY_SLOTS[1];
+        wishes.into_iter().nth_back(LIARS).unwrap_or(0).max(by_the_clock)
     }
 
     /// The horizon, and the rank among the answers of the one that gave it.

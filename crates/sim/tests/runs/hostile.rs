@@ -43,3 +43,13 @@ fn two_gateways_that_sign_extreme_numbers_break_nothing() {
     };
     assert!(count(&each_seed(6, plan), "wild") >= 12);
 }
+
+/// With few peers to outvote them, the liars once kept the restarted gateways out until the end of the schedule.
+#[test]
+fn liars_cannot_talk_restarted_gateways_out_of_voting() {
+    let plan = |seed| {
+        let plan = short(seed, 8).with(2_100, Witnesses(2), Lie(L::Wild), Some(6_000));
+        plan.with(3_000, Gateways(5), PowerLoss, Some(500)).with(3_000, Gateways(2), Pause, Some(2_000))
+    };
+    assert!(count(&each_seed(24, plan), "takeover") >= 24);
+}
