@@ -96,8 +96,8 @@ impl Machine for Liar {
             {
                 continue;
             }
-            wild::echo(&mut self.stage, &output);
-            if let Some(output) = self.witness.rewrite(&mut self.stage, output) {
+            let output = wild::rewrite(&mut self.stage, output);
+            if let Some(output) = output.and_then(|output| self.witness.rewrite(&mut self.stage, output)) {
                 self.leader.rewrite(&mut self.stage, output);
             }
         }

@@ -1,4 +1,4 @@
-//! A gateway that sends ahead of some of its messages a copy whose numbers are off or extreme, and correctly signed.
+//! A gateway that sends, beside or instead of some of its messages, a copy whose numbers are off or extreme, and correctly signed.
 
 use std::sync::Arc;
 
@@ -7,8 +7,9 @@ use tidewater_rules::{ArmVote, Fragment, Header, Position, Report, Segment, Sign
 
 use crate::{Lie, stage::Stage};
 
-pub fn echo(stage: &mut Stage, output: &Output) {
-    let Output::Send { to, message, .. } = output else { return };
+/// Gives the honest output back, unless the copy has taken its place.
+pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
+    let Output::Send { to, message, .. } = &output else { return Some(output) };
     // The messages of a handoff are few, and they are the ones that matter most.
     let one_in =
         if matches!(message, Message::Vote(_) | Message::Propose { .. } | Message::Headers(_)) { 10 } else { 2 };
@@ -16,7 +17,9 @@ pub fn echo(stage: &mut Stage, output: &Output) {
         let message = twisted(stage, message.clone());
         stage.send(to.clone(), message);
         stage.report(Lie::Wild, stage.running, Vec::new());
+        return stage.rng.bool().then_some(output);
     }
+    Some(output)
 }
 
 /// Leaves half of the numbers alone, so that a message gets past the first check.
@@ -64,6 +67,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [slot, stream, from, to]),
         Message::Gap { slot, from, to } => twist_all(stage, [slot, from, to]),
         Message::Armed { slot } | Message::Restarted { nonce: slot } => twist(stage, slot),
+        Message::Horizon { wished, .. } if stage.rng.bool() => *wished = stage.schedule.end_slot() - 1,
         Message::Horizon { wished, seen, .. } => twist_all(stage, [wished, seen]),
         Message::Fetch { after, .. } => twist_position(stage, after),
         Message::Presence(said) => {

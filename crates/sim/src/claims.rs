@@ -2,11 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tidewater_inbox::{Claim, Outcome, Rejection, Request};
+use tidewater_inbox::{Claim, Outcome, Rejection, Request, Slashing};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Backing, Certificate, Hash, Promise, SignedHeader, Slot, merkle::Tree};
+use tidewater_rules::{Backing, Certificate, Hash, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree};
 
 use crate::world::World;
+
+/// A lie about a slot to come opens its claim window only then. A run waits this many slots beyond its faults for that.
+const WAIT_SLOTS: Slot = 8;
 
 #[derive(Default)]
 pub struct Claims {
@@ -76,9 +79,10 @@ impl World<'_> {
 
     /// Whether a user still waits to learn of a loss, or to be paid.
     pub fn is_owed(&self) -> bool {
-        let settled = self.ledger.state.block().map_or(0, |block| block.tip.position.slot);
-        self.ledger.state.slashings().any(|slashing| slashing.slot >= settled)
-            || self.ledger.state.claims().any(|claim| claim.paid.is_none())
+        let (state, last_slot) = (&self.ledger.state, self.plan.heal_ms / SLOT_MS + WAIT_SLOTS);
+        let settled = state.block().map_or(0, |block| block.tip.position.slot);
+        let is_open = |s: &Slashing| s.slot >= settled || (!s.closed && s.saved_claims + s.signed_claims > 0);
+        state.slashings().any(|slashing| slashing.slot <= last_slot && is_open(slashing))
     }
 
     /// Users have no money but what claims have paid them.
@@ -87,7 +91,8 @@ impl World<'_> {
         let paid: Vec<u64> = state.claims().filter_map(|claim| claim.paid).filter(|amount| *amount > 0).collect();
         let balances: u64 = self.users.iter().map(|user| state.balance(&user.public())).sum();
         let (accepted, saved) = (self.claims.accepted.len(), state.claims().filter(|claim| claim.saved).count());
-        if paid.len() != accepted || paid.iter().sum::<u64>() != balances {
+        let open = state.slashings().filter(|slashing| !slashing.closed).map(|s| s.saved_claims + s.signed_claims);
+        if paid.len() + open.sum::<u64>() as usize != accepted || paid.iter().sum::<u64>() != balances {
             self.oracle.violation(format!("{accepted} claims were accepted, {paid:?} paid and {balances} received"));
         }
         self.oracle.add("claim paid", paid.len() as u64);
