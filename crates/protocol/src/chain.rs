@@ -15,6 +15,8 @@ use crate::{Event, context::Context};
 
 /// Fragments outside the log may take this much memory; beyond it, those that are not in the journal are dropped.
 const MAX_LOOSE_BYTES: usize = 384 << 20;
+/// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
+const MAX_LOOSE_FRAGMENTS: usize = 32_768;
 /// Certificates kept for fragments that have not arrived.
 const MAX_WAITING_CERTIFICATES: usize = 1_024;
 
@@ -168,7 +170,7 @@ impl Chain {
         if id.position <= self.root.position || self.links.contains_key(&id.hash) {
             return;
         }
-        if self.bytes - self.log_bytes > MAX_LOOSE_BYTES {
+        if self.bytes - self.log_bytes > MAX_LOOSE_BYTES || self.links.len() - self.log.len() >= MAX_LOOSE_FRAGMENTS {
             self.rebuild(|link| link.stored);
         }
         self.bytes += fragment.size();

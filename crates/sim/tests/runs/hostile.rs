@@ -1,8 +1,8 @@
 use fastrand::Rng;
 use rayon::prelude::*;
 use tidewater_liars::damage;
-use tidewater_protocol::Message;
-use tidewater_rules::encode;
+use tidewater_protocol::{Input, Machine, Message, Node, Now, Output, check};
+use tidewater_rules::{Entries, Fragment, Header, Position, Recovered, Segment, encode};
 use tidewater_sim::{Action::*, Lie as L, Plan, Tape, Target::*};
 
 use crate::{count, each_seed, short};
@@ -52,4 +52,25 @@ fn liars_cannot_talk_restarted_gateways_out_of_voting() {
         plan.with(3_000, Gateways(5), PowerLoss, Some(500)).with(3_000, Gateways(2), Pause, Some(2_000))
     };
     assert!(count(&each_seed(24, plan), "takeover") >= 24);
+}
+
+#[test]
+fn a_flood_of_empty_fragments_for_a_slot_to_come_is_not_kept() {
+    let Tape { config, schedule, .. } = Tape::record(&Plan { heal_ms: 0, ..short(1, 8) }, 0);
+    let (chain, now, liar) = (schedule.chain(), Now { micros: 0, unix_ms: 0 }, schedule.key(1).unwrap());
+    let mut node = Node::new(config.clone(), schedule.clone(), Recovered::empty(chain), now);
+    let mut is_answered = |message| {
+        let checked = check(&schedule, &config.key.public(), vec![(liar, message)]).remove(0).unwrap();
+        node.handle(now, Input::Message(checked));
+        node.poll(now).iter().any(|output| matches!(output, Output::Send { message: Message::Log(_), .. }))
+    };
+    let mut hashes = Vec::new();
+    for sequence in (0..40_000).map(|n| 3 * n) {
+        let parent = Header { slot: 100, sequence, closing: false, ..Header::genesis(chain) };
+        let fragment = Fragment::sign(chain, &config.key, &parent, None, Entries::default(), false);
+        hashes.push(fragment.id().hash);
+        is_answered(Message::Log(Segment { fragments: vec![fragment.into()], certificates: Vec::new() }));
+    }
+    let fetch = |tip: Option<&_>| Message::Fetch { after: Position::default(), tip: tip.copied() };
+    assert!(!is_answered(fetch(hashes.first())) && is_answered(fetch(hashes.last())));
 }
