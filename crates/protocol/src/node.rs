@@ -13,7 +13,7 @@ use crate::{
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
 pub(crate) const BEHIND: u64 = 1_000 * MS;
-const FOLLOWER_TICK: u64 = 50 * MS;
+const FOLLOWER_TICK: u64 = 100 * MS;
 const MAX_SAMPLE: usize = 32;
 
 /// The state that followers and gateways have in common.

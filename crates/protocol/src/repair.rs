@@ -16,7 +16,7 @@ pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
 const RELAY_WAIT: u64 = 70 * MS;
 /// After this much silence a node asks around, in case the relay has passed it by.
-const SILENCE: u64 = 150 * MS;
+const SILENCE: u64 = 200 * MS;
 /// Fragments overtake each other, so a gap is given a moment to close.
 const GAP_WAIT: u64 = 4 * MS;
 const RETRY: u64 = 40 * MS;

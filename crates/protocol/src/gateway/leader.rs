@@ -17,8 +17,11 @@ use crate::{
     repair::segment,
 };
 
-/// An idle leader signs an empty fragment this often, and any leader shows and relays what is saved this often.
+/// An idle leader signs an empty fragment this often, and any leader shows what is saved this often.
 const BEAT: u64 = 25 * MS;
+/// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
+const PUBLISH_EVERY: u64 = 90 * MS;
+const PUBLISH_BYTES: usize = 256 * 1024;
 const CHECKPOINT_EVERY: u64 = 500 * MS;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNSAVED_BYTES: usize = 6 << 20;
@@ -61,6 +64,7 @@ pub(super) struct Leader {
     shown: Position,
     beat: Every,
     checkpoint: Every,
+    publish: Every,
 }
 
 impl Leader {
@@ -99,6 +103,7 @@ impl Leader {
             published_checkpoint: Position::default(),
             shown: parent.position(),
             beat: Every::default(),
+            publish: Every::default(),
             checkpoint,
         }
     }
@@ -206,14 +211,22 @@ impl Leader {
     /// Shows the gateways the last saved fragment and relays the log up to it: every beat, or now if `last_time`.
     pub fn show(&mut self, ctx: &mut Context, chain: &Chain, audience: &[GatewayId], last_time: bool) {
         let held = &chain.held;
-        if held.position() <= self.shown || !(last_time || held.header.closing || self.beat.due(ctx.now, BEAT)) {
+        let is_new = held.position() > self.shown;
+        if !(last_time || (is_new && (held.header.closing || self.beat.due(ctx.now, BEAT)))) {
             return;
         }
         self.shown = held.position();
+        let vote =
+            held.header.slot == self.slot && !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
         if held.header.slot == self.slot {
-            let vote = !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
             ctx.send(audience.iter().copied(), delivery, Message::Certified { certificate: held.clone(), vote });
+        }
+        // Voters need the log at once, and so do the successor and its witnesses.
+        let unpublished: usize = chain.log_after(self.published).map(|fragment| fragment.size()).sum();
+        let pressing = last_time || vote || self.successor.is_some() || unpublished >= PUBLISH_BYTES;
+        if !self.publish.due(ctx.now, if pressing { 0 } else { PUBLISH_EVERY }) {
+            return;
         }
         loop {
             let mut segment =
