@@ -1,0 +1,43 @@
+# A second checker
+
+## The problem
+
+The lab's checker uses the nodes' own crates to decode and verify. A mistake in a shared rule would pass both. The audit
+was therefore written in Python from the documents and vectors, without opening the Rust source. The formats page was
+enough: the verifier passed the vectors, and the first full run was clean, with no change to that page.
+
+## Choices
+
+**Verify on arrival, or afterwards.** Keeping every answer whole would allow a second look at the evidence, but a dozen
+readers each hold the entire log, and claims must be made inside a window of about a minute. So clients verify as they
+go, and record headers, indexes and levels. One reader records the entries; the others are compared by header hash, having
+checked their own Merkle roots. Only evidence that fails, and promises that lose, are kept whole. A record of 150,000
+transactions is about 140 MB. The other way was not built.
+
+**Whose clock dates a proof.** Nodes report when they got one, but scenarios skew and jump their clocks. The audit polls
+every status and uses its own: a node is late if it was asked more than a slot after another had answered with the proof.
+That cannot accuse falsely, and misses a delay before the first node. The lab measures that part.
+
+**Aiming.** Faults at fixed times miss most handoffs, because a successor that starts early runs for longer than 2 s.
+Rounds wait for the end of the slot that is really running, and draw each node's offset from a range of milliseconds.
+
+## What it found
+
+1. `handoff-disks`, seed 1: one gateway of eight was wiped, and 4 s later two others came back on half-second-old backups.
+   The chain stopped with every node up and 402 saved entries unsettled. That is the design's wait: the three had no record
+   of the same slot, and five are no quorum. The promises page spoke only of losing "a quorum's disks", and now gives the
+   bound. The scenario is unchanged. The audit now signs off as operators would, only when that bound is reached, and
+   demands that saving resumes and every saved entry settles.
+2. `lost-disks`, seed 1: with four of eight wiped and the leader restarted, nobody got a horizon and no status said why.
+   The manual tells operators to sign off the slot that the status names, and there was none. Signing off the running slot
+   gave the horizons and a second wait. `waiting_for` now names a slot on such gateways, and the scenario passes.
+
+Neither lost or reordered an entry.
+
+## Wrong guesses
+
+- Any first answer for a fragment counted as progress. Answers to repeats, and to waits for settlement, then made a stall
+  of 11 s look like 8.5 s. Only a higher index counts now.
+- Any lie earlier in a slot excused a lost saved promise. The promise needs a rival at the same position, and so does the check.
+- `equivocate-saved` alone lost no saved promise, since the saved branch wins. It took silencing the holders for longer than
+  the grace period (`rivals-and-epochs`) to see a saved claim paid.
