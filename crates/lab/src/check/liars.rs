@@ -1,10 +1,11 @@
 //! Judges liars by what they signed, and their punishment by the ledger's accounts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tidewater_liars::Lie;
-use tidewater_rules::{Offence, SLOT_MS, Schedule, SignedHeader, Slot, Verify};
+use tidewater_rules::{SLOT_MS, Schedule, SignedHeader, Slot, Verify};
 
 use super::{Kind, Violations};
 use crate::{faults::History, scenario::Target};
@@ -75,14 +76,15 @@ pub fn check_deeds(noted: &Noted, history: &History, violations: &mut Violations
 /// The conflicts among headers, each given with the time at which it was sent.
 pub fn find_conflicts(mut headers: Vec<(u64, SignedHeader)>, schedule: &Schedule) -> Vec<Conflict> {
     headers.sort_by_key(|(at_us, header)| (header.slot, *at_us));
-    let first_in_slot = |slot: &[(u64, SignedHeader)]| {
-        let (at_us, offence) = slot.iter().enumerate().find_map(|(n, (at_us, second))| {
-            let rivals = slot[..n].iter().filter(|(_, first)| first.conflicts_with(second));
-            let mut offences = rivals.map(|(_, first)| Offence::ConflictingHeaders(*first, *second));
-            Some((*at_us, offences.find(|offence| offence.verify(schedule).is_ok())?))
-        })?;
-        let signer = schedule.member(offence.offender(schedule).ok()?)?.name.clone();
-        Some(Conflict { signer, slot: slot[0].1.slot, at_us })
+    let mut seen = HashSet::new();
+    headers.retain(|(_, header)| seen.insert((header.hash(), header.signature)));
+    // Junk is full of forged headers, which conflict with everything.
+    let headers: Vec<_> = headers.into_par_iter().filter(|(_, header)| header.verify(schedule).is_ok()).collect();
+    let first_in_slot = |sent: &[(u64, SignedHeader)]| {
+        let contradicts = |n: &usize| sent[..*n].iter().any(|(_, earlier)| earlier.conflicts_with(&sent[*n].1));
+        let (at_us, second) = sent[(0..sent.len()).find(contradicts)?];
+        let signer = schedule.member(schedule.duty(second.slot).ok()?.leader)?.name.clone();
+        Some(Conflict { signer, slot: second.slot, at_us })
     };
     headers.chunk_by(|a, b| a.1.slot == b.1.slot).filter_map(first_in_slot).collect()
 }

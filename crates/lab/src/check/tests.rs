@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tidewater_rules::{Fragment, Header, Refusal, Schedule, Segment, Transaction, VoteKind};
+use tidewater_rules::{Fragment, Header, Refusal, Schedule, Segment, SignedHeader, Transaction, VoteKind};
 
 use super::{
     fixture::{certify, fragment, key, schedule},
@@ -188,6 +188,8 @@ fn an_equivocator_must_be_proved_in_time_and_slashed_and_nobody_else() {
     let (good, rival) = (story.good(), story.chain(&[(1, &[0, 1]), (1, &[3])]));
     let sent = |fragments: &[Arc<Fragment>], at_us| fragments.iter().map(|f| (at_us, *f.header())).collect::<Vec<_>>();
     assert_eq!(find_conflicts([sent(&good, 5), sent(&good, 9)].concat(), &story.schedule), []);
+    let forged = SignedHeader { signature: good[1].header().signature, ..*rival[1].header() };
+    assert_eq!(find_conflicts([sent(&good, 5), vec![(9, forged)]].concat(), &story.schedule), []);
     let conflicts = find_conflicts([sent(&rival, 9000), sent(&good, 5)].concat(), &story.schedule);
     let liar = format!("gateway-{}", story.leader(1));
     assert_eq!(conflicts, [Conflict { signer: liar.clone(), slot: 1, at_us: 9000 }]);
