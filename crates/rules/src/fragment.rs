@@ -36,7 +36,8 @@ impl Fragment {
         entries: Entries,
         closing: bool,
     ) -> Fragment {
-        let (slot, sequence) = opening.as_ref().map_or((parent.slot, parent.sequence + 1), |(slot, _)| (*slot, 0));
+        let (slot, sequence) =
+            opening.as_ref().map_or_else(|| (parent.slot, parent.sequence + 1), |(slot, _)| (*slot, 0));
         let opening = opening.map(|(_, opening)| opening);
         let tree = Arc::new(merkle::Tree::new(entries.ids()));
         let header = Header {
