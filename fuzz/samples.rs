@@ -1,0 +1,50 @@
+//! Real traffic for the targets to damage. A fuzzer does not find hashes and signatures that fit by itself.
+
+use std::sync::LazyLock;
+
+use tidewater_protocol::Message;
+use tidewater_rules::Segment;
+use tidewater_sim::{Action, Lie, Plan, Tape, Target};
+
+/// One gateway's view of an equivocation and the takeover after it.
+pub static TAPE: LazyLock<Tape> = LazyLock::new(|| {
+    let plan = Plan { bursts_per_s: 50, heal_ms: 900, ..Plan::calm(1, 8) };
+    Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
+});
+
+pub fn messages() -> impl Iterator<Item = Message> {
+    TAPE.messages.iter().map(|(_, _, bytes)| borsh::from_slice(bytes).unwrap())
+}
+
+/// The saved fragments and certificates among them.
+pub fn segments() -> Vec<Segment> {
+    let segment = |message| if let Message::Log(segment) = message { Some(segment) } else { None };
+    messages().filter_map(segment).filter(|segment| !segment.certificates.is_empty()).collect()
+}
+
+/// Reads the input as edits, each with the number of one of `count` samples.
+pub fn edits(input: &[u8], count: usize) -> impl Iterator<Item = (usize, Edit)> {
+    let edit = move |bytes: &[u8; 13]| {
+        let (sample, at) = (u16::from_le_bytes([bytes[0], bytes[1]]), u16::from_le_bytes([bytes[2], bytes[3]]));
+        (usize::from(sample) % count, Edit { at: at.into(), kind: bytes[4], value: *bytes.last_chunk().unwrap() })
+    };
+    input.as_chunks().0.iter().map(edit)
+}
+
+pub struct Edit {
+    at: usize,
+    kind: u8,
+    value: [u8; 8],
+}
+
+impl Edit {
+    pub fn apply(&self, bytes: &mut Vec<u8>) {
+        let (at, value) = (self.at % (bytes.len() + 1), &self.value[..usize::from(self.kind % 9)]);
+        let replaced = match self.kind >> 6 {
+            3 => at..at,
+            _ if value.is_empty() => at..bytes.len(),
+            _ => at..bytes.len().min(at + value.len()),
+        };
+        bytes.splice(replaced, value.iter().copied());
+    }
+}

@@ -1,0 +1,45 @@
+//! The Borsh formats, as raw bytes and as damaged messages. Whatever decodes has one encoding, and can be judged.
+#![no_main]
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_fuzz::{TAPE, edits};
+use tidewater_ledger_client::wire;
+use tidewater_protocol::Message;
+use tidewater_rules::{
+    Offence, Opening, Promise, Record, Segment, SignedBlock, SignedEpoch, Transaction, Verify, encode,
+};
+
+fn decode<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    borsh::from_slice(bytes).ok().inspect(|value| assert_eq!(encode(value), bytes))
+}
+
+fn verify<T: BorshSerialize + BorshDeserialize + Verify>(bytes: &[u8]) {
+    _ = decode::<T>(bytes).map(|value| value.verify(&TAPE.schedule));
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((format, bytes)) = input.split_first() else { return };
+    match format % 13 {
+        0 => verify::<Message>(bytes),
+        1 => verify::<Segment>(bytes),
+        2 => verify::<Promise>(bytes),
+        3 => verify::<Offence>(bytes),
+        4 => verify::<SignedBlock>(bytes),
+        5 => verify::<SignedEpoch>(bytes),
+        6 => _ = decode::<Opening>(bytes).map(|opening| opening.collect(2, &TAPE.schedule, &mut Default::default())),
+        7 => _ = decode::<Record>(bytes),
+        8 => _ = decode::<tidewater_inbox::Request>(bytes).map(|request| request.check(&TAPE.schedule)),
+        9 => _ = decode::<wire::Request>(bytes),
+        10 => _ = decode::<wire::Response>(bytes),
+        11 => {
+            let transactions = Vec::from_iter(Transaction::parse(bytes.to_vec().into()));
+            Transaction::check_each(TAPE.schedule.chain(), &transactions);
+        }
+        _ => {
+            let mut edits = edits(bytes, TAPE.messages.len()).peekable();
+            let Some(mut message) = edits.peek().map(|(number, _)| TAPE.messages[*number].2.clone()) else { return };
+            edits.for_each(|(_, edit)| edit.apply(&mut message));
+            verify::<Message>(&message);
+        }
+    }
+});
