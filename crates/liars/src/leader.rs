@@ -16,8 +16,9 @@ use crate::{
 
 /// How long it waits for a fragment with enough transactions to lie about.
 const WAIT_FOR_USERS: u64 = 60 * MS;
-/// How long it waits for the receipts of the five witnesses that it chose, before it tries the others.
-const WAIT_FOR_RECEIPTS: u64 = 70 * MS;
+/// How often it repeats a fragment to the five witnesses that it chose, and how many times before it tries the others too.
+const WAIT_FOR_RECEIPTS: u64 = 15 * MS;
+const REPEATS: u32 = 4;
 /// How long it waits for seals that suit it better.
 const WAIT_FOR_SEALS: u64 = 20 * MS;
 const WITHHELD_FRAGMENTS: u32 = 3;
@@ -29,7 +30,7 @@ enum Scheme {
     /// `others` get the second branch, and the rest the first.
     Halves { branch: Branch, others: BTreeSet<PublicKey> },
     /// The first fragment is with five witnesses. `others` get a longer branch once it is saved.
-    Bait { others: Vec<PublicKey>, receipts: BTreeSet<GatewayId>, retry_at: u64 },
+    Bait { others: Vec<PublicKey>, receipts: BTreeSet<GatewayId>, retry_at: u64, repeats: u32 },
     /// The opening has not left yet.
     Collecting { until: u64 },
     /// Only the second branch is shown: to `only` if given, or else to whoever the first was meant for.
@@ -129,7 +130,7 @@ impl Leader {
             Lie::Equivocate => halves(stage, fragment),
             Lie::EquivocateSaved => {
                 let (others, retry_at) = (kept_in_the_dark(stage, header.slot), now + WAIT_FOR_RECEIPTS);
-                Scheme::Bait { others, receipts: BTreeSet::new(), retry_at }
+                Scheme::Bait { others, receipts: BTreeSet::new(), retry_at, repeats: 0 }
             }
             _ => {
                 let closes_for = (lie == Lie::CloseEarly).then_some(self.armed);
@@ -164,9 +165,11 @@ impl Leader {
                     }
                 }
             }
-            Scheme::Bait { retry_at, .. } if now >= *retry_at => {
-                *retry_at = now + WAIT_FOR_RECEIPTS;
-                let witnesses = stage.keys(stage.duty(plot.slot()).into_iter().flat_map(|duty| duty.witnesses));
+            Scheme::Bait { others, retry_at, repeats, .. } if now >= *retry_at => {
+                (*retry_at, *repeats) = (now + WAIT_FOR_RECEIPTS, *repeats + 1);
+                let mut witnesses =
+                    stage.keys(stage.duty(first.header().slot).into_iter().flat_map(|duty| duty.witnesses));
+                witnesses.retain(|witness| *repeats > REPEATS || !others.contains(witness));
                 stage.send(witnesses, Message::Propose { fragment: first, origins: Vec::new() });
             }
             Scheme::Collecting { until } if now >= *until => {
@@ -236,12 +239,13 @@ impl Plot {
                 return receipts.is_empty()
                     || matches!(&self.scheme, Scheme::Withholding { kept_from, .. } if told(kept_from));
             }
+            // A witness that has missed an earlier fragment needs it before it can give a receipt.
+            Output::Send { message: Message::Log(segment), .. } => {
+                segment.fragments.iter().any(|fragment| self.includes(fragment.header()))
+            }
             Output::Publish { .. } | Output::Serve { .. } => true,
             Output::Send { message, .. } => {
-                matches!(
-                    message,
-                    Message::Certified { .. } | Message::Log(_) | Message::Seal(_) | Message::Horizon { .. }
-                )
+                matches!(message, Message::Certified { .. } | Message::Seal(_) | Message::Horizon { .. })
             }
             _ => return false,
         };

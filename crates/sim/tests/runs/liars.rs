@@ -88,3 +88,14 @@ fn a_gateway_that_has_just_left_the_set_gets_the_proof() {
     };
     assert_eq!(count(&each_seed(6, plan), "equivocator exposed"), 6);
 }
+
+#[test]
+fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
+    let plan = |seed| {
+        let set =
+            Plan { epoch_slots: 1, lookahead_slots: 2, followers: 1, loss: 0.05, heal_ms: 15_000, ..short(seed, 10) };
+        set.with(100, Gateways(1), Leave, None).with(13_000, Leader, Lie(L::EquivocateSaved), Some(500))
+    };
+    let outcomes = each_seed(4, plan);
+    assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (8, 4));
+}
