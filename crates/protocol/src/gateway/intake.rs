@@ -100,8 +100,10 @@ impl Intake {
         self.streams.retain(|(_, of), _| *of >= slot);
     }
 
-    pub fn has_any(&self, slot: Slot) -> bool {
-        self.streams.iter().any(|((_, of), stream)| *of == slot && !stream.queue.is_empty())
+    /// About how many bytes can be taken.
+    pub fn ready_bytes(&self, slot: Slot) -> usize {
+        let ready = self.streams.iter().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());
+        ready.map(|(_, stream)| stream.bytes).sum()
     }
 
     /// Takes a piece from each stream in turn, while they fit in `budget` bytes.

@@ -23,6 +23,8 @@ const BEAT: u64 = 25 * MS;
 const PUBLISH_EVERY: u64 = 90 * MS;
 const PUBLISH_BYTES: usize = 256 * 1024;
 const CHECKPOINT_EVERY: u64 = 500 * MS;
+/// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
+const FULL_BYTES: usize = 64 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNSAVED_BYTES: usize = 6 << 20;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
@@ -141,8 +143,9 @@ impl Leader {
         let closing =
             left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
-        let busy = takes_more && intake.has_any(self.slot);
-        let period = cut_period(self.save_time);
+        let ready_bytes = if takes_more { intake.ready_bytes(self.slot) } else { 0 };
+        let (busy, full) = (ready_bytes > 0, ready_bytes >= FULL_BYTES);
+        let period = if full { 0 } else { cut_period(self.save_time) };
         if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
             self.next_cut = self.cut_at + if busy { period } else { BEAT };
             return;
@@ -168,7 +171,7 @@ impl Leader {
         seen.move_to(chain, &self.tip.hash());
         let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
         let (mut origins, mut want_signed) = (Vec::new(), Vec::new());
-        for share in intake.map(|intake| intake.take(self.slot, MAX_FRAGMENT_BYTES)).unwrap_or_default() {
+        for share in intake.map(|intake| intake.take(self.slot, MAX_FRAGMENT_BYTES / 2)).unwrap_or_default() {
             let start = chosen.len();
             chosen.extend(share.pieces.iter().flat_map(|piece| piece.transactions()).filter(|transaction| {
                 let (id, fields) = (transaction.id(), transaction.fields());
