@@ -80,9 +80,7 @@ impl Answers {
     /// Takes `Saved`, `Signed`, `Found` and `Refused`, and ignores other outputs.
     pub fn deliver(&self, output: Output) {
         match output {
-            Output::Saved { tickets, certificate, tree } => {
-                let fragment = certificate.header;
-                let backing = Backing::Certificate { links: Vec::new(), certificate };
+            Output::Saved { tickets, header: fragment, backing, tree } => {
                 self.place(tickets, Placement { fragment, backing, tree });
             }
             Output::Signed { tickets, header, tree } => {

@@ -32,8 +32,8 @@ pub(crate) struct Link {
 }
 
 pub(crate) enum Change {
-    /// The next fragment of the log has evidence of being saved.
-    Saved(Arc<Fragment>, Option<Arc<Certificate>>),
+    /// The next fragments of the log are saved, by this certificate on the last of them.
+    Saved(Vec<Arc<Fragment>>, Arc<Certificate>),
     Final(Vec<Arc<Fragment>>),
 }
 
@@ -55,8 +55,7 @@ pub(crate) struct Chain {
     log: VecDeque<Arc<Fragment>>,
     /// How many fragments at the start of `log` have evidence of being saved.
     covered: usize,
-    /// The highest sequence number with receipts in each slot of `log`.
-    receipted: BTreeMap<Slot, u32>,
+
     bytes: usize,
     log_bytes: usize,
 }
@@ -76,7 +75,7 @@ impl Chain {
             waiting: BTreeMap::new(),
             log: VecDeque::new(),
             covered: 0,
-            receipted: BTreeMap::new(),
+
             bytes: 0,
             log_bytes: 0,
         }
@@ -253,9 +252,7 @@ impl Chain {
             (None, VoteKind::Checkpoint) => ctx.event(Event::Diverged { position: id.position }),
             (Some(_), VoteKind::Receipt) => {
                 ctx.store(Record::Certificate(certificate));
-                let highest = self.receipted.entry(id.position.slot).or_default();
-                *highest = id.position.sequence.max(*highest);
-                self.cover(0);
+                self.cover();
             }
             (Some(place), VoteKind::Checkpoint) => {
                 ctx.store(Record::Certificate(certificate.clone()));
@@ -272,7 +269,7 @@ impl Chain {
         let fork = added.last().expect("the tip is above the log").header().parent;
         while let Some(dropped) = self.log.pop_back_if(|last| last.id().hash != fork) {
             self.log_bytes -= dropped.size();
-            self.receipted.remove(&dropped.header().slot);
+
             if self.log.back().is_none_or(|last| last.id().hash == fork) {
                 self.covered = self.covered.min(self.log.len());
                 ctx.event(Event::Rewound { index: dropped.header().first_index });
@@ -300,20 +297,26 @@ impl Chain {
         ctx.event(Event::Handoff { slot, leader, takeover: floor.is_some(), skipped: slot - previous - 1, adopted });
     }
 
-    /// Extends the saved part of the log over the first `at_least` fragments, and on as far as receipts reach.
-    fn cover(&mut self, at_least: usize) {
+    /// Extends the saved part of the log as far as receipts reach.
+    fn cover(&mut self) {
         while let Some(next) = self.log.get(self.covered) {
-            let header = next.header();
-            if self.covered >= at_least && self.receipted.get(&header.slot).is_none_or(|top| *top < header.sequence) {
-                break;
-            }
-            self.changes.push(Change::Saved(next.clone(), self.links[&next.id().hash].certificate.clone()));
-            self.covered += 1;
+            let in_slot = self.log.range(self.covered..).take_while(|later| later.header().slot == next.header().slot);
+            let mut certificates = in_slot.map(|fragment| &self.links[&fragment.id().hash].certificate).enumerate();
+            let Some((n, certificate)) = certificates.find_map(|(n, own)| Some((n, own.clone()?))) else { return };
+            self.cover_up_to(self.covered + n + 1, certificate);
+        }
+    }
+
+    fn cover_up_to(&mut self, end: usize, certificate: Arc<Certificate>) {
+        if end > self.covered {
+            self.changes.push(Change::Saved(self.log.range(self.covered..end).cloned().collect(), certificate));
+            self.covered = end;
         }
     }
 
     fn finalize(&mut self, count: usize, checkpoint: Arc<Certificate>) {
-        self.cover(count);
+        self.cover_up_to(count, checkpoint.clone());
+        self.cover();
         let fragments: Vec<_> = self.log.drain(..count).collect();
         self.covered -= count;
         self.log_bytes -= fragments.iter().map(|fragment| fragment.size()).sum::<usize>();
@@ -321,7 +324,7 @@ impl Chain {
         let root = self.root.position;
         self.rebuild(|link| link.fragment.id().position > root);
         self.waiting.retain(|(id, _), _| id.position > root);
-        self.receipted.retain(|slot, _| *slot >= root.slot);
+
         self.changes.push(Change::Final(fragments));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    Certificate, Fragment, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
+    Backing, Fragment, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
     SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
@@ -91,10 +91,11 @@ pub enum Output {
     /// These submissions are saved, each at its offset in the fragment. `tree` proves those offsets.
     Saved {
         tickets: Vec<(Ticket, u32)>,
-        certificate: Arc<Certificate>,
+        header: SignedHeader,
+        backing: Backing,
         tree: Arc<Tree>,
     },
-    /// This submission is saved at this index, and the records already handed out hold the evidence.
+    /// This submission was saved before it came, at this index, and the records already handed out hold the evidence.
     Found {
         ticket: Ticket,
         index: u64,

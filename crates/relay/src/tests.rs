@@ -290,7 +290,12 @@ fn hearsay_moves_no_gateway_and_strangers_cause_no_dialling() {
 fn the_wire_format_is_pinned() {
     assert_eq!(Message::Subscribe { stripe: 3 }.encode(&[]), [0x52, 1, 4, 3][..]);
     let shard = &cut(0, 1, &Bytes::from_static(b"tide"))[0];
-    let head = [&[0x52, 1, 0][..], &1u64.to_le_bytes(), &[4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0], blake3::hash(b"tide").as_bytes()];
+    let head = [
+        &[0x52, 1, 0][..],
+        &1u64.to_le_bytes(),
+        &[4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0],
+        blake3::hash(b"tide").as_bytes(),
+    ];
     assert_eq!((&shard[..55], &shard[55 + 64..]), (&head.concat()[..], &b"\0tide"[..]));
 }
 

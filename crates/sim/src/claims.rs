@@ -1,10 +1,10 @@
 //! Users who keep the promises of suspects, and claim through the inbox for those that lose.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use tidewater_inbox::{Claim, Outcome, Rejection, Request, Slashing};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Backing, Certificate, Hash, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree};
+use tidewater_rules::{Backing, Hash, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree};
 
 use crate::world::World;
 
@@ -22,24 +22,17 @@ pub struct Claims {
 
 impl World<'_> {
     /// Checks the evidence that users get with an answer, and keeps it if its signer may be lying.
-    pub fn promised(
-        &mut self,
-        tickets: &[(Ticket, u32)],
-        fragment: SignedHeader,
-        tree: &Tree,
-        certificate: Option<Arc<Certificate>>,
-    ) {
+    pub fn promised(&mut self, tickets: &[(Ticket, u32)], fragment: SignedHeader, tree: &Tree, backing: Backing) {
         let leader = self.ledger.schedule.duty(fragment.slot).map(|duty| duty.leader);
         // A gateway that was paused can pass a promise on after the claim window, which is short here.
         let closed = |id| self.ledger.state.slashings().any(|slashing| slashing.gateway == id && slashing.closed);
         let worth_keeping = leader.is_ok_and(|leader| self.justice.suspects.contains(&leader) && !closed(leader));
-        let backing =
-            certificate.map_or(Backing::None, |certificate| Backing::Certificate { links: vec![], certificate });
+
         for &(ticket, offset) in tickets {
             let (id, place) = (self.oracle.submissions[ticket as usize].transaction.id(), offset as usize);
             let (index, path) = (fragment.first_index + u64::from(offset), tree.path(place..place + 1));
             let promise = Promise { id, index, fragment, path, backing: backing.clone() };
-            if promise.check_inclusion().is_err() {
+            if tidewater_rules::Verify::verify(&promise, &self.ledger.schedule).is_err() {
                 self.oracle.violation(format!("the evidence for submission {ticket} is wrong"));
             } else if worth_keeping {
                 self.claims.open.push((ticket, promise));

@@ -344,9 +344,8 @@ impl<'a> World<'a> {
                 self.oracle.count("fetch from disk");
                 self.transmit(index, &[to], |to| Happening::Message(index, to, message.clone()));
             }
-            Output::Saved { tickets, certificate, tree } => {
-                let header = certificate.header;
-                self.promised(&tickets, header, &tree, Some(certificate));
+            Output::Saved { tickets, header, backing, tree } => {
+                self.promised(&tickets, header, &tree, backing);
                 for (ticket, offset) in tickets {
                     self.oracle.answer(
                         self.time,
@@ -370,7 +369,9 @@ impl<'a> World<'a> {
                 self.reports.push(Request::Report { offence, reporter });
             }
             Output::Event(event) => self.note(index, event),
-            Output::Signed { tickets, header, tree } => self.promised(&tickets, header, &tree, None),
+            Output::Signed { tickets, header, tree } => {
+                self.promised(&tickets, header, &tree, tidewater_rules::Backing::None)
+            }
             Output::Publish { .. } => {}
         }
     }

@@ -46,9 +46,14 @@ impl StandIn {
             let (fragment, certificate) = self.world.save(&transactions);
             let (header, tree) = (*fragment.header(), fragment.tree().clone());
             self.answers.deliver(Output::Signed { tickets: tickets.clone(), header, tree: tree.clone() });
-            self.answers.deliver(Output::Saved { tickets, certificate, tree });
+            self.answers.deliver(saved(tickets, certificate, tree));
         }
     }
+}
+
+fn saved(tickets: Vec<(Ticket, u32)>, certificate: Arc<Certificate>, tree: Arc<merkle::Tree>) -> Output {
+    let header = certificate.header;
+    Output::Saved { tickets, header, backing: Backing::Certificate { links: Vec::new(), certificate }, tree }
 }
 
 impl Backend for StandIn {
@@ -65,7 +70,7 @@ impl Backend for StandIn {
                 let first = self.log.fragment_at(0).unwrap();
                 let certificate = self.world.certify(VoteKind::Receipt, first.header());
                 let tickets = submitted.iter().map(|(ticket, _)| (*ticket, 0)).collect();
-                self.answers.deliver(Output::Saved { tickets, certificate, tree: first.tree().clone() });
+                self.answers.deliver(saved(tickets, certificate, first.tree().clone()));
             }
         }
         Ok(())

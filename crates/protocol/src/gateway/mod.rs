@@ -323,7 +323,7 @@ impl Gateway {
         let mut lost = Vec::new();
         for change in std::mem::take(&mut chain.changes) {
             match change {
-                Change::Saved(fragment, certificate) => self.outbox.logged(ctx, &fragment, certificate),
+                Change::Saved(fragments, certificate) => self.outbox.logged(ctx, &fragments, &certificate),
                 Change::Final(fragments) => {
                     self.seen.finalize(&fragments);
                     self.witness.finalize(&fragments);

@@ -9,7 +9,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tidewater_rules::{Certificate, Fragment, FragmentId, Hash, Refusal, Slot, Transaction, merkle::Tree};
+use tidewater_rules::{Backing, Certificate, Fragment, FragmentId, Hash, Refusal, Slot, Transaction, merkle::Tree};
 
 use super::load::Load;
 use crate::{
@@ -174,7 +174,13 @@ impl Outbox {
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
         if let Some(certificate) = certificate {
             let tickets = self.save(ctx, header.id(), *first, ids);
-            return ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Saved { tickets, certificate, tree }));
+            let (header, backing) = (*header, Backing::Certificate { links: Vec::new(), certificate });
+            return ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Saved {
+                tickets,
+                header,
+                backing,
+                tree,
+            }));
         }
         let mut tickets = Vec::new();
         for (offset, place) in ids.iter().zip(*first..).filter_map(|(id, place)| Some((self.waiting.get(id)?, place))) {
@@ -194,20 +200,23 @@ impl Outbox {
     }
 
     /// The sure way: the log itself, which also shows repeats sent elsewhere and tails adopted in a takeover.
-    pub fn logged(&mut self, ctx: &mut Context, fragment: &Fragment, certificate: Option<Arc<Certificate>>) {
-        if self.waiting.is_empty() {
-            return;
-        }
-        let tickets = self.save(ctx, fragment.id(), 0, fragment.entries().ids());
-        match certificate {
-            _ if tickets.is_empty() => {}
-            Some(certificate) => {
-                ctx.outputs.push(Output::Saved { tickets, certificate, tree: fragment.tree().clone() })
+    pub fn logged(&mut self, ctx: &mut Context, fragments: &[Arc<Fragment>], certificate: &Arc<Certificate>) {
+        for (n, fragment) in fragments.iter().enumerate() {
+            if self.waiting.is_empty() {
+                return;
             }
-            None => ctx.outputs.extend(tickets.into_iter().map(|(ticket, place)| Output::Found {
-                ticket,
-                index: fragment.header().first_index + u64::from(place),
-            })),
+            let tickets = self.save(ctx, fragment.id(), 0, fragment.entries().ids());
+            if !tickets.is_empty() {
+                let between = fragments[..fragments.len() - 1].iter().skip(n + 1);
+                let links = between.map(|link| link.header().header).collect();
+                let backing = Backing::Certificate { links, certificate: certificate.clone() };
+                ctx.outputs.push(Output::Saved {
+                    tickets,
+                    header: *fragment.header(),
+                    backing,
+                    tree: fragment.tree().clone(),
+                });
+            }
         }
     }
 
