@@ -28,7 +28,7 @@ const READ_BYTES: [usize; 2] = [2 * 1024, 64 * 1024];
 /// While this much of the answers is unwritten, the connection takes neither transactions nor replies.
 const MAX_UNWRITTEN_BYTES: usize = 256 * 1024;
 /// Reads whose signatures may be on other threads at once.
-const MAX_CHECKS: usize = 4;
+const MAX_CHECKS: usize = 6;
 /// Repeats whose evidence may be fetched at once.
 const MAX_LOOKUPS: usize = 8;
 const SWEEP: Duration = Duration::from_secs(15);

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// An arrival up to this size is checked where it was read, which holds that thread for under a millisecond.
-const INLINE_COUNT: usize = 128;
+const INLINE_COUNT: usize = 32;
 const INLINE_BYTES: usize = 256 * 1024;
 /// A bad signature costs as much to find as this many good ones do to check.
 const BAD_SIGNATURE_COST: u64 = 16;

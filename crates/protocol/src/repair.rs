@@ -17,8 +17,10 @@ pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 const RELAY_WAIT: u64 = 70 * MS;
 /// After this much silence a node asks around, in case the relay has passed it by.
 const SILENCE: u64 = 200 * MS;
-/// Fragments overtake each other, so a gap is given a moment to close.
-const GAP_WAIT: u64 = 4 * MS;
+/// How long a gap is given to close by itself: briefly when a handoff waits for it.
+pub(crate) const GAP_WAIT: u64 = 4 * MS;
+/// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
+pub(crate) const REORDER_WAIT: u64 = 60 * MS;
 const RETRY: u64 = 40 * MS;
 /// Bytes a microsecond that are served to followers, and to gateways.
 const SERVING_RATES: [u64; 2] = [24, 250];
@@ -65,9 +67,9 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    /// Fetches the chain of `tip` from `holders`, for as long as the caller keeps asking.
-    pub fn want(&mut self, ctx: &Context, tip: Hash, holders: impl IntoIterator<Item = GatewayId>) {
-        let next_at = ctx.now + GAP_WAIT;
+    /// Fetches the chain of `tip` from `holders`, after `wait`, and for as long as the caller keeps asking.
+    pub fn want(&mut self, ctx: &Context, tip: Hash, holders: impl IntoIterator<Item = GatewayId>, wait: u64) {
+        let next_at = ctx.now + wait;
         let new = || Want { sources: ctx.keys(holders), next_at, tries: 0, renewed_at: 0 };
         self.wants.entry(Some(tip)).or_insert_with(new).renewed_at = ctx.now;
     }
@@ -103,8 +105,9 @@ impl Repair {
             }
         }
         let is_open = |tip: &Option<Hash>| tip.is_none_or(|tip| chain.connected(&tip).is_none());
-        self.wants
-            .retain(|tip, want| is_open(tip) && ctx.since(want.renewed_at) < if tip.is_some() { 30 * MS } else { 1 });
+        self.wants.retain(|tip, want| {
+            is_open(tip) && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { 1 }
+        });
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
             want.next_at = ctx.now + (RETRY << (want.tries / 2 + u32::from(tip.is_none())).min(3));
             want.tries += 1;
@@ -129,8 +132,13 @@ impl Repair {
         let fits = id.position <= root || chain.connected(&id.hash).is_some();
         // An answer that does not fit is from another branch, which can part from the log anywhere above the checkpoint.
         self.resume = if fits { Some(id.position).filter(|_| is_part || !chain.in_log(&id)) } else { Some(root) };
-        for want in self.wants.values_mut().filter(|_| news || !fits || last.id().position < chain.held.position()) {
-            (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { 0 } else { GAP_WAIT }), 0);
+        for want in self
+            .wants
+            .values_mut()
+            .filter(|want| want.tries > 0)
+            .filter(|_| news || !fits || last.id().position < chain.held.position())
+        {
+            (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { 0 } else { GAP_WAIT }), 1);
         }
     }
 

@@ -14,6 +14,7 @@ use crate::{
     Delivery, Event, Message,
     context::{Context, Every, MS},
     node::Base,
+    repair::GAP_WAIT,
 };
 
 /// How long a reported chain may take to arrive before the seals that report it are set aside.
@@ -100,7 +101,7 @@ impl Candidate {
         }
         let parent = opening.parent(slot, &ctx.schedule).ok()?;
         if let Some(missing) = chain.missing(&parent.hash) {
-            repair.want(ctx, missing, ctx.duty(last.slot).into_iter().flat_map(|duty| duty.witnesses));
+            repair.want(ctx, missing, ctx.duty(last.slot).into_iter().flat_map(|duty| duty.witnesses), GAP_WAIT);
             return None;
         }
         Some((last, opening, Event::Opened { slot, takeover: false, late: false, adopted: false }))
@@ -141,7 +142,7 @@ impl Candidate {
                     let signers = floor.signatures.iter().map(|(signer, _)| *signer).filter(|_| !outcome.adopted);
                     let alive = signers.filter(|signer| self.seals.contains_key(signer));
                     if let Some(missing) = chain.missing(&tip.hash) {
-                        repair.want(ctx, missing, holders.chain(alive));
+                        repair.want(ctx, missing, holders.chain(alive), 0);
                     }
                     if ctx.since(*self.wanted.entry(tip.hash).or_insert(ctx.now)) < FETCH_WAIT {
                         return None;

@@ -157,7 +157,7 @@ impl Voter {
         let spreading = self.late_below > running
             || self.sealed_at.iter().any(|(slot, at)| *slot > running && ctx.since(*at) > SPREAD_AFTER);
         for ((_, holder), tip) in self.reported.iter().filter(|_| spreading) {
-            base.repair.want(ctx, tip.hash, [*holder]);
+            base.repair.want(ctx, tip.hash, [*holder], 0);
         }
         if self.repeat_seal.due(ctx.now, if spreading { 3 * REPEAT_EVERY } else { REPEAT_EVERY }) {
             let seal = self.make_seal(base, seen, receipts);

@@ -19,6 +19,7 @@ use crate::{
     chain::Chain,
     context::{Context, Deferred},
     node::Base,
+    repair::{GAP_WAIT, REORDER_WAIT},
 };
 
 const MAX_PROPOSALS_PER_SLOT: usize = 256;
@@ -82,7 +83,8 @@ impl Witness {
                     }
                     Validity::NotYet => {
                         if let Some(missing) = base.chain.missing(&id.hash) {
-                            base.repair.want(&base.ctx, missing, base.ctx.leader(slot));
+                            let wait = if self.receipts.contains_key(&slot) { REORDER_WAIT } else { 2 * GAP_WAIT };
+                            base.repair.want(&base.ctx, missing, base.ctx.leader(slot), wait);
                         }
                         self.proposals.insert(slot, proposals);
                         break;
