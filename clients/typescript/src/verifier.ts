@@ -107,8 +107,7 @@ export class Verifier {
     }
     const { links, certificate } = backing.certificate;
     const certified = certificate.header;
-    const same =
-      certified.signature === fragment.signature && headerHash(certified.header) === headerHash(fragment.header);
+    const same = headerHash(certified.header) === headerHash(fragment.header);
     const linked = (same && links.length === 0) || isChain([fragment.header, ...links, certified.header]);
     check(linked && covers(certificate, fragment.header), "the certificate does not cover the fragment");
     this.#certificate(certificate);

@@ -57,8 +57,12 @@ impl Backing {
     pub fn collect(&self, fragment: &SignedHeader, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         match self {
             Backing::None => {}
-            Backing::Certificate { links, certificate } if certificate.header == *fragment && links.is_empty() => {
-                return certificate.collect(schedule, batch);
+            Backing::Certificate { links, certificate } if *certificate.header == **fragment && links.is_empty() => {
+                certificate.collect(schedule, batch)?;
+                // A leader can sign one header in many ways, and that is no offence.
+                if certificate.header.signature == fragment.signature {
+                    return Ok(());
+                }
             }
             Backing::Certificate { links, certificate } => {
                 let chain = [&fragment.header].into_iter().chain(links).chain([&certificate.header.header]);

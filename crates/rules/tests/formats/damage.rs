@@ -166,3 +166,33 @@ fn a_header_whose_indexes_overflow_is_refused() {
         |first_index| SignedHeader::sign(schedule.chain(), &leader, Header { first_index, ..header }).verify(&schedule);
     assert!(verdict(u64::MAX - 2).is_ok() && verdict(u64::MAX - 1).is_err());
 }
+
+/// The same header under another valid signature of its leader: a signer is free to choose its nonce.
+fn signed_again(schedule: &Schedule, header: &SignedHeader) -> SignedHeader {
+    use curve25519_dalek::{EdwardsPoint, Scalar, scalar::clamp_integer};
+    use sha2::{Digest, Sha512};
+
+    let leader = schedule.duty(header.slot).unwrap().leader;
+    let expanded = Sha512::digest([leader as u8; 32]);
+    let secret = Scalar::from_bytes_mod_order(clamp_integer(*expanded.first_chunk().unwrap()));
+    let nonce = Scalar::from(12_345_u64);
+    let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
+    let namespace = [&b"tidewater/1/header"[..], &schedule.chain().hash.0].concat();
+    let signed = [&[namespace.len() as u8], &namespace[..], &encode(&header.id())].concat();
+    let challenge = Sha512::digest([&commitment[..], &key(leader).public().0, &signed].concat());
+    let response = nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret;
+    let mut again = *header;
+    again.signature.0.copy_from_slice(&[commitment, response.to_bytes()].concat());
+    again
+}
+
+/// A node can get a fragment and its certificate under different signatures, and that is no offence.
+#[test]
+fn a_promise_holds_if_the_leader_signed_its_header_twice() {
+    let Sample { schedule, transactions, segment } = sample();
+    let (second, certificate) = (&segment.fragments[1], segment.certificates[0].clone());
+    let fragment = signed_again(&schedule, second.header());
+    assert!(fragment != certificate.header && fragment.verify(&schedule).is_ok());
+    let (backing, path) = (Backing::Certificate { links: Vec::new(), certificate }, second.tree().path(0..1));
+    no_damage_verifies(&schedule, &Promise { id: transactions[3].id(), index: 3, fragment, path, backing });
+}
