@@ -56,6 +56,8 @@ pub(super) struct Collector {
 impl Collector {
     pub fn propose(&mut self, ctx: &Context, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
         origins.retain(|origin| Some(origin.collector) == ctx.me && Some(origin.gateway) != ctx.me);
+        // Runs that overlap would let a leader have each id sent hundreds of times.
+        origins.dedup_by(|next, kept| next.first < kept.first.saturating_add(kept.count));
         if !origins.is_empty() {
             self.pending.insert(fragment.id(), (fragment, origins));
         }

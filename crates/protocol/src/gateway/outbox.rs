@@ -47,6 +47,8 @@ struct Stream {
     progress_at: u64,
     /// How often the leader has been asked for gaps since it last took anything.
     probes: u32,
+    /// How much it may still ask to have sent again, in answer to the last probe.
+    resend_bytes: usize,
 }
 
 #[derive(Default)]
@@ -272,6 +274,7 @@ impl Outbox {
                 // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
                 self.send_piece(ctx, slot, stream.sent, stream.sent);
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
+                stream.resend_bytes = 2 * WINDOW_BYTES;
             }
             while stream.sent < self.end() && stream.in_flight_bytes < WINDOW_BYTES {
                 if ctx.now < flush_at {
@@ -290,10 +293,12 @@ impl Outbox {
     /// Sends a part of a stream again, if the leader was asked what it lacks.
     pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, to: u64) {
         let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
-        let (mut from, to) = (from, to.min(stream.sent));
-        while from < to {
-            from = self.send_piece(ctx, slot, from, to).0;
+        let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
+        while from < to && left > 0 {
+            let (end, bytes) = self.send_piece(ctx, slot, from, to);
+            (from, left) = (end, left.saturating_sub(bytes));
         }
+        self.streams.entry(slot).and_modify(|stream| stream.resend_bytes = left);
     }
 
     /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
