@@ -14,6 +14,7 @@ mod node;
 mod repair;
 mod watch;
 
+pub use gateway::furthest_wish;
 pub use io::{Config, Delivery, Event, Input, Machine, Now, Output, Status, Ticket};
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;

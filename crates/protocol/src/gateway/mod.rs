@@ -11,6 +11,8 @@ mod rejoin;
 mod roster;
 mod seen;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod voter;
 mod witness;
 
@@ -21,6 +23,7 @@ use tidewater_rules::{
     VALIDITY_SLOTS, Votes,
 };
 
+pub use self::rejoin::furthest_wish;
 use self::{
     candidate::Candidate,
     collector::Collector,
@@ -160,16 +163,17 @@ impl Gateway {
         }
     }
 
+    /// Whether its log is near enough to the others' to answer from.
+    fn is_current(&self, base: &Base) -> bool {
+        self.hears_quorum && base.repair.lag(&base.ctx) < BEHIND
+    }
+
     /// Why no new transaction is taken now.
-    fn closed(&self, Base { ctx, chain, repair, .. }: &Base) -> Option<Refusal> {
+    fn closed(&self, base: &Base) -> Option<Refusal> {
+        let Base { ctx, chain, .. } = base;
         // Its transactions get nowhere while the log grows: the others cannot hear it.
         let unheard = self.outbox.starved_for(ctx) > 3 * BEHIND && ctx.since(chain.progress_at) < BEHIND;
-        if self.voter().is_none()
-            || self.draining_since.is_some()
-            || !self.hears_quorum
-            || repair.lag(ctx) > BEHIND
-            || unheard
-        {
+        if self.voter().is_none() || self.draining_since.is_some() || !self.is_current(base) || unheard {
             Some(Refusal::Unavailable)
         } else if ctx.schedule.genesis().slot_at(self.clock_ms(ctx)) >= ctx.schedule.end_slot() {
             Some(Refusal::ScheduleEnded)
@@ -180,11 +184,10 @@ impl Gateway {
 
     fn admit(&mut self, base: &mut Base, submissions: Vec<(Ticket, Transaction)>) {
         self.follow_chain(base);
-        let closed = self.closed(base);
-        let Base { ctx, chain, repair, .. } = base;
+        let (closed, current) = (self.closed(base), self.is_current(base));
+        let Base { ctx, chain, .. } = base;
         let (running, saved_len) = (chain.running(), chain.saved_len());
         let now_slot = ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(running);
-        let current = self.hears_quorum && repair.lag(ctx) < BEHIND;
         let flowing = ctx.since(chain.progress_at) < STALLED;
         for (ticket, transaction) in submissions {
             let (id, expiry) = (transaction.id(), transaction.fields().expiry());
@@ -415,15 +418,16 @@ impl Gateway {
     }
 
     /// The last slot in which, as far as it has heard, any gateway can have signed.
-    fn highest_wish(&self) -> Slot {
-        match &self.standing {
+    fn highest_wish(&self, ctx: &Context) -> Slot {
+        let (own, wishes) = match &self.standing {
             Standing::Voting(voter) => {
-                self.roster.audience.iter().map(|id| self.roster.highest_wish(*id)).fold(voter.votes.wished, Slot::max)
+                (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.highest_wish(*id)).collect())
             }
-            Standing::Rejoining { rejoin, votes, .. } => {
-                rejoin.highest_wish().max(votes.as_ref().map_or(0, |votes| votes.wished))
-            }
-        }
+            Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref().map_or(0, |v| v.wished), rejoin.wishes()),
+        };
+        // Operators sign this slot off for good, so no liar may choose it.
+        let credible = rejoin::credible(ctx, wishes.clone());
+        wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
     }
 
     pub fn describe(&self, base: &Base, status: &mut Status) {
@@ -435,7 +439,10 @@ impl Gateway {
         let short = (self.voter().is_none() || !self.hears_quorum) && ctx.since(base.chain.progress_at) > BEHIND;
         status.waiting_for = self.candidate.waiting_for.clone().or_else(|| {
             short.then(|| {
-                format!("a quorum of gateways with their disks, to speak for slot {}", self.highest_wish().max(running))
+                format!(
+                    "a quorum of gateways with their disks, to speak for slot {}",
+                    self.highest_wish(ctx).max(running)
+                )
             })
         });
         let can_do_without = |slot: Slot| {

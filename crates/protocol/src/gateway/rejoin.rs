@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{GatewayId, Slot};
+use tidewater_rules::{GatewayId, Genesis, Slot};
 
 use super::pacemaker::EARLY_SLOTS;
 use crate::{
@@ -17,6 +17,18 @@ use crate::{
 const LIARS: usize = 2;
 /// How long it waits for enough answers to outvote liars that overstate.
 const WAIT_FOR_MORE: u64 = 300 * MS;
+
+/// The highest slot that a gateway whose clock shows `unix_ms` can wish for of its own accord.
+pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
+    genesis.slot_at(unix_ms) + 1 + EARLY_SLOTS[1]
+}
+
+/// The highest wish that an honest peer can have made: by the clock, or on the word of more peers than can lie.
+pub(super) fn credible(ctx: &Context, mut wishes: Vec<Slot>) -> Slot {
+    wishes.sort_unstable();
+    let by_the_clock = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
+    wishes.into_iter().nth_back(LIARS).unwrap_or(0).max(by_the_clock)
+}
 
 pub(super) struct Rejoin {
     nonce: u64,
@@ -42,13 +54,16 @@ impl Rejoin {
         self.answers.values().filter(|(_, seen)| *seen > wished).count() > LIARS
     }
 
-    pub fn highest_wish(&self) -> Slot {
-        self.answers.values().map(|(wished, seen)| *wished.max(seen)).max().unwrap_or(0)
+    /// The highest wish that each peer knows of.
+    pub fn wishes(&self) -> Vec<Slot> {
+        self.answers.values().map(|(wished, seen)| *wished.max(seen)).collect()
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, audience: &[GatewayId], running: Slot) -> Option<Slot> {
-        let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= self.credible(ctx).max(running));
+        // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
+        let credible = credible(ctx, self.answers.values().map(|(wished, _)| *wished).collect());
+        let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= credible.max(running));
         if self.ask.due(ctx.now, 100 * MS) {
             // An answer that cannot be used may be out of date, so all are asked again now and then.
             let again = horizon.is_none() && ctx.random().is_multiple_of(8);
@@ -58,16 +73,6 @@ impl Rejoin {
         let (horizon, rank) = horizon?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
         (waited || rank > LIARS).then_some(horizon)
-    }
-
-    /// The highest wish that an honest peer can have made: by the clock, or on the word of more peers than can lie.
-    ///
-    /// A higher horizon would be safe, but a liar could name one that keeps this gateway out to the end of the schedule.
-    fn credible(&self, ctx: &Context) -> Slot {
-        let mut wishes: Vec<Slot> = self.answers.values().map(|(wished, _)| *wished).collect();
-        wishes.sort_unstable();
-        let by_the_clock = ctx.schedule.genesis().slot_at(ctx.unix_ms) + 1 + EARLY_SLOTS[1];
-        wishes.into_iter().nth_back(LIARS).unwrap_or(0).max(by_the_clock)
     }
 
     /// The horizon, and the rank among the answers of the one that gave it.

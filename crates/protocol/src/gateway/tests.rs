@@ -1,0 +1,144 @@
+//! Edges that a simulated run would reach only by luck, and peers' messages that are well formed but absurd.
+
+use tidewater_rules::{
+    Basis, Fragment, Genesis, Header, Member, Opening, Replica, Schedule, SecretKey, Signature, VoteKind,
+};
+
+use super::*;
+use crate::{Now, Origin, Presence, chain::Chain, gateway::outbox::WINDOW_BYTES};
+
+fn key(id: GatewayId) -> SecretKey {
+    SecretKey::from_seed([id as u8; 32])
+}
+
+/// A witness of slot 1 among eight gateways, one second after the genesis.
+struct Rig {
+    base: Base,
+    gateway: Gateway,
+    me: GatewayId,
+    leader: GatewayId,
+}
+
+impl Rig {
+    fn rejoining() -> Rig {
+        let text = String::new;
+        let member =
+            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
+        let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
+        let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..8).map(member).collect()));
+        let duty = *schedule.duty(1).unwrap();
+        let (me, chain) = (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0));
+        let mut ctx = Context::new(key(me), schedule, 0, Now { micros: 1_000 * MS, unix_ms: 1_000 });
+        let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX };
+        let gateway = Gateway::new(&mut ctx, &chain, &config, Some(Votes::default()), Vec::new());
+        let base = Base { ctx, chain, repair: Default::default(), accuser: Default::default() };
+        Rig { base, gateway, me, leader: duty.leader }
+    }
+
+    fn voting() -> Rig {
+        let mut rig = Rig::rejoining();
+        let voter = Voter::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), 0, 0);
+        (rig.gateway.standing, rig.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
+        rig
+    }
+
+    fn transactions(&self, count: u64, bytes: usize) -> Vec<Transaction> {
+        let sign = |nonce| Transaction::sign(self.base.ctx.schedule.chain(), &key(50), nonce, 9, &vec![0; bytes]);
+        (0..count).map(|nonce| sign(nonce).unwrap()).collect()
+    }
+
+    /// The next fragment of slot 1, and receipts for it. A gateway takes its input as verified.
+    fn saved(&self, parent: &Header, entries: &[Transaction]) -> (Arc<Fragment>, Arc<Certificate>) {
+        let opening = (parent.slot == 0).then(|| (1, Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
+        let (chain, entries) = (self.base.ctx.schedule.chain(), entries.iter().collect());
+        let fragment = Fragment::sign(chain, &key(self.leader), parent, opening, entries, false);
+        let signatures = vec![(0, Signature([0; 64]))];
+        let certificate = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
+        (Arc::new(fragment), Arc::new(certificate))
+    }
+
+    fn hear(&mut self, from: GatewayId, message: Message) {
+        self.gateway.receive(&mut self.base, &key(from).public(), message);
+    }
+
+    fn sent(&mut self) -> impl Iterator<Item = Message> {
+        let message = |output| if let Output::Send { message, .. } = output { Some(message) } else { None };
+        self.base.ctx.outputs.drain(..).filter_map(message)
+    }
+}
+
+/// If it waited, nothing would ever save it again, and it would end up refused as expired.
+#[test]
+fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_lags() {
+    for lag in [0, BEHIND - 1, BEHIND, BEHIND + 1] {
+        let mut rig = Rig::voting();
+        let transactions = rig.transactions(1, 0);
+        let (first, receipts) = rig.saved(&rig.base.chain.held.header, &transactions);
+        let (_, later_receipts) = rig.saved(first.header(), &[]);
+        let Base { ctx, chain, repair, .. } = &mut rig.base;
+        chain.insert(ctx, first, false);
+        chain.certify(ctx, receipts);
+        chain.certify(ctx, later_receipts);
+        repair.poll(ctx, chain, |_| Vec::new());
+        ctx.now += lag;
+        rig.gateway.admit(&mut rig.base, vec![(7, transactions[0].clone())]);
+        let answer = rig.base.ctx.outputs.pop();
+        let answered = matches!(
+            answer,
+            Some(Output::Found { index: 0, .. } | Output::Refused { refusal: Refusal::Unavailable, .. })
+        );
+        assert!(answered, "{answer:?} at a lag of {lag}");
+    }
+}
+
+#[test]
+fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
+    let mut rig = Rig::voting();
+    for transaction in rig.transactions(10, 100_000) {
+        rig.gateway.outbox.push(&rig.base.ctx, None, transaction);
+    }
+    for _probe in 0..2 {
+        for _ in 0..2 {
+            rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None);
+            rig.base.ctx.now += 1_000 * MS;
+        }
+        rig.base.ctx.outputs.clear();
+        (0..100).for_each(|_| rig.hear(rig.leader, Message::Gap { slot: 1, from: 0, to: u64::MAX }));
+        let size = |message| if let Message::Forward { entries, .. } = message { entries.bytes().len() } else { 0 };
+        let resent: usize = rig.sent().map(size).sum();
+        assert!((1_000_000..3 * WINDOW_BYTES).contains(&resent), "{resent} bytes");
+    }
+}
+
+#[test]
+fn a_collector_names_each_entry_once_whatever_the_origins_claim() {
+    let mut rig = Rig::voting();
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(4, 0));
+    let origin = |(first, count)| Origin { gateway: rig.leader, first, count, taken: 0, collector: rig.me };
+    let origins = [(0, 2), (0, 4), (1, 1), (2, 2), (u32::MAX, u32::MAX)].map(origin).to_vec();
+    rig.hear(rig.leader, Message::Propose { fragment: fragment.clone(), origins });
+    rig.gateway.formed(&mut rig.base, receipts);
+    let named = rig.sent().flat_map(|message| if let Message::Placed { ids, .. } = message { ids } else { Vec::new() });
+    assert_eq!(named.collect::<Vec<_>>(), fragment.entries().ids());
+}
+
+/// Operators sign off the slot that the status names, and a sign-off cannot be taken back.
+#[test]
+fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
+    for mut rig in [Rig::voting(), Rig::rejoining()] {
+        rig.base.ctx.now += 1;
+        rig.gateway.hears_quorum = false;
+        rig.gateway.poll(&mut rig.base);
+        let nonce =
+            rig.sent().find_map(|sent| if let Message::Restarted { nonce } = sent { Some(nonce) } else { None });
+        let (me, floor) = (rig.me, rig.base.chain.best.clone());
+        for (peer, wish) in (0..8).filter(|id| *id != me).zip([Slot::MAX, 100, 3]) {
+            rig.hear(peer, Message::Presence(Presence { serial: 1, wish, ..Presence::default() }));
+            let nonce = nonce.unwrap_or(0);
+            rig.hear(peer, Message::Horizon { nonce, wished: wish, seen: wish, floor: floor.clone() });
+        }
+        let mut status = Status::default();
+        rig.gateway.describe(&rig.base, &mut status);
+        assert!(status.waiting_for.as_ref().is_some_and(|why| why.ends_with(" slot 3")), "{status:?}");
+    }
+}
