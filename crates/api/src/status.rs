@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{Cause, Conviction, KnownOffence, NextDuty, RpcError, SignOff, SlotDuty, Slots, Status};
+use tidewater_protocol::furthest_wish;
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
 
 use crate::server::Server;
@@ -128,6 +129,12 @@ impl Server {
         }
         if !self.identity.gateway {
             return Err(tidewater_rules::Refusal::NotAGateway.into());
+        }
+        // It is kept for good, and weakens every takeover up to its slot.
+        let furthest = furthest_wish(self.backend.schedule().genesis(), self.backend.unix_ms());
+        if command.slot > furthest {
+            let why = format!("by this node's clock, no slot after {furthest} can have begun");
+            return Err(RpcError::new(Cause::InvalidParams, why));
         }
         tracing::warn!(slot = command.slot, "the operator has signed a slot off");
         self.backend.sign_off(command.slot);

@@ -64,6 +64,7 @@ async fn bad_input_gets_an_error_that_names_its_cause() {
     let mut forged = world.transactions(1, 1)[0].bytes().to_vec();
     forged[61] ^= 1;
     let sign_off = |key, unix_ms| call("tw_signOff", json!(SignOff::sign(&world.chain, &key, 3, unix_ms))).to_string();
+    let far_ahead = SignOff::sign(&world.chain, &gateway_key(0), u64::MAX, unix_ms());
     let mut unsigned = *world.fragment(&world.tip(), 1, &[]).header();
     unsigned.header.count = 1;
     let cases = [
@@ -82,6 +83,7 @@ async fn bad_input_gets_an_error_that_names_its_cause() {
         (call("tw_ledger", json!({})).to_string(), "no_block_yet"),
         (sign_off(user(), unix_ms()), "unauthorized"),
         (sign_off(gateway_key(0), unix_ms() - 120_000), "unauthorized"),
+        (call("tw_signOff", json!(far_ahead)).to_string(), "invalid_params"),
     ];
     for (body, cause) in cases {
         assert_eq!(post(&node, body.as_bytes()).await["error"]["data"]["cause"], cause, "{body:.200}");
