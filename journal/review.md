@@ -1,0 +1,48 @@
+# A reading of the safety code against its libraries
+
+## Why read it
+
+The simulator and the fuzzers send what someone thought of. This reading asked two other questions: what can a peer choose
+that the code takes as fixed, and what does the code assume of a library that the library does not say? It covered all of
+`rules`, `protocol` and `settle`, the driver and lanes of `node`, the write and recovery paths of `store`, the Raft
+storage and replica links of `ledger`, and the handshake, session and wire format of `net`. It did not cover `inbox`,
+`relay`, most of `api`, the store's index and view, or the transport's reassembly.
+
+## What was wrong
+
+The tests of the first five failed before their fixes. They are in `rules/tests/formats/damage.rs` and
+`protocol/src/gateway/tests.rs`; that of the last is in `api/tests/api/calls.rs`.
+
+| Bug | Effect | Fix |
+| --- | --- | --- |
+| A promise was taken to be on its certificate's own fragment only if the leader's two signatures were equal. Ed25519 signing is deterministic only by convention. | A leader could send a fragment and its certificate under two valid signatures. Promises read from an honest node's log then failed to verify, and the leader had committed no offence. The TypeScript client had the same rule; the Python audit did not. | Compare the headers, and check both signatures |
+| After one probe, a leader could name gaps without limit. | 100 messages of 25 bytes drew 100 MB of output in one turn. | Each probe pays for two windows, 4 MiB |
+| A collector trusted the origins' runs not to overlap. | A fragment's ids sent up to 256 times. | Overlapping runs are dropped |
+| The status named the highest wish of any peer as the slot to sign off. | One liar could have operators sign off slot 2^64 − 1. | Only wishes that the clock or three peers bear out |
+| "Current" was `lag < 1 s`, and "closed" was `lag > 1 s`. | At exactly 1 s a repeat of a saved transaction was queued, to be refused as expired later, against promise 8. | One predicate |
+| A sign-off took any slot, and is kept for good. | After a typing error at a quorum, no later takeover would wait for witnesses. | Refused beyond 17 slots ahead of the clock |
+
+No index, range, subtraction or `expect` in `rules` or `protocol` was found that a message can make fail.
+
+## Assumptions that held
+
+| Library | Assumption | Where it was confirmed |
+| --- | --- | --- |
+| ed25519-zebra 5.0.1, commonware-cryptography-curve25519 2026.10.0 | Single and batch checks accept the same signatures | All four paths require a canonical `s` and multiply by the cofactor. Zebra weights a batch with 128 random bits. |
+| borsh 1.9.0 | A claimed length allocates little | 4 KiB ahead for a list; 1 MiB for bytes, then doubling only as they arrive. No message type is recursive. The damage tests show that what decodes encodes to the same bytes. |
+| snow 0.10.3 | A forged welcome does not spoil a handshake | `read_message` restores its state on an error. The dialler compares the identity that answers with the one that it called. |
+| snow, ring 0.17 | No nonce is used twice under a key | The raw split gives each direction its own key, and each handshake has fresh ephemeral keys. One function seals; it counts up, and stops at 2^31. Repairs are sealed anew. |
+| openraft 0.10.2 | Writes are applied in order, a vote is durable on return, appended entries are readable on return and durable at the callback, and the log has no hole | Its `RaftLogStorage` contract. The journal queues under the lock of its image, and has one writer. |
+| Linux | A failed `fdatasync` may have dropped the data | The store writes everything unsynced again, and the Raft journal refuses appends until it is written anew. Both sync the folder after creating or renaming a file, before any sync is reported. |
+
+## Left as it is
+
+- A liar can still raise the slot that the status names by up to 17. A slot that runs after it has been signed off can be
+  taken over by any quorum of seals, without five of its witnesses.
+- After a failed write, a ledger replica still reports entries that are only in its memory to a peer that is rejoining.
+  That can delay an election until the replica's disk works again. It cannot lose an entry.
+- The Raft journal does not store the committed index, so a restarted replica's state goes back to its snapshot until it
+  hears from a leader. Its highest signed block comes from the archive.
+- A witness that collects can overstate how far the leader has taken a stream. That costs the gateway time only.
+- A search for repeated code found one real pair, the five lines of `Lengths::at` in `store` and `client`. Neither crate
+  depends on the other, and one type is a wire format.
