@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use tidewater_protocol::Delivery;
 use tidewater_rules::{GatewayId, PublicKey, Schedule, Slot};
 
@@ -14,6 +15,8 @@ use crate::{
 
 /// A gateway with followers reminds all the others in this time for each of them, so eight messages a second.
 const REMIND_EACH: u64 = 125 * MS;
+/// The leader sends each shard of a larger bundle only once. That adds a leg, on which a gateway can fail.
+const LARGE_BYTES: u32 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Gateways {
@@ -100,22 +103,43 @@ impl Gateways {
         self.alive().filter(|(id, key)| !holders.contains(id) || feeds(key)).collect()
     }
 
-    /// Sends a whole bundle straight to each target, as urgent since it has no second path. Otherwise the targets form
-    /// groups, and in each group five members at a time get one shard each and pass it to the rest.
+    /// Sends a whole bundle straight to each target, as urgent since it has no second path. Otherwise targets take
+    /// turns to spread a shard to the rest. Holders are busy with the voting path, and come last.
     pub fn send(&mut self, io: &mut Io, bundle: &mut Bundle, targets: &[(GatewayId, PublicKey)]) {
         let shards: Vec<_> = (0..STRIPES).filter_map(|index| bundle.message(index)).collect();
         if let [whole] = &shards[..] {
             return io.send(targets.iter().map(|(_, key)| *key).collect(), Delivery::Urgent, whole.clone());
         }
-        let groups = targets.len().div_ceil(MAX_GROUP);
+        let (mut busy, mut free): (Vec<_>, Vec<_>) =
+            targets.iter().map(|(id, _)| *id).partition(|id| bundle.manifest.holders.contains(id));
+        if free.len() < shards.len() {
+            free.append(&mut busy);
+        }
         for (index, shard) in shards.iter().enumerate() {
-            for group in 0..groups {
-                let mut members: Vec<_> = targets.iter().skip(group).step_by(groups).collect();
-                let (_, relay) = members.remove((self.turn + index) % members.len());
-                let to = members.iter().map(|(id, _)| *id).collect();
-                io.send(vec![*relay], Delivery::Bulk, Message::Spread { to }.encode(shard));
-            }
+            // Far enough apart that, among many, no gateway spreads two shards of a bundle.
+            let first = self.turn + index * free.len() / shards.len();
+            let order = free.iter().cycle().skip(first % free.len().max(1)).take(free.len());
+            let order: Vec<_> = order.chain(&busy).copied().collect();
+            self.delegate(io, shard, &order, if bundle.manifest.length > LARGE_BYTES { usize::MAX } else { MAX_GROUP });
         }
         self.turn += 1;
+    }
+
+    /// Deals `to` into groups of at most `size`, and has the first of each spread a shard to the others.
+    fn delegate(&self, io: &mut Io, shard: &Bytes, to: &[GatewayId], size: usize) {
+        let groups = to.len().div_ceil(size);
+        for mut group in (0..groups).map(|group| to.iter().skip(group).step_by(groups).copied()) {
+            if let Some(first) = group.find_map(|id| self.key(id)) {
+                io.send(vec![first], Delivery::Bulk, Message::Spread { to: group.collect() }.encode(shard));
+            }
+        }
+    }
+
+    /// Passes a shard to a few gateways directly, and to many through one member of each group.
+    pub fn spread(&self, io: &mut Io, shard: &Bytes, to: &[GatewayId]) {
+        if to.len() < MAX_GROUP {
+            return io.send(to.iter().filter_map(|id| self.key(*id)).collect(), Delivery::Bulk, shard.clone());
+        }
+        self.delegate(io, shard, to, MAX_GROUP);
     }
 }

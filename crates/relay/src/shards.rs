@@ -9,13 +9,15 @@ use crate::{
     MS, Output, Relay,
     bundle::{Bundle, DATA_SHARDS, Manifest, STRIPES, Shard, Stripe},
     relay::Junk,
-    wire::Message,
+    wire::{MAX_GROUP, Message},
 };
 
 /// How long after a bundle's first shard a node asks for the rest, and how long between tries.
 const ASK_AFTER: u64 = 40 * MS;
 const MAX_ASKS: usize = 4;
 const MAX_WAITING: usize = 32;
+/// How many shards of a bundle any gateway can make another spread. It cannot make a holder spread at all.
+const MAX_DELEGATED: u32 = 2;
 /// A parent is late if its shard comes this long after the bundle's first.
 const LATE: u64 = 100 * MS;
 /// What a follower may send, in streams, and what a gateway may send to repair other gateways.
@@ -79,7 +81,9 @@ impl Relay {
             // The link vouches for the leader, which is enough for a bundle that goes no further.
             None => from == leader && manifest.is_whole() && self.children.is_empty(),
         };
-        if (group.is_some() && (from != leader || manifest.is_whole()))
+        // Only the leader may ask for a further leg, so a request cannot travel on.
+        let may_ask = |group: &Vec<_>| from == leader || (group.len() < MAX_GROUP && self.gateways.contains(&from));
+        if group.as_ref().is_some_and(|group| !may_ask(group) || manifest.is_whole())
             || !(vouched || leader.verify(Purpose::Relay, self.schedule.chain(), &id.0, &manifest.signature))
             || crate::bundle::leaf(&data) != manifest.leaves[usize::from(index)]
         {
@@ -88,12 +92,13 @@ impl Relay {
 
         let at = known.unwrap_or_else(|| self.admit(Bundle::empty(id, manifest)));
         let passing = &mut self.bundles.passing[at];
+        let held = self.gateways.id.is_some_and(|id| passing.bundle.manifest.holders.contains(&id));
         if let Some(group) = group
             && passing.spread & 1 << index == 0
+            && (from == leader || (!held && passing.spread.count_ones() < MAX_DELEGATED))
         {
             passing.spread |= 1 << index;
-            let to = group.into_iter().filter_map(|id| self.gateways.key(id)).collect();
-            self.io.send(to, Delivery::Bulk, message.clone());
+            self.gateways.spread(&mut self.io, &message, &group);
         }
         if self.io.now <= passing.first_seen + passing.allow(LATE) {
             let carried = (0..STRIPES).filter(|stripe| passing.bundle.index_on(*stripe) == Some(index));
@@ -197,7 +202,7 @@ impl Relay {
         let mut helpers = passing.sources.clone();
         helpers.shuffle(&mut self.io.rng);
         if self.gateways.seated() {
-            // A whole group lacks the same shards. At first only its relays ask the leader, and the rest ask them.
+            // Many lack the same shards. At first only those that spread one ask the leader, and the rest ask them.
             if (passing.spread != 0) == passing.asked.is_multiple_of(2) {
                 return self.leader(passing.bundle.manifest.slot).into_iter().collect();
             }

@@ -157,6 +157,22 @@ fn publishing_costs_nothing_until_a_holder_has_followers() {
 }
 
 #[test]
+fn a_gateway_that_does_not_lead_can_make_others_spread_only_a_little() {
+    let [me, asker, third] = [1, 2, 3].map(|n| (leader(SLOT) + n) % 8);
+    let spread = |from: u32, holders: &[u32], to: Vec<u32>| {
+        let mut bundle = Bundle::cut(&key(leader(SLOT)), schedule().chain(), SLOT, &payload(1, 12_000), holders);
+        let ask = |index| Message::Spread { to: to.clone() }.encode(&bundle.message(index).unwrap());
+        Bench::new(me).give(key(from).public(), &Vec::from_iter((0..STRIPES).map(ask))).sent.len()
+    };
+    assert_eq!(spread(leader(SLOT), &[me], vec![third]), 5);
+    assert_eq!(spread(leader(SLOT), &[], vec![third; 40]), 15, "each shard goes to three groups");
+    assert_eq!(spread(asker, &[], vec![third]), 2);
+    assert_eq!(spread(asker, &[me], vec![third]), 0);
+    assert_eq!(spread(asker, &[], vec![third; 40]), 0);
+    assert_eq!(spread(100, &[], vec![third]), 0);
+}
+
+#[test]
 fn publishing_is_refused_out_of_turn_and_out_of_bounds() {
     let Bench { mut relay, now } = Bench::new(leader(SLOT));
     for (slot, length) in [(SLOT + 1, 10), (Slot::MAX, 10), (SLOT, 0), (SLOT, MAX_BUNDLE_BYTES + 1)] {
@@ -290,12 +306,8 @@ fn hearsay_moves_no_gateway_and_strangers_cause_no_dialling() {
 fn the_wire_format_is_pinned() {
     assert_eq!(Message::Subscribe { stripe: 3 }.encode(&[]), [0x52, 1, 4, 3][..]);
     let shard = &cut(0, 1, &Bytes::from_static(b"tide"))[0];
-    let head = [
-        &[0x52, 1, 0][..],
-        &1u64.to_le_bytes(),
-        &[4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0],
-        blake3::hash(b"tide").as_bytes(),
-    ];
+    let leaf = blake3::hash(b"tide");
+    let head = [&[0x52, 1, 0][..], &1u64.to_le_bytes(), &[4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0], leaf.as_bytes()];
     assert_eq!((&shard[..55], &shard[55 + 64..]), (&head.concat()[..], &b"\0tide"[..]));
 }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_rules::{GatewayId, Hash, PublicKey, encode};
+use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, PublicKey, encode};
 
 use crate::bundle::{Manifest, STRIPES, Stripe};
 
@@ -12,7 +12,7 @@ use crate::bundle::{Manifest, STRIPES, Stripe};
 pub const CHANNEL: u8 = 0x52;
 const VERSION: u8 = 1;
 
-/// The most gateways in a group that shares one set of shards.
+/// The most gateways in a group, one of which passes a shard to the rest.
 pub(crate) const MAX_GROUP: usize = 16;
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
@@ -39,7 +39,7 @@ pub(crate) enum Message {
         manifest: Manifest,
         index: Stripe,
     },
-    /// From the leader: the tail is a whole shard message, for the receiver and for these gateways.
+    /// Between gateways: the tail is a whole shard message, for the receiver and for these gateways.
     Spread {
         to: Vec<GatewayId>,
     },
@@ -95,7 +95,7 @@ impl Message {
         let few = |contacts: &[Contact]| contacts.len() <= MAX_CONTACTS && contacts.iter().all(Contact::is_one_host);
         match self {
             Message::Shard { manifest, index } => manifest.admits(*index, tail),
-            Message::Spread { to } => to.len() < MAX_GROUP,
+            Message::Spread { to } => to.len() < 2 * MAX_GATEWAYS,
             _ if tail > 0 => false,
             Message::Want { index: stripe, .. } | Message::Subscribe { stripe } | Message::Leave { stripe } => {
                 known(stripe)
