@@ -261,7 +261,7 @@ impl Outbox {
             return;
         }
         // Waiting a twentieth of the whole trip lets a busy gateway send far fewer packets.
-        let flush_at = self.flushed_at + (self.save_time / 20).min(10 * MS);
+        let flush_at = self.flushed_at + (self.save_time / 8).min(10 * MS);
         for slot in running.into_iter().chain(next) {
             let mut stream = self.streams.remove(&slot).unwrap_or_default();
             let done = stream.taken.max(self.first_waiting);
