@@ -4,6 +4,7 @@ mod folders;
 mod keeper;
 
 use std::{
+    collections::BTreeSet,
     net::{SocketAddr, ToSocketAddrs},
     path::{Path, PathBuf},
 };
@@ -79,6 +80,10 @@ impl Layout {
             nodes.push(Node { name, role, zone, spare, key: node.key(), address, api, rpc, entry: None });
         }
         plan.nodes.retain(|node| place.host.is_none_or(|host| host == node.placement.host));
+        // The lab stands for many clients, so the limits for one do not apply to it, on whichever host it runs.
+        let labs = nodes.iter().filter(|node| node.role == Role::Gateway).map(|node| node.address.ip());
+        let labs: BTreeSet<_> = labs.filter(|_| place.host.is_some()).collect();
+        plan.nodes.iter_mut().for_each(|node| node.config.api.limits.trusted.extend(&labs));
         ensure!(!plan.nodes.is_empty(), "the list of hosts puts no node on {}", place.host.unwrap_or_default());
 
         let dir = std::path::absolute(place.dir)?;
