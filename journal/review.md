@@ -4,9 +4,10 @@
 
 The simulator and the fuzzers send what someone thought of. This reading asked two other questions: what can a peer choose
 that the code takes as fixed, and what does the code assume of a library that the library does not say? It covered all of
-`rules`, `protocol` and `settle`, the driver and lanes of `node`, the write and recovery paths of `store`, the Raft
-storage and replica links of `ledger`, and the handshake, session and wire format of `net`. It did not cover `inbox`,
-`relay`, most of `api`, the store's index and view, or the transport's reassembly.
+`rules`, `protocol`, `settle` and `relay`; the driver and lanes of `node`; the write, recovery and view of `store`; the
+Raft storage, rejoining, uploads and replica links of `ledger`; batches, slashing and the registry in `inbox`; and the
+handshake, sessions and reassembly of `net`. It did not cover the rest of `inbox`, `ledger-client`, most of `api`, or the
+store's index files.
 
 ## What was wrong
 
@@ -22,7 +23,7 @@ The tests of the first five failed before their fixes. They are in `rules/tests/
 | "Current" was `lag < 1 s`, and "closed" was `lag > 1 s`. | At exactly 1 s a repeat of a saved transaction was queued, to be refused as expired later, against promise 8. | One predicate |
 | A sign-off took any slot, and is kept for good. | After a typing error at a quorum, no later takeover would wait for witnesses. | Refused beyond 17 slots ahead of the clock |
 
-No index, range, subtraction or `expect` in `rules` or `protocol` was found that a message can make fail.
+No index, range, subtraction or `expect` in `rules`, `protocol`, `relay` or the reassembly was found that a message can make fail.
 
 ## Assumptions that held
 
