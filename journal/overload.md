@@ -1,0 +1,32 @@
+# Why the first version collapsed, and what stopped it
+
+## The problem
+
+The first runs of `peak` on real processes did not slow down when the processor ran short. They stopped: 0 of 480,230
+transactions saved, and no recovery 10 s after the load had ended. The simulator had shown nothing of this, since it charges
+nothing for work. Every cause turned out to be a mechanism for reliability that answered *lateness* as if it were *loss*.
+
+## The loops, in the order in which they were found
+
+All on one 32-core machine, 64 gateways at 40,000 tx/s unless said. Other work shared the machine, so the figures show
+direction only. The stream is 64 Mbit/s, and a healthy gateway sends about 115 Mbit/s on average.
+
+| Loop | How it showed | Fix | Commit |
+| --- | --- | --- | --- |
+| A gateway sent its whole window again when the leader had taken nothing for a while. The leader checked every copy. | A fragment took 736 to 797 ms to save | Send an empty probe; the leader names the gaps | `e28397d` |
+| A full receive buffer looked like bursty loss, so senders added redundancy, which filled the buffer | 4.2 of 10.2 GB sent were redundancy on a link without loss; 1.3 million kernel drops | Do not count loss while the kernel reports drops. 2.08 bytes for a byte of payload became 1.06. | before `36b67b7` |
+| A node that was 100 ms behind fetched what the relay was still delivering | 217 to 241 Mbit/s a gateway | Fetch only when the log stands still, and then only the gap: 114 Mbit/s, and a median of 71 ms for 393 | `bc81a00` |
+| One starved gateway spoke to all others every 40 ms | By reading: 100,000 messages a second when all are starved | Speak fast only once a blocking set has given up | `bc81a00` |
+| The queue refused only heavy senders, and with 3 million users nearly all are light | `capacity`: answers 17 s old | A congested queue holds what it served in 0.4 s | `9952a2f` |
+| Receipts that overtook each other sent each transaction of a fragment to the store for its evidence | `capacity` at 200,000: API threads took 28% of the machine, median 809 ms | Answer the fragment at once, with links to the later receipts: 55 ms | `86a20fb` |
+| A witness fetched a fragment that another of its own threads was still checking | 543 Mbit/s a gateway where 330 were due | Wait 60 ms inside a slot: 366 Mbit/s | `3ee299e` |
+
+## Wrong guesses
+
+- **That the signature library had a fixed cost of 200 µs a batch.** It was measured in the test profile. In a release build it is 50.
+- **That huge pages would help**, since the id tables miss the TLB. Allowing them left the CPU for a million transactions at
+  592 s, against 575 to 615, and took a follower from 100 to 134 MB.
+- **That letting relay threads yield would be enough.** It stopped the takeovers, but the starved relay then made the fetching
+  worse, until that was fixed too.
+- **That 32 cores are 32 cores.** With all of them busy, a batch of 128 signatures takes 1,194 µs against 650 on a quiet one.
+  So a cluster that needs 12 quiet cores takes 22 busy ones, and the step between the two is sudden.
