@@ -19,6 +19,7 @@ use crate::{
 
 /// How much a gateway sends beyond what the leader has taken.
 pub(super) const WINDOW_BYTES: usize = 2 << 20;
+const MAX_PROBE_WAIT: u64 = 200 * MS;
 const PIECE_BYTES: usize = 32 * 1024;
 /// Submissions of one transaction that may wait at once.
 const MAX_TICKETS: usize = 64;
@@ -270,7 +271,9 @@ impl Outbox {
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
-            } else if ctx.since(stream.progress_at) > (2 * self.save_time + 20 * MS) << stream.probes.min(4) {
+            } else if ctx.since(stream.progress_at)
+                > ((2 * self.save_time + 20 * MS) << stream.probes.min(2)).min(MAX_PROBE_WAIT)
+            {
                 // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
                 self.send_piece(ctx, slot, stream.sent, stream.sent);
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
