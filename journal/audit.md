@@ -12,7 +12,7 @@ enough: the verifier passed the vectors, and the first full run was clean, with 
 readers each hold the entire log, and claims must be made inside a window of about a minute. So clients verify as they
 go, and record headers, indexes and levels. One reader records the entries; the others are compared by header hash, having
 checked their own Merkle roots. Only evidence that fails, and promises that lose, are kept whole. A record of 150,000
-transactions is about 140 MB. The other way was not built.
+transactions is about 180 MB. The other way was not built.
 
 **Whose clock dates a proof.** Nodes report when they got one, but scenarios skew and jump their clocks. The audit polls
 every status and uses its own: a node is late if it was asked more than a slot after another had answered with the proof.
