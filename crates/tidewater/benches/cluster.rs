@@ -16,7 +16,7 @@ use tidewater_client::{
     Client, Level, Promise, Rpc, SecretKey, Transaction, Update, keys,
     stream::{self, Answer},
 };
-use tidewater_node::{Config, Role};
+use tidewater_node::Role;
 use tidewater_rules::{MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES};
 use tokio::{net::TcpStream, task::JoinSet, time::sleep};
 use tokio_tungstenite::{client_async, tungstenite::Message};
@@ -154,12 +154,15 @@ async fn time_restarts(bench: &mut Bench, length: u64) {
     }
     bench.stop(FOLLOWER, Signal::KILL).await;
     std::fs::remove_dir_all(&bench.node(FOLLOWER).data_dir).unwrap();
-    tidewater_node::init(&Config::load(&bench.node(FOLLOWER).config).unwrap()).unwrap();
     let (rpc, started) = (Rpc::new(&bench.node(FOLLOWER).api).unwrap(), Instant::now());
     bench.restart(FOLLOWER);
     let caught_up = async || rpc.status().await.ok().filter(|status| status.lengths.saved >= length);
     let status = harness::eventually("the follower catches up", caught_up).await;
-    print_rate(&format!("new follower, from {} to {length}", status.first_index), length - status.first_index, started);
+    print_rate(
+        &format!("wiped follower, from {} to {length}", status.first_index),
+        length - status.first_index,
+        started,
+    );
 }
 
 #[tokio::main(worker_threads = 4)]
