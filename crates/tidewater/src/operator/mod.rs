@@ -95,8 +95,17 @@ async fn init(path: &Path) -> Result<()> {
     let config = Config::load(path)?;
     if config.role == Role::Gateway {
         // A key restored on a new machine comes without the note of its first boot, but the ledger may know of it.
-        let ledger = tidewater_ledger_client::Client::new(read_genesis(&config.genesis)?).with_timeout(LEDGER_WAIT);
-        if let Ok(Some((gateway, settled))) = membership::registered(&ledger, keys::load(&config.key)?.public()).await {
+        let genesis = read_genesis(&config.genesis)?;
+        let (replicas, ledger) = (genesis.ledger.len(), tidewater_ledger_client::Client::new(genesis));
+        let mut has_run = false;
+        for replica in 0..replicas {
+            let status = tokio::time::timeout(LEDGER_WAIT, ledger.status(replica)).await;
+            has_run |= matches!(status, Ok(Ok(status)) if status.height > 0);
+        }
+        // A ledger that has run must answer, even if it has to elect a leader first.
+        if has_run
+            && let Some((gateway, settled)) = membership::registered(&ledger, keys::load(&config.key)?.public()).await?
+        {
             let untouched = settled == 0 || gateway.first_slot.is_none_or(|first| first > settled);
             ensure!(untouched, "the chain has run with this gateway in its set; run it without init and it recovers");
         }
