@@ -38,6 +38,8 @@ pub(super) const EARLY_SLOTS: [Slot; 2] = [6, 16];
 pub(super) struct Pacemaker {
     running: Slot,
     running_since: u64,
+    /// When it began to vote.
+    started_at: Option<u64>,
     backoff: u32,
     /// The slot that it has sealed for while `running` ran, and when.
     attempt: Option<(Slot, u64)>,
@@ -123,7 +125,7 @@ impl Pacemaker {
 
     /// The slot that it wants next, and the one that it would seal for. `None` while it cannot reach a quorum.
     fn wishes(&mut self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) -> Option<(Slot, Slot)> {
-        let clock_ms = roster.clock_ms(&base.ctx);
+        let (clock_ms, started_at) = (roster.clock_ms(&base.ctx), *self.started_at.get_or_insert(base.ctx.now));
         let failure = self.failure(base, health);
         let Base { ctx, chain, accuser, .. } = base;
         if let Some(reason) = failure.filter(|_| !self.failed) {
@@ -168,7 +170,10 @@ impl Pacemaker {
         let had_time = self.quorum_since.is_some_and(|since| ctx.since(since) > 20 * MS + self.patience() / 8);
         let since = if had_time { self.fresh_since(ctx) } else { ctx.now.saturating_sub(ALIVE_FOR) };
         let honest = |slot: Slot| ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader));
-        let last = (due + EARLY_SLOTS[usize::from(self.failed)]).max(bound).max(joined);
+        // A gateway that has only just started cannot tell the dead from those that are starting too.
+        let settled_in = ctx.since(started_at) > ALIVE_FOR;
+        let early = if settled_in { EARLY_SLOTS[usize::from(self.failed)] } else { 2 };
+        let last = (due + early).max(bound).max(joined);
         let Some(wish) = (first..=last).find(|slot| honest(*slot) && roster.can_run(ctx, *slot, since)) else {
             // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.
             let next = (self.running + 1).max(bound).max(joined);
