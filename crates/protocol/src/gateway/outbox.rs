@@ -9,7 +9,9 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tidewater_rules::{Backing, Certificate, Fragment, FragmentId, Hash, Refusal, Slot, Transaction, merkle::Tree};
+use tidewater_rules::{
+    Backing, Certificate, Fragment, FragmentId, Hash, MAX_GATEWAYS, Refusal, Slot, Transaction, merkle::Tree,
+};
 
 use super::load::Load;
 use crate::{
@@ -17,7 +19,12 @@ use crate::{
     context::{Context, MS},
 };
 
-/// How much a gateway sends beyond what the leader has taken.
+/// What all gateways together may send a new leader before it has taken anything. After a stall each has a full queue,
+/// and much more than this drowns the seals and receipts that the leader needs.
+const FIRST_WINDOWS_BYTES: usize = 8 << 20;
+/// A stream's window grows by what the leader takes, while transactions are saved this fast.
+const UNCONGESTED: u64 = 100 * MS;
+/// The most that a gateway sends beyond what the leader has taken.
 pub(super) const WINDOW_BYTES: usize = 2 << 20;
 const MAX_PROBE_WAIT: u64 = 200 * MS;
 const PIECE_BYTES: usize = 32 * 1024;
@@ -45,6 +52,8 @@ struct Stream {
     /// The end and the size of each piece between the two.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
+    /// How far its window has grown.
+    growth: usize,
     progress_at: u64,
     /// How often the leader has been asked for gaps since it last took anything.
     probes: u32,
@@ -261,13 +270,14 @@ impl Outbox {
         if self.waiting.is_empty() {
             return;
         }
-        // Waiting a twentieth of the whole trip lets a busy gateway send far fewer packets.
+        // Waiting an eighth of the whole trip lets a busy gateway send far fewer packets.
         let flush_at = self.flushed_at + (self.save_time / 8).min(10 * MS);
         for slot in running.into_iter().chain(next) {
             let mut stream = self.streams.remove(&slot).unwrap_or_default();
             let done = stream.taken.max(self.first_waiting);
             while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
                 stream.in_flight_bytes -= bytes;
+                stream.growth += if self.save_time < UNCONGESTED && Some(slot) == running { bytes } else { 0 };
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
@@ -279,7 +289,9 @@ impl Outbox {
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
-            while stream.sent < self.end() && stream.in_flight_bytes < WINDOW_BYTES {
+            let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
+            let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + stream.growth);
+            while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
                     break;
