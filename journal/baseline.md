@@ -56,6 +56,21 @@ was open-loop and timed each transaction from when it was due. Six runs of 8 s, 
 
 So on this machine the baseline's p99 in `lan` is about 30 times etcd's.
 
+## A later set, on a busier host
+
+Three more runs of 8 s at 40,000 tx/s alternated with commit `cddab25`. Other tenants of the host took over 100
+CPU-seconds from the baseline's first and third runs, and from the second of `cddab25`.
+
+| | baseline | `cddab25` |
+| --- | --- | --- |
+| etcd just before, p99 | 20.7, 11.0, 11.9 | 10.9, 12.1, 12.4 |
+| `lan` p50 | 1,348, 99.8, 66.3 | 15.8, 24.8, 15.0 |
+| `lan` p99 | 6,652, 881, 569 | 57.3, 69.9, 40.4 |
+| `lan` refused | 74, 0, 0 | 0, 0, 0 |
+| `peak` saved, of 319,800 | 40,616, 1,147, 0 | 319,338, 143,002, 319,800 |
+| `peak` p99 | endless | 8,110, endless, 6,357 |
+| violations, all in `peak` | `saving_not_resumed` in each, `unsettled` in one | none |
+
 ## What it pointed to
 
 Cutting the rate of `lan` by 70% cut the gateways' CPU by only 8%. The likely cause is that a
