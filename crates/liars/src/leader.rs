@@ -83,7 +83,12 @@ impl Leader {
     /// Sends what it wants the world to see in place of an honest output.
     pub fn rewrite(&mut self, stage: &mut Stage, mut output: Output) {
         match &mut output {
-            Output::Send { message: Message::Propose { fragment, .. }, .. } => self.consider(stage, fragment),
+            Output::Send { message: Message::Propose { fragment, origins }, .. } => {
+                // Its own users are told only of the honest branch, so they make no victims.
+                let others = origins.iter().filter(|origin| Some(origin.gateway) != stage.me());
+                let users = others.map(|origin| origin.count).sum();
+                self.consider(stage, fragment, users);
+            }
             Output::Send { message: Message::Headers(headers), .. } => {
                 headers.retain(|header| !self.hushed.contains(&header.slot));
             }
@@ -102,7 +107,7 @@ impl Leader {
     }
 
     /// Begins a plot with `fragment`, if a lie is on and the fragment suits it.
-    fn consider(&mut self, stage: &mut Stage, fragment: &Arc<Fragment>) {
+    fn consider(&mut self, stage: &mut Stage, fragment: &Arc<Fragment>, users: u32) {
         let (header, now) = (fragment.header(), stage.now.micros);
         if (header.slot, header.sequence) <= self.newest {
             return;
@@ -122,7 +127,7 @@ impl Leader {
             return;
         };
         let waited = now - *self.waiting_since.get_or_insert(now) >= WAIT_FOR_USERS;
-        if !(lie == Lie::Fork || header.count >= 2 || header.closing || waited) {
+        if !(lie == Lie::Fork || users >= 2 || header.closing || waited) {
             return;
         }
         let scheme = match lie {
