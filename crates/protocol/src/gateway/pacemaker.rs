@@ -17,15 +17,17 @@ use crate::{
 };
 
 /// The next slot is armed this long before the running one ends.
-const ARMING_LEAD_MS: u64 = 250;
+const ARMING_LEAD_MS: u64 = 450;
 /// A slot that has not handed over this long after a successor was found, beyond its patience, is taken over.
-const OVERTIME: u64 = (ARMING_LEAD_MS + 100) * MS;
+const OVERTIME: u64 = (ARMING_LEAD_MS + 300) * MS;
 /// How long saving may pause. A leader shows a new saved fragment every 25 ms.
 const PATIENCE: u64 = 80 * MS;
 /// How long a gateway's own transactions may go unordered, beyond its patience.
 const STARVATION: u64 = 200 * MS;
 /// The wishes of one round arrive up to this long before enough of them have for the round to be noticed.
 const ROUND_SPREAD: u64 = 45 * MS;
+/// Outside an alert there is time to spare for gateways that are only busy.
+const CALM_SLACK: u64 = 130 * MS;
 /// Half of what the first leader gets for a takeover.
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
@@ -167,7 +169,8 @@ impl Pacemaker {
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking - 1).copied().unwrap_or(0);
         let first = [self.running + 1, due, self.passed + 1, bound, joined].into_iter().max()?;
         // Every live gateway speaks up in a round of wishes, so once they have had the time, silence means death.
-        let had_time = self.quorum_since.is_some_and(|since| ctx.since(since) > 20 * MS + self.patience() / 8);
+        let had_time =
+            self.quorum_since.is_some_and(|since| ctx.since(since) > 20 * MS + self.patience() / 8 + self.slack());
         let since = if had_time { self.fresh_since(ctx) } else { ctx.now.saturating_sub(ALIVE_FOR) };
         let honest = |slot: Slot| ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader));
         // A gateway that has only just started cannot tell the dead from those that are starting too.
@@ -182,6 +185,10 @@ impl Pacemaker {
         Some((wish, if self.failed { wish } else { sealed }))
     }
 
+    fn slack(&self) -> u64 {
+        if self.alert_since.is_some() { 0 } else { CALM_SLACK }
+    }
+
     fn presence_period(&self, ctx: &Context) -> u64 {
         self.alert_since.map_or(PRESENCE_EVERY, |since| (ctx.since(since) / 4).clamp(40 * MS, PRESENCE_EVERY))
     }
@@ -189,7 +196,7 @@ impl Pacemaker {
     /// A gateway that has not been heard from since this time is taken for dead.
     fn fresh_since(&self, ctx: &Context) -> u64 {
         let window = (2 * self.presence_period(ctx) + self.patience()).min(ALIVE_FOR);
-        let round = self.round_since.map_or(0, |since| since.saturating_sub(ROUND_SPREAD));
+        let round = self.round_since.map_or(0, |since| since.saturating_sub(ROUND_SPREAD + self.slack()));
         ctx.now.saturating_sub(window).max(round)
     }
 
