@@ -158,6 +158,16 @@ impl Repair {
                     let mut branch: Vec<_> = wanted.map(|(_, fragment)| fragment).collect();
                     let broken = branch.windows(2).position(|pair| !pair[0].header().follows(pair[1].header()));
                     branch.truncate(broken.map_or(branch.len(), |at| at + 1));
+                    // An unsaved branch goes from the top down. The asker then names what is still missing, and makes
+                    // progress however many requests and repeated answers cross.
+                    if branch[0].id().position > chain.held.position() {
+                        let mut bytes = 0;
+                        let fits = |fragment: &&&Arc<Fragment>| {
+                            bytes += fragment.size();
+                            bytes < SEGMENT_BYTES
+                        };
+                        branch.truncate(branch.iter().take_while(fits).count().max(1));
+                    }
                     segment(chain, branch.into_iter().rev())
                 }
                 None => segment(chain, chain.log_after(after)),

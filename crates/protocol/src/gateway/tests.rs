@@ -142,3 +142,37 @@ fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
         assert!(status.waiting_for.as_ref().is_some_and(|why| why.ends_with(" slot 3")), "{status:?}");
     }
 }
+
+/// Every takeover waits for such a tail, while the search for a longer log goes on beside it and finds nothing.
+#[test]
+fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
+    let (mut holder, mut asker) = (Rig::voting(), Rig::voting());
+    let (entries, mut tip) = (holder.transactions(4, 100_000), holder.base.chain.held.header.header);
+    for _ in 0..16 {
+        let (fragment, _) = holder.saved(&tip, &entries);
+        tip = fragment.header().header;
+        holder.base.chain.insert(&mut holder.base.ctx, fragment, false);
+    }
+    let (source, bystander) = (asker.leader, key(50).public());
+    for _round_trip in 0..20 {
+        let Base { ctx, chain, repair, .. } = &mut asker.base;
+        ctx.now += 400 * MS;
+        holder.base.ctx.now = ctx.now;
+        let Some(missing) = chain.missing(&tip.hash()) else { return };
+        repair.want(ctx, missing, [source], 0);
+        repair.poll(ctx, chain, |_| vec![bystander]);
+        for output in std::mem::take(&mut ctx.outputs) {
+            if let Output::Send { to, message: Message::Fetch { after, tip }, .. } = output
+                && to != [bystander]
+            {
+                holder.base.repair.serve(&mut holder.base.ctx, &holder.base.chain, key(asker.me).public(), after, tip);
+            }
+        }
+        for answer in holder.sent() {
+            let Message::Log(segment) = answer else { continue };
+            segment.fragments.iter().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
+            repair.answered(ctx, chain, &segment, true);
+        }
+    }
+    panic!("the tail is still incomplete");
+}
