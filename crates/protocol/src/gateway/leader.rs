@@ -8,7 +8,7 @@ use tidewater_rules::{
     Transaction,
 };
 
-use super::{collector::Routes, intake::Intake, seen::Seen, tally::Tally};
+use super::{collector::Routes, intake::Intake, outbox::UNCONGESTED, seen::Seen, tally::Tally};
 use crate::{
     Delivery, Message, Origin, Output,
     chain::Chain,
@@ -27,6 +27,8 @@ const CHECKPOINT_EVERY: u64 = 500 * MS;
 const FULL_BYTES: usize = 64 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNSAVED_BYTES: usize = 6 << 20;
+/// While saving is slow, more than this in flight only queues on the links, and leaves a long tail for a takeover.
+const CONGESTED_UNSAVED_BYTES: usize = 768 << 10;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
 /// For this long before the end, the next leader and its witnesses get each fragment directly.
@@ -135,7 +137,9 @@ impl Leader {
         }
         self.next_cut = u64::MAX;
         let unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum();
-        let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || unsaved_bytes >= MAX_UNSAVED_BYTES;
+        let longest_wait = self.unsaved.front().map_or(0, |oldest| ctx.since(oldest.signed_at)).max(self.save_time);
+        let window = if longest_wait < UNCONGESTED { MAX_UNSAVED_BYTES } else { CONGESTED_UNSAVED_BYTES };
+        let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || unsaved_bytes >= window;
         if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
             return;
         }

@@ -23,7 +23,7 @@ use crate::{
 /// and much more than this drowns the seals and receipts that the leader needs.
 const FIRST_WINDOWS_BYTES: usize = 8 << 20;
 /// A stream's window grows by what the leader takes, while transactions are saved this fast.
-const UNCONGESTED: u64 = 100 * MS;
+pub(super) const UNCONGESTED: u64 = 100 * MS;
 /// The most that a gateway sends beyond what the leader has taken.
 pub(super) const WINDOW_BYTES: usize = 2 << 20;
 const MAX_PROBE_WAIT: u64 = 200 * MS;
