@@ -30,3 +30,11 @@ direction only. The stream is 64 Mbit/s, and a healthy gateway sends about 115 M
   worse, until that was fixed too.
 - **That 32 cores are 32 cores.** With all of them busy, a batch of 128 signatures takes 1,194 µs against 650 on a quiet one.
   So a cluster that needs 12 quiet cores takes 22 busy ones, and the step between the two is sudden.
+
+## After a takeover
+
+`failover` at 40,000 tx/s still collapsed after all of the above: 45% saved, and a gap of 8.7 s. Separate machines showed why. Every
+gateway had a full queue, and 64 windows of 2 MiB drowned each new leader before it had heard its seals. Streams now start with
+8 MiB among them all (`dfa76ed`). Arming also overran the slot on a busy machine, and gateways that were only slow were skipped as
+dead (`ee8e41f`). With both, the same seed saved everything, with a longest gap of 305 ms.
+[many-machines.md](many-machines.md) has two more causes, which one machine never showed.
