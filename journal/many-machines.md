@@ -1,0 +1,110 @@
+# What separate machines showed
+
+Nothing saved was lost in any run that was checked. But the full `fleet` was never run, its latency targets were missed
+in every run at its rate, and separate machines found faults that one machine had hidden.
+
+## Set-up
+
+Virtual machines with AMD EPYC cores (AVX-512 IFMA), 4 GiB a core, 4 MiB socket buffers and a round trip of about 2 ms.
+1,000 could not be had: 146 could, of which 63 had four cores, one eight, 8 two and 74 one. Their traffic goes through a
+tunnel that uses their own cores, about 70% of one on a leader, and they differ in speed, so each slot's figures depend
+on who leads. The MTU was 60,000 throughout. Each figure is from one run with seed 1, and each run has another schedule.
+
+Loss was always the lab's, so the ledger's TCP had none. Delay was the lab's too, on top of the real 2 ms, except where
+a table says "network": there the machines' network had the round trips of `peak`.
+
+## Power cuts
+
+Commit a9496f2: 12 gateways on 12 machines, with 3 replicas and 2 followers among them. The [audit](audit.md) sent 3,750
+transactions a second for 175 s from a machine that was not cut. A cut kills all processes and drops unsynced writes: a
+file that was never synced lost 200 to 1,270 lines on each machine each time. Nodes were restarted about 1 s later.
+
+The chain's name was chosen so that one slot in twelve had exactly the eight machines of one group as leader and
+witnesses, and cuts were timed into that slot.
+
+| Fault | Saving resumed after, s |
+| --- | --: |
+| Leader and seven witnesses, in mid-slot | 3.1 |
+| The same, at the end of the slot | 3.5 |
+| All machines | 3.8 |
+| Split in halves for 3 s, then one way for 5 s | longest gap 1.8 |
+| Leader and witnesses, disks at 300 operations a second | 4.8 |
+| All machines, the same disks | 3.9 |
+
+All 636,121 saved promises held, nobody was slashed, and no check failed. 2,616 promises that were only signed lost.
+In a first attempt the script failed to restart the nodes after three cuts. The audit reported those three silences, and
+its 435,174 saved promises held.
+
+## 64 gateways, one to a machine
+
+`peak` for 20 to 26 s. Cells are p50 / p99 in ms. In a ramp, a rate has 4 to 12 s and the cell has its worst seconds.
+
+| Rate, faults | Datagram | Delay | Before (3b7c4d1) | After |
+| --- | --: | --- | --- | --- |
+| 15,000, ramp | 1,200 | lab | 29 / 38 | |
+| 25,000, ramp | 1,200 | lab, then network | 41 / 85 | 28 / 38 |
+| 40,000 | 1,200 | lab, then network | collapse: 6,291 / endless, 71% saved | ramp: p99 41 to 99, and 494 around a needless takeover |
+| 40,000 | 16,000 | lab | 43 / 81 | |
+| 40,000 | 16,000 | network | 36 / 91 | 30 / 50.4 |
+| 40,000, two leaders killed | 59,000 | network | 32 / 120, gap 136 | |
+| 20% loss, ramp | 16,000 | network | 10,000: 26 / 40; 20,000: 34 / 63; 40,000: 52 / 93 | |
+| 40,000, 20% loss, two leaders killed | 16,000 | network | | 40 / 441, gap 336; p99 54 to 102 in calm seconds |
+| 20% loss, ramp, only 49 gateways up | 1,200 | network | | 15,000: 31 / 41; 22,000: 34 / 51; 30,000: 48 / 111 |
+| Ramp | 59,000 | network | | 60,000: 35 / 56; 80,000: 37 / 67; 110,000: 69 / 183; 150,000: 466 / 5,784 |
+
+"After" is eb21baa with the two changes below. No run broke a promise. The lab did report `readers_disagree` once, since
+a node's limit for one client refused it the log (fixed in 0203e8e), and `host_missing` where 15 hosts missed the start.
+A leader was never killed with 1,200-byte datagrams.
+
+**The bottleneck is the leader's machine.** At 40,000 it sent 1 Gbit/s and received 20,000 packets a second, at 75 to 87%
+of four cores. With 1,200 bytes it sent 150,000 packets a second and more, and the tunnel dropped them. Of its twelve
+copies of the stream, seven went to witnesses and five to the relay. Two changes were measured together:
+
+- **The leader sends each shard once** (fe25916), and a gateway passes it to the groups. Followers' lag p99 rose from 91
+  to 116 ms. Done for all bundles, it failed the relay's test with 25 of 64 gateways dead (p99 110 ms, 0.15% missed),
+  since a path has one more gateway on it. So only bundles over 64 KiB take it, and they are the weaker for it.
+- **Gateways forward less often** (23ac106): every eighth of a trip, not every twentieth.
+
+The seven copies remain, doubled under loss. Bodies would have to bypass the leader to go much beyond 80,000.
+
+## The fleet, cut down
+
+`fleet` for 120 s with 16,000-byte datagrams, 20% loss and its three faults. Runs 3 to 9 had claim windows of 2 blocks.
+Runs 2 to 7 had each gateway on its own machine, and followers on the one- and two-core ones. "Window" is what a gateway
+may forward beyond what the leader has taken.
+
+| Run | Followers | Rate | Code | Saved p50 / p99, ms | Lag p50 / p99, ms | Proof, ms | Verdict |
+| --: | --: | --: | --- | --- | --- | --: | --- |
+| 1 | 200 | 40,000 | 86a20fb with the two changes; two gateways to a machine | 30% in time | 480 / 4,637 | | `saving_not_resumed`; the lie never fired |
+| 2 | 160 | 40,000 | 0203e8e | | | | nothing saved for 84 s; stopped, not checked |
+| 3 | 160 | 40,000 | b1fde1a, window 128 KiB | 65 / 4,342 | 10,519 / 14,680 | 1,470 | no violation |
+| 4 | 160 | 40,000 | as 3, 768 KiB unsaved, `relay_fanout` 1 | 53 / 190 | 138 / 13,435 | 804 | no violation |
+| 5 | 160 | 40,000 | b1fde1a, window 256 KiB, `relay_fanout` 1 | | | | nothing saved for over 90 s; stopped, not checked |
+| 6 | 160 | 40,000 | dfa76ed with 7da48ac | 90 / 6,275 | 5,767 / 14,483 | | one part lost |
+| 7 | 80 | 40,000 | as 6, `relay_fanout` 1 | 52 / 2,408 | 93 / 1,507 | 110 | no violation |
+| 8 | 2,000 | 3,000 | dfa76ed; four gateways to a machine, seven followers to a core | 1,880 / endless | 5,095 / 19,595 | 9,181 | `proof_late`, `saving_not_resumed` |
+| 9 | 1,000 | 3,000 | as 7; two gateways to a machine, about five followers to a core | 29 / 39 | 119 / 263 | 1,253 | one part lost |
+
+The busiest gateway host's part of runs 6 and 9 was not collected before the machines were released, so the lab reports
+`host_missing`. The figures lack its 15% and 22% of the traffic, and its check of every signature. In run 6 that host had
+the liar, so the lab also takes the slashing for that of an honest gateway; the lie was played. The other 145 parts of
+each run show no violation.
+
+**A flood at each takeover.** With 2 MiB windows, 64 full queues sent each new leader 128 MB, doubled by coding. It
+received 2 Gbit/s and dropped thousands of datagrams. Since dfa76ed the windows start at 8 MiB for all gateways together.
+
+**A tail that never arrived.** The flood looked like the whole cause after run 3, and run 5 showed that it was not. Five
+witnesses were each serving up to 1.9 Gbit/s without end, while every candidate waited for fragments. An answer held the
+oldest MiB of the unsaved tail, and the one point to resume from was used up by the search for a longer log. So a tail of
+several MiB was never complete, and no takeover could succeed. Since 7da48ac an unsaved branch is served from the top
+down, which needs no such point. A unit test fails without that. Runs 6 and 7 recovered from every takeover.
+
+## What is still wrong
+
+- A leader near its link's limit is taken for dead, and the backlog then overloads its successors for 5 to 35 s. Run 4
+  suggests the cure, a smaller limit on unsaved bytes. The limit of 6 MiB was kept, because a fixed 768 KiB would cap the
+  rate at about 180,000 with a 20 ms save (by arithmetic). It should follow the leader's link.
+- Leaders and witnesses feed followers too, 3.75 times the stream by default. Use `relay_fanout` 1 among many gateways.
+- A follower that falls behind fetches from peers and from the ledger on top of the relay. Two followers filled half of
+  a one-core machine while they kept up, and all of it from then on, 10 s behind. The ledger's replicas then sent up to
+  4 Gbit/s each. In run 8 the p99 was about 50 ms for 45 s, until the crowded gateways' machines were saturated as well.
