@@ -53,6 +53,13 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// For a start, which reads the last minute of the log twice: to check it, and to replay it.
+    pub fn cached(journal: &Arc<Journal>) -> Cursor {
+        let mut cursor = Cursor::new(journal);
+        cursor.reader.cached = true;
+        cursor
+    }
+
     pub fn new(journal: &Arc<Journal>) -> Cursor {
         let view = &journal.state.lock().view;
         Cursor {

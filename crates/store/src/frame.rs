@@ -117,12 +117,15 @@ pub struct Reader {
     start: usize,
     buffer: Blocks,
     ahead: usize,
+    /// Read through the page cache after all. Only for segments that are no longer written.
+    pub cached: bool,
 }
 
 impl Reader {
     fn bytes(&mut self, folder: &Folder, name: Name, offset: usize, length: usize) -> io::Result<Option<&[u8]>> {
         if self.file.as_ref().is_none_or(|(open, _)| *open != name) {
-            self.file = optional(folder.disk.open(&folder.segment(name), Mode::ReadDirect))?.map(|file| (name, file));
+            let mode = if self.cached { Mode::Read } else { Mode::ReadDirect };
+            self.file = optional(folder.disk.open(&folder.segment(name), mode))?.map(|file| (name, file));
             self.buffer.resize(0);
         }
         let Some((_, file)) = &self.file else { return Ok(None) };

@@ -138,7 +138,7 @@ impl Log {
 
     /// The final fragments of the last `VALIDITY_SLOTS + 1` slots up to the checkpoint, oldest first.
     pub fn replay(&self) -> impl Iterator<Item = Result<Arc<Fragment>, ReadError>> + Send + use<> {
-        let mut cursor = Cursor::new(&self.journal);
+        let mut cursor = Cursor::cached(&self.journal);
         let (numbers, failure) = match cursor.seek_replay() {
             Ok(first) => (first..cursor.finalized.rows, None),
             Err(fault) => (0..0, Some(Err(fault.into()))),

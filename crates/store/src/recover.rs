@@ -137,7 +137,7 @@ impl Recovery<'_> {
         };
         let state = State::new(view, segments, end);
         let journal = Arc::new(Journal::new(folder.clone(), self.options.clone(), state));
-        let mut cursor = Cursor::new(&journal);
+        let mut cursor = Cursor::cached(&journal);
         let checked = if self.options.check_replay { check_replay(&mut cursor) } else { Ok(()) };
         let recovered = checked.and_then(|()| cursor.recovered()).map_err(|fault| match fault {
             Fault::Io(error) => error.into(),
