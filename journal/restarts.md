@@ -46,3 +46,10 @@ The price is one more sync on the takeover path, about 1 ms of 150.
 
 An old disk is exposed only if three peers remember a higher wish from it. If all nodes restart together and one of them is
 on a backup, nobody remembers, and that gateway counts as one of the two liars that a slot can bear.
+
+## How long a start takes
+
+A gateway needs the ids of the last minute before it may witness. It read that part of the log twice past the page cache, to check it
+and to replay it. After the power cut of all 39 nodes in `crashes`, on one shared and busy disk, that took 6 to 9 s, and seeds 11 and 13
+failed to save again within 10 s (gaps of 14.5 and 19.1 s, three of them with the power off). With the second read from the cache
+(`7990fd2`) a start took 3.3 s, and the same seeds had gaps of 6.3 and 7.3 s. The machine was busy both times, but not with the same work.

@@ -113,3 +113,9 @@ Each target ran on one core of a busy machine, with debug assertions, and none c
 
 The first minute of `store` tested nothing: libFuzzer starts with short inputs, and at 22 a second it never reached the
 13 bytes of one edit. `fuzz/run` now turns that off. `gateway` and `store` are slow, and deserve hours.
+
+## The last campaign
+
+On `e7c3ad8`, from seed 100,000: 4,000 runs with crashes and 3,000 with liars. One failed, for lack of progress at one node. In crash
+seed 102,634 two gateways left the set while cut off together, and then fetched only from each other. A gateway that hears no quorum
+now asks any member. The aim of 100,000 seeds of each kind, about 25 core-hours, has not been reached.

@@ -135,6 +135,10 @@ impl Gateway {
 
     /// The gateways that should hold more of the log than this one.
     pub fn sources(&self, ctx: &Context, chain: &Chain) -> Vec<PublicKey> {
+        if !self.hears_quorum {
+            // The few that it hears may be as far behind as it is.
+            return ctx.keys(self.roster.audience.iter().copied());
+        }
         let witnesses = ctx.duty(chain.running()).map(|duty| duty.witnesses).into_iter().flatten();
         let alive = || self.roster.alive(ctx.now);
         let ahead = alive().filter(|(_, presence)| presence.held > chain.held.position()).map(|(id, _)| id);

@@ -97,3 +97,10 @@ fn the_set_changes_at_a_boundary_while_the_ledger_stalls() {
     };
     assert!(count(&each_seed(3, plan), "set change") >= 3);
 }
+
+/// Two gateways left the set while cut off together, and afterwards fetched only from each other.
+#[test]
+fn gateways_that_left_while_behind_catch_up() {
+    let campaign = Campaign::run(102_634..102_635, Mix::Crashes);
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
