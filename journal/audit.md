@@ -41,3 +41,10 @@ Neither lost or reordered an entry.
 - Any lie earlier in a slot excused a lost saved promise. The promise needs a rival at the same position, and so does the check.
 - `equivocate-saved` alone lost no saved promise, since the saved branch wins. It took silencing the holders for longer than
   the grace period (`rivals-and-epochs`) to see a saved claim paid.
+
+## An open disagreement
+
+On `7990fd2`, seed 7, `lying-leaders` reported 50 violations of `losers_paid`; the other eight scenarios were clean. All 50 were promises
+of slot 11 that were only signed, and whose leader had signed no rival there. The audit's client saw them lost with nobody convicted, and
+stopped asking. That leader was slashed 16 slots later for another slot, and the check then expects payment although no claim was made.
+So the fault seems to lie with the client, which should claim once a window opens. Neither it nor the check has been changed.
