@@ -48,3 +48,12 @@ On `7990fd2`, seed 7, `lying-leaders` reported 50 violations of `losers_paid`; t
 of slot 11 that were only signed, and whose leader had signed no rival there. The audit's client saw them lost with nobody convicted, and
 stopped asking. That leader was slashed 16 slots later for another slot, and the check then expects payment although no claim was made.
 So the fault seems to lie with the client, which should claim once a window opens. Neither it nor the check has been changed.
+
+## Two open findings
+
+On `0bade73`, seed 8, beside other work on the machine: 1,328,689 transactions, 393 faults and three violations, none a wrong answer.
+
+- In `lying-handoffs` one gateway's process was gone at the end (`nodes_recover`, twice). It had been paused for 3 s, its log stops shortly
+  before that with no error or panic, and the kernel logged nothing. The cause is unknown.
+- In `lost-disks` no status named a slot to sign off while the chain waited. Gateways were still sealing every 2 s. A likely cause is that,
+  with a quorum heard, only an armed leader reports what it waits for. A sign-off of the running slot revived the chain.
