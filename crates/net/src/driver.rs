@@ -9,7 +9,7 @@ use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle, Thread},
     time::{Duration, Instant},
@@ -20,15 +20,14 @@ use parking_lot::Mutex;
 use tidewater_rules::PublicKey;
 
 use crate::{
-    Class, Config, Micros, NEVER, Socket,
+    Allowance, Class, Config, Micros, NEVER, Socket,
     endpoint::Endpoint,
     message::{Outgoing, SMALL_BYTES},
     output::Output,
 };
 
-/// A lone small message is sent by its caller, which costs no more than waking a worker. One that follows within this
-/// time goes to a worker, so that a caller with many to send pays for one wake-up, not for each system call.
-const INLINE_EVERY: Micros = 250;
+/// A small message to this many peers or fewer is sent by its caller, which costs no more than waking a worker.
+const INLINE_PEERS: usize = 8;
 /// A large message is shared out among workers in portions of at least this much work.
 const PORTION_BYTES: usize = 256 << 10;
 /// A system call and the receiver's wake-up take as long as sealing this many bytes.
@@ -77,7 +76,7 @@ pub struct Driver {
     started: Instant,
     stopping: AtomicBool,
     warned: AtomicBool,
-    inline_at: AtomicU64,
+    allowance: Allowance,
 }
 
 impl Driver {
@@ -89,7 +88,7 @@ impl Driver {
             started: Instant::now(),
             stopping: AtomicBool::new(false),
             warned: AtomicBool::new(false),
-            inline_at: AtomicU64::new(0),
+            allowance: Allowance::default(),
         }
     }
 
@@ -162,14 +161,13 @@ impl Driver {
         // A peer's small messages all go through one worker, and so seldom pass each other.
         let workers = if class == Class::Urgent { 1..1 + urgent_workers.div_ceil(2) } else { BACKGROUND..1 };
         let worker_of = |key: &PublicKey| workers.start + usize::from(key.0[0]) % workers.len();
-        if let [key] = to
-            && class != Class::Bulk
-            && bytes <= SMALL_BYTES
-            && self.workers[worker_of(key)].backlog.load(Relaxed) == 0
-            && self.now() >= self.inline_at.load(Relaxed)
-        {
-            self.inline(|out| self.endpoint.send(self.now(), key, message, out));
-            return self.inline_at.store(self.now() + INLINE_EVERY, Relaxed);
+        let idle = to.iter().all(|key| self.workers[worker_of(key)].backlog.load(Relaxed) == 0);
+        if to.len() <= INLINE_PEERS && class != Class::Bulk && bytes <= SMALL_BYTES && idle {
+            let send =
+                |()| self.inline(|out| to.iter().for_each(|key| self.endpoint.send(self.now(), key, message, out)));
+            if self.allowance.spend(|| self.now(), (), send).is_none() {
+                return;
+            }
         }
         for worker in workers.clone() {
             self.hand_over(worker, message, to.iter().copied().filter(|key| worker_of(key) == worker).collect());

@@ -6,6 +6,7 @@
 //! [`Network`] and its driver own the threads and the clock, and [`Socket`] the I/O. Everything from `endpoint` down takes the time
 //! and datagrams in and hands datagrams and messages out, so the tests run it in virtual time.
 
+mod allowance;
 mod arrivals;
 mod code;
 mod config;
@@ -30,6 +31,7 @@ mod stats;
 mod tests;
 mod wire;
 
+pub use allowance::Allowance;
 pub use config::{Config, DATAGRAM_BYTES};
 pub use message::{Class, MAX_MESSAGE_BYTES};
 pub use network::Network;

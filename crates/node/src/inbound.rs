@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_net::Allowance;
 use tidewater_rules::PublicKey;
 
 use crate::{
@@ -18,6 +19,9 @@ const MIB: usize = 1 << 20;
 /// At 4.5 µs a signature, eight threads check over a million a second.
 const MAX_TRANSACTION_THREADS: usize = 8;
 
+/// A gateway's message up to this size is cheaper to handle than to pass to a thread that is asleep.
+const INLINE_BYTES: usize = 2 << 10;
+
 pub struct Inbound {
     shared: Arc<Shared>,
     votes: Arc<Lane<Bytes>>,
@@ -26,6 +30,7 @@ pub struct Inbound {
     shards: Arc<Lane<Bytes>>,
     /// Everything from nodes that are not gateways.
     strangers: Arc<Lane<Bytes>>,
+    allowance: Allowance,
 }
 
 impl Inbound {
@@ -47,6 +52,7 @@ impl Inbound {
             log: lane("log", 1, 32 * MIB, 8 * MIB, 256 << 10),
             shards: lane("shards", 1, 32 * MIB, 16 * MIB, 256 << 10),
             strangers: lane("strangers", 1, 16 * MIB, 4 * MIB, 16 << 10),
+            allowance: Allowance::default(),
         }
     }
 
@@ -65,6 +71,12 @@ impl Inbound {
             Some(Channel::Log) => &self.log,
         };
         let length = bytes.len();
+        let (urgent, mut bytes) = (Arc::ptr_eq(lane, &self.votes) || Arc::ptr_eq(lane, &self.transactions), bytes);
+        if urgent && length <= INLINE_BYTES && lane.is_idle() {
+            let handle = |bytes| process(shared, vec![(from, bytes)]);
+            let Some(undone) = self.allowance.spend(|| shared.clocks.micros(), bytes, handle) else { return };
+            bytes = undone;
+        }
         if !lane.push(from, bytes, length) {
             shared.metrics.overflowed(lane.name());
         }
