@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import sys
 import tomllib
+from dataclasses import replace
 from pathlib import Path
 
 from . import report
@@ -31,6 +32,7 @@ def parser() -> argparse.ArgumentParser:
         command.add_argument("--out", type=Path, required=True, help="a folder to make")
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=float, default=2000, help="transactions a second")
+        command.add_argument("--hot-rate", type=float, default=0, help="more, on the first gateway")
         command.add_argument("--readers", type=int, default=2, help="processes that read")
     commands.add_parser("check", help="check a run's record again").add_argument("out", type=Path)
     commands.add_parser("total", help="add up runs").add_argument("outs", type=Path, nargs="+")
@@ -38,18 +40,20 @@ def parser() -> argparse.ArgumentParser:
 
 
 async def record(args: argparse.Namespace) -> None:
-    load, out = Load(args.seed, args.rate, args.readers), args.out.resolve()
+    load, out = Load(args.seed, args.rate, args.hot_rate, args.readers), args.out.resolve()
     out.mkdir(parents=True)
     if args.command == "attach":
         cluster = Cluster.load(args.cluster, args.genesis)
         await audit(cluster, load, out / "record", Bystander(args.seconds, args.faults))
         return
-    scenario = tomllib.loads(args.scenario.read_text())
+    text = args.scenario.read_text()
+    scenario = tomllib.loads(text)
+    load = replace(load, **scenario.get("audit", {}))
     if "round" in scenario:
         async with devnet(args.programs, scenario["cluster"], out) as (listing, processes):
             await audit(Cluster.load(listing), load, out / "record", Rounds(scenario, processes))
     else:
-        async with lab_cluster(args.programs, args.scenario, args.seed, out) as listing:
+        async with lab_cluster(args.programs, text, args.seed, out) as listing:
             seconds = scenario.get("warmup_s", LAB_WARMUP_S) + scenario["duration_s"]
             faults = Bystander(seconds, listing.with_name("faults.json"))
             await audit(Cluster.load(listing), load, out / "record", faults)

@@ -3,15 +3,16 @@
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import accumulate, pairwise
+from math import inf
 
 from . import formats as f
 from . import record as r
 from .borsh import Json
-from .history import SIGN_OFF, History, needs_sign_off
+from .history import LIES, RESUME_S, SIGN_OFF, History, needs_sign_off
 
 Findings = Iterator[str]
-RESUME_S = 10
+LAST_ANSWER_S = 90
 PROOF_S = f.SLOT_MS / 1000
 BUSY = {"overloaded", "unavailable", "backlog_full", "schedule_ended", "rate_limited"}
 
@@ -45,6 +46,12 @@ def one_log(h: History) -> Findings:
         # Other clients' entries may still have been on their way to the ledger at the end.
         if header.first_index < h.length or finding.startswith("Promised"):
             yield finding
+    last: dict[str, r.Polled] = {}
+    for polled in h.record[r.Polled]:
+        before, last[polled.node] = last.get(polled.node, polled), polled
+        shrunk = polled.final < before.final or polled.settled < before.settled
+        if shrunk and not h.disturbed(polled.node, before.asked, polled.answered):
+            yield f"a log shrank from {before} to {polled}"
 
 
 def one_ledger(h: History) -> Findings:
@@ -67,6 +74,27 @@ def one_ledger(h: History) -> Findings:
         tip, last = h.headers.get(value["tip"]["hash"]), h.holder(value["settled"] - 1)
         if (tip and tip.end != value["settled"]) or (last and last.end != value["settled"]):
             yield f"block {number} does not end with a fragment of the log"
+
+
+def ledger_keeps_time(h: History) -> Findings:
+    """With no fault, what is saved misses one block at most, and the schedule stays ahead."""
+    block_s, lookahead = h.began.genesis["block_ms"] / 1000, h.began.genesis["lookahead_slots"]
+    published = (p.signed["value"] for p in h.record[r.Published] if p.kind == "block")
+    blocks = sorted({(b["height"], b["time_ms"] / 1000, b["settled"]) for b in published})
+    promises = sorted(p for p in h.record[r.Promised] if p.level >= f.SAVED)
+    lengths = list(accumulate((p.place + 1 for p in promises), max))
+    for before, (height, time, settled) in pairwise(blocks):
+        if not h.began.time < before[1] < h.ended or not h.quiet(before[1], time):
+            continue
+        if time - before[1] > (height - before[0]) * block_s + 1:
+            yield f"block {height} comes {time - before[1]:.1f} s after block {before[0]}"
+        due = bisect_left(promises, time - block_s, key=lambda p: p.time)
+        if due and settled < lengths[due - 1]:
+            yield f"block {height} settles {settled} of the {lengths[due - 1]} saved a block ago"
+    for polled in h.record[r.Polled]:
+        ahead = polled.schedule_end - h.chain.clock_slot(polled.asked - 2 * block_s)
+        if ahead < lookahead and h.quiet(polled.asked - block_s, polled.answered):
+            yield f"the schedule is short: {polled}"
 
 
 def one_history(h: History) -> Findings:
@@ -94,6 +122,12 @@ def proof_spreads(h: History) -> Findings:
         if not h.disturbed(polled.node, polled.asked - PROOF_S, polled.answered + PROOF_S):
             for offender in polled.offenders:
                 first.setdefault(offender, polled.answered)
+    for slot, pair in h.forks.items():
+        # The lab's notes date the lie itself, unless another fault may have kept it from nodes.
+        liar, time = h.leader(slot), max(h.told.get(header.hash, inf) for header in pair)
+        others = (fault for fault in h.hits[liar] if fault.action not in LIES)
+        if not any(fault.start - PROOF_S <= time <= (fault.end or inf) for fault in others):
+            first[liar] = min(time, first.get(liar, inf))
     for offender, time in first.items():
         late = {
             polled.node: round(polled.asked - time, 2)
@@ -118,6 +152,20 @@ def liars_slashed(h: History) -> Findings:
     for gateway in h.holdings("gateway"):
         if gateway["member"]["name"] in slashings and gateway["stake"]:
             yield f"a slashed gateway keeps stake: {gateway}"
+    for s in slashings.values():
+        pool = s["stake"] * 45 // 100
+        burnt = s["stake"] - s["reward"] - (s["paid"] if s["closed"] else pool)
+        if (s["reward"], s["burnt"]) != (s["stake"] // 20, burnt) or s["paid"] > pool:
+            yield f"a stake is not split as the ledger's rules say: {s}"
+    convicted: dict[str, float] = {}
+    for polled in h.record[r.Polled]:
+        for name in polled.offenders:
+            convicted.setdefault(name, polled.answered)
+    for header, _ in h.log:
+        time = convicted.get(h.leader(header.slot), inf) + PROOF_S
+        # By then it may have been armed already, up to 16 slots early.
+        if time < inf and header.slot > h.highest_slot(time) + 16:
+            yield f"{h.leader(header.slot)} still led {header}, though convicted by {time}"
 
 
 def honest_unharmed(h: History) -> Findings:
@@ -181,6 +229,9 @@ def once_only(h: History) -> Findings:
     for place, id in h.entries.items():
         if h.places[id][0] != place:
             yield f"{id} is at {h.places[id][0]} and at {place}"
+    for sent in h.record[r.Sent]:
+        if h.refusal(sent) == "expired" and sent.id in h.places and not h.hits[sent.node]:
+            yield f"{sent} is refused as expired, and is at (index, slot) {h.places[sent.id]}"
 
 
 def valid_entries(h: History) -> Findings:
@@ -195,6 +246,11 @@ def valid_entries(h: History) -> Findings:
         # A node judges an expiry by its own idea of the slot, and may do so before the signature.
         if cause and cause not in BUSY | {sent.flaw, "expired", "expiry_too_far"}:
             yield f"{sent} is refused as {cause}"
+        elif cause in ("expired", "expiry_too_far") and not sent.flaw and not h.hits[sent.node]:
+            ended = h.declined[sent.lane, sent.number].time
+            earliest, latest = h.chain.clock_slot(sent.time) - 1, h.highest_slot(ended + PROOF_S)
+            if latest + 1 < sent.expiry <= earliest + 30:
+                yield f"{sent} is refused as {cause} in slots {earliest} to {latest}"
 
 
 def connection_order(h: History) -> Findings:
@@ -216,6 +272,21 @@ def refusal_is_final(h: History) -> Findings:
         if id in h.places and all(h.refusal(s) and s.node not in h.liars for s in submissions):
             answers = [h.declined[sent.lane, sent.number] for sent in submissions]
             yield f"{submissions} got {answers}, and is at (index, slot) {h.places[id]}"
+
+
+def every_answer_comes(h: History) -> Findings:
+    """A connection that stays open hears of what was ordered, and of the rest within 90 s."""
+    for sent in h.record[r.Sent]:
+        declined = h.declined.get((sent.lane, sent.number))
+        if not declined or not sent.lane.startswith("stream") or sent.node in h.liars:
+            continue
+        if declined.outcome not in ("abandoned", "unknown"):
+            continue
+        if h.disturbed(sent.node, declined.time - 2 * RESUME_S, declined.time):
+            continue
+        waited = declined.time - sent.time
+        if waited > LAST_ANSWER_S + RESUME_S or (sent.id in h.places and waited > RESUME_S):
+            yield f"{sent} is at {h.places.get(sent.id)}, and got only {declined}"
 
 
 def no_censorship(h: History) -> Findings:
@@ -271,6 +342,8 @@ def saved_times(h: History) -> list[float]:
 
 
 def nodes_recover(h: History) -> Findings:
+    for exited in h.record[r.Exited]:
+        yield f"the process of {exited.node} ended: {exited.status}"
     gone = {node for fault in h.faults if fault.end is None for node in fault.nodes}
     for probed in h.record[r.Probed]:
         if probed.failure and probed.node not in gone | h.liars:
@@ -287,4 +360,5 @@ CHECKS: list[Callable[[History], Findings]] = [
     evidence, saved_settles, one_log, one_ledger, one_history, proof_spreads, liars_slashed,
     honest_unharmed, losers_paid, money_adds_up, once_only, valid_entries, connection_order,
     refusal_is_final, no_censorship, saving_resumes, nodes_recover, subscriptions,
+    ledger_keeps_time, every_answer_comes,
 ]  # fmt: skip

@@ -23,6 +23,7 @@ class Wallet:
         self.claims: dict[tuple[str, int], Held] = {}
         self._signed_claims: Counter[int] = Counter()
         self._open_claims = 0
+        self._leaving = False
         self._calls = asyncio.Semaphore(16)
         session.spawn(self._follow())
 
@@ -44,6 +45,7 @@ class Wallet:
         await wait_until(saved_ones_settled, SETTLE_BLOCKS * block_s)
         self._lose([held for group in self.held.values() for held in group])
         self.held.clear()
+        self._leaving = True
         await wait_until(lambda: not self._open_claims, (genesis["claim_blocks"] + 4) * block_s)
 
     async def _follow(self) -> None:
@@ -67,18 +69,20 @@ class Wallet:
             self.session.spawn(self._pursue(held))
 
     async def _pursue(self, held: Held) -> None:
+        """A stake pays for any slot of its owner, so `lost` is not the end while lies can come."""
         promise, fate, amount = held.promise(), "unanswered", 0
         try:
             while True:
                 with suppress(NoAnswerError):
                     async with self._calls:
-                        node = self.session.anyone()
+                        node, last = self.session.anyone(), self._leaving
                         fate, amount = await self._fate(node, promise)
                         if fate in ("paid", "settled"):
                             return
                         if fate == "lost" and not await self._convicted(node, held, promise):
-                            return
-                        if fate in ("lost", "claimable"):
+                            if last:
+                                return
+                        elif fate in ("lost", "claimable"):
                             data = held.transaction.data.hex()
                             await self.session.call(
                                 node, "tw_claim", 6, promise=promise, transaction=data

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -12,6 +13,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from .borsh import Json
+from .record import Exited, append
 from .session import wait_until
 
 START_S = 90
@@ -39,10 +41,17 @@ def shut_down(process: subprocess.Popen[bytes]) -> None:
         process.kill()
 
 
+def reported_ends(out: Path) -> dict[str, str]:
+    """The exit status or signal of each node whose end the devnet or the lab has logged."""
+    return dict(re.findall(r"(\S+) has ended \((.*)\)", (out / "cluster.log").read_text()))
+
+
 class Process:
     """A node's process, held by a descriptor so that a signal cannot reach a reused id."""
 
     def __init__(self, entry: Json, out: Path) -> None:
+        self.name, self.out = entry["name"], out
+        self.failures: list[str] = []
         self.command, self.data = entry["command"], Path(entry["data_dir"])
         self.backup = self.data.with_name(f"{self.data.name}.backup")
         self.log = out / f"{entry['name']}.restarted.log"
@@ -56,12 +65,27 @@ class Process:
         with suppress(ProcessLookupError):
             signal.pidfd_send_signal(self._descriptor, number)
 
+    async def status(self) -> str:
+        """How it ended. Only its parent can tell, which is the devnet until the first restart."""
+        if self._child:
+            code = self._child.wait()
+            return f"signal: {-code}" if code < 0 else f"exit status: {code}"
+        await wait_until(lambda: self.name in reported_ends(self.out), 2)
+        return reported_ends(self.out).get(self.name, "the devnet logged no status")
+
     async def end(self, number: int) -> None:
         self.signal(number)
         if not await wait_until(self.gone, STOP_S):
+            self.failures.append(f"still running {STOP_S} s after signal {number}")
             await self.end(signal.SIGKILL)
+        elif number == signal.SIGTERM and (status := await self.status()) != "exit status: 0":
+            self.failures.append(f"{status}, after SIGTERM")
         if self._child:
             self._child.wait()
+
+    async def exits(self) -> list[Exited]:
+        unasked = [await self.status()] if self.gone() else []
+        return [Exited(self.name, status) for status in self.failures + unasked]
 
     def start(self) -> None:
         os.close(self._descriptor)
@@ -101,6 +125,7 @@ async def devnet(
         for entry in json.loads(listing.read_text())["nodes"]:
             nodes[entry["name"]] = Process(entry, out)
         yield listing, nodes
+        append(out / "record", [end for node in nodes.values() for end in await node.exits()])
     finally:
         await asyncio.gather(*(node.end(signal.SIGKILL) for node in nodes.values()))
         shut_down(parent)

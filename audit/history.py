@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from math import inf
 
 from . import formats as f
@@ -28,6 +28,7 @@ LIES = frozenset(
 )
 DISK_LOSSES = ("wipe", "rollback", "corrupt")
 SIGN_OFF = "sign-off"
+RESUME_S = 10
 # A slot can be armed 16 slots early, and a lost disk has no record until that one ends.
 NO_RECORD_S = 17 * f.SLOT_MS / 1000
 Submission = tuple[str, int]
@@ -44,6 +45,10 @@ def needs_sign_off(faults: list[r.Fault], time: float, gateways: int) -> bool:
         and time - NO_RECORD_S <= fault.start <= time
     }
     return len(blank) >= 5 or gateways - len(blank) < quorum(gateways)
+
+
+def _only(fault: r.Fault, *roles: str) -> bool:
+    return bool(fault.nodes) and all(node.startswith(roles) for node in fault.nodes)
 
 
 class History:
@@ -81,7 +86,14 @@ class History:
             (event.lane, event.number): event for event in record[r.Declined]
         }
         self.faults = record[r.Fault]
+        self.hits: dict[str, list[r.Fault]] = defaultdict(list)
+        for fault in self.faults:
+            for node in fault.nodes:
+                self.hits[node].append(fault)
         self.liars = {node for fault in self.faults if fault.action in LIES for node in fault.nodes}
+        polls = sorted((polled.answered, polled.slot) for polled in record[r.Polled])
+        self._slots = list(accumulate(polls, lambda a, b: (b[0], max(a[1], b[1]))))
+        self.told = {told.fragment: told.time for told in record[r.Told]}
         self.forks = dict(self._forks())
         self.forked_by = cache(self._forked_by)
 
@@ -93,6 +105,11 @@ class History:
         for slot, headers in slots.items():
             if pair := next((p for p in pairwise(headers) if p[0].conflicts(p[1])), None):
                 yield slot, pair
+
+    def highest_slot(self, time: float) -> int:
+        """The highest slot that the clock or any node had shown by then."""
+        at = bisect_right(self._slots, (time, inf))
+        return max(self.chain.clock_slot(time), self._slots[at - 1][1] if at else 0)
 
     def leader(self, slot: int) -> str:
         return self.chain.name(self.chain.duty(slot).leader)
@@ -122,14 +139,22 @@ class History:
 
     def disturbed(self, node: str, start: float, end: float) -> bool:
         return any(
-            node in fault.nodes and fault.start <= end and start <= (fault.end or inf)
+            fault.start <= end and start <= (fault.end or inf) for fault in self.hits.get(node, ())
+        )
+
+    def quiet(self, start: float, end: float) -> bool:
+        """Whether no fault but a follower's was in force, or had ended in the 10 s before."""
+        return not any(
+            fault.start <= end and start - RESUME_S <= (fault.end or fault.start)
             for fault in self.faults
+            if not _only(fault, "follower")
         )
 
     def calm_periods(self) -> Iterator[tuple[float, float]]:
-        """The periods under load in which no fault that has an end is in force."""
+        """The periods under load in which no gateway has a fault that has an end."""
         start = self.began.time
-        for fault in sorted(self.faults, key=lambda fault: fault.start):
+        faults = [fault for fault in self.faults if not _only(fault, "follower", "ledger")]
+        for fault in sorted(faults, key=lambda fault: fault.start):
             if fault.start > start:
                 yield start, min(fault.start, self.ended)
             start = max(start, fault.end or fault.start)

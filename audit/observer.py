@@ -47,7 +47,8 @@ class Observer:
                 asked = time.time()
                 status = self.statuses[node] = await session.call(node, "tw_status", 1)
                 names = [entry["name"] for entry in status["offences"]]
-                session.add(Polled(asked, time.time(), node.name, names))
+                figures = (status[key] for key in ("slot", "final", "settled", "schedule_end"))
+                session.add(Polled(asked, time.time(), node.name, names, *figures))
                 if not proved.issuperset(names):
                     for proof in await session.call(node, "tw_offences"):
                         check = partial(offences.offender, session.chain, proof["offence"])

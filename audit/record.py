@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from .borsh import Json
 
-VERSION = 1
+VERSION = 2
 
 
 class Began(NamedTuple):
@@ -73,6 +73,13 @@ class Signed(NamedTuple):
     header: Json
 
 
+class Told(NamedTuple):
+    """By the lab's notes, a leader first sent this header of its own to another node."""
+
+    time: float
+    fragment: str
+
+
 class Read(NamedTuple):
     node: str
     level: int
@@ -102,12 +109,16 @@ class Published(NamedTuple):
 
 
 class Polled(NamedTuple):
-    """The offenders in a node's status, which it gave between the two times."""
+    """A node's status, which it gave between the two times."""
 
     asked: float
     answered: float
     node: str
     offenders: list[str]
+    slot: int
+    final: int
+    settled: int
+    schedule_end: int
 
 
 class Proved(NamedTuple):
@@ -141,6 +152,13 @@ class Probed(NamedTuple):
     failure: str | None
 
 
+class Exited(NamedTuple):
+    """A node's process ended unasked, or failed when asked to stop."""
+
+    node: str
+    status: str
+
+
 class Broken(NamedTuple):
     """An answer that does not verify, or that the API's description rules out."""
 
@@ -152,7 +170,7 @@ class Broken(NamedTuple):
 
 Event = (
     Began | Ended | Fault | Sent | Promised | Declined | Signed | Read | Settled | Rewound
-    | Published | Polled | Proved | Fate | Holdings | Probed | Broken
+    | Published | Polled | Proved | Fate | Holdings | Probed | Told | Exited | Broken
 )  # fmt: skip
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 E = TypeVar("E", bound=Event)
@@ -167,6 +185,14 @@ class Recorder:
 
     def close(self) -> None:
         self.file.close()
+
+
+def append(folder: Path, events: Iterable[Event]) -> None:
+    """Adds what is known of the cluster only once the clients have ended."""
+    recorder = Recorder(folder / "cluster.jsonl")
+    for event in events:
+        recorder.add(event)
+    recorder.close()
 
 
 class Record:

@@ -66,7 +66,7 @@ class Rounds:
         saved = self.observer.highest("saved")
         return await wait_until(lambda: self.observer.highest("saved") > saved, CALM_S)
 
-    async def _sign_off(self, done: int = 0) -> bool:
+    async def _sign_off(self) -> bool:
         """Acts as a bare quorum of operators, if the documents call for it. True if that helps."""
         session, stalled = self.session, max(fault.start for fault in self.faults)
         waits = " ".join(status["waiting_for"] or "" for status in self.observer.statuses.values())
@@ -76,12 +76,10 @@ class Rounds:
         if not slots:
             session.add(Broken(time.time(), "all", "no status names a slot to sign off", waits))
             slots = [self.observer.highest("slot")]
-        if max(slots) <= done:
-            return False
         for node in session.random.sample(session.gateways, quorum(len(session.gateways))):
             await self.processes[node.name].sign_off(max(slots))
         session.add(Fault(stalled, time.time(), SIGN_OFF, []))
-        return await self._resumes() or (not done and await self._sign_off(max(slots)))
+        return await self._resumes()
 
     async def _approach_handoff(self) -> int:
         """Returns the running slot shortly before it ends."""
@@ -117,6 +115,8 @@ class Rounds:
                         if (await self.session.call(node, "tw_status", 0.1))["is_leader"]:
                             return [node.name]
                 return []
+            case "busiest-gateway":
+                return [self.session.gateways[0].name]
             case "zone":
                 return [node.name for node in nodes if node.zone == nodes[0].zone]
             case "all":
@@ -131,7 +131,7 @@ class Rounds:
             await process.back_up()
         await asyncio.sleep(due - time.time())
         if process.gone():
-            # A node that died by itself stays dead, so that the last probe reports it.
+            # A node that died by itself stays dead, and is reported at the end.
             return
         if blow.action == "pause":
             process.signal(signal.SIGSTOP)

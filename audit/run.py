@@ -13,10 +13,11 @@ from .claims import SETTLE_BLOCKS
 from .observer import Observer
 from .reader import Reader
 from .record import VERSION, Began, Ended
-from .sender import Sender
+from .sender import HotSender, Sender
 from .session import Cluster, Session, open_session, wait_until
 
 RATE_PER_PROCESS = 750
+HOT_RATE_PER_PROCESS = 3000
 START_S = 60
 
 Faults = Callable[[Session, Observer], Awaitable[None]]
@@ -26,6 +27,7 @@ Faults = Callable[[Session, Observer], Awaitable[None]]
 class Load:
     seed: int
     rate: float
+    hot_rate: float
     readers: int
 
 
@@ -40,11 +42,17 @@ def _client(
     async def work() -> None:
         async with open_session(name, cluster, seed, out) as session:
             if rate:
-                await Sender(session, first_index, stopped).run(rate)
+                kind = HotSender if name.startswith("hot") else Sender
+                await kind(session, first_index, stopped).run(rate)
             else:
                 await Reader(session, first_index, stopped).run()
 
     asyncio.run(work())
+
+
+def _split(name: str, rate: float, most: float) -> dict[str, float]:
+    processes = math.ceil(rate / most)
+    return {f"{name}{n}": rate / processes for n in range(processes)}
 
 
 async def audit(cluster: Cluster, load: Load, out: Path, faults: Faults) -> None:
@@ -57,8 +65,8 @@ async def audit(cluster: Cluster, load: Load, out: Path, faults: Faults) -> None
         first_index = observer.highest("settled")
         observer.follow(first_index)
         context = multiprocessing.get_context("spawn")
-        stop, senders = context.Event(), math.ceil(load.rate / RATE_PER_PROCESS)
-        rates = {f"sender{n}": load.rate / senders for n in range(senders)}
+        stop, rates = context.Event(), _split("sender", load.rate, RATE_PER_PROCESS)
+        rates |= _split("hot", load.hot_rate, HOT_RATE_PER_PROCESS)
         rates |= {f"reader{n}": 0 for n in range(load.readers)}
         clients = [
             context.Process(

@@ -13,7 +13,6 @@ from .claims import Wallet
 from .lanes import Batch, Lane, Socket, Stream, Transaction
 from .session import NoAnswerError, Node, Session, wait_until
 
-MEAN_BURST = 4
 DRAIN_S = 10
 FLAWS = (
     "bad_signature", "wrong_chain", "unknown_version", "malformed", "expired", "expiry_too_far",
@@ -21,6 +20,8 @@ FLAWS = (
 
 
 class Sender:
+    mean_burst = 4
+
     def __init__(self, session: Session, first_index: int, stopped: Callable[[], bool]) -> None:
         self.session, self.stopped, self.random = session, stopped, session.random
         self.wallet = Wallet(session, first_index)
@@ -36,9 +37,9 @@ class Sender:
             session.spawn(self._stay_connected(node, Socket))
         due = time.monotonic()
         while not self.stopped():
-            due = max(due + self.random.expovariate(rate / MEAN_BURST), time.monotonic() - 0.1)
+            due = max(due + self.random.expovariate(rate / self.mean_burst), time.monotonic() - 0.1)
             await asyncio.sleep(due - time.monotonic())
-            size = self.random.randint(1, 2 * MEAN_BURST - 1)
+            size = self.random.randint(1, 2 * self.mean_burst - 1)
             self._burst([self._transaction() for _ in range(size)])
         await wait_until(lambda: not any(self._unsaved(x) for x in self.lanes.values()), DRAIN_S)
         await self.wallet.resolve()
@@ -82,7 +83,7 @@ class Sender:
         return Transaction(data, f.transaction_id(data), expiry, flaw)
 
     def _burst(self, transactions: list[Transaction]) -> None:
-        self._send(transactions)
+        self._first_send(transactions)
         draw = self.random.random()
         if draw < 0.05:
             self._send(transactions)
@@ -101,12 +102,27 @@ class Sender:
 
         asyncio.get_running_loop().call_later(1, retry)
 
+    def _usable(self, kind: type[Lane]) -> list[Lane]:
+        return [lane for lane in self.lanes.values() if type(lane) is kind and lane.usable]
+
+    def _first_send(self, transactions: list[Transaction]) -> None:
+        self._send(transactions)
+
     def _send(self, transactions: list[Transaction]) -> None:
         (kind,) = self.random.choices((Stream, Socket, Batch), weights=(82, 14, 4))
-        like = Socket if kind is Socket else Stream
-        lanes = [lane for lane in self.lanes.values() if type(lane) is like and lane.usable]
+        lanes = self._usable(Socket if kind is Socket else Stream)
         if lanes and not self.stopped():
             lane: Lane = self.random.choice(lanes)
             if kind is Batch:
                 lane = Batch(self.session, lane.node, self.wallet.keep)
+            lane.send(transactions)
+
+
+class HotSender(Sender):
+    """Floods the stream of the first gateway that takes it. Repeats go to any gateway."""
+
+    mean_burst = 12
+
+    def _first_send(self, transactions: list[Transaction]) -> None:
+        for lane in self._usable(Stream)[:1]:
             lane.send(transactions)

@@ -42,12 +42,28 @@ Neither lost or reordered an entry.
 - `equivocate-saved` alone lost no saved promise, since the saved branch wins. It took silencing the holders for longer than
   the grace period (`rivals-and-epochs`) to see a saved claim paid.
 
-## An open disagreement
+## Fifty unpaid promises
 
-On `7990fd2`, seed 7, `lying-leaders` reported 50 violations of `losers_paid`; the other eight scenarios were clean. All 50 were promises
-of slot 11 that were only signed, and whose leader had signed no rival there. The audit's client saw them lost with nobody convicted, and
-stopped asking. That leader was slashed 16 slots later for another slot, and the check then expects payment although no claim was made.
-So the fault seems to lie with the client, which should claim once a window opens. Neither it nor the check has been changed.
+On `7990fd2`, seed 7, `lying-leaders` reported 50 violations of `losers_paid`. All were promises of slot 11 that were only signed. Their
+leader had signed no rival there, and was slashed 16 slots later for another slot. Either the ledger refused such claims, or the
+audit's client never made them: it stopped asking once a promise was `lost` with nobody convicted.
+
+The same seed did not repeat it, since whether slot 11 loses anything is a matter of timing. `late-slashing` forces the case: a leader is
+muted, and equivocates in its next turn. On the same programs (`2cf0cb0`):
+
+| Client | Signed promises lost | Paid | Violations |
+| --- | --: | --: | --: |
+| stops at `lost` | 9 | 0 | 9 |
+| asks until the run ends | 9 | 9 | 0 |
+
+So the client was wrong, and the check is unchanged. The API's page had misled it, by saying that a promise loses only to a lie.
+
+## A second reading of the promises
+
+Listing them again from the documents gave nine things that no check held: the 12 s between blocks, the schedule's lookahead, the split of
+a stake, that a convicted gateway leads no more, that a running node's final log never shrinks, that `expired` is said only when true, that
+a repeat gets its index after its expiry, that an ordered transaction is answered, and that saving does not wait for the ledger. Each now
+has a check and a doctored record. Proofs are dated from the lab's note of the lie. A second sign-off is no longer allowed.
 
 ## Two open findings
 

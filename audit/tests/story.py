@@ -23,6 +23,7 @@ KEY = SigningKey(bytes(32))
 class Story:
     def __init__(self) -> None:
         genesis = vectors("genesis") | {"lookahead_slots": 150, "stake": STAKE, "balances": []}
+        genesis |= {"time_ms": 0, "block_ms": 12_000}
         self.chain = chain = Chain(genesis)
         self.liar = chain.name(chain.duty(FORKED_SLOT).leader)
         self.honest = chain.name(chain.duty(1).leader)
@@ -79,15 +80,17 @@ class Story:
             r.Read(self.honest, f.SAVED, [self.headers[-1].hash]),
             r.Rewound(self.honest, f.SAVED, 0, self.loser.first_index),
             r.Proved(self.honest, self.liar, {}),
-            r.Polled(7, 7.1, self.honest, [self.liar]),
-            r.Polled(8.5, 8.6, "follower", []),
-            r.Polled(9.5, 9.6, "follower", [self.liar]),
+            r.Polled(7, 7.1, self.honest, [self.liar], 3, 8, 0, 182),
+            r.Polled(8.5, 8.6, "follower", [], 4, 12, 0, 182),
+            r.Polled(9.5, 9.6, "follower", [self.liar], 4, 14, 0, 182),
         ]
 
     def _close_the_books(self) -> None:
         members, paid, parent = self.chain.genesis["gateways"], STAKE // 100, self.chain.id
         totals = {"supply": STAKE * len(members), "stakes": STAKE * (len(members) - 1)}
         slashing = {"name": self.liar, "stake": STAKE, "saved_claims": 1, "signed_claims": 0}
+        slashing |= {"reward": STAKE // 20, "paid": paid, "closed": True}
+        slashing["burnt"] = STAKE - STAKE // 20 - paid
         self.holdings: list[Json] = [
             {"totals": totals | {"balances": paid, "pools": 0, "burnt": STAKE - paid}},
             {"slashing": slashing},
@@ -100,7 +103,8 @@ class Story:
         self.events += [r.Holdings(self.holdings), r.Probed(self.honest, None)]
         for height, tip in enumerate((self.headers[9], self.headers[-1]), 1):
             block = {
-                "height": height, "time_ms": 0, "parent": parent, "tip": tip.id, "settled": tip.end,
+                "height": height, "time_ms": height * 12_000, "parent": parent, "tip": tip.id,
+                "settled": tip.end,
                 "fragment_count": 10, "fragments_root": parent, "state_root": parent,
             }  # fmt: skip
             parent = f.tagged("block", f.BLOCK, block)

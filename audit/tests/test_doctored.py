@@ -10,7 +10,7 @@ from audit import record as r
 from audit.checks import CHECKS
 from audit.report import summarize
 
-from .story import Story
+from .story import FORKED_SLOT, Story
 
 Doctor = Callable[[Story], object]
 CASES: list[tuple[str, Doctor]] = []
@@ -180,6 +180,78 @@ def a_node_stays_down(story: Story) -> None:
 @breaks("subscriptions")
 def a_final_subscription_rewinds(story: Story) -> None:
     story.change(r.Rewound, 0, level=f.FINAL)
+
+
+@breaks("one_log")
+def a_running_node_takes_back_final_entries(story: Story) -> None:
+    story.change(r.Polled, 2, final=11)
+
+
+@breaks("ledger_keeps_time")
+def a_block_is_skipped(story: Story) -> None:
+    story.forget(r.Fault)
+    story.all(r.Published)[1].signed["value"]["time_ms"] = 36_000
+
+
+@breaks("ledger_keeps_time")
+def a_block_leaves_out_old_entries(story: Story) -> None:
+    story.forget(r.Fault)
+    story.all(r.Published)[1].signed["value"]["settled"] = 16
+
+
+@breaks("ledger_keeps_time")
+def the_schedule_falls_short(story: Story) -> None:
+    story.events.append(r.Polled(60, 60.1, story.honest, [story.liar], 30, 40, 40, 160))
+
+
+@breaks("proof_spreads")
+def the_first_proof_comes_a_slot_after_the_lie(story: Story) -> None:
+    story.events += [r.Told(6.4, story.loser.hash), r.Told(6.3, story.headers[5].hash)]
+
+
+@breaks("liars_slashed")
+def the_reporter_takes_too_much(story: Story) -> None:
+    story.holdings[1]["slashing"]["reward"] += 1
+
+
+@breaks("liars_slashed")
+def a_convicted_gateway_leads_again(story: Story) -> None:
+    story.settle(FORKED_SLOT + 3 * len(story.chain.genesis["gateways"]), 0, [])
+
+
+@breaks("losers_paid")
+def a_signed_promise_from_before_the_lie_is_not_paid(story: Story) -> None:
+    fate = story.all(r.Fate)[0]
+    story.events.append(fate._replace(id="00" * 32, level=f.SIGNED, fate="lost", amount=0))
+
+
+@breaks("once_only")
+def a_repeat_is_told_that_it_expired(story: Story) -> None:
+    story.events.append(story.all(r.Sent)[0]._replace(time=50, lane="stream/1"))
+    story.events.append(r.Declined(50, "stream/1", 1, "refused", "expired"))
+
+
+@breaks("valid_entries")
+def a_fresh_transaction_is_called_expired(story: Story) -> None:
+    story.send(21, "stream/1")
+    number = story.all(r.Sent)[-1].number
+    story.events.append(r.Declined(21, "stream/1", number, "refused", "expired"))
+
+
+@breaks("every_answer_comes")
+def an_ordered_transaction_gets_no_answer(story: Story) -> None:
+    story.events.append(r.Declined(30, "stream/0", 1, "abandoned", ""))
+
+
+@breaks("saving_resumes")
+def a_dead_ledger_excuses_no_stall(story: Story) -> None:
+    story.events.append(r.Fault(21, 31, "kill", ["ledger-0", "ledger-1"]))
+    story.change(r.Ended, 0, time=32)
+
+
+@breaks("nodes_recover")
+def a_process_ends_unasked(story: Story) -> None:
+    story.events.append(r.Exited("ledger-0", "signal: 9"))
 
 
 def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
