@@ -38,7 +38,12 @@ impl Intake {
         }
         let slot = match &input {
             Input::Submit(_) => stage.running,
-            Input::Message(checked) if let Message::Forward { slot, .. } = checked.message() => *slot,
+            Input::Message(checked)
+                if let Message::Forward { slot, .. } = checked.message()
+                    && stage.leads(*slot) =>
+            {
+                *slot
+            }
             _ => return Some(input),
         };
         if stage.is_on(Lie::Dawdle) && stage.leads(slot) {
@@ -98,12 +103,13 @@ impl Intake {
             Message::Log(segment) => {
                 self.count(stage, segment.fragments.iter().flat_map(|fragment| senders(fragment.entries())));
             }
-            &Message::Forward { slot, stream, from, to, ref entries, signed } => {
+            &Message::Forward { slot, stream, from, to, ref entries, signed, copied } => {
                 self.count(stage, senders(entries));
                 let passed: Vec<_> = entries.transactions().filter(|transaction| self.passes(transaction)).collect();
                 if passed.len() < entries.len() {
                     stage.report(Lie::Censor, slot, Vec::new());
-                    let message = Message::Forward { slot, stream, from, to, entries: passed.iter().collect(), signed };
+                    let message =
+                        Message::Forward { slot, stream, from, to, entries: passed.iter().collect(), signed, copied };
                     let checked = check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), message)]);
                     return checked.into_iter().flatten().next().map(Input::Message);
                 }

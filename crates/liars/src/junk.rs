@@ -110,7 +110,15 @@ fn forged(stage: &mut Stage) -> Message {
     let victim = witnesses.into_iter().find(|id| Some(*id) != stage.me()).unwrap_or_default();
     let id = FragmentId { position: Position { slot, sequence: stage.rng.u32(..) }, hash: Hash::ZERO };
     match stage.rng.u32(..7) {
-        0 => Message::Forward { slot, stream: 0, from: 0, to: 1, entries: fragment.entries().clone(), signed: true },
+        0 => Message::Forward {
+            slot,
+            stream: 0,
+            from: 0,
+            to: 1,
+            entries: fragment.entries().clone(),
+            signed: true,
+            copied: true,
+        },
         1 => Message::Propose { fragment, origins: Vec::new() },
         2 => Message::Vote(Vote::sign(stage.chain(), &stranger(), victim, VoteKind::Receipt, id)),
         3 => Message::Arm(ArmVote::sign(stage.chain(), &stranger(), victim, slot + 1, 0)),
@@ -132,7 +140,15 @@ fn oversized(stage: &mut Stage) -> Message {
     if stage.rng.u32(..HUGE_ONE_IN) == 0 {
         let payloads = [MAX_PAYLOAD_BYTES; MAX_FRAGMENT_BYTES / MAX_PAYLOAD_BYTES + 1];
         let entries = forged_fragment(stage, &payloads).entries().clone();
-        return Message::Forward { slot: stage.running, stream: 0, from: 0, to: u64::MAX, entries, signed: true };
+        return Message::Forward {
+            slot: stage.running,
+            stream: 0,
+            from: 0,
+            to: u64::MAX,
+            entries,
+            signed: true,
+            copied: true,
+        };
     }
     let fragment = Arc::new(forged_fragment(stage, &[]));
     if stage.rng.bool() {

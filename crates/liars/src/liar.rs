@@ -90,7 +90,15 @@ impl Machine for Liar {
         for input in self.intake.release(&self.stage) {
             self.node.handle(now, input);
         }
-        for output in self.node.poll(now) {
+        for mut output in self.node.poll(now) {
+            // Plots are made of whole fragments.
+            if let Output::Send { message, .. } = &mut output
+                && let Message::Outline(outline) = message
+                && !self.stage.is_on(Lie::Wild)
+                && let Some(fragment) = self.node.fragment(&outline.header.hash())
+            {
+                *message = Message::Propose { fragment, origins: outline.origins.clone() };
+            }
             if let Output::Offence(offence) | Output::Send { message: Message::Offence(offence), .. } = &output
                 && self.is_against_itself(offence)
             {

@@ -65,6 +65,17 @@ fn own_fragment(stage: &mut Stage, model: &Arc<Fragment>) -> Arc<Fragment> {
 fn twisted(stage: &mut Stage, mut message: Message) -> Message {
     match &mut message {
         Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [slot, stream, from, to]),
+        Message::Outline(outline) => {
+            let outline = Arc::make_mut(outline);
+            outline.references.extend_from_within(..stage.rng.usize(..=outline.references.len()));
+            for reference in &mut outline.references {
+                reference.skipped.extend(stage.rng.bool().then(|| stage.rng.u32(..4)));
+                for number in [&mut reference.gateway, &mut reference.count, &mut reference.at] {
+                    twist_short(stage, number);
+                }
+            }
+        }
+        Message::Lacking { position, .. } => twist_position(stage, position),
         Message::Gap { slot, from, to } => twist_all(stage, [slot, from, to]),
         Message::Armed { slot } | Message::Restarted { nonce: slot } => twist(stage, slot),
         Message::Horizon { wished, .. } if stage.rng.bool() => *wished = stage.schedule.end_slot() - 1,

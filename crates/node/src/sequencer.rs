@@ -125,9 +125,11 @@ fn start(
 
     let (answers, server) = (Answers::default(), Server::new(&shared));
     let outlets = Outlets { writer, answers: answers.clone(), server, settler: settler.clone() };
-    let max_backlog_bytes = config.gateway.max_backlog_bytes;
-    let builder =
-        Builder { config: tidewater_protocol::Config { key: key.clone(), gateway, seed: 0, max_backlog_bytes }, wrap };
+    let (max_backlog_bytes, direct_bytes) = (config.gateway.max_backlog_bytes, config.gateway.direct_bytes);
+    let builder = Builder {
+        config: tidewater_protocol::Config { key: key.clone(), gateway, seed: 0, max_backlog_bytes, direct_bytes },
+        wrap,
+    };
     let driver = Driver::new(shared.clone(), builder, recovered, outlets)?;
 
     let listener = bind_api(config.api.listen)?;

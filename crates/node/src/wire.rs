@@ -25,7 +25,7 @@ impl Channel {
     fn of(message: &Message, bytes: usize) -> Channel {
         match message {
             Message::Log(_) => Channel::Log,
-            Message::Forward { .. } | Message::Propose { .. } => Channel::Transactions,
+            Message::Forward { .. } | Message::Propose { .. } | Message::Outline(_) => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
             Message::Presence(_) | Message::Armed { .. } => Channel::Notes,
             _ => Channel::Votes,

@@ -54,6 +54,7 @@ impl Accuser {
                     }
                 }
             }
+            Message::Outline(outline) => found.extend(watch.header(&outline.header)),
             Message::Headers(headers) => found.extend(headers.iter().filter_map(|header| watch.header(header))),
             Message::Vote(vote) => found.extend(watch.vote(vote)),
             Message::Certified { certificate, .. } => found = watch.certificate(certificate),

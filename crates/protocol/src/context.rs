@@ -87,6 +87,10 @@ impl Context {
         self.me.is_some() && self.leader(slot) == self.me
     }
 
+    pub fn witnesses(&self, slot: Slot) -> bool {
+        self.duty(slot).zip(self.me).is_some_and(|(duty, me)| duty.witnesses.contains(&me))
+    }
+
     pub fn keys(&self, gateways: impl IntoIterator<Item = GatewayId>) -> Vec<PublicKey> {
         let others = gateways.into_iter().filter(|id| Some(*id) != self.me);
         others.filter_map(|id| self.schedule.key(id).ok()).collect()

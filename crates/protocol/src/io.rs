@@ -30,6 +30,8 @@ pub struct Config {
     pub seed: u64,
     /// Submissions are refused while more than this many bytes are saved but not settled.
     pub max_backlog_bytes: u64,
+    /// A piece of this size or more goes straight to the witnesses too, and the leader only refers to it.
+    pub direct_bytes: usize,
 }
 
 #[derive(Debug)]

@@ -11,6 +11,7 @@ mod gateway;
 mod io;
 mod message;
 mod node;
+mod outline;
 mod repair;
 mod watch;
 
@@ -18,3 +19,4 @@ pub use gateway::furthest_wish;
 pub use io::{Config, Delivery, Event, Input, Machine, Now, Output, Status, Ticket};
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
+pub use outline::{Outline, Reference};

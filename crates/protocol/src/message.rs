@@ -8,6 +8,10 @@ use tidewater_rules::{
     Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
 };
 
+use crate::Outline;
+
+/// More transactions than a fragment can have.
+const MAX_REFERENCED: usize = MAX_FRAGMENT_BYTES / 100;
 /// The most headers in one [`Message::Headers`].
 const MAX_HEADERS: usize = 64;
 
@@ -52,7 +56,7 @@ pub struct Origin {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Gateway to leader: the part of its stream for `slot` from offset `from` up to `to`. With `signed`, it wants
-    /// to hear of positions as soon as they are signed.
+    /// to hear of positions as soon as they are signed. With `copied`, the slot's witnesses get this message too.
     Forward {
         slot: Slot,
         stream: u64,
@@ -60,6 +64,7 @@ pub enum Message {
         to: u64,
         entries: Entries,
         signed: bool,
+        copied: bool,
     },
     /// Leader or collector to gateway: the fragment has these ids from offset `first`, and the gateway's stream has been
     /// taken up to `taken`. A collector adds the receipts.
@@ -116,6 +121,13 @@ pub enum Message {
         from: u64,
         to: u64,
     },
+    /// Leader to witnesses, in place of a [`Message::Propose`] with copied pieces.
+    Outline(Arc<Outline>),
+    /// Witness to leader: it cannot fill that outline. It has no copy `from` that gateway, or else a different one.
+    Lacking {
+        position: Position,
+        from: Option<GatewayId>,
+    },
 }
 
 impl Message {
@@ -158,6 +170,17 @@ impl Verify for Message {
                 bounded(origins.len() <= MAX_GATEWAYS)?;
                 fragment.header().collect(schedule, batch)
             }
+            Message::Outline(outline) => {
+                let Outline { header, references, rest, origins } = &**outline;
+                let skipped: usize = references.iter().map(|reference| 1 + reference.skipped.len()).sum();
+                bounded(
+                    origins.len() <= MAX_GATEWAYS
+                        && skipped <= MAX_REFERENCED
+                        && rest.bytes().len() <= MAX_FRAGMENT_BYTES,
+                )?;
+                rest.collect(schedule.chain(), batch)?;
+                header.collect(schedule, batch)
+            }
             Message::Vote(vote) => vote.collect(schedule, batch),
             Message::Certified { certificate, .. } => certificate.collect(schedule, batch),
             Message::Horizon { floor, .. } => floor.collect(schedule, batch),
@@ -170,6 +193,7 @@ impl Verify for Message {
             }
             Message::Offence(offence) => offence.collect(schedule, batch),
             Message::Gap { .. }
+            | Message::Lacking { .. }
             | Message::Presence(_)
             | Message::Armed { .. }
             | Message::Fetch { .. }

@@ -1,6 +1,8 @@
 //! A node: what every node does, and the gateway's part if it is one.
 
-use tidewater_rules::{GatewayId, PublicKey, Record, Recovered, Refusal, Schedule};
+use std::sync::Arc;
+
+use tidewater_rules::{Fragment, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule};
 
 use crate::{
     Config, Input, Machine, Message, Now, Output, Status,
@@ -47,6 +49,11 @@ impl Node {
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, recovered.votes, witnessed));
         let base = Base { ctx, chain, repair: Repair::default(), accuser: Accuser::default() };
         Node { base, gateway, sample: Vec::new() }
+    }
+
+    /// A fragment above the last checkpoint.
+    pub fn fragment(&self, hash: &Hash) -> Option<Arc<Fragment>> {
+        self.base.chain.link(hash).map(|link| link.fragment.clone())
     }
 
     fn receive(&mut self, from: PublicKey, message: Message) {
@@ -112,6 +119,8 @@ impl Machine for Node {
             while let Some(message) = self.base.ctx.loopback.pop_front() {
                 self.receive(self.base.ctx.key.public(), message);
             }
+            let filled = self.gateway.as_mut().map(|gateway| gateway.fill_outlines(&mut self.base));
+            filled.into_iter().flatten().for_each(|(leader, proposal)| self.receive(leader, proposal));
             if let Some(gateway) = &mut self.gateway {
                 gateway.poll(&mut self.base);
             }

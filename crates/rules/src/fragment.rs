@@ -92,17 +92,26 @@ impl Fragment {
     ///
     /// The verdict is remembered, so a worker thread can pay for it ahead of the protocol's thread.
     pub fn check_contents(&self, schedule: &Schedule) -> Result<(), Invalid> {
+        self.check(schedule, true)
+    }
+
+    /// Settles the verdict of [`Fragment::check_contents`], for a caller that has checked each entry's chain and signature.
+    pub fn check_all_but_entry_signatures(&self, schedule: &Schedule) {
+        let _ = self.check(schedule, false);
+    }
+
+    fn check(&self, schedule: &Schedule, entry_signatures: bool) -> Result<(), Invalid> {
         if let Some(verdict) = self.verdict.get() {
             return verdict.clone();
         }
-        let verdict = self.judge_contents(schedule);
+        let verdict = self.judge_contents(schedule, entry_signatures);
         if !matches!(verdict, Err(Invalid::UnknownSlot(_) | Invalid::WrongSigner(_))) {
             self.verdict.get_or_init(|| verdict.clone());
         }
         verdict
     }
 
-    fn judge_contents(&self, schedule: &Schedule) -> Result<(), Invalid> {
+    fn judge_contents(&self, schedule: &Schedule, entry_signatures: bool) -> Result<(), Invalid> {
         let mut batch = Batch::default();
         if let Some(opening) = &self.opening {
             let parent = opening.collect(self.header.slot, schedule, &mut batch)?;
@@ -110,7 +119,9 @@ impl Fragment {
         }
         let in_time = self.entries.iter().all(|(_, entry)| entry.is_valid_in(self.header.slot));
         require(in_time, "an entry's expiry does not fit the slot")?;
-        self.entries.collect(schedule.chain(), &mut batch)?;
+        if entry_signatures {
+            self.entries.collect(schedule.chain(), &mut batch)?;
+        }
         batch.verify(schedule.chain())
     }
 }

@@ -10,6 +10,12 @@ use super::outbox::WINDOW_BYTES;
 const PIECE_OVERHEAD: usize = 64;
 const MAX_GAPS: usize = 8;
 
+pub(super) struct Piece {
+    pub entries: Entries,
+    /// Its gateway says that the witnesses have it too.
+    pub copied: bool,
+}
+
 #[derive(Default)]
 struct Stream {
     /// Changes when the gateway restarts.
@@ -18,20 +24,20 @@ struct Stream {
     /// The offset up to which the stream is whole.
     received: u64,
     /// Pieces in order, each with the offset of its end.
-    queue: VecDeque<(u64, Entries)>,
+    queue: VecDeque<(u64, Piece)>,
     /// Pieces beyond a gap, by the offset of their start.
-    early: BTreeMap<u64, (u64, Entries)>,
+    early: BTreeMap<u64, (u64, Piece)>,
     bytes: usize,
 }
 
-fn cost(entries: &Entries) -> usize {
-    entries.bytes().len() + PIECE_OVERHEAD
+fn cost(piece: &Piece) -> usize {
+    piece.entries.bytes().len() + PIECE_OVERHEAD
 }
 
 /// What one gateway contributes to a fragment.
 pub(super) struct Share {
     pub origin: GatewayId,
-    pub pieces: Vec<Entries>,
+    pub pieces: Vec<Piece>,
     /// The offset in its stream after the last piece.
     pub end: u64,
     pub wants_signed: bool,
@@ -45,15 +51,7 @@ pub(super) struct Intake {
 }
 
 impl Intake {
-    pub fn add(
-        &mut self,
-        origin: GatewayId,
-        slot: Slot,
-        id: u64,
-        (from, to): (u64, u64),
-        entries: Entries,
-        signed: bool,
-    ) {
+    pub fn add(&mut self, origin: GatewayId, slot: Slot, id: u64, (from, to): (u64, u64), piece: Piece, signed: bool) {
         // A gateway streams to the running slot and to the next, and this node can lead both.
         let open: Vec<_> = self.streams.range((origin, 0)..=(origin, Slot::MAX)).map(|(key, _)| *key).collect();
         if open.len() >= 2 && !open.contains(&(origin, slot)) {
@@ -65,19 +63,19 @@ impl Intake {
         }
         stream.wants_signed = signed;
         if from <= stream.received && stream.bytes > WINDOW_BYTES {
-            stream.bytes -= std::mem::take(&mut stream.early).values().map(|(_, entries)| cost(entries)).sum::<usize>();
+            stream.bytes -= std::mem::take(&mut stream.early).values().map(|(_, piece)| cost(piece)).sum::<usize>();
         }
         if to <= stream.received || stream.bytes > 2 * WINDOW_BYTES {
             return;
         }
-        stream.bytes += cost(&entries);
-        if let Some((_, replaced)) = stream.early.insert(from, (to, entries)) {
+        stream.bytes += cost(&piece);
+        if let Some((_, replaced)) = stream.early.insert(from, (to, piece)) {
             stream.bytes -= cost(&replaced);
         }
         while let Some(next) = stream.early.first_entry().filter(|next| *next.key() <= stream.received) {
-            let (to, entries) = next.remove();
+            let (to, piece) = next.remove();
             stream.received = stream.received.max(to);
-            stream.queue.push_back((stream.received, entries));
+            stream.queue.push_back((stream.received, piece));
         }
     }
 
@@ -119,11 +117,12 @@ impl Intake {
         let mut took = true;
         while std::mem::take(&mut took) {
             for (share, stream) in &mut streams {
-                if let Some((end, entries)) = stream.queue.pop_front_if(|(_, entries)| entries.bytes().len() <= budget)
+                if let Some((end, piece)) =
+                    stream.queue.pop_front_if(|(_, piece)| piece.entries.bytes().len() <= budget)
                 {
-                    budget -= entries.bytes().len();
-                    stream.bytes -= cost(&entries);
-                    share.pieces.push(entries);
+                    budget -= piece.entries.bytes().len();
+                    stream.bytes -= cost(&piece);
+                    share.pieces.push(piece);
                     (share.end, share.wants_signed, took) = (end, stream.wants_signed, true);
                 }
             }

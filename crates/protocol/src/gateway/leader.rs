@@ -8,9 +8,9 @@ use tidewater_rules::{
     Transaction,
 };
 
-use super::{collector::Routes, intake::Intake, outbox::UNCONGESTED, seen::Seen, tally::Tally};
+use super::{collector::Routes, intake::Intake, outbox::UNCONGESTED, outliner::Outliner, seen::Seen, tally::Tally};
 use crate::{
-    Delivery, Message, Origin, Output,
+    Delivery, Message, Origin, Output, Reference,
     chain::Chain,
     context::{Context, Every, MS},
     node::Base,
@@ -52,6 +52,7 @@ pub(super) struct Leader {
     pub slot: Slot,
     duty: Duty,
     pub routes: Routes,
+    pub outliner: Outliner,
     tip: Header,
     /// Goes into the first fragment.
     opening: Option<Opening>,
@@ -63,6 +64,8 @@ pub(super) struct Leader {
     cut_at: u64,
     next_cut: u64,
     resent_at: u64,
+    /// When it last cut a fragment that the successor needs at once.
+    handing_over_at: u64,
     published: Position,
     published_checkpoint: Position,
     shown: Position,
@@ -95,6 +98,7 @@ impl Leader {
             slot,
             duty,
             routes: Routes::new(ctx, duty),
+            outliner: Outliner::default(),
             tip: parent,
             opening: Some(opening),
             successor: None,
@@ -103,6 +107,7 @@ impl Leader {
             cut_at: ctx.now,
             next_cut: ctx.now,
             resent_at: ctx.now,
+            handing_over_at: 0,
             published,
             published_checkpoint: Position::default(),
             shown: parent.position(),
@@ -155,6 +160,9 @@ impl Leader {
             return;
         }
         let mut to = self.duty.witnesses.to_vec();
+        if left_ms <= SUCCESSOR_LEAD_MS {
+            self.handing_over_at = ctx.now;
+        }
         if let Some(next) = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| left_ms <= SUCCESSOR_LEAD_MS)
         {
             to.extend(next.witnesses.into_iter().chain([next.leader]).filter(|id| *id != self.duty.leader));
@@ -169,18 +177,34 @@ impl Leader {
         seen: &mut Seen,
         intake: Option<&mut Intake>,
         closing: bool,
-        to: Vec<GatewayId>,
+        mut to: Vec<GatewayId>,
     ) {
         let Base { ctx, chain, .. } = base;
         seen.move_to(chain, &self.tip.hash());
         let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
         let (mut origins, mut want_signed) = (Vec::new(), Vec::new());
+        let (mut references, mut rest) = (Vec::new(), Vec::new());
         for share in intake.map(|intake| intake.take(self.slot, MAX_FRAGMENT_BYTES / 2)).unwrap_or_default() {
             let start = chosen.len();
-            chosen.extend(share.pieces.iter().flat_map(|piece| piece.transactions()).filter(|transaction| {
-                let (id, fields) = (transaction.id(), transaction.fields());
-                fields.is_valid_in(self.slot) && seen.index_of(&id, fields.expiry()).is_none() && ids.insert(id)
-            }));
+            for piece in &share.pieces {
+                let (at, mut skipped) = (chosen.len(), Vec::new());
+                for (transaction, offset) in piece.entries.transactions().zip(0..) {
+                    let (id, fields) = (transaction.id(), transaction.fields());
+                    if fields.is_valid_in(self.slot) && seen.index_of(&id, fields.expiry()).is_none() && ids.insert(id)
+                    {
+                        chosen.push(transaction);
+                    } else {
+                        skipped.push(offset);
+                    }
+                }
+                if piece.copied && chosen.len() > at && self.opening.is_none() && self.outliner.relies_on(share.origin)
+                {
+                    let (first, count) = (piece.entries.ids()[0], piece.entries.len() as u32);
+                    references.push(Reference { gateway: share.origin, first, count, skipped, at: at as u32 });
+                } else {
+                    rest.extend_from_slice(&chosen[at..]);
+                }
+            }
             if chosen.len() > start {
                 let (gateway, first, count) = (share.origin, start as u32, (chosen.len() - start) as u32);
                 let collector = self.routes.collector(ctx, gateway, self.save_time);
@@ -191,6 +215,11 @@ impl Leader {
         let opening = self.opening.take().map(|opening| (self.slot, opening));
         let entries = chosen.iter().collect();
         let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing));
+        if !references.is_empty() {
+            let outline = self.outliner.outline(&fragment, &origins, references, &rest);
+            ctx.send(self.duty.witnesses, Delivery::Urgent, outline);
+            to.retain(|id| !self.duty.witnesses.contains(id));
+        }
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         ctx.send(to.into_iter().chain([self.duty.leader]), Delivery::Urgent, propose);
         for (origin, _) in origins.iter().zip(want_signed).filter(|(_, wanted)| *wanted) {
@@ -231,7 +260,8 @@ impl Leader {
         }
         // Voters need the log at once, and so do the successor and its witnesses.
         let unpublished: usize = chain.log_after(self.published).map(|fragment| fragment.size()).sum();
-        let pressing = last_time || vote || self.successor.is_some() || unpublished >= PUBLISH_BYTES;
+        let ending = self.successor.is_some() && ctx.since(self.handing_over_at) < 2 * BEAT;
+        let pressing = last_time || vote || ending || unpublished >= PUBLISH_BYTES;
         if !self.publish.due(ctx.now, if pressing { 0 } else { PUBLISH_EVERY }) {
             return;
         }

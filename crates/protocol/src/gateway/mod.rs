@@ -2,10 +2,12 @@
 
 mod candidate;
 mod collector;
+mod copies;
 mod intake;
 mod leader;
 mod load;
 mod outbox;
+mod outliner;
 mod pacemaker;
 mod rejoin;
 mod roster;
@@ -27,7 +29,8 @@ pub use self::rejoin::furthest_wish;
 use self::{
     candidate::Candidate,
     collector::Collector,
-    intake::Intake,
+    copies::Copies,
+    intake::{Intake, Piece},
     leader::Leader,
     outbox::Outbox,
     pacemaker::{Health, Pacemaker},
@@ -74,6 +77,7 @@ pub(crate) struct Gateway {
     collector: Collector,
     candidate: Candidate,
     intake: Intake,
+    copies: Copies,
     leader: Option<Leader>,
     outbox: Outbox,
     max_backlog_bytes: u64,
@@ -103,8 +107,9 @@ impl Gateway {
             collector: Collector::default(),
             candidate: Candidate::default(),
             intake: Intake::default(),
+            copies: Copies::default(),
             leader: None,
-            outbox: Outbox::new(ctx.random()),
+            outbox: Outbox::new(ctx.random(), config.direct_bytes),
             max_backlog_bytes: config.max_backlog_bytes,
             backlog_bytes: 0,
             draining_since: None,
@@ -222,16 +227,27 @@ impl Gateway {
         let Some(from) = ctx.schedule.id_of(from).filter(|_| ctx.me.is_some()) else { return self.follow_chain(base) };
         let mut certificate = None;
         match message {
-            Message::Forward { slot, stream, from: start, to, entries, signed }
+            Message::Forward { slot, stream, from: start, to, entries, signed, copied }
                 if slot >= chain.running() && ctx.leads(slot) =>
             {
                 if start < to {
-                    self.intake.add(from, slot, stream, (start, to), entries, signed);
+                    self.intake.add(from, slot, stream, (start, to), Piece { entries, copied }, signed);
                 } else {
                     for (start, to) in self.intake.gaps(from, slot, stream, to) {
                         ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
                     }
                 }
+            }
+            Message::Forward { slot, entries, copied: true, .. } if slot >= chain.running() && ctx.witnesses(slot) => {
+                self.copies.add(from, slot, entries);
+            }
+            Message::Outline(outline) if ctx.leader(outline.header.slot) == Some(from) => {
+                self.copies.expect(ctx, outline)
+            }
+            Message::Lacking { position, from: gateway }
+                if ctx.duty(position.slot).is_some_and(|duty| duty.involves(from)) =>
+            {
+                self.leader.iter_mut().for_each(|leader| leader.outliner.lacking(ctx, from, position, gateway));
             }
             Message::Gap { slot, from: start, to } if ctx.leader(slot) == Some(from) => {
                 self.outbox.fill_gap(ctx, slot, start, to);
@@ -364,6 +380,12 @@ impl Gateway {
         self.standing = Standing::Voting(Box::new(voter));
     }
 
+    /// The outlines that have become whole, as the proposals that their leaders would have sent.
+    pub fn fill_outlines(&mut self, Base { ctx, chain, .. }: &mut Base) -> Vec<(PublicKey, Message)> {
+        let filled = self.copies.poll(ctx, chain).into_iter();
+        filled.filter_map(|(leader, proposal)| Some((ctx.schedule.key(leader).ok()?, proposal))).collect()
+    }
+
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
         let ticked = base.ctx.now >= self.next_tick(base);
@@ -371,6 +393,7 @@ impl Gateway {
             self.ticked_at = base.ctx.now;
             self.rejoin(base);
             self.intake.forget_before(base.chain.running());
+            self.copies.forget_before(base.chain.running());
             let epoch = base.ctx.schedule.epoch(base.chain.running());
             self.hears_quorum = epoch.is_ok_and(|epoch| self.roster.alive(base.ctx.now).count() >= epoch.quorum());
         }
@@ -418,7 +441,7 @@ impl Gateway {
 
     pub fn deadline(&self, base: &Base) -> u64 {
         let leader = self.leader.as_ref().map_or(u64::MAX, Leader::deadline);
-        self.next_tick(base).min(leader).min(self.outbox.deadline())
+        self.next_tick(base).min(leader).min(self.outbox.deadline()).min(self.copies.deadline())
     }
 
     /// The last slot in which, as far as it has heard, any gateway can have signed.

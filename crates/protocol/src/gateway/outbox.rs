@@ -64,6 +64,7 @@ struct Stream {
 #[derive(Default)]
 pub(super) struct Outbox {
     stream_id: u64,
+    direct_bytes: usize,
     pub wants_signed: bool,
     queue: VecDeque<Item>,
     /// The offsets of the first item, and of the first one that is waiting.
@@ -84,8 +85,8 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(stream_id: u64) -> Outbox {
-        Outbox { stream_id, save_time: 16 * MS, ..Outbox::default() }
+    pub fn new(stream_id: u64, direct_bytes: usize) -> Outbox {
+        Outbox { stream_id, direct_bytes, save_time: 16 * MS, ..Outbox::default() }
     }
 
     pub fn waiting(&self) -> usize {
@@ -319,13 +320,14 @@ impl Outbox {
     /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
     fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64) -> (u64, usize) {
         let mut to = from.max(self.first_waiting).min(limit);
-        let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
+        let (mut piece, mut bytes, mut oldest, mut fresh) = (Vec::new(), 0, None, true);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= PIECE_BYTES || to == limit {
                 break;
             }
             to += 1;
             if matches!(item.state, State::Waiting { .. }) {
+                fresh &= item.forwarded_at == 0;
                 if item.forwarded_at == 0 {
                     item.forwarded_at = ctx.now;
                     oldest.get_or_insert(item.submitted_at);
@@ -334,11 +336,14 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
+        // What is sent again is mostly in the log already, or has been copied once.
+        let copied = fresh && bytes >= self.direct_bytes && !ctx.leads(slot);
+        let witnesses = ctx.duty(slot).filter(|_| copied).into_iter().flat_map(|duty| duty.witnesses);
         let entries = piece.into_iter().collect();
         ctx.send(
-            ctx.leader(slot),
+            witnesses.chain(ctx.leader(slot)),
             Delivery::Urgent,
-            Message::Forward { slot, stream: self.stream_id, from, to, entries, signed: self.wants_signed },
+            Message::Forward { slot, stream: self.stream_id, from, to, entries, signed: self.wants_signed, copied },
         );
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);

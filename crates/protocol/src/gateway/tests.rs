@@ -29,7 +29,7 @@ impl Rig {
         let duty = *schedule.duty(1).unwrap();
         let (me, chain) = (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0));
         let mut ctx = Context::new(key(me), schedule, 0, Now { micros: 1_000 * MS, unix_ms: 1_000 });
-        let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX };
+        let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX, direct_bytes: 1_000 };
         let gateway = Gateway::new(&mut ctx, &chain, &config, Some(Votes::default()), Vec::new());
         let base = Base { ctx, chain, repair: Default::default(), accuser: Default::default() };
         Rig { base, gateway, me, leader: duty.leader }
@@ -175,4 +175,37 @@ fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
         }
     }
     panic!("the tail is still incomplete");
+}
+
+/// The witness takes its copies as checked, so nothing else may get into a fragment that way.
+#[test]
+fn an_outline_is_filled_only_from_copies_that_match_its_header() {
+    let mut rig = Rig::voting();
+    let (user, all) = ((0..8).find(|id| ![rig.me, rig.leader].contains(id)).unwrap(), rig.transactions(6, 0));
+    let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (fragment, _) = rig.saved(opening.header(), &[0, 1, 3, 4].map(|n| all[n].clone()));
+    let reference = crate::Reference { gateway: user, first: all[1].id(), count: 3, skipped: vec![1], at: 1 };
+    let (header, rest) = (*fragment.header(), [&all[0], &all[4]].into_iter().collect());
+    let outline = Arc::new(crate::Outline { header, references: vec![reference], rest, origins: Vec::new() });
+    let copy = |last: usize| {
+        let entries = [&all[1], &all[2], &all[last]].into_iter().collect();
+        Message::Forward { slot: 1, stream: 0, from: 0, to: 3, entries, signed: false, copied: true }
+    };
+    let outcome = |rig: &mut Rig| {
+        let filled = rig.gateway.fill_outlines(&mut rig.base).into_iter().map(|(_, proposal)| proposal);
+        filled.collect::<Vec<_>>().into_iter().chain(rig.sent()).collect::<Vec<_>>()
+    };
+
+    rig.hear(rig.leader, Message::Outline(outline.clone()));
+    assert!(outcome(&mut rig).is_empty());
+    rig.base.ctx.now = rig.gateway.copies.deadline();
+    assert!(matches!(outcome(&mut rig)[..], [Message::Lacking { from: Some(from), .. }] if from == user));
+    rig.hear(user, copy(3));
+    assert!(
+        matches!(&outcome(&mut rig)[..], [Message::Propose { fragment: got, .. }] if got.entries() == fragment.entries())
+    );
+
+    rig.hear(user, copy(5));
+    rig.hear(rig.leader, Message::Outline(outline));
+    assert!(matches!(outcome(&mut rig)[..], [Message::Lacking { from: None, .. }]));
 }

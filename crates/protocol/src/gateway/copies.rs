@@ -1,0 +1,120 @@
+//! A witness's copies of large pieces, straight from the users' gateways, and the outlines that wait for them.
+//!
+//! Their signatures are checked as they arrive, while the leader checks its own. A copy that is missing or different
+//! only costs time: the leader then sends the whole fragment.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use tidewater_rules::{Entries, GatewayId, Slot};
+
+use super::outbox::WINDOW_BYTES;
+use crate::{
+    Delivery, Message, Outline, Reference,
+    chain::Chain,
+    context::{Context, MS},
+};
+
+/// A copy has had the leader's whole detour to arrive in, so one that is not here is lost or being checked.
+const PATIENCE: u64 = 10 * MS;
+const MAX_OUTLINES: usize = 64;
+const MAX_PIECES: usize = 512;
+
+#[derive(Default)]
+struct Pieces {
+    newest_last: VecDeque<(Slot, Entries)>,
+    bytes: usize,
+}
+
+impl Pieces {
+    fn place(&self, reference: &Reference) -> Option<usize> {
+        self.newest_last.iter().position(|(_, piece)| {
+            piece.ids().first() == Some(&reference.first) && piece.len() == reference.count as usize
+        })
+    }
+
+    fn remove(&mut self, place: usize) {
+        self.bytes -= self.newest_last.remove(place).map_or(0, |(_, piece)| piece.bytes().len());
+    }
+}
+
+struct Waiting {
+    outline: Arc<Outline>,
+    /// When to tell the leader, unless that is done.
+    complain_at: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Copies {
+    by_gateway: BTreeMap<GatewayId, Pieces>,
+    waiting: VecDeque<Waiting>,
+}
+
+impl Copies {
+    pub fn add(&mut self, gateway: GatewayId, slot: Slot, piece: Entries) {
+        let pieces = self.by_gateway.entry(gateway).or_default();
+        pieces.bytes += piece.bytes().len();
+        pieces.newest_last.push_back((slot, piece));
+        while pieces.bytes > WINDOW_BYTES || pieces.newest_last.len() > MAX_PIECES {
+            pieces.remove(0);
+        }
+    }
+
+    pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
+        if self.waiting.len() == MAX_OUTLINES {
+            self.waiting.pop_front();
+        }
+        self.waiting.push_back(Waiting { outline, complain_at: Some(ctx.now + PATIENCE) });
+    }
+
+    pub fn forget_before(&mut self, slot: Slot) {
+        self.waiting.retain(|waiting| waiting.outline.header.slot >= slot);
+        for pieces in self.by_gateway.values_mut() {
+            while pieces.newest_last.front().is_some_and(|(of, _)| *of < slot) {
+                pieces.remove(0);
+            }
+        }
+        self.by_gateway.retain(|_, pieces| !pieces.newest_last.is_empty());
+    }
+
+    pub fn deadline(&self) -> u64 {
+        self.waiting.iter().filter_map(|waiting| waiting.complain_at).min().unwrap_or(u64::MAX)
+    }
+
+    /// The proposals that are complete now, each with its leader.
+    pub fn poll(&mut self, ctx: &mut Context, chain: &Chain) -> Vec<(GatewayId, Message)> {
+        let mut complete = Vec::new();
+        for mut waiting in std::mem::take(&mut self.waiting) {
+            let Outline { header, references, origins, .. } = &*waiting.outline;
+            let Some(leader) = ctx.leader(header.slot) else { continue };
+            let find = |reference: &Reference| {
+                let pieces = self.by_gateway.get(&reference.gateway).ok_or(reference.gateway)?;
+                pieces.place(reference).map(|place| &pieces.newest_last[place].1).ok_or(reference.gateway)
+            };
+            let found: Result<Vec<_>, _> = references.iter().map(find).collect();
+            let filled = found.as_ref().ok().and_then(|pieces| waiting.outline.fill(pieces)).map(Arc::new);
+            let (lacking, wrong) = (found.as_ref().err().copied(), found.is_ok() && filled.is_none());
+            filled.iter().for_each(|fragment| fragment.check_all_but_entry_signatures(&ctx.schedule));
+            if let Some(fragment) = filled.or_else(|| Some(chain.link(&header.hash())?.fragment.clone())) {
+                references.iter().for_each(|reference| self.discard(reference));
+                complete.push((leader, Message::Propose { fragment, origins: origins.clone() }));
+                continue;
+            }
+            if waiting.complain_at.take_if(|at| wrong || ctx.now >= *at).is_some() {
+                ctx.send([leader], Delivery::Urgent, Message::Lacking { position: header.position(), from: lacking });
+            }
+            self.waiting.extend((!wrong).then_some(waiting));
+        }
+        complete
+    }
+
+    fn discard(&mut self, reference: &Reference) {
+        if let Some(pieces) = self.by_gateway.get_mut(&reference.gateway)
+            && let Some(place) = pieces.place(reference)
+        {
+            pieces.remove(place);
+        }
+    }
+}
