@@ -8,7 +8,7 @@ use tidewater_rules::{
     Transaction,
 };
 
-use super::{collector::Routes, intake::Intake, outbox::UNCONGESTED, outliner::Outliner, seen::Seen, tally::Tally};
+use super::{collector::Routes, intake::Intake, outliner::Outliner, seen::Seen, tally::Tally};
 use crate::{
     Delivery, Message, Origin, Output, Reference,
     chain::Chain,
@@ -28,7 +28,9 @@ const FULL_BYTES: usize = 64 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNSAVED_BYTES: usize = 6 << 20;
 /// While saving is slow, more than this in flight only queues on the links, and leaves a long tail for a takeover.
-const CONGESTED_UNSAVED_BYTES: usize = 768 << 10;
+/// Much less could not carry the peak rate at such a delay, so that the backlog would never clear.
+const CONGESTED_UNSAVED_BYTES: usize = 2 << 20;
+const UNCONGESTED: u64 = 100 * MS;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
 /// For this long before the end, the next leader and its witnesses get each fragment directly.

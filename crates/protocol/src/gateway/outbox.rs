@@ -19,11 +19,11 @@ use crate::{
     context::{Context, MS},
 };
 
-/// What all gateways together may send a new leader before it has taken anything. After a stall each has a full queue,
-/// and much more than this drowns the seals and receipts that the leader needs.
-const FIRST_WINDOWS_BYTES: usize = 8 << 20;
-/// A stream's window grows by what the leader takes, while transactions are saved this fast.
-pub(super) const UNCONGESTED: u64 = 100 * MS;
+/// What all gateways together may send a leader beyond what it has taken, whatever they sent before. After a stall each
+/// has a full queue, and much more than this drowns the seals and receipts that the leader needs.
+const FIRST_WINDOWS_BYTES: usize = 4 << 20;
+/// Each may add what leaders took from it in this time, so that a busy gateway keeps its pace across a handoff.
+const PACE: u64 = 250 * MS;
 /// The most that a gateway sends beyond what the leader has taken.
 pub(super) const WINDOW_BYTES: usize = 2 << 20;
 const MAX_PROBE_WAIT: u64 = 200 * MS;
@@ -52,8 +52,7 @@ struct Stream {
     /// The end and the size of each piece between the two.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
-    /// How far its window has grown.
-    growth: usize,
+
     progress_at: u64,
     /// How often the leader has been asked for gaps since it last took anything.
     probes: u32,
@@ -74,6 +73,9 @@ pub(super) struct Outbox {
     waiting: HashMap<Hash, u64>,
     load: Load,
     streams: BTreeMap<Slot, Stream>,
+    /// The bytes that leaders took in the last whole period of `PACE`, and so far in this one, which ends at `pace_end`.
+    pace: [usize; 2],
+    pace_end: u64,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: u64,
@@ -278,7 +280,10 @@ impl Outbox {
             let done = stream.taken.max(self.first_waiting);
             while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
                 stream.in_flight_bytes -= bytes;
-                stream.growth += if self.save_time < UNCONGESTED && Some(slot) == running { bytes } else { 0 };
+                if ctx.now >= self.pace_end {
+                    (self.pace, self.pace_end) = ([self.pace[1], 0], ctx.now + PACE);
+                }
+                self.pace[1] += bytes;
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
@@ -291,7 +296,7 @@ impl Outbox {
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
             let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
-            let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + stream.growth);
+            let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace[0].max(self.pace[1]));
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
