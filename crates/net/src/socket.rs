@@ -3,7 +3,7 @@
 use std::{
     io::{self, IoSliceMut, PipeReader, PipeWriter},
     net::SocketAddr,
-    os::fd::AsRawFd,
+    os::fd::{AsFd, AsRawFd, BorrowedFd},
 };
 
 use parking_lot::Mutex;
@@ -27,6 +27,11 @@ pub trait Socket: Send + Sync {
     /// A count that changes whenever the kernel drops datagrams because the receive buffer is full.
     fn overflows(&self) -> u32 {
         0
+    }
+
+    /// For waiting on it among other things: while this can be read, `receive` does not wait.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
     }
 
     /// Makes the current and all later calls of `receive` return without waiting.
@@ -101,6 +106,10 @@ impl Socket for UdpSocket {
             libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, counters.as_mut_ptr().cast(), &mut bytes)
         };
         counters[libc::SK_MEMINFO_DROPS as usize]
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.socket.as_fd())
     }
 
     fn close(&self) {

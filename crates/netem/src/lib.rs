@@ -5,6 +5,7 @@
 
 mod line;
 mod link;
+mod mailbox;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -17,7 +18,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use tidewater_net::Socket;
 
-use crate::{line::DelayLine, link::Link};
+use crate::{line::DelayLine, link::Link, mailbox::Mailbox};
 
 /// Links are forgotten when there are more than this many.
 const MAX_LINKS: usize = 1 << 16;
@@ -64,6 +65,7 @@ pub struct Netem {
     one_way: Box<dyn Fn(SocketAddr) -> Duration + Send + Sync>,
     links: Mutex<(fastrand::Rng, HashMap<SocketAddr, Link>)>,
     line: DelayLine,
+    mailbox: Option<Mailbox>,
     outgoing: RwLock<Blocked>,
     incoming: RwLock<Blocked>,
 }
@@ -82,6 +84,7 @@ impl Netem {
         }
         Ok(Self {
             line: DelayLine::start(Arc::downgrade(&inner))?,
+            mailbox: None,
             inner,
             conditions,
             one_way: Box::new(one_way),
@@ -89,6 +92,12 @@ impl Netem {
             outgoing: RwLock::default(),
             incoming: RwLock::default(),
         })
+    }
+
+    /// Makes delays of some milliseconds cheaper, if the socket is a real one at `address` on 127.0.0.1. Every peer there
+    /// that has a delay must do the same.
+    pub fn with_mailbox(self, address: SocketAddr) -> io::Result<Self> {
+        Ok(Self { mailbox: Mailbox::open(address)?, ..self })
     }
 
     /// From now on, drops what is sent to these addresses. Datagrams already on their way still arrive.
@@ -121,25 +130,38 @@ impl Socket for Netem {
         for (extra, part) in parts.into_iter().filter(|(_, part)| !part.is_empty()) {
             match one_way + extra {
                 Duration::ZERO => self.inner.send(to, &part, segment)?,
-                delay => self.line.send_at(now + delay, to, part, segment),
+                delay => match self
+                    .mailbox
+                    .as_ref()
+                    .filter(|_| !one_way.is_zero())
+                    .and_then(|_| Mailbox::post(&*self.inner, to, &part, segment, delay))
+                {
+                    Some(posted) => posted?,
+                    None => self.line.send_at(now + delay, to, part, segment),
+                },
             }
         }
         Ok(())
     }
 
     fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
-        self.inner.receive(&mut |from, batch, segment| {
+        let mut unless_blocked = |from, batch: &mut [u8], segment| {
             if !self.incoming.read().covers(&from) {
                 each(from, batch, segment);
             }
-        })
+        };
+        match &self.mailbox {
+            Some(mailbox) => mailbox.receive(&*self.inner, &mut unless_blocked),
+            None => self.inner.receive(&mut unless_blocked),
+        }
     }
 
     fn overflows(&self) -> u32 {
-        self.inner.overflows()
+        self.inner.overflows().wrapping_add(self.mailbox.as_ref().map_or(0, Mailbox::overflows))
     }
 
     fn close(&self) {
         self.inner.close();
+        self.mailbox.iter().for_each(Mailbox::close);
     }
 }

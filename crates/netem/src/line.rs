@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tidewater_net::Socket;
 
 /// Like a router's buffer: what does not fit is lost.
-const MAX_HELD_BYTES: usize = 256 << 20;
+pub const MAX_HELD_BYTES: usize = 256 << 20;
 /// Waking takes about this long, so a batch that is due within it is sent without another sleep.
-const WAKE_TIME: Duration = Duration::from_micros(50);
+pub const WAKE_TIME: Duration = Duration::from_micros(50);
 
 struct Batch {
     to: SocketAddr,

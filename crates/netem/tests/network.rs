@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_net::{Class, Config, MAX_MESSAGE_BYTES, Network, UdpSocket};
+use tidewater_net::{Class, Config, MAX_MESSAGE_BYTES, Network, Socket, UdpSocket};
 use tidewater_netem::{Blocked, Conditions, Netem};
 use tidewater_rules::{ChainId, Hash, PublicKey, SecretKey};
 
@@ -123,4 +123,30 @@ fn bad_settings_and_sizes_are_refused() {
     sender.network.send(&[receiver.key], Class::Urgent, Bytes::new());
     sender.network.send(&[receiver.key], Class::Bulk, vec![0; MAX_MESSAGE_BYTES + 1].into());
     assert_eq!(sender.network.stats().messages_dropped, 3);
+}
+
+#[test]
+fn mailboxes_deliver_whole_batches_when_they_are_due() {
+    let open = |delay_ms| {
+        let socket = loopback();
+        let address = socket.local_addr().unwrap();
+        let netem = Netem::new(Arc::new(socket), Conditions::default(), move |_| Duration::from_millis(delay_ms));
+        (netem.unwrap().with_mailbox(address).unwrap(), address)
+    };
+    let (receiver, to) = open(0);
+    let (senders, start) = ([300, 5, 1, 40].map(|delay_ms| (delay_ms, open(delay_ms))), Instant::now());
+    let batch: Vec<u8> = (0..2500).map(|n| n as u8).collect();
+    senders.iter().for_each(|(_, (sender, _))| sender.send(to, &batch, 1200).unwrap());
+    let mut got = vec![Vec::new(); senders.len()];
+    while got.iter().any(|datagrams| datagrams.len() < 3) {
+        let mut note = |from, batch: &mut [u8], segment| {
+            let place = senders.iter().position(|(_, (_, address))| *address == from).unwrap();
+            assert!(start.elapsed() + Duration::from_micros(50) >= Duration::from_millis(senders[place].0));
+            got[place].extend(batch.chunks(segment).map(<[u8]>::to_vec));
+        };
+        receiver.receive(&mut note).unwrap();
+    }
+    assert!(got.iter().all(|datagrams| datagrams.iter().eq(batch.chunks(1200))));
+    receiver.close();
+    receiver.receive(&mut |_, _, _| panic!("nothing more was sent")).unwrap();
 }

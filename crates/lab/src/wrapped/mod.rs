@@ -92,8 +92,9 @@ pub fn run(config_file: &Path) -> Result<()> {
         let jump_ms = if for_clock.borrow().has(Action::ClockJump) { CLOCK_JUMP_MS } else { 0 };
         unix_ms().saturating_add_signed(skew_ms) + jump_ms
     };
+    let listen = config.network.listen;
     let environment = Environment {
-        socket: Box::new(move |socket| for_socket.wrap(socket)),
+        socket: Box::new(move |socket| for_socket.wrap(socket, listen)),
         network: Box::new(move |network| drop(for_network.network.set(network))),
         disk: rig.disk.clone(),
         clock: Arc::new(clock),
@@ -133,14 +134,15 @@ impl Rig {
         self.surroundings.network.round_trip(self.me.zone, peer.zone) / 2
     }
 
-    fn wrap(&self, socket: Arc<dyn Socket>) -> std::io::Result<Arc<dyn Socket>> {
+    fn wrap(&self, socket: Arc<dyn Socket>, listen: SocketAddr) -> std::io::Result<Arc<dyn Socket>> {
         let Network { jitter_ms, loss_percent, loss_burst, duplicate_percent, reorder_percent, .. } =
             self.surroundings.network;
         let (jitter, seed) = (millis(jitter_ms), seeded(self.surroundings.seed, &self.me.name, 2).next_u64());
         let conditions = Conditions { jitter, loss_percent, loss_burst, duplicate_percent, reorder_percent, seed };
         let delays: HashMap<_, _> =
             self.surroundings.peers.iter().map(|peer| (peer.address, self.one_way(peer))).collect();
-        let netem = Arc::new(Netem::new(socket, conditions, move |to| delays.get(&to).copied().unwrap_or_default())?);
+        let netem = Netem::new(socket, conditions, move |to| delays.get(&to).copied().unwrap_or_default())?;
+        let netem = Arc::new(netem.with_mailbox(listen)?);
         *self.netem.lock().unwrap() = Some(netem.clone());
         self.block();
         Ok(netem)
