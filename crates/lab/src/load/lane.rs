@@ -11,7 +11,7 @@ use tidewater_rules::{Level, Refusal};
 
 use super::{
     Setting, Signed,
-    link::{self, Link},
+    link::{Link, Poller},
 };
 use crate::{
     clock::Clock,
@@ -63,6 +63,7 @@ pub struct Lane<'a> {
     setting: &'a Setting,
     traffic: Arc<Signed>,
     gateways: Vec<Gateway>,
+    poller: Poller,
     attempts: Vec<Attempt>,
     outcome: Outcome,
     /// When to try which transaction again, unless a later sending has replaced this one.
@@ -80,6 +81,7 @@ impl<'a> Lane<'a> {
             traffic.ids.iter().zip(&traffic.offers).map(|(id, offer)| Sent::new(*id, *offer)).collect();
         Lane {
             gateways: setting.gateways.iter().map(|_| Gateway::default()).collect(),
+            poller: Poller::new().expect("the limit on files has been raised"),
             attempts: vec![Attempt::default(); sent.len()],
             outcome: Outcome { sent, answers: Vec::new(), lateness: Histogram::default() },
             timers: BinaryHeap::new(),
@@ -115,8 +117,7 @@ impl<'a> Lane<'a> {
             }
             self.flush();
             let due_us = self.traffic.offers.get(self.next).map_or(u64::MAX, |offer| offer.due_us.max(round_us));
-            let links = self.gateways.iter().enumerate().filter_map(|(n, gateway)| Some((n, gateway.link.as_ref()?)));
-            for gateway in link::wait(links, clock.until(due_us.min(chores_us) + 1)) {
+            for gateway in self.poller.wait(clock.until(due_us.min(chores_us) + 1)) {
                 let Some(link) = &mut self.gateways[gateway].link else { continue };
                 let received = link.receive(&mut buffer, &mut answers);
                 self.now_us = clock.now_us();
@@ -178,7 +179,8 @@ impl<'a> Lane<'a> {
 
     fn flush(&mut self) {
         for gateway in 0..self.gateways.len() {
-            if self.gateways[gateway].link.as_mut().is_some_and(|link| link.flush().is_err()) {
+            let link = self.gateways[gateway].link.as_mut();
+            if link.is_some_and(|link| link.flush().and_then(|()| link.enrol(&self.poller, gateway)).is_err()) {
                 self.hang_up(gateway);
             }
         }

@@ -3,12 +3,13 @@
 use std::{
     io::{self, ErrorKind, Read, Write},
     net::{SocketAddr, TcpStream},
-    os::fd::AsRawFd,
+    os::fd::{AsRawFd, OwnedFd},
     sync::atomic::{AtomicU32, Ordering},
     time::Duration,
 };
 
 use bytes::{Buf, BytesMut};
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use socket2::{Domain, Socket, Type};
 use tidewater_client::stream::{Answer, decode_answer, encode_submission, handshake};
 
@@ -25,6 +26,8 @@ pub struct Link {
     /// What is left to write of the request that opens the stream.
     request: BytesMut,
     open: bool,
+    /// What the poller was last told.
+    writing: Option<bool>,
     unsent: BytesMut,
     unread: BytesMut,
 }
@@ -52,6 +55,7 @@ impl Link {
             socket: socket.into(),
             request: handshake(&address.to_string(), signed_notices).as_bytes().into(),
             open: false,
+            writing: None,
             unsent: BytesMut::new(),
             unread: BytesMut::new(),
         })
@@ -96,20 +100,44 @@ impl Link {
         Ok(())
     }
 
-    fn interest(&self) -> libc::pollfd {
+    /// Tells `poller` whether the link has something to write, if that has changed. It reports the link as `place`.
+    pub fn enrol(&mut self, poller: &Poller, place: usize) -> io::Result<()> {
         let writing = !(if self.open { &self.unsent } else { &self.request }).is_empty();
-        let events = libc::POLLIN | if writing { libc::POLLOUT } else { 0 };
-        libc::pollfd { fd: self.socket.as_raw_fd(), events, revents: 0 }
+        let (key, events) =
+            (EventData::new_u64(place as u64), if writing { EventFlags::OUT } else { EventFlags::empty() });
+        match self.writing.replace(writing) {
+            None => Ok(epoll::add(&poller.0, &self.socket, key, events | EventFlags::IN)?),
+            Some(before) if before != writing => {
+                Ok(epoll::modify(&poller.0, &self.socket, key, events | EventFlags::IN)?)
+            }
+            Some(_) => Ok(()),
+        }
     }
 }
 
-/// Sleeps until a link needs attention or `timeout` is over, to the microsecond, and gives the places of the links that
-/// have something to read.
-pub fn wait<'a>(links: impl Iterator<Item = (usize, &'a Link)>, timeout: Duration) -> Vec<usize> {
-    let (places, mut interests): (Vec<usize>, Vec<_>) = links.map(|(place, link)| (place, link.interest())).unzip();
-    let timeout = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos().into() };
-    // SAFETY: the pointers are to live values, and the length is the array's. A failed call leaves no event set.
-    unsafe { libc::ppoll(interests.as_mut_ptr(), interests.len() as _, &timeout, std::ptr::null()) };
-    let readable = |(place, interest): (usize, libc::pollfd)| (interest.revents & !libc::POLLOUT != 0).then_some(place);
-    places.into_iter().zip(interests).filter_map(readable).collect()
+pub struct Poller(OwnedFd);
+
+impl Poller {
+    pub fn new() -> io::Result<Poller> {
+        Ok(Poller(epoll::create(CreateFlags::CLOEXEC)?))
+    }
+
+    /// Sleeps until a link needs attention or `timeout` is over, to the microsecond, and gives the places of the links
+    /// that have something to read.
+    pub fn wait(&self, timeout: Duration) -> impl Iterator<Item = usize> + use<> {
+        let mut events = [libc::epoll_event { events: 0, u64: 0 }; 64];
+        let timeout = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos().into() };
+        let (poller, no_signals) = (self.0.as_raw_fd(), std::ptr::null::<libc::sigset_t>());
+        // SAFETY: the pointers are to live values, and the length is the array's.
+        let count = unsafe {
+            libc::syscall(libc::SYS_epoll_pwait2, poller, events.as_mut_ptr(), events.len(), &timeout, no_signals, 0)
+        };
+        assert!(
+            count >= 0 || io::Error::last_os_error().kind() == ErrorKind::Interrupted,
+            "cannot wait for answers; the lab needs Linux 5.11: {}",
+            io::Error::last_os_error()
+        );
+        let ready = events.into_iter().take(count.max(0) as usize);
+        ready.filter(|event| event.events & !(libc::EPOLLOUT as u32) != 0).map(|event| event.u64 as usize)
+    }
 }

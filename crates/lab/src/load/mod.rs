@@ -31,8 +31,8 @@ use crate::{
 
 /// The rate that one thread carries with time to spare.
 const LANE_RATE: f64 = 150_000.0;
-/// Each connection of a thread adds to the cost of its every wait.
-const LANE_GATEWAYS: usize = 16;
+/// Each connection of a thread can add a write to its every round.
+const LANE_GATEWAYS: usize = 32;
 
 /// An answer, with the traffic that its tags refer to.
 pub type Kept = (Arc<Signed>, Placed);
@@ -67,9 +67,11 @@ impl Live {
     }
 }
 
-/// The lab's CPU goes to system calls, so at rates that need the cores for the nodes it writes less often.
+/// The lab's CPU goes to waking up and to system calls. A round lengthens the waits by half its time on average, so it is
+/// longer only where they are long anyway: at rates that need the cores for the nodes, and on a slow network.
 pub fn round_us(scenario: &Scenario) -> u64 {
-    if scenario.peak_rate() > LANE_RATE { 100 } else { 60 }
+    let least = if scenario.peak_rate() > LANE_RATE { 200 } else { 60 };
+    (scenario.network.longest_round_trip().as_micros() as u64 / 64).clamp(least, 250)
 }
 
 /// Deals the offers out to threads, gateway by gateway, so that the threads have about equal shares.
