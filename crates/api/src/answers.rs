@@ -5,8 +5,11 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex},
-    time::{SystemTime, UNIX_EPOCH},
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use rustc_hash::FxHashMap;
@@ -14,7 +17,12 @@ use tidewater_protocol::{Event, Output, Ticket};
 use tidewater_rules::{Backing, Hash, MAX_GATEWAYS, Offence, Promise, Refusal, SignedHeader, merkle::Tree};
 use tokio::sync::mpsc;
 
+use crate::stream::Stream;
+
 const MAX_EVENTS: usize = 64;
+/// Up to this much, writing a fragment's answers takes the caller about as long as waking another thread would.
+const AT_ONCE_SESSIONS: usize = 3;
+const AT_ONCE_TICKETS: usize = 256;
 
 /// A fragment, what stands behind it, and the tree that proves the answered offsets.
 pub(crate) struct Placement {
@@ -39,9 +47,30 @@ pub(crate) enum Reply {
     Refused(u32, Refusal),
 }
 
+/// Where a session's replies go.
+#[derive(Clone)]
+pub(crate) enum Sink {
+    /// Unbounded in type only: a call has one ticket, which gets a few replies.
+    Call(mpsc::UnboundedSender<Reply>),
+    Stream(Weak<Stream>),
+}
+
+impl Sink {
+    /// The routes must not be locked, since this may drop a stream and its session.
+    fn post(&self, reply: Reply, at_once: bool) {
+        match self {
+            Sink::Call(replies) => _ = replies.send(reply),
+            Sink::Stream(stream) => {
+                if let Some(stream) = stream.upgrade() {
+                    stream.post(reply, at_once);
+                }
+            }
+        }
+    }
+}
+
 struct Route {
-    /// Unbounded in type only: each ticket gets a few replies, and tickets are limited.
-    replies: mpsc::UnboundedSender<Reply>,
+    sink: Sink,
     wants_signed: bool,
 }
 
@@ -65,6 +94,7 @@ pub(crate) struct History {
 #[derive(Clone, Default)]
 pub struct Answers {
     routes: Arc<Mutex<Routes>>,
+    gather_micros: Arc<AtomicU64>,
     pub(crate) history: Arc<Mutex<History>>,
 }
 
@@ -97,6 +127,15 @@ impl Answers {
         self.routes.lock().unwrap().wanting_signed > 0
     }
 
+    /// Says how long transactions may be gathered after a submission, since the node would hold them that long anyway.
+    pub fn gather_for(&self, micros: u64) {
+        self.gather_micros.store(micros, Relaxed);
+    }
+
+    pub(crate) fn gathering(&self) -> Duration {
+        Duration::from_micros(self.gather_micros.load(Relaxed))
+    }
+
     /// Keeps an event for the status.
     pub fn event(&self, event: &Event) {
         if !matches!(event, Event::Stage { .. }) {
@@ -119,39 +158,43 @@ impl Answers {
     fn place(&self, mut tickets: Vec<(Ticket, u32)>, placement: Placement) {
         tickets.sort_unstable_by_key(|&(ticket, offset)| (session_of(ticket), offset));
         let (signed_only, placement) = (placement.backing == Backing::None, Arc::new(placement));
-        let routes = self.routes.lock().unwrap();
-        for group in tickets.chunk_by(|a, b| session_of(a.0) == session_of(b.0)) {
-            let route = routes.by_session.get(&session_of(group[0].0));
-            if let Some(route) = route.filter(|route| route.wants_signed || !signed_only) {
+        let groups = tickets.chunk_by(|a, b| session_of(a.0) == session_of(b.0));
+        let at_once = tickets.len() <= AT_ONCE_TICKETS && groups.clone().count() <= AT_ONCE_SESSIONS;
+        for group in groups {
+            if let Some(sink) = self.sink(group[0].0, signed_only) {
                 let numbers = group.iter().map(|&(ticket, offset)| (ticket as u32, offset)).collect();
-                let _ = route.replies.send(Reply::Placed(placement.clone(), numbers));
+                sink.post(Reply::Placed(placement.clone(), numbers), at_once);
             }
         }
     }
 
     fn send(&self, ticket: Ticket, reply: Reply) {
-        if let Some(route) = self.routes.lock().unwrap().by_session.get(&session_of(ticket)) {
-            let _ = route.replies.send(reply);
+        if let Some(sink) = self.sink(ticket, false) {
+            sink.post(reply, false);
         }
     }
 
-    pub(crate) fn open(&self, wants_signed: bool) -> Session {
-        let (sender, replies) = mpsc::unbounded_channel();
+    fn sink(&self, ticket: Ticket, signed_only: bool) -> Option<Sink> {
+        let routes = self.routes.lock().unwrap();
+        let route = routes.by_session.get(&session_of(ticket))?;
+        (route.wants_signed || !signed_only).then(|| route.sink.clone())
+    }
+
+    pub(crate) fn open(&self, sink: Sink, wants_signed: bool) -> Session {
         let routes = &mut *self.routes.lock().unwrap();
         let mut candidates = (1..).map(|step| routes.last.wrapping_add(step));
         let number = candidates.find(|n| !routes.by_session.contains_key(n)).expect("sessions are limited");
         routes.last = number;
         routes.wanting_signed += usize::from(wants_signed);
-        routes.by_session.insert(number, Route { replies: sender, wants_signed });
-        Session { routes: self.routes.clone(), number, replies }
+        routes.by_session.insert(number, Route { sink, wants_signed });
+        Session { routes: self.routes.clone(), number }
     }
 }
 
-/// Where the answers to one stream or one call arrive.
+/// The route of the answers to one stream or one call, for as long as it is kept.
 pub(crate) struct Session {
     routes: Arc<Mutex<Routes>>,
     number: u32,
-    pub replies: mpsc::UnboundedReceiver<Reply>,
 }
 
 impl Session {

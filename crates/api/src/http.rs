@@ -10,7 +10,7 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use hyper_util::rt::TokioIo;
+use futures_util::TryFutureExt;
 use serde::Deserialize;
 use tidewater_client::{
     stream::PROTOCOL,
@@ -20,7 +20,7 @@ use tidewater_client::{
 use crate::{
     jsonrpc::{self, Message},
     limits::MAX_REQUEST_BYTES,
-    listener::Peer,
+    listener::{Peer, detach},
     page,
     quota::{Lease, Resource},
     reads::Format,
@@ -118,13 +118,11 @@ async fn open_stream(
         let error = RpcError::new(Cause::InvalidRequest, format!("the stream needs the header `Upgrade: {PROTOCOL}`"));
         return failure(&peer, StatusCode::UPGRADE_REQUIRED, error);
     }
-    tokio::spawn(async move {
-        if let Ok(upgraded) = hyper::upgrade::on(request).await
-            && let Err(error) = stream::run(TokioIo::new(upgraded), peer, signed).await
-        {
-            tracing::debug!(%error, "a client's stream has ended");
-        }
-    });
+    let converse = async move {
+        let (socket, early) = detach(hyper::upgrade::on(request).await.map_err(std::io::Error::other)?)?;
+        stream::run(socket, early, peer, signed).await
+    };
+    tokio::spawn(converse.inspect_err(|error| tracing::debug!(%error, "a client's stream has ended")));
     (StatusCode::SWITCHING_PROTOCOLS, [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)]).into_response()
 }
 

@@ -6,6 +6,7 @@
 mod answers;
 mod backend;
 mod evidence;
+mod gather;
 mod http;
 mod jsonrpc;
 mod ledger;

@@ -3,12 +3,15 @@
 use std::{
     io::{self, Write},
     net::SocketAddr,
+    os::fd::AsFd,
+    pin::Pin,
     sync::Arc,
     time::Duration,
 };
 
 use axum::Router;
-use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
+use bytes::Bytes;
+use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn, upgrade::Upgraded};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::{SockRef, TcpKeepalive};
 use tidewater_client::wire::RpcError;
@@ -42,15 +45,20 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(16_384)
 }
 
-/// Accepts connections until the future is dropped. Those that are open end with the runtime.
-pub async fn serve(
+/// The future accepts connections until it is dropped. Those that are open end with the runtime, within which this must
+/// be called.
+pub fn serve(
     listener: TcpListener,
     identity: Identity,
     limits: Limits,
     backend: Arc<dyn Backend>,
     answers: Answers,
-) {
-    let (server, router) = (Arc::new(Server::new(identity, limits, backend, answers)), http::router());
+) -> io::Result<impl Future<Output = ()>> {
+    Ok(accept(listener, Arc::new(Server::new(identity, limits, backend, answers)?)))
+}
+
+async fn accept(listener: TcpListener, server: Arc<Server>) {
+    let router = http::router();
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -81,6 +89,13 @@ fn turn_away(socket: TcpStream, error: &RpcError) -> io::Result<()> {
         "HTTP/1.1 429 Too Many Requests\r\nRetry-After: 1\r\nConnection: close\r\nContent-Type: application/json";
     let head = format!("{head}\r\nAccess-Control-Allow-Origin: *\r\nContent-Length: {}\r\n\r\n", body.len());
     socket.into_std()?.write_all(&[head.as_bytes(), &body].concat())
+}
+
+/// The socket under an upgraded connection, which Tokio then no longer watches, and what has been read from it already.
+pub(crate) fn detach(upgraded: Upgraded) -> io::Result<(std::net::TcpStream, Bytes)> {
+    let parts = upgraded.downcast::<TokioIo<Pin<Box<TimeoutWriter<TcpStream>>>>>();
+    let parts = parts.map_err(|_| io::Error::other("the connection was not accepted here"))?;
+    Ok((parts.io.inner().get_ref().as_fd().try_clone_to_owned()?.into(), parts.read_buf))
 }
 
 async fn converse(socket: TcpStream, peer: Peer, router: Router) -> io::Result<()> {

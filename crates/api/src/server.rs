@@ -1,22 +1,23 @@
 //! What all connections share.
 
-use std::{num::NonZero, sync::Arc, thread, time::Duration};
+use std::{io, num::NonZero, sync::Arc, thread, time::Duration};
 
 use tidewater_rules::{ChainId, Refusal, Transaction};
 use tokio::sync::Semaphore;
 
-use crate::{Answers, Backend, Identity, Limits, metrics::Metrics, quota::Quotas};
+use crate::{Answers, Backend, Identity, Limits, gather::Gatherer, metrics::Metrics, quota::Quotas};
 
 /// Reads that may be on the disk or at the ledger at once. Each can hold a few MiB.
 const READERS: usize = 8;
 /// The most threads that check large arrivals of transactions: over a million signatures a second.
-const MAX_CHECKERS: usize = 8;
+pub(crate) const MAX_CHECKERS: usize = 8;
 
 pub(crate) struct Server {
     pub identity: Identity,
     pub chain: ChainId,
     pub backend: Arc<dyn Backend>,
     pub answers: Answers,
+    pub gatherer: Gatherer,
     pub quotas: Quotas,
     pub metrics: Metrics,
     pub stall: Duration,
@@ -26,12 +27,13 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(identity: Identity, limits: Limits, backend: Arc<dyn Backend>, answers: Answers) -> Server {
-        Server {
+    pub fn new(identity: Identity, limits: Limits, backend: Arc<dyn Backend>, answers: Answers) -> io::Result<Server> {
+        Ok(Server {
             identity,
             chain: *backend.schedule().chain(),
             backend,
             answers,
+            gatherer: Gatherer::start()?,
             stall: Duration::from_millis(limits.stall_ms.clamp(1, 3_600_000)),
             quotas: Quotas::new(limits),
             metrics: Metrics::default(),
@@ -40,7 +42,7 @@ impl Server {
             checkers: Arc::new(Semaphore::new(
                 thread::available_parallelism().map_or(1, NonZero::get).min(MAX_CHECKERS),
             )),
-        }
+        })
     }
 
     /// Runs work that may touch the disk or take a while, off the threads that answer submissions.

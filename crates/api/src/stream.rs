@@ -1,39 +1,58 @@
-//! The binary stream: one task reads, checks, submits and answers for a connection, with no lock and no timer between.
+//! One binary stream, which three parties serve.
+//!
+//! The [gatherer](crate::gather) reads it. The thread that brings an answer writes it, which saves a wake-up. The
+//! stream's own task does what takes longer: answers that were left to it, look-ups, and waiting for a slow reader.
 
-use std::{collections::VecDeque, io, time::Duration};
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind, Read, Write},
+    net::{Shutdown, TcpStream},
+    os::fd::AsFd,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use bytes::BytesMut;
-use futures_util::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use bytes::{Buf, Bytes, BytesMut};
 use rustc_hash::FxHashMap;
 use tidewater_client::{
     stream::{Answer, Placed, Run, Submission, SubmissionDecoder, encode_answer},
     wire::Cause,
 };
+use tidewater_protocol::Ticket;
 use tidewater_rules::{Backing, Hash, Promise, Refusal, Transaction};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{Interest, unix::AsyncFd},
+    sync::Notify,
     task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval_at},
+    time::{Instant, MissedTickBehavior, interval_at, sleep_until},
 };
 
 use crate::{
-    answers::{Placement, Reply, Session},
+    answers::{Placement, Reply, Session, Sink},
     listener::Peer,
     quota::Lease,
-    submit::is_small,
+    server::Server,
 };
 
-/// An idle connection reads into the smaller buffer, and a busy one grows up to the larger.
-const READ_BYTES: [usize; 2] = [2 * 1024, 64 * 1024];
-/// While this much of the answers is unwritten, the connection takes neither transactions nor replies.
+/// While this much of the answers is unwritten, the stream takes neither transactions nor replies.
 const MAX_UNWRITTEN_BYTES: usize = 256 * 1024;
-/// Reads whose signatures may be on other threads at once.
-const MAX_CHECKS: usize = 6;
 /// Repeats whose evidence may be fetched at once.
 const MAX_LOOKUPS: usize = 8;
 const SWEEP: Duration = Duration::from_secs(15);
 /// A submission is given up as unknown after 75 to 90 s, by which time it has expired.
 const MAX_SWEEPS: u8 = 6;
+
+pub(crate) struct Stream {
+    pub peer: Peer,
+    socket: TcpStream,
+    session: Session,
+    input: Mutex<(SubmissionDecoder, BytesMut)>,
+    /// Apart from `state`, so that posting a reply never waits for a write. Tickets are limited, and so are these.
+    replies: Mutex<VecDeque<Reply>>,
+    state: Mutex<State>,
+    /// Wakes the stream's task.
+    chores: Notify,
+}
 
 struct Pending {
     tag: u64,
@@ -42,96 +61,214 @@ struct Pending {
     sweeps: u8,
 }
 
-/// Transactions with consecutive numbers from the first, and their verdicts.
-type Checked = (u32, (Vec<Transaction>, Vec<Result<(), Refusal>>));
-
-struct Stream {
-    peer: Peer,
-    session: Session,
-    lease: Lease,
-    pending: FxHashMap<u32, Pending>,
-    next: u32,
-    checks: FuturesOrdered<BoxFuture<'static, Option<Checked>>>,
-    /// Submissions that may be in the log already, each with its index if that is known.
-    repeats: VecDeque<(u32, Option<u64>)>,
-    lookups: JoinSet<(u32, Result<Promise, Cause>)>,
-    output: BytesMut,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Flow {
+    Reading,
+    /// Until the client has read its answers.
+    Paused,
+    /// The client has sent all that it will.
+    Ended,
+    Broken(ErrorKind),
 }
 
-pub(crate) async fn run(socket: impl AsyncRead + AsyncWrite, peer: Peer, wants_signed: bool) -> io::Result<()> {
-    let (mut reader, mut writer) = tokio::io::split(socket);
-    let (session, lease) = (peer.server.answers.open(wants_signed), Lease::new(&peer.quota));
-    let (pending, checks, repeats, lookups, output) = Default::default();
-    let mut stream = Stream { peer, session, lease, pending, next: 0, checks, repeats, lookups, output };
-    let (mut decoder, mut input, mut room, mut open) =
-        (SubmissionDecoder::default(), BytesMut::new(), READ_BYTES[0], true);
+struct State {
+    server: Arc<Server>,
+    lease: Lease,
+    flow: Flow,
+    pending: FxHashMap<u32, Pending>,
+    next: u32,
+    /// Submissions that may be in the log already, each with its index if that is known.
+    repeats: VecDeque<(u32, Option<u64>)>,
+    output: BytesMut,
+    /// Since when the socket has taken nothing of `output`.
+    blocked_at: Option<Instant>,
+}
+
+/// Closes the stream when its task ends, however that comes.
+struct Closer(Arc<Stream>);
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        self.0.peer.server.gatherer.unwatch(&self.0);
+        _ = self.0.socket.shutdown(Shutdown::Both);
+    }
+}
+
+/// `socket` must not block, and `early` is what has been read from it already.
+pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signed: bool) -> io::Result<()> {
+    let (server, lease) = (peer.server.clone(), Lease::new(&peer.quota));
+    let (pending, repeats, output) = Default::default();
+    let state = State { server, lease, flow: Flow::Reading, pending, next: 0, repeats, output, blocked_at: None };
+    let Closer(stream) = &Closer(Arc::new_cyclic(|me| Stream {
+        session: peer.server.answers.open(Sink::Stream(me.clone()), wants_signed),
+        peer,
+        socket,
+        input: Mutex::new((SubmissionDecoder::default(), early.into())),
+        replies: Mutex::default(),
+        state: Mutex::new(state),
+        chores: Notify::new(),
+    }));
+    stream.peer.server.gatherer.watch(stream)?;
+    let mut lookups = JoinSet::new();
     let mut sweep = interval_at(Instant::now() + SWEEP, SWEEP);
     sweep.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    while open || !stream.pending.is_empty() || !stream.output.is_empty() {
-        let keeping_up = stream.output.len() < MAX_UNWRITTEN_BYTES;
-        stream.start_lookups();
-        input.reserve(room);
-        let mut space = bytes::BufMut::limit(&mut input, room);
-        // In order of priority, so that a flood of transactions never holds up the answers.
+    loop {
+        let blocked_at = {
+            let state = &mut *stream.state.lock().unwrap();
+            stream.answer(state);
+            match state.flow {
+                Flow::Broken(kind) => return Err(kind.into()),
+                Flow::Ended if state.pending.is_empty() && state.output.is_empty() => return Ok(()),
+                Flow::Paused if state.keeps_up() => {
+                    state.flow = Flow::Reading;
+                    stream.peer.server.gatherer.watch(stream)?;
+                }
+                _ => {}
+            }
+            stream.start_lookups(state, &mut lookups);
+            state.blocked_at
+        };
         tokio::select! {
             biased;
-            _ = sweep.tick() => stream.sweep(),
-            Some(reply) = stream.session.replies.recv(), if keeping_up => stream.reply(reply),
-            Some(Ok((number, outcome))) = stream.lookups.join_next(), if keeping_up => stream.conclude(number, outcome),
-            written = writer.write_buf(&mut stream.output), if !stream.output.is_empty() => {
-                if written? == 0 {
-                    return Err(io::ErrorKind::WriteZero.into());
-                }
-            }
-            Some(checked) = stream.checks.next() => stream.hand_over(checked.ok_or(io::ErrorKind::Interrupted)?),
-            read = reader.read_buf(&mut space), if open && keeping_up && stream.checks.len() < MAX_CHECKS => {
-                let read = read?;
-                (open, room) = (read > 0, (2 * read).clamp(READ_BYTES[0], READ_BYTES[1]));
-                stream.take(std::iter::from_fn(|| decoder.decode(&mut input)));
-            }
+            _ = sweep.tick() => stream.state.lock().unwrap().sweep(),
+            Some(Ok((number, outcome))) = lookups.join_next() => stream.state.lock().unwrap().conclude(number, outcome),
+            room = stream.room(blocked_at) => room?,
+            // A blocked stream has nothing to do before there is room.
+            () = stream.chores.notified(), if blocked_at.is_none() => {}
         }
+        tokio::task::coop::consume_budget().await;
     }
-    writer.shutdown().await
 }
 
 impl Stream {
-    /// Admits all that one read has brought, and checks it as one batch.
-    fn take(&mut self, submissions: impl Iterator<Item = Submission>) {
-        let (first, mut transactions) = (self.next, Vec::new());
-        for Submission { tag, transaction } in submissions {
-            match transaction.and_then(|bytes| self.admit(tag, bytes)) {
-                Ok(transaction) => transactions.push(transaction),
-                Err(refusal) => self.fail(tag, Cause::Refused(refusal)),
+    pub fn key(&self) -> u64 {
+        self.session.ticket(0) >> 32
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Waits until a blocked socket takes more. The runtime knows the socket only meanwhile, so nothing else wakes it.
+    async fn room(&self, blocked_at: Option<Instant>) -> io::Result<()> {
+        let Some(blocked_at) = blocked_at else { return std::future::pending().await };
+        // SAFETY: the borrow keeps the descriptor open and unchanged until the registration is dropped.
+        let socket = unsafe { AsyncFd::register_with_interest(self.socket.as_fd(), Interest::WRITABLE) }?;
+        tokio::select! {
+            ready = socket.writable() => ready.map(drop),
+            () = sleep_until(blocked_at + self.peer.server.stall) => Err(ErrorKind::TimedOut.into()),
+        }
+    }
+
+    /// Reads once by way of `buffer`, adds the submissions that it admits, and returns how many bytes came.
+    pub fn read(&self, buffer: &mut [u8], tickets: &mut Vec<Ticket>, transactions: &mut Vec<Transaction>) -> usize {
+        let (length, flow) = match (&self.socket).read(buffer) {
+            Ok(0) => (0, Flow::Ended),
+            Ok(length) => (length, Flow::Reading),
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => (0, Flow::Reading),
+            Err(error) => (0, Flow::Broken(error.kind())),
+        };
+        let (decoder, input) = &mut *self.input.lock().unwrap();
+        input.extend_from_slice(&buffer[..length]);
+        let state = &mut *self.state.lock().unwrap();
+        while let Some(Submission { tag, transaction }) = decoder.decode(input) {
+            match transaction.and_then(|bytes| state.admit(tag, bytes)) {
+                Ok((number, transaction)) => {
+                    tickets.push(self.session.ticket(number));
+                    transactions.push(transaction);
+                }
+                Err(refusal) => state.fail(tag, Cause::Refused(refusal)),
             }
         }
-        if transactions.is_empty() {
-            return;
+        if input.is_empty() {
+            *input = BytesMut::new();
         }
-        if self.checks.is_empty() && is_small(&transactions) {
-            let verdicts = Transaction::check_each(&self.peer.server.chain, &transactions);
-            return self.hand_over((first, (transactions, verdicts)));
+        if state.flow == Flow::Reading {
+            state.flow = if flow == Flow::Reading && !state.keeps_up() { Flow::Paused } else { flow };
         }
-        let server = self.peer.server.clone();
-        let task = tokio::spawn(async move { (first, server.check_aside(transactions).await) });
-        self.checks.push_back(Box::pin(async { task.await.ok() }));
+        if state.flow != Flow::Reading {
+            self.peer.server.gatherer.unwatch(self);
+        }
+        if state.needs_task() {
+            self.chores.notify_one();
+        }
+        length
     }
 
-    fn admit(&mut self, tag: u64, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
-        let length = bytes.len();
+    /// Never waits. If `at_once`, the caller has time to write the answer itself.
+    pub fn post(&self, reply: Reply, at_once: bool) {
+        self.replies.lock().unwrap().push_back(reply);
+        if at_once && let Ok(mut state) = self.state.try_lock() {
+            self.answer(&mut state);
+            if !state.needs_task() {
+                return;
+            }
+        }
+        self.chores.notify_one();
+    }
+
+    /// Turns the replies into answers, and writes as much as the socket takes.
+    fn answer(&self, state: &mut State) {
+        loop {
+            let next = || self.replies.lock().unwrap().pop_front();
+            while state.keeps_up()
+                && let Some(reply) = next()
+            {
+                state.reply(reply);
+            }
+            let more = !state.keeps_up();
+            while !state.output.is_empty() {
+                match (&self.socket).write(&state.output) {
+                    Ok(length) => {
+                        state.output.advance(length);
+                        state.blocked_at = None;
+                    }
+                    Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                        state.blocked_at.get_or_insert_with(Instant::now);
+                        return;
+                    }
+                    Err(error) => return state.flow = Flow::Broken(error.kind()),
+                }
+            }
+            if !more {
+                return;
+            }
+        }
+    }
+
+    fn start_lookups(&self, state: &mut State, lookups: &mut JoinSet<(u32, Result<Promise, Cause>)>) {
+        while lookups.len() < MAX_LOOKUPS
+            && state.keeps_up()
+            && let Some((number, index)) = state.repeats.pop_front()
+        {
+            if let Some(&Pending { id, .. }) = state.pending.get(&number) {
+                let Peer { server, quota, .. } = self.peer.clone();
+                lookups.spawn(async move {
+                    (number, server.find_repeat(&quota, id, index).await.map_err(|error| error.cause()))
+                });
+            }
+        }
+    }
+}
+
+impl State {
+    fn keeps_up(&self) -> bool {
+        self.output.len() < MAX_UNWRITTEN_BYTES
+    }
+
+    fn needs_task(&self) -> bool {
+        self.flow != Flow::Reading || !self.output.is_empty() || !self.repeats.is_empty()
+    }
+
+    /// Gives the submission its number.
+    fn admit(&mut self, tag: u64, bytes: Bytes) -> Result<(u32, Transaction), Refusal> {
+        let (length, number) = (bytes.len(), self.next);
         self.lease.admit(length).map_err(|_| Refusal::Overloaded)?;
-        let transaction = self.peer.server.parse(bytes).inspect_err(|_| self.lease.release(length))?;
-        self.pending.insert(self.next, Pending { tag, id: transaction.id(), bytes: length as u32, sweeps: 0 });
-        self.next = self.next.wrapping_add(1);
-        Ok(transaction)
-    }
-
-    fn hand_over(&mut self, (first, (transactions, verdicts)): Checked) {
-        let number = |place: usize| first.wrapping_add(place as u32);
-        let tickets = (0..transactions.len()).map(|place| self.session.ticket(number(place)));
-        let checked = tickets.zip(transactions.into_iter().zip(verdicts));
-        for (place, refusal) in self.peer.server.hand_over(&self.peer.quota, checked) {
-            self.reply(Reply::Refused(number(place), refusal));
-        }
+        let transaction = self.server.parse(bytes).inspect_err(|_| self.lease.release(length))?;
+        self.pending.insert(number, Pending { tag, id: transaction.id(), bytes: length as u32, sweeps: 0 });
+        self.next = number.wrapping_add(1);
+        Ok((number, transaction))
     }
 
     /// Ends a submission, and gives its tag.
@@ -142,7 +279,7 @@ impl Stream {
     }
 
     fn fail(&mut self, tag: u64, cause: Cause) {
-        self.peer.server.metrics.error(cause);
+        self.server.metrics.error(cause);
         let answer = match cause {
             Cause::Refused(refusal) => Answer::Refused { tag, refusal },
             _ => Answer::Unknown { tag },
@@ -156,19 +293,6 @@ impl Stream {
             Reply::Found(number, index) => self.repeats.push_back((number, Some(index))),
             Reply::Refused(number, Refusal::Expired) => self.repeats.push_back((number, None)),
             Reply::Refused(number, refusal) => self.conclude(number, Err(Cause::Refused(refusal))),
-        }
-    }
-
-    fn start_lookups(&mut self) {
-        while self.lookups.len() < MAX_LOOKUPS
-            && let Some((number, index)) = self.repeats.pop_front()
-        {
-            if let Some(&Pending { id, .. }) = self.pending.get(&number) {
-                let Peer { server, quota, .. } = self.peer.clone();
-                self.lookups.spawn(async move {
-                    (number, server.find_repeat(&quota, id, index).await.map_err(|error| error.cause()))
-                });
-            }
         }
     }
 

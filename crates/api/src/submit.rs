@@ -5,10 +5,13 @@ use std::time::Duration;
 use tidewater_client::wire::{At, Cause, RpcError};
 use tidewater_protocol::Ticket;
 use tidewater_rules::{Hash, Level, Promise, Refusal, Transaction};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
 
 use crate::{
-    answers::{Reply, Session},
+    answers::{Reply, Session, Sink},
     jsonrpc::{Message, Work, to_json},
     listener::Peer,
     methods::Call,
@@ -23,15 +26,15 @@ const INLINE_BYTES: usize = 256 * 1024;
 /// A bad signature costs as much to find as this many good ones do to check.
 const BAD_SIGNATURE_COST: u64 = 16;
 
-pub(crate) fn is_small(transactions: &[Transaction]) -> bool {
+fn is_small(transactions: &[Transaction]) -> bool {
     transactions.len() <= INLINE_COUNT && transactions.iter().map(|t| t.bytes().len()).sum::<usize>() <= INLINE_BYTES
 }
 
 impl Server {
     /// Hands the transactions that passed their check to the node, and gives the place and cause of each refusal.
-    pub fn hand_over(
+    pub fn hand_over<'a>(
         &self,
-        quota: &Quota,
+        quota_at: impl Fn(usize) -> &'a Quota,
         checked: impl ExactSizeIterator<Item = (Ticket, (Transaction, Result<(), Refusal>))>,
     ) -> Vec<(usize, Refusal)> {
         let (count, mut refused) = (checked.len(), Vec::new());
@@ -42,8 +45,9 @@ impl Server {
                 Err(refusal) => refused.push((place, refusal)),
             }
         }
-        let forged = refused.iter().filter(|(_, refusal)| *refusal == Refusal::BadSignature).count();
-        quota.requests.spend(forged as u64 * BAD_SIGNATURE_COST);
+        for (place, _) in refused.iter().filter(|(_, refusal)| *refusal == Refusal::BadSignature) {
+            quota_at(*place).requests.spend(BAD_SIGNATURE_COST);
+        }
         self.metrics.submitted(passed.len());
         if !passed.is_empty()
             && let Err(refusal) = self.backend.submit(passed)
@@ -83,10 +87,11 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
         let wait = wait_time(submit.timeout_ms.unwrap_or(default_ms));
         match wait.and_then(|wait| Ok((wait, server.parse(submit.transaction.0.clone())?))) {
             Ok((wait, transaction)) => {
-                let (level, session) = (submit.wait, server.answers.open(submit.wait == Level::Signed));
+                let (level, (sender, replies)) = (submit.wait, mpsc::unbounded_channel());
+                let session = server.answers.open(Sink::Call(sender), level == Level::Signed);
                 tickets.push(session.ticket(0));
                 transactions.push(transaction.clone());
-                request.work = Work::Waiting(Waiting { session, transaction, level, wait });
+                request.work = Work::Waiting(Waiting { _session: session, replies, transaction, level, wait });
                 started.push(request);
             }
             Err(error) => request.work = Work::Failed(error),
@@ -99,13 +104,14 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
         (transactions, verdicts) = server.check_aside(transactions).await;
     }
     let checked = tickets.into_iter().zip(transactions.into_iter().zip(verdicts));
-    for (place, refusal) in server.hand_over(&peer.quota, checked) {
+    for (place, refusal) in server.hand_over(|_| &peer.quota, checked) {
         started[place].work = Work::Failed(refusal.into());
     }
 }
 
 pub(crate) struct Waiting {
-    session: Session,
+    _session: Session,
+    replies: mpsc::UnboundedReceiver<Reply>,
     transaction: Transaction,
     level: Level,
     wait: Duration,
@@ -124,7 +130,7 @@ impl Waiting {
 
     async fn promise(&mut self, Peer { server, quota, .. }: &Peer) -> Result<Promise, RpcError> {
         let id = self.transaction.id();
-        let promise = match self.session.replies.recv().await {
+        let promise = match self.replies.recv().await {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
             Some(Reply::Found(_, index)) => Box::pin(server.find_repeat(quota, id, Some(index))).await?,
             Some(Reply::Refused(_, Refusal::Expired)) => Box::pin(server.find_repeat(quota, id, None)).await?,

@@ -189,6 +189,7 @@ impl Turns for Driver {
         }
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.answers.wants_signed()));
+            self.outlets.answers.gather_for(self.machine.gather_micros());
         }
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();

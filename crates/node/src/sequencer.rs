@@ -145,7 +145,7 @@ fn start(
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend =
         Arc::new(NodeBackend { shared: shared.clone(), settler, ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT) });
-    tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers));
+    tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);
     let saved = shared.log.lengths().saved;
     tracing::info!(peers = %config.network.listen, api = %config.api.listen, saved, "listening");
     Ok(shared)

@@ -208,4 +208,8 @@ pub trait Machine: Send {
     fn status(&self, now: Now) -> Status;
     /// The gateways heard from lately. A follower hears none.
     fn alive(&self, now: Now) -> Vec<GatewayId>;
+    /// The least time between two forwardings. Submitting more often than that gains nothing.
+    fn gather_micros(&self) -> u64 {
+        0
+    }
 }

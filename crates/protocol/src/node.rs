@@ -168,6 +168,10 @@ impl Machine for Node {
         status
     }
 
+    fn gather_micros(&self) -> u64 {
+        self.gateway.as_ref().map_or(0, Gateway::gather_micros)
+    }
+
     fn alive(&self, now: Now) -> Vec<GatewayId> {
         self.gateway.as_ref().map(|gateway| gateway.alive(now.micros)).unwrap_or_default()
     }

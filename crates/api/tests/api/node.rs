@@ -136,7 +136,9 @@ impl Node {
         let listener = (runtime.enter(), tidewater_api::bind(([127, 0, 0, 1], 0).into()).unwrap()).1;
         let url = format!("http://{}", listener.local_addr().unwrap());
         let identity = Identity { name: "gateway-0".into(), key: gateway_key(0).public(), gateway: true };
-        runtime.spawn(tidewater_api::serve(listener, identity, limits, backend.clone(), answers));
+        runtime.spawn(
+            (runtime.enter(), tidewater_api::serve(listener, identity, limits, backend.clone(), answers).unwrap()).1,
+        );
         Node { url, backend, runtime: Some(runtime) }
     }
 

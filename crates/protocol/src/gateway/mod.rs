@@ -134,6 +134,10 @@ impl Gateway {
         self.roster.clock_ms(ctx)
     }
 
+    pub fn gather_micros(&self) -> u64 {
+        self.outbox.flush_interval()
+    }
+
     pub fn alive(&self, now: u64) -> Vec<GatewayId> {
         self.roster.alive(now).map(|(id, _)| id).collect()
     }

@@ -103,6 +103,11 @@ impl Outbox {
         self.next_flush.unwrap_or(u64::MAX)
     }
 
+    /// Waiting an eighth of the whole trip lets a busy gateway send far fewer packets.
+    pub fn flush_interval(&self) -> u64 {
+        (self.save_time / 8).min(10 * MS)
+    }
+
     fn end(&self) -> u64 {
         self.front + self.queue.len() as u64
     }
@@ -273,8 +278,7 @@ impl Outbox {
         if self.waiting.is_empty() {
             return;
         }
-        // Waiting an eighth of the whole trip lets a busy gateway send far fewer packets.
-        let flush_at = self.flushed_at + (self.save_time / 8).min(10 * MS);
+        let flush_at = self.flushed_at + self.flush_interval();
         for slot in running.into_iter().chain(next) {
             let mut stream = self.streams.remove(&slot).unwrap_or_default();
             let done = stream.taken.max(self.first_waiting);
