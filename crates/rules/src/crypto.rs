@@ -3,7 +3,7 @@
 //! The signed bytes are `len(namespace) || namespace || message`, where the length is one byte and the namespace is
 //! `tidewater/1/PURPOSE` followed by the 32 bytes of the chain id.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
@@ -64,6 +64,12 @@ impl Purpose {
     pub(crate) fn namespace(self, chain: &Hash) -> Vec<u8> {
         [b"tidewater/1/", self.name().as_bytes(), &chain.0].concat()
     }
+
+    /// The signed bytes that come before the message.
+    pub(crate) fn prefix(self, chain: &Hash) -> Vec<u8> {
+        let namespace = self.namespace(chain);
+        [&[namespace.len() as u8], &namespace[..]].concat()
+    }
 }
 
 /// One signature to be checked.
@@ -80,6 +86,28 @@ pub trait Scheme: Sync {
     fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature;
     /// Whether every one of the checks passes.
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool;
+
+    /// The indexes of the checks that fail, in order. One bad signature about doubles the cost of its group of 64.
+    fn failures(&self, chain: &Hash, checks: &[SignatureCheck]) -> Vec<usize> {
+        let mut failed = Vec::new();
+        for first in (0..checks.len()).step_by(64) {
+            let group = first..checks.len().min(first + 64);
+            bisect(&|part| self.verify(chain, &checks[part]), group, false, &mut failed);
+        }
+        failed
+    }
+}
+
+fn bisect(passes: &impl Fn(Range<usize>) -> bool, part: Range<usize>, known_bad: bool, failed: &mut Vec<usize>) {
+    if !known_bad && passes(part.clone()) {
+        return;
+    }
+    if part.len() == 1 {
+        return failed.push(part.start);
+    }
+    let (middle, before) = (part.start + part.len() / 2, failed.len());
+    bisect(passes, part.start..middle, false, failed);
+    bisect(passes, middle..part.end, failed.len() == before, failed);
 }
 
 /// Names a chain by the hash of its genesis.
@@ -103,26 +131,9 @@ impl ChainId {
         &self.hash.0[..8]
     }
 
-    /// The indexes of the checks that fail. One bad signature about doubles the cost of its group of 64.
+    /// The indexes of the checks that fail, in order.
     pub fn failures(&self, checks: &[SignatureCheck]) -> Vec<usize> {
-        let mut failed = Vec::new();
-        for (n, group) in checks.chunks(64).enumerate() {
-            self.bisect(group, n * 64, false, &mut failed);
-        }
-        failed
-    }
-
-    fn bisect(&self, checks: &[SignatureCheck], first: usize, known_bad: bool, failed: &mut Vec<usize>) {
-        if !known_bad && self.scheme.verify(&self.hash, checks) {
-            return;
-        }
-        if checks.len() == 1 {
-            return failed.push(first);
-        }
-        let (left, right) = checks.split_at(checks.len() / 2);
-        let before = failed.len();
-        self.bisect(left, first, false, failed);
-        self.bisect(right, first + left.len(), failed.len() == before, failed);
+        self.scheme.failures(&self.hash, checks)
     }
 }
 
@@ -184,7 +195,7 @@ impl PublicKey {
     }
 }
 
-/// Signatures gathered to be checked together, which costs about a third of checking each alone.
+/// Signatures gathered to be checked together, which costs far less than checking each alone.
 #[derive(Default)]
 pub struct Batch(pub Vec<SignatureCheck>);
 

@@ -1,4 +1,4 @@
-//! Two implementations of Ed25519 under the ZIP-215 rules, which accept exactly the same signatures.
+//! Three implementations of Ed25519 under the ZIP-215 rules, which accept exactly the same signatures.
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -7,16 +7,69 @@ use commonware_parallel::Sequential;
 
 use crate::{Hash, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
 
-/// The one that is faster on this processor.
+/// The one that is fastest on this processor.
 pub(crate) fn fastest() -> &'static dyn Scheme {
     #[cfg(target_arch = "x86_64")]
-    if !is_x86_feature_detected!("avx512ifma") {
-        return &Zebra;
-    }
+    return ifma::SCHEME.as_ref().map_or(&Zebra, |scheme| scheme);
+    #[cfg(not(target_arch = "x86_64"))]
     &Commonware
 }
 
-/// With AVX-512 IFMA a signature alone costs 16 µs, and a batch 50 µs plus 4 µs for each signature.
+#[cfg(target_arch = "x86_64")]
+mod ifma {
+    use std::sync::LazyLock;
+
+    use tidewater_sigcheck::{Signed, Verifier};
+
+    use super::*;
+
+    pub static SCHEME: LazyLock<Option<Ifma>> = LazyLock::new(|| Verifier::detect().map(Ifma));
+
+    pub struct Ifma(Verifier);
+
+    impl Purpose {
+        /// Whether only gateways and the ledger's replicas sign for it, so that strangers do not choose the key.
+        fn is_for_members(self) -> bool {
+            !matches!(self, Purpose::Transaction | Purpose::Ledger | Purpose::Link | Purpose::Operator)
+        }
+    }
+
+    fn with_signed<T>(chain: &Hash, checks: &[SignatureCheck], check: impl FnOnce(&[Signed]) -> T) -> T {
+        let runs = || checks.chunk_by(|a, b| a.purpose == b.purpose);
+        let prefixes: Vec<_> = runs().map(|run| run[0].purpose.prefix(chain)).collect();
+        let mut batch = Vec::with_capacity(checks.len());
+        for (run, prefix) in runs().zip(&prefixes) {
+            batch.extend(run.iter().map(|SignatureCheck { key, message, signature, .. }| Signed {
+                key: &key.0,
+                signature: &signature.0,
+                prefix,
+                message,
+            }));
+        }
+        check(&batch)
+    }
+
+    impl Scheme for Ifma {
+        fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
+            Commonware.sign(chain, purpose, key, message)
+        }
+
+        fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
+            let regulars = checks.iter().all(|check| check.purpose.is_for_members());
+            with_signed(
+                chain,
+                checks,
+                |batch| if regulars { self.0.verify_regulars(batch) } else { self.0.verify(batch) },
+            )
+        }
+
+        fn failures(&self, chain: &Hash, checks: &[SignatureCheck]) -> Vec<usize> {
+            with_signed(chain, checks, |batch| self.0.failures(batch))
+        }
+    }
+}
+
+/// Makes every signature, and checks them on processors other than x86.
 pub struct Commonware;
 
 /// A quarter faster than [`Commonware`] on an x86 processor without IFMA.
@@ -68,8 +121,7 @@ impl Scheme for Zebra {
 
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
         let item = |check: &SignatureCheck| {
-            let namespace = check.purpose.namespace(chain);
-            let signed = [&[namespace.len() as u8], &namespace[..], &check.message].concat();
+            let signed = [&check.purpose.prefix(chain)[..], &check.message].concat();
             let signature = ed25519_zebra::Signature::from_bytes(&check.signature.0);
             ed25519_zebra::batch::Item::from((check.key.0.into(), signature, &signed))
         };

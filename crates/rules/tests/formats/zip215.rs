@@ -1,4 +1,4 @@
-//! Single and batch checks of both implementations must agree on every edge case, or nodes could disagree.
+//! Single and batch checks of all implementations must agree on every edge case, or nodes could disagree.
 
 use curve25519_dalek::{
     EdwardsPoint, Scalar,
@@ -7,7 +7,7 @@ use curve25519_dalek::{
 use ed25519_zebra::{SigningKey, VerificationKey};
 use sha2::{Digest, Sha512};
 use tidewater_rules::{
-    Batch, ChainId, Hash, PublicKey, Purpose, Scheme, SecretKey, Signature,
+    Batch, ChainId, Hash, PublicKey, Purpose, SecretKey, Signature,
     ed25519::{Commonware, Zebra},
 };
 
@@ -25,11 +25,12 @@ fn join(r: [u8; 32], s: [u8; 32]) -> Signature {
     Signature([r, s].as_flattened().try_into().unwrap())
 }
 
-/// What ed25519-zebra says when it is called directly, which both schemes must say too.
+/// What ed25519-zebra says when it is called directly, which every scheme must say too.
 fn verdict(key: PublicKey, signature: Signature) -> bool {
     let reference = VerificationKey::try_from(key.0).and_then(|key| key.verify(&signature.0.into(), &signed_bytes()));
-    for scheme in [&Commonware as &'static dyn Scheme, &Zebra] {
-        agrees(ChainId::new(CHAIN).with_scheme(scheme), key, signature, reference.is_ok());
+    let chosen = ChainId::new(CHAIN);
+    for chain in [chosen, chosen.with_scheme(&Commonware), chosen.with_scheme(&Zebra)] {
+        agrees(chain, key, signature, reference.is_ok());
     }
     reference.is_ok()
 }

@@ -1,0 +1,90 @@
+//! What signatures cost on one core, in microseconds: `cargo bench -p tidewater-rules --bench signatures [FILTER]`.
+//!
+//! The implementations take turns on the same input, and each figure is a median. `--alone` leaves out the libraries.
+
+use std::{hint::black_box, time::Instant};
+
+use tidewater_rules::{
+    Batch, ChainId, Hash, Purpose, SecretKey,
+    ed25519::{Commonware, Zebra},
+};
+
+/// Batches in each row, so that neither the caches nor the branch predictor learn the input.
+const VARIANTS: usize = 16;
+const SENDERS: f64 = 3e6;
+
+fn key(number: u64) -> SecretKey {
+    SecretKey::from_seed(Hash::of(&number.to_le_bytes()).0)
+}
+
+fn batch(chain: &ChainId, purpose: Purpose, signers: impl Iterator<Item = u64>) -> Batch {
+    let mut batch = Batch::default();
+    for signer in signers.map(key) {
+        let bytes = match (purpose, fastrand::u8(..20)) {
+            (Purpose::Transaction, 0..12) => 61 + 48,
+            (Purpose::Transaction, 12..19) => 61 + 96,
+            (Purpose::Transaction, _) => 61 + 400,
+            _ => 44,
+        };
+        let message: Vec<u8> = (0..bytes).map(|_| fastrand::u8(..)).collect();
+        let signature = signer.sign(purpose, chain, &message);
+        batch.push(purpose, signer.public(), message, signature);
+    }
+    batch
+}
+
+fn row(name: &str, chains: &[ChainId], mut make: impl FnMut() -> Batch, run: impl Fn(&ChainId, &Batch)) {
+    if std::env::args().skip(1).any(|filter| !filter.starts_with("--") && !name.contains(&filter)) {
+        return;
+    }
+    let alone = std::env::args().any(|flag| flag == "--alone");
+    let (chains, repeats) = if alone { (&chains[..1], 10) } else { (chains, 1) };
+    let batches: Vec<Batch> = (0..VARIANTS).map(|_| make()).collect();
+    let mut times = vec![Vec::new(); chains.len()];
+    for _ in 0..repeats * (200 / batches[0].0.len()).clamp(3, 21) {
+        for (chain, times) in chains.iter().zip(&mut times) {
+            let start = Instant::now();
+            batches.iter().for_each(|batch| run(chain, batch));
+            times.push(start.elapsed() / VARIANTS as u32);
+        }
+    }
+    print!("{name:<28}");
+    for mut times in times {
+        times.sort();
+        print!("{:>12.1}", times[times.len() / 2].as_secs_f64() * 1e6);
+    }
+    println!();
+}
+
+fn main() {
+    fastrand::seed(1);
+    let chain = ChainId::new(Hash::ZERO);
+    let chains = [chain, chain.with_scheme(&Commonware), chain.with_scheme(&Zebra)];
+    let passes = |chain: &ChainId, batch: &Batch| batch.verify(chain).unwrap();
+    let zipf = |size| batch(&chain, Purpose::Transaction, (0..size).map(|_| SENDERS.powf(fastrand::f64()) as u64));
+    let distinct = |size| batch(&chain, Purpose::Transaction, (0..size).map(|_| fastrand::u64(..)));
+    println!("{:<28}{:>12}{:>12}{:>12}", "", "chosen", "commonware", "zebra");
+    for size in [1, 2, 4, 6, 16, 40, 64, 128, 256, 512, 2048] {
+        row(&format!("users, Zipf, {size}"), &chains, || zipf(size), passes);
+    }
+    for size in [64, 512] {
+        row(&format!("users, distinct, {size}"), &chains, || distinct(size), passes);
+    }
+    for size in [1, 2, 6, 16, 34, 64] {
+        row(&format!("gateways, {size}"), &chains, || batch(&chain, Purpose::Receipt, 0..size), passes);
+    }
+    for (bad, size) in [(1, 16), (1, 64), (1, 512), (64, 64)] {
+        let spoilt = || {
+            let mut batch = zipf(size);
+            batch.0[..bad].iter_mut().for_each(|check| check.signature.0[32] ^= 1);
+            fastrand::shuffle(&mut batch.0);
+            batch
+        };
+        let finds = |chain: &ChainId, batch: &Batch| assert_eq!(chain.failures(&batch.0).len(), bad);
+        row(&format!("finding {bad} bad of {size}"), &chains, spoilt, finds);
+    }
+    let signer = key(0);
+    let signs =
+        |chain: &ChainId, batch: &Batch| _ = black_box(signer.sign(Purpose::Receipt, chain, &batch.0[0].message));
+    row("signing", &chains, || batch(&chain, Purpose::Receipt, 0..1), signs);
+}

@@ -1,0 +1,216 @@
+//! Eight numbers modulo p = 2^255 - 19, one in each lane, as five limbs of weights 2^0, 2^51, ... 2^204.
+//!
+//! The multiplier reads 52 bits of a limb, so only a [`Tight`] can be multiplied, and only [`Loose::carry`] makes one
+//! from the result of arithmetic. Limbs never overflow, by these bounds:
+//!
+//! | value | each limb is below |
+//! | --- | --- |
+//! | a [`Tight`] | 2^51 + 2^18 |
+//! | a product | 2^59 |
+//! | what is subtracted: at most three products | 2^61 - 2^15, the least limb of the multiple of p that is added first |
+//! | a sum or difference: at most four products and two such multiples | 2^63 |
+//!
+//! The tests of this crate assert the last two at each operation.
+
+use std::ops::{Add, Mul, Sub};
+
+use crate::lanes::{Lanes, Mask, each};
+
+const LOW_51: u64 = (1 << 51) - 1;
+const LIMB: Lanes = Lanes::splat(LOW_51);
+const NINETEEN: Lanes = Lanes::splat(19);
+/// 1024 p.
+const BIAS: [u64; 5] = [(LOW_51 - 18) << 10, LOW_51 << 10, LOW_51 << 10, LOW_51 << 10, LOW_51 << 10];
+
+#[derive(Clone, Copy)]
+pub struct Limbs<const TIGHT: bool>(pub [Lanes; 5]);
+pub type Tight = Limbs<true>;
+pub type Loose = Limbs<false>;
+
+impl<const TIGHT: bool> Limbs<TIGHT> {
+    pub const ZERO: Self = Self::constant([0; 5]);
+    pub const ONE: Self = Self::constant([1, 0, 0, 0, 0]);
+
+    pub const fn constant(limbs: [u64; 5]) -> Self {
+        Limbs(each!(n < 5 => Lanes::splat(limbs[n])))
+    }
+
+    #[inline(always)]
+    pub fn blend(self, mask: Mask, other: Self) -> Self {
+        Limbs(each!(n < 5 => self.0[n].blend(mask, other.0[n])))
+    }
+
+    #[inline(always)]
+    pub fn permute(self, from: Lanes) -> Self {
+        Limbs(each!(n < 5 => self.0[n].permute(from)))
+    }
+
+    #[inline(always)]
+    pub fn merge(self, other: Self, from: [u64; 8]) -> Self {
+        Limbs(each!(n < 5 => self.0[n].merge(other.0[n], from)))
+    }
+
+    #[inline(always)]
+    pub fn loose(self) -> Loose {
+        Limbs(self.0)
+    }
+}
+
+impl<const A: bool, const B: bool> Add<Limbs<B>> for Limbs<A> {
+    type Output = Loose;
+
+    #[inline(always)]
+    fn add(self, other: Limbs<B>) -> Loose {
+        let sum = each!(n < 5 => self.0[n] + other.0[n]);
+        #[cfg(test)]
+        assert!((0..5).all(|n| (self.0[n] | other.0[n] | sum[n]).negative() == 0));
+        Limbs(sum)
+    }
+}
+
+impl<const A: bool, const B: bool> Sub<Limbs<B>> for Limbs<A> {
+    type Output = Loose;
+
+    /// The sum with `other` negated, which asserts in tests that no limb of `other` is above the bias.
+    #[inline(always)]
+    fn sub(self, other: Limbs<B>) -> Loose {
+        self + Limbs::<false>(each!(n < 5 => Lanes::splat(BIAS[n]) - other.0[n]))
+    }
+}
+
+impl Loose {
+    /// Right for any limbs: each keeps 51 bits and gains under 19 * 2^13.
+    #[inline(always)]
+    pub fn carry(self) -> Tight {
+        let low = each!(n < 5 => self.0[n] & LIMB);
+        let high = each!(n < 5 => self.0[n] >> 51);
+        Limbs([
+            low[0].add_low(high[4], NINETEEN),
+            low[1] + high[0],
+            low[2] + high[1],
+            low[3] + high[2],
+            low[4] + high[3],
+        ])
+    }
+
+    /// The limbs of the one representative below p.
+    #[inline(always)]
+    pub fn canonical(self) -> [Lanes; 5] {
+        // A tight value is below 2p, and it is p or more exactly if adding 19 reaches 2^255.
+        let mut limbs = self.carry().0;
+        let mut over = NINETEEN;
+        for limb in limbs {
+            over = (limb + over) >> 51;
+        }
+        let mut carry = Lanes::ZERO.add_low(over, NINETEEN);
+        for limb in &mut limbs {
+            (*limb, carry) = ((*limb + carry) & LIMB, (*limb + carry) >> 51);
+        }
+        limbs
+    }
+
+    #[inline(always)]
+    pub fn is_zero(self) -> Mask {
+        let [a, b, c, d, e] = self.canonical();
+        (a | b | c | d | e).equals(Lanes::ZERO)
+    }
+
+    #[inline(always)]
+    pub fn is_odd(self) -> Mask {
+        (self.canonical()[0] << 63).negative()
+    }
+}
+
+/// Folds the ten columns of a product into five, as 2^255 = 19.
+///
+/// Two tight limbs multiply to a low half under 2^52 and a high half under 2^50 + 2^19, which counts double in the next
+/// column. The fullest result is the first: one low half, plus 19 times four low and five high halves. That is under
+/// 125 * 2^52.
+#[inline(always)]
+fn fold(columns: [Lanes; 10]) -> Loose {
+    Limbs(each!(n < 5 => {
+        let upper = columns[n + 5];
+        (columns[n] + upper) + ((upper + upper) + (upper << 4))
+    }))
+}
+
+impl Mul for Tight {
+    type Output = Loose;
+
+    #[inline(always)]
+    fn mul(self, other: Tight) -> Loose {
+        let (mut low, mut high) = ([Lanes::ZERO; 10], [Lanes::ZERO; 10]);
+        each!(i < 5 => each!(j < 5 => {
+            low[i + j] = low[i + j].add_low(self.0[i], other.0[j]);
+            high[i + j + 1] = high[i + j + 1].add_high(self.0[i], other.0[j]);
+        }));
+        fold(each!(n in 0 1 2 3 4 5 6 7 8 9 => low[n] + (high[n] + high[n])))
+    }
+}
+
+impl Tight {
+    /// The curve's constant, -121665/121666.
+    pub const D: Tight =
+        Tight::constant([0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff]);
+    /// Twice that.
+    pub const TWO_D: Tight =
+        Tight::constant([0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff]);
+    /// 2^((p-1)/4).
+    pub const SQRT_MINUS_ONE: Tight =
+        Tight::constant([0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d]);
+
+    /// The low 255 bits of four words, the least first.
+    #[inline(always)]
+    pub fn from_words([a, b, c, d]: [Lanes; 4]) -> Tight {
+        let limbs = [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12];
+        Limbs(each!(n < 5 => limbs[n] & LIMB))
+    }
+
+    /// The same columns as `self * self`, with each product of two different limbs taken once and doubled.
+    #[inline(always)]
+    pub fn square(self) -> Loose {
+        let (a, [mut once, mut twice, mut fourfold]) = (self.0, [[Lanes::ZERO; 10]; 3]);
+        each!(i < 5 => each!(j < 5 => if i == j {
+            once[i + j] = once[i + j].add_low(a[i], a[j]);
+            twice[i + j + 1] = twice[i + j + 1].add_high(a[i], a[j]);
+        } else if i < j {
+            twice[i + j] = twice[i + j].add_low(a[i], a[j]);
+            fourfold[i + j + 1] = fourfold[i + j + 1].add_high(a[i], a[j]);
+        }));
+        fold(each!(n in 0 1 2 3 4 5 6 7 8 9 => once[n] + (twice[n] << 1) + (fourfold[n] << 2)))
+    }
+
+    /// 1/x, as x^(p-2) = (x^((p-5)/8))^8 * x^3.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn invert(self) -> Tight {
+        shift_in(root_power([self]), 3, &shift_in([self], 1, &[self]))[0]
+    }
+}
+
+/// x^(2^bits) * tail. Each squaring waits for the last, so two values at once cost little more than one.
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn shift_in<const N: usize>(mut x: [Tight; N], bits: usize, tail: &[Tight; N]) -> [Tight; N] {
+    for _ in 0..bits {
+        for x in &mut x {
+            *x = x.square().carry();
+        }
+    }
+    for (x, tail) in x.iter_mut().zip(tail) {
+        *x = (*x * *tail).carry();
+    }
+    x
+}
+
+/// x^((p-5)/8). In binary that exponent is 250 ones, a zero and a one.
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub fn root_power<const N: usize>(x: [Tight; N]) -> [Tight; N] {
+    // The exponent so far is a run of ones, which doubles or grows by one to follow the bits of 250.
+    let (mut power, mut ones) = (x, 1);
+    for bit in (0..7).rev() {
+        (power, ones) = (shift_in(power, ones, &power), 2 * ones);
+        if 250 >> bit & 1 == 1 {
+            (power, ones) = (shift_in(power, 1, &x), ones + 1);
+        }
+    }
+    shift_in(power, 2, &x)
+}
