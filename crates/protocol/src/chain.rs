@@ -37,6 +37,16 @@ pub(crate) enum Change {
     Final(Vec<Arc<Fragment>>),
 }
 
+/// Finds a fragment in a chain of them. Within the last slot its number says where to look.
+pub(crate) fn place_in(chain: &VecDeque<Arc<Fragment>>, id: &FragmentId) -> Option<usize> {
+    let last = chain.back()?.id().position;
+    if id.position.slot < last.slot {
+        return chain.binary_search_by_key(id, |fragment| fragment.id()).ok();
+    }
+    let place = (chain.len() - 1).checked_sub(last.sequence.checked_sub(id.position.sequence)? as usize)?;
+    (chain[place].id() == *id).then_some(place)
+}
+
 pub(crate) struct Chain {
     pub checkpoint: Arc<Certificate>,
     /// The highest certificate whose chain is all here: the end of the log.
@@ -151,7 +161,7 @@ impl Chain {
     }
 
     fn place_in_log(&self, id: &FragmentId) -> Option<usize> {
-        self.log.binary_search_by_key(id, |fragment| fragment.id()).ok()
+        place_in(&self.log, id)
     }
 
     pub fn in_log(&self, id: &FragmentId) -> bool {

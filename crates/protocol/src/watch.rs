@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Bound::{Excluded, Unbounded},
     sync::Arc,
 };
 
@@ -14,7 +13,9 @@ use tidewater_rules::{
     Slot, Statement, Vote, VoteKind,
 };
 
-// How many of each are kept on either side of the highest saved fragment. See `trim`.
+use crate::recent::Recent;
+
+// How many of each are kept on either side of the highest saved fragment. See `Recent::trim`.
 const HEADERS: usize = 4096;
 const RECEIPTS_EACH: usize = 1024;
 const VOTES_EACH: usize = 32;
@@ -24,7 +25,7 @@ const LOOSE_ENDS: usize = 16;
 /// How far apart two receipts may be for the headers between them to be followed.
 const MAX_GAP: u32 = 32;
 
-type Headers = BTreeMap<FragmentId, SignedHeader>;
+type Headers = Recent<FragmentId, SignedHeader>;
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -41,33 +42,44 @@ pub(crate) struct Watch {
 /// What one gateway has signed, apart from headers.
 #[derive(Default)]
 struct Dossier {
-    receipts: BTreeMap<Position, Vote>,
+    receipts: Recent<Position, Vote>,
     /// The highest of each slot.
-    checkpoints: BTreeMap<Slot, Vote>,
+    checkpoints: Recent<Slot, Vote>,
     /// For each slot, the vote that denies the most.
-    arms: BTreeMap<Slot, ArmVote>,
-    seals: BTreeMap<(Slot, Signature), Arc<SignedSeal>>,
+    arms: Recent<Slot, ArmVote>,
+    seals: Recent<(Slot, Signature), Arc<SignedSeal>>,
 }
 
 impl Watch {
     pub fn header(&mut self, header: &SignedHeader) -> Option<Offence> {
+        self.note_header(header).1
+    }
+
+    /// Most headers are known already, and need not be hashed for their id.
+    fn note_header(&mut self, header: &SignedHeader) -> (FragmentId, Option<Offence>) {
+        let first = self.headers.at(self.headers.place(&lowest_at(header.position())));
+        if let Some((id, _)) = first.filter(|(_, known)| known.header == header.header) {
+            return (*id, None);
+        }
         let id = header.id();
-        if header.slot < self.oldest || self.headers.insert(id, *header).is_some() {
-            return None;
+        let place = self.headers.place(&id);
+        let (below, above) = (self.headers.before(place), self.headers.at(place));
+        if header.slot < self.oldest || above.is_some_and(|(other, _)| *other == id) {
+            return (id, None);
         }
         // If no neighbours conflict, no two headers do.
-        let below = self.headers.range(..id).next_back().map(|(_, other)| *other);
-        let above = self.headers.range((Excluded(id), Unbounded)).next().map(|(_, other)| *other);
-        self.loose_ends.retain(|end| end.hash != header.parent || end.position.slot != header.slot);
-        if above.is_none_or(|above| above.slot != header.slot || above.parent != id.hash) {
+        let rival = below.into_iter().chain(above).find(|(_, other)| other.conflicts_with(header));
+        let offence = rival.map(|(_, rival)| Offence::ConflictingHeaders(*rival, *header));
+        self.loose_ends.retain(|end| end.position.slot != header.slot || end.hash != header.parent);
+        if above.is_none_or(|(_, above)| above.slot != header.slot || above.parent != id.hash) {
             if self.loose_ends.len() == LOOSE_ENDS {
                 self.loose_ends.pop_front();
             }
             self.loose_ends.push_back(id);
         }
-        trim(&mut self.headers, lowest_at(self.front), HEADERS);
-        let rival = below.into_iter().chain(above).find(|other| other.conflicts_with(header))?;
-        Some(Offence::ConflictingHeaders(rival, *header))
+        self.headers.insert(place, id, *header);
+        self.headers.trim(&lowest_at(self.front), HEADERS);
+        (id, offence)
     }
 
     pub fn vote(&mut self, vote: &Vote) -> Option<Offence> {
@@ -79,11 +91,11 @@ impl Watch {
         let forked = match vote.kind {
             VoteKind::Receipt => dossier.add_receipt(vote, &self.headers, self.front),
             VoteKind::Checkpoint => {
-                let highest = dossier.checkpoints.entry(position.slot).or_insert(*vote);
+                let highest = dossier.checkpoints.get_or(position.slot, *vote);
                 if highest.fragment.position < position {
                     *highest = *vote;
                 }
-                trim(&mut dossier.checkpoints, self.front.slot, VOTES_EACH);
+                dossier.checkpoints.trim(&self.front.slot, VOTES_EACH);
                 None
             }
         };
@@ -95,8 +107,13 @@ impl Watch {
             return Vec::new();
         }
         self.front = self.front.max(certificate.position());
-        let mut offences = Vec::from_iter(self.header(&certificate.header));
-        offences.extend(certificate.votes().filter_map(|vote| self.vote(&vote)));
+        let (fragment, conflict) = self.note_header(&certificate.header);
+        let mut offences = Vec::from_iter(conflict);
+        for &(signer, signature) in &certificate.signatures {
+            if let Some(offence) = self.vote(&Vote { kind: certificate.kind, fragment, signer, signature }) {
+                offences.push(offence);
+            }
+        }
         offences
     }
 
@@ -105,7 +122,7 @@ impl Watch {
             return None;
         }
         let dossier = self.dossiers.entry(vote.signer).or_default();
-        let boldest = dossier.arms.entry(vote.slot).or_insert(*vote);
+        let boldest = dossier.arms.get_or(vote.slot, *vote);
         if vote.previous < boldest.previous {
             *boldest = *vote;
         }
@@ -114,22 +131,24 @@ impl Watch {
             Offence::ConflictingArms { armed, denial }
         };
         let conflict = dossier.arms.values().map(pair).find(Offence::is_contradiction);
-        trim(&mut dossier.arms, self.front.slot, VOTES_EACH);
+        dossier.arms.trim(&self.front.slot, VOTES_EACH);
         conflict.or_else(|| dossier.denial_of(Statement::Arm(*vote)))
     }
 
     pub fn seal(&mut self, seal: &Arc<SignedSeal>) -> Vec<Offence> {
         let dossier = self.dossiers.entry(seal.signer).or_default();
-        if seal.slot <= self.oldest || dossier.seals.insert((seal.slot, seal.signature), seal.clone()).is_some() {
+        if seal.slot <= self.oldest || dossier.seals.get(&(seal.slot, seal.signature)).is_some() {
             return Vec::new();
         }
-        trim(&mut dossier.seals, (self.front.slot + 1, Signature([0; 64])), SEALS_EACH);
+        dossier.seals.get_or((seal.slot, seal.signature), seal.clone());
+        dossier.seals.trim(&(self.front.slot + 1, Signature([0; 64])), SEALS_EACH);
         let mut offences = self.certificate(&seal.floor);
         offences.extend(seal.all_reports().filter_map(|report| self.header(&report.tip)));
 
         let dossier = &self.dossiers[&seal.signer];
-        let receipts = dossier.receipts.range(Position { slot: seal.floor.header.slot, sequence: 0 }..);
-        let votes = receipts.map(|(_, vote)| vote).chain(dossier.checkpoints.values()).copied().map(Statement::Vote);
+        let first = dossier.receipts.place(&Position { slot: seal.floor.header.slot, sequence: 0 });
+        let votes =
+            dossier.receipts.values_from(first).chain(dossier.checkpoints.values()).copied().map(Statement::Vote);
         let mut statements = votes.chain(dossier.arms.values().copied().map(Statement::Arm));
         offences.extend(statements.find_map(|statement| false_seal(seal, statement)));
         // A fork ends in a takeover, and by now headers may have come that were missing when the receipts did.
@@ -145,12 +164,13 @@ impl Watch {
     /// random header of its slot catch what those miss.
     pub fn sample(&self, random: u64) -> Vec<SignedHeader> {
         let next_slot = lowest_at(Position { slot: self.front.slot + 1, sequence: 0 });
-        let mut ids = Vec::from_iter(self.headers.range(..next_slot).next_back().map(|(id, _)| *id));
+        let mut ids = Vec::from_iter(self.headers.before(self.headers.place(&next_slot)).map(|(id, _)| *id));
         ids.extend(self.loose_ends.iter().rev().take(2));
         if let Some(&end) = self.loose_ends.get(random as u32 as usize % self.loose_ends.len().max(1)) {
             let sequence = ((random >> 32) % (u64::from(end.position.sequence) + 1)) as u32;
             ids.push(end);
-            ids.extend(self.headers.range(lowest_at(Position { sequence, ..end.position })..).next().map(|(id, _)| id));
+            let place = self.headers.place(&lowest_at(Position { sequence, ..end.position }));
+            ids.extend(self.headers.at(place).map(|(id, _)| id));
         }
         ids.sort_unstable();
         ids.dedup();
@@ -163,14 +183,14 @@ impl Watch {
         }
         self.oldest = slot;
         let start = Position { slot, sequence: 0 };
-        self.headers = self.headers.split_off(&lowest_at(start));
+        self.headers.forget_before(&lowest_at(start));
         self.loose_ends.retain(|end| end.position >= start);
         self.dossiers.retain(|_, dossier| {
             let Dossier { receipts, checkpoints, arms, seals } = dossier;
-            *receipts = receipts.split_off(&start);
-            checkpoints.retain(|voted, _| *voted >= slot);
-            arms.retain(|armed, _| *armed >= slot);
-            seals.retain(|(sealed, _), _| *sealed > slot);
+            receipts.forget_before(&start);
+            checkpoints.forget_before(&slot);
+            arms.forget_before(&slot);
+            seals.forget_before(&(slot + 1, Signature([0; 64])));
             !(receipts.is_empty() && checkpoints.is_empty() && arms.is_empty() && seals.is_empty())
         });
     }
@@ -179,13 +199,15 @@ impl Watch {
 impl Dossier {
     fn add_receipt(&mut self, vote: &Vote, headers: &Headers, front: Position) -> Option<Offence> {
         let position = vote.fragment.position;
-        if let Some(known) = self.receipts.get(&position) {
-            return (known.fragment != vote.fragment).then(|| fork(headers, known, vote)).flatten();
+        let place = self.receipts.place(&position);
+        let above = self.receipts.at(place).map(|(_, high)| high);
+        if let Some(known) = above.filter(|known| known.fragment.position == position) {
+            return if known.fragment == vote.fragment { None } else { fork(headers, known, vote) };
         }
-        let below = self.receipts.range(..position).next_back().and_then(|(_, low)| fork(headers, low, vote));
-        let offence = below.or_else(|| fork(headers, vote, self.receipts.range(position..).next()?.1));
-        self.receipts.insert(position, *vote);
-        trim(&mut self.receipts, front, RECEIPTS_EACH);
+        let below = self.receipts.before(place).and_then(|(_, low)| fork(headers, low, vote));
+        let offence = below.or_else(|| fork(headers, vote, above?));
+        self.receipts.insert(place, position, *vote);
+        self.receipts.trim(&front, RECEIPTS_EACH);
         offence
     }
 
@@ -208,13 +230,18 @@ fn fork(headers: &Headers, low: &Vote, high: &Vote) -> Option<Offence> {
         position: Position { sequence: child.sequence.saturating_sub(1), ..top },
         hash: child.parent,
     };
-    let ancestry = std::iter::successors(headers.get(&high.fragment), |child| headers.get(&parent(child)));
-    let links = ancestry.take((top.sequence - bottom.sequence) as usize);
-    let unforked = links.clone().last().map_or(bottom != top, |oldest| parent(&oldest) == low.fragment);
-    if unforked {
+    // Each header is looked up only when it is needed.
+    let ancestry = || {
+        (bottom.sequence..top.sequence).scan(high.fragment, |next, _| {
+            let link = headers.get(next)?;
+            *next = parent(&link);
+            Some(link)
+        })
+    };
+    if ancestry().last().map_or(bottom != top, |oldest| parent(&oldest) == low.fragment) {
         return None;
     }
-    let mut links: Vec<_> = links.map(|link| link.header).collect();
+    let mut links: Vec<_> = ancestry().map(|link| link.header).collect();
     links.reverse();
     let fork = Box::new(Fork { low: headers.get(&low.fragment).map(|signed| signed.header), links });
     Some(Offence::ConflictingReceipts { low: *low, high: *high, fork }).filter(Offence::is_contradiction)
@@ -222,21 +249,6 @@ fn fork(headers: &Headers, low: &Vote, high: &Vote) -> Option<Offence> {
 
 fn lowest_at(position: Position) -> FragmentId {
     FragmentId { position, hash: Hash::ZERO }
-}
-
-/// Cuts an overgrown map down to `keep` entries on either side of `front`.
-///
-/// Dropping only the oldest or only the newest would let a liar flush out its lie by signing junk at the other end.
-fn trim<K: Ord + Copy, V>(map: &mut BTreeMap<K, V>, front: K, keep: usize) {
-    if map.len() <= 3 * keep {
-        return;
-    }
-    if let Some((&too_high, _)) = map.range(front..).nth(keep) {
-        map.split_off(&too_high);
-    }
-    if let Some((&lowest, _)) = map.range(..front).nth_back(keep - 1) {
-        *map = map.split_off(&lowest);
-    }
 }
 
 #[cfg(test)]

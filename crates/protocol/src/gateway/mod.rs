@@ -355,6 +355,7 @@ impl Gateway {
                     self.seen.finalize(&fragments);
                     self.witness.finalize(&fragments);
                     self.collector.forget_through(chain.root());
+                    self.tally.forget_through(chain.root().position);
                     lost.extend(self.outbox.finalize(ctx, &fragments));
                     if fragments.iter().any(|fragment| fragment.opening().is_some()) {
                         self.roster.follow_schedule(ctx, chain.root().position.slot);

@@ -35,6 +35,8 @@ pub(super) struct Seen {
     branch: VecDeque<Arc<Fragment>>,
     /// The length of the log at the end of that branch.
     len: u64,
+    /// A fragment that is known to be on the branch.
+    included: Option<FragmentId>,
 }
 
 impl Seen {
@@ -74,6 +76,7 @@ impl Seen {
 
     fn truncate(&mut self, keep: usize) {
         for fragment in self.branch.split_off(keep).into_iter().rev() {
+            self.included = None;
             for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
                 if let Some(table) = self.tables.get_mut(&transaction.expiry())
                     && table.get(&key(id)) == Some(&(index as u32))
@@ -86,7 +89,7 @@ impl Seen {
     }
 
     fn place(&self, id: &FragmentId) -> Option<usize> {
-        self.branch.binary_search_by_key(id, |fragment| fragment.id()).ok()
+        crate::chain::place_in(&self.branch, id)
     }
 
     /// Makes the table hold exactly the ids up to a connected fragment.
@@ -108,10 +111,10 @@ impl Seen {
     /// Makes the table hold the whole log, and perhaps fragments that extend it.
     pub fn include_log(&mut self, chain: &Chain) {
         let held = chain.held_id;
-        let is_tip = self.branch.back().is_some_and(|last| last.id() == held);
-        if !is_tip && held != chain.root() && self.place(&held).is_none() {
+        if self.included != Some(held) && held != chain.root() && self.place(&held).is_none() {
             self.move_to(chain, &held.hash);
         }
+        self.included = Some(held);
     }
 
     /// Follows the checkpoint over fragments that have become final.

@@ -3,7 +3,9 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use foldhash::HashMap;
-use tidewater_rules::{Certificate, FragmentId, GatewayId, Schedule, Signature, SignedHeader, Vote, VoteKind};
+use tidewater_rules::{
+    Certificate, FragmentId, GatewayId, Position, Schedule, Signature, SignedHeader, Vote, VoteKind, WITNESSES,
+};
 
 /// Each signer's newest votes are kept, so a liar can only crowd out its own.
 const VOTES_PER_SIGNER: usize = 256;
@@ -39,7 +41,7 @@ impl Tally {
     /// Counts a vote, and gives the certificate that it completes.
     pub fn vote(&mut self, schedule: &Schedule, vote: &Vote) -> Option<Arc<Certificate>> {
         let key = ballot(vote.fragment, vote.kind);
-        let votes = self.votes.entry(key).or_default();
+        let votes = self.votes.entry(key).or_insert_with(|| Vec::with_capacity(WITNESSES));
         let place = votes.binary_search_by_key(&vote.signer, |(signer, _)| *signer).err()?;
         votes.insert(place, (vote.signer, vote.signature));
         let completes = Ok(votes.len()) == vote.kind.needed(schedule, vote.fragment.position.slot);
@@ -54,6 +56,14 @@ impl Tally {
             }
         }
         completes.then(|| self.certificate(schedule, vote.fragment, vote.kind))?
+    }
+
+    pub fn forget_through(&mut self, root: Position) {
+        let is_open = |id: &FragmentId| id.position > root;
+        self.votes.retain(|(id, _), _| is_open(id));
+        self.by_signer.values_mut().for_each(|recent| recent.retain(|(id, _)| is_open(id)));
+        self.headers.retain(|id, _| is_open(id));
+        self.header_order.retain(is_open);
     }
 
     pub fn has_receipt(&self, fragment: FragmentId, witness: GatewayId) -> bool {

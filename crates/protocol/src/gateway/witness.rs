@@ -6,7 +6,7 @@ use std::{
 };
 
 use tidewater_rules::{
-    Basis, Fragment, FragmentId, GatewayId, MAX_REPORT_HEADERS, Position, Record, Seal, Slot, Vote, VoteKind,
+    Basis, Fragment, FragmentId, GatewayId, Header, MAX_REPORT_HEADERS, Position, Record, Seal, Slot, Vote, VoteKind,
     walk::walk,
 };
 
@@ -24,6 +24,7 @@ use crate::{
 
 const MAX_PROPOSALS_PER_SLOT: usize = 256;
 /// The receipt for one fragment in this many goes to all witnesses, so that they learn what is saved without the leader.
+/// So does that for the first empty fragment after traffic.
 const SHARE_EVERY: u32 = 8;
 
 #[derive(Default)]
@@ -134,9 +135,12 @@ impl Witness {
             self.receipts.insert(slot, id);
         }
         to.push(duty.leader);
+        let ends_traffic = |header: &Header| {
+            header.count == 0 && chain.connected(&header.parent).is_none_or(|parent| parent.count > 0)
+        };
         match chain.connected(&id.hash) {
             Some(header) if header.closing => to.extend(audience),
-            Some(header) if header.count == 0 || header.sequence.is_multiple_of(SHARE_EVERY) => {
+            Some(header) if ends_traffic(header) || header.sequence.is_multiple_of(SHARE_EVERY) => {
                 to.extend(duty.witnesses)
             }
             _ => {}
