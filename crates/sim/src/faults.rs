@@ -59,7 +59,7 @@ impl World<'_> {
             Action::SignOff => {
                 let slot = self.oracle.highest_saved.slot + 1;
                 self.oracle.signed_off_below = slot + 1;
-                hosts.iter().for_each(|host| self.at(self.time, Happening::Input(*host, Input::SignOff(slot))));
+                hosts.iter().for_each(|host| self.at(self.time, Happening::Input(*host, Input::SignOff(slot).into())));
             }
             Action::Lie(_) | Action::Twin => {
                 self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));

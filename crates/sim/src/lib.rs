@@ -3,6 +3,7 @@
 //! A seed gives a [`Plan`]: a cluster, traffic and faults. A run plays the faults, heals the cluster, demands progress,
 //! and holds everything that was signed and answered against the settled log.
 
+mod agenda;
 mod claims;
 mod disk;
 mod faults;
@@ -10,6 +11,7 @@ mod host;
 mod intrigue;
 mod justice;
 mod ledger;
+mod letter;
 mod oracle;
 mod plan;
 mod rounds;

@@ -4,6 +4,7 @@ use tidewater_protocol::{Input, Message};
 use tidewater_rules::{Hash, Transaction};
 
 use crate::{
+    letter::Letter,
     oracle::Submission,
     world::{Happening, ROUND, SECOND, World},
 };
@@ -42,7 +43,7 @@ impl World<'_> {
             self.recent.push_front(transaction.clone());
             submissions.push((ticket, transaction));
         }
-        self.happen(Happening::Input(index, Input::Submit(submissions)));
+        self.happen(Happening::Input(index, Input::Submit(submissions).into()));
     }
 
     /// The traffic of the next quarter second, and all dealings with the ledger.
@@ -83,7 +84,7 @@ impl World<'_> {
             if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
                 host.schedule = schedule.clone();
                 host.process.iter_mut().for_each(|process| process.relay.set_schedule(schedule.clone()));
-                self.happen(Happening::Input(index, Input::Schedule(schedule.clone())));
+                self.happen(Happening::Input(index, Input::Schedule(schedule.clone()).into()));
             }
             self.tell_of_slashings(index);
         }
@@ -97,7 +98,9 @@ impl World<'_> {
         {
             process.told_slashings = old().count();
             let proofs: Vec<_> = old().filter_map(|slashing| state.proof(slashing.gateway)).cloned().collect();
-            proofs.into_iter().for_each(|proof| self.happen(Happening::Message(index, index, Message::Offence(proof))));
+            proofs
+                .into_iter()
+                .for_each(|proof| self.happen(Happening::Message(index, index, Letter::new(Message::Offence(proof)))));
         }
     }
 }

@@ -1,25 +1,23 @@
 //! The event loop: time, the network, and what the nodes ask of them.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    net::SocketAddr,
-    sync::Arc,
-};
+use std::{collections::VecDeque, net::SocketAddr, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
 use fastrand::Rng;
 use foldhash::HashMap;
 use tidewater_inbox::Request;
-use tidewater_protocol::{Event, Input, Machine, Message, Output, check};
+use tidewater_protocol::{Event, Input, Machine, Message, Output};
 use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Replica, SecretKey, Transaction, encode};
 
 use crate::{
     Action, Fault, Outcome, Plan,
+    agenda::Agenda,
     claims::Claims,
     disk::Disk,
     host::{EPOCH_MS, Host},
     justice::Justice,
     ledger::Ledger,
+    letter::{Bundles, Letter},
     oracle::{Answer, Oracle, Submission},
 };
 
@@ -32,9 +30,9 @@ pub const ROUND: u64 = SECOND / 4;
 
 pub enum Happening {
     /// From, to, and what.
-    Message(usize, usize, Message),
+    Message(usize, usize, Rc<Letter>),
     Relayed(usize, usize, Bytes),
-    Input(usize, Input),
+    Input(usize, Box<Input>),
     /// The host, its life, the number of the sync, and how many records it covers.
     Synced(usize, u32, u64, usize),
     Wake(usize),
@@ -55,8 +53,8 @@ pub struct World<'a> {
     pub justice: Justice,
     pub claims: Claims,
     pub joined: usize,
-    agenda: BTreeMap<(u64, u64), Box<Happening>>,
-    serial: u64,
+    agenda: Agenda<Happening>,
+    bundles: Bundles,
     pub users: Vec<SecretKey>,
     pub recent: VecDeque<Transaction>,
     /// Proofs that are on their way to the ledger.
@@ -111,7 +109,7 @@ impl<'a> World<'a> {
         };
         let hosts = keys.iter().enumerate().map(host).collect();
         let by_key = keys.iter().enumerate().map(|(host, key)| (key.public(), host)).collect();
-        let (oracle, justice, claims, agenda, recent, reports) = Default::default();
+        let (oracle, justice, claims, agenda, bundles, recent, reports) = Default::default();
         let users = (1..=16).map(|n| key(plan.seed, usize::MAX - n)).collect();
         World {
             plan,
@@ -125,7 +123,7 @@ impl<'a> World<'a> {
             claims,
             joined: 0,
             agenda,
-            serial: 0,
+            bundles,
             users,
             recent,
             reports,
@@ -144,15 +142,13 @@ impl<'a> World<'a> {
     }
 
     pub fn at(&mut self, time: u64, happening: Happening) {
-        self.serial += 1;
-        self.agenda.insert((time, self.serial), Box::new(happening));
+        self.agenda.add(time, happening);
     }
 
     /// Runs until `done` holds at a round, which it says, or until `deadline`.
     fn run_until(&mut self, deadline: u64, done: impl Fn(&World) -> bool) -> bool {
-        while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= deadline) {
-            self.time = next.key().0;
-            let happening = *next.remove();
+        while let Some((time, happening)) = self.agenda.next_by(deadline) {
+            self.time = time;
             let is_round = matches!(happening, Happening::Round);
             self.happen(happening);
             if is_round && done(self) {
@@ -243,9 +239,9 @@ impl<'a> World<'a> {
         let now = host.now(self.time);
         let Some(process) = &mut host.process else { return };
         match happening {
-            Happening::Message(_, _, message) => {
-                host.tape.iter_mut().for_each(|tape| tape.push((now, from, encode(&message))));
-                for checked in check(&host.schedule, &host.key.public(), vec![(from, message)]).into_iter().flatten() {
+            Happening::Message(_, _, letter) => {
+                host.tape.iter_mut().for_each(|tape| tape.push((now, from, encode(&letter.message))));
+                if let Some(checked) = letter.open(&host.schedule, from, &host.key.public()) {
                     if !host.lied {
                         self.justice.delivered(&self.ledger.schedule, index, self.time, checked.message());
                     }
@@ -253,7 +249,7 @@ impl<'a> World<'a> {
                 }
             }
             Happening::Relayed(_, _, bytes) => process.relay.receive(now, from, bytes, || Some(address(sender))),
-            Happening::Input(_, input) => process.machine.handle(now, input),
+            Happening::Input(_, input) => process.machine.handle(now, *input),
             Happening::Synced(_, life, sync, len) if life == host.life => {
                 host.disk.sync_up_to(len);
                 process.machine.handle(now, Input::Synced(sync));
@@ -287,7 +283,7 @@ impl<'a> World<'a> {
             for (to, bytes) in process.machine.take_malformed() {
                 let bytes = Bytes::from(bytes);
                 self.transmit(index, &[to], |to| match borsh::from_slice(&bytes) {
-                    Ok(message) => Happening::Message(index, to, message),
+                    Ok(message) => Happening::Message(index, to, Letter::new(message)),
                     Err(_) => Happening::Relayed(index, to, bytes.clone()),
                 });
             }
@@ -301,8 +297,8 @@ impl<'a> World<'a> {
                     self.transmit(index, &to, |to| Happening::Relayed(index, to, message.clone()));
                 }
                 tidewater_relay::Output::Deliver(bytes) => {
-                    if let Ok(segment) = borsh::from_slice(&bytes) {
-                        self.at(self.time, Happening::Message(index, index, Message::Log(segment)));
+                    if let Some(segment) = self.bundles.decode(bytes) {
+                        self.at(self.time, Happening::Message(index, index, Letter::new(Message::Log(segment))));
                     }
                 }
                 tidewater_relay::Output::Peers(peers) => process.machine.handle(now, Input::Peers(peers)),
@@ -325,7 +321,7 @@ impl<'a> World<'a> {
                 if let Some(offence) = (!host.lied).then(|| host.statements.add(&message)).flatten() {
                     self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
                 }
-                self.transmit(index, &to, |to| Happening::Message(index, to, message.clone()));
+                self.send(index, &to, message);
             }
             Output::Store(record) => {
                 let before = host.disk.log.len();
@@ -342,7 +338,7 @@ impl<'a> World<'a> {
             Output::Serve { to, after } => {
                 let message = Message::Log(host.disk.read_after(after, 3));
                 self.oracle.count("fetch from disk");
-                self.transmit(index, &[to], |to| Happening::Message(index, to, message.clone()));
+                self.send(index, &[to], message);
             }
             Output::Saved { tickets, header, backing, tree } => {
                 self.promised(&tickets, header, &tree, backing);
@@ -396,9 +392,14 @@ impl<'a> World<'a> {
         paths.into_iter().filter(|(ran, _)| *ran).for_each(|(_, path)| self.oracle.count(path));
     }
 
+    fn send(&mut self, from: usize, to: &[PublicKey], message: Message) {
+        let letter = Letter::new(message);
+        self.transmit(from, to, |to| Happening::Message(from, to, letter.clone()));
+    }
+
     fn transmit(&mut self, from: usize, to: &[PublicKey], happening: impl Fn(usize) -> Happening) {
         let hosts = |key| self.by_key.get(key).into_iter().flat_map(|host| [Some(*host), self.hosts[*host].twin]);
-        for to in to.iter().flat_map(hosts).flatten().collect::<Vec<_>>() {
+        for to in to.iter().flat_map(hosts).flatten() {
             let (sender, receiver) = (&self.hosts[from], &self.hosts[to]);
             let cut = sender.has(Action::Mute)
                 || receiver.has(Action::Deafen)
@@ -409,7 +410,7 @@ impl<'a> World<'a> {
             }
             let distance = if sender.zone == receiver.zone { 50 } else { self.plan.delay_us };
             let delay = distance + self.rng.u64(..=if flaky { SECOND } else { self.plan.jitter_us / 2 });
-            self.at(self.time + delay, happening(to));
+            self.agenda.add(self.time + delay, happening(to));
         }
     }
 }
