@@ -341,10 +341,19 @@ def saved_times(h: History) -> list[float]:
     return times
 
 
+def _entitled(h: History) -> set[str]:
+    joined = {node for fault in h.faults if fault.action == "join" for node in fault.nodes}
+    return joined | {member["name"] for member in h.began.genesis["gateways"]}
+
+
 def nodes_recover(h: History) -> Findings:
     for exited in h.record[r.Exited]:
         yield f"the process of {exited.node} ended: {exited.status}"
+    left = {node for fault in h.faults if fault.action == "leave" for node in fault.nodes}
+    members = {member["name"] for member in h.chain.epochs[-1]["members"]}
     gone = {node for fault in h.faults if fault.end is None for node in fault.nodes}
+    for name in sorted(_entitled(h) - members - left - gone - h.liars):
+        yield f"{name} is not in the last epoch"
     for probed in h.record[r.Probed]:
         if probed.failure and probed.node not in gone | h.liars:
             yield f"{probed.node} fails at the end: {probed.failure}"

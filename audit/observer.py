@@ -112,7 +112,8 @@ class Observer:
 
     async def probe_gateways(self) -> None:
         """Has every gateway save a new transaction."""
-        await asyncio.gather(*(self._probe(node, read=False) for node in self.session.gateways))
+        gateways = filter(self._on_duty, self.session.gateways)
+        await asyncio.gather(*(self._probe(node, read=False) for node in gateways))
 
     async def _probe(self, node: Node, *, read: bool) -> None:
         deadline, failure, last = time.monotonic() + PROBE_S, None, max(0, self.settled - 1)
@@ -129,10 +130,15 @@ class Observer:
 
     async def _serve(self, node: Node, last: int) -> None:
         status = await self.session.call(node, "tw_status")
-        if not status["ready"] or status["settled"] <= last:
-            raise NoAnswerError(f"ready is {status['ready']}, with {status['settled']} settled")
-        if not await self.session.read(node, last, f.SETTLED):
-            raise NoAnswerError(f"entry {last} is not served")
+        if status["settled"] <= last or not await self.session.read(node, last, f.SETTLED):
+            raise NoAnswerError(f"entry {last} is not served, with {status['settled']} settled")
+        if not status["ready"] and self._on_duty(node):
+            raise NoAnswerError("it is not ready")
+
+    def _on_duty(self, node: Node) -> bool:
+        """False for a gateway that the ledger's schedule is about to do without."""
+        members = self.session.chain.epochs[-1]["members"]
+        return node.role != "gateway" or any(member["name"] == node.name for member in members)
 
     async def _save(self, node: Node) -> None:
         session, chain = self.session, self.session.chain

@@ -21,6 +21,7 @@ FLAWS = (
 
 class Sender:
     mean_burst = 4
+    size_weights = (500, 9000, 480, 20, 1)
 
     def __init__(self, session: Session, first_index: int, stopped: Callable[[], bool]) -> None:
         self.session, self.stopped, self.random = session, stopped, session.random
@@ -65,7 +66,7 @@ class Sender:
         chain, random = self.session.chain, self.random
         slot = max(self.slot, chain.clock_slot(time.time()))
         key = self.keys[int(len(self.keys) * random.random() ** 4)]
-        (size,) = random.choices((0, 48, 400, 5000, MAX_PAYLOAD), weights=(500, 9000, 480, 20, 1))
+        (size,) = random.choices((0, 48, 400, 5000, MAX_PAYLOAD), weights=self.size_weights)
         flaw = random.choice(FLAWS) if random.random() < 0.02 else None
         # Some expire at the next handoff, where a refusal and an ordering can race.
         expiry = slot + (0 if random.random() < 0.04 else 20)
@@ -121,7 +122,9 @@ class Sender:
 class HotSender(Sender):
     """Floods the stream of the first gateway that takes it. Repeats go to any gateway."""
 
+    # About half of the bursts pass 4 KiB, so that both ways to the witnesses are in use.
     mean_burst = 12
+    size_weights = (500, 5500, 3900, 100, 1)
 
     def _first_send(self, transactions: list[Transaction]) -> None:
         for lane in self._usable(Stream)[:1]:

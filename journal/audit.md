@@ -41,6 +41,8 @@ Neither lost or reordered an entry.
 - Any lie earlier in a slot excused a lost saved promise. The promise needs a rival at the same position, and so does the check.
 - `equivocate-saved` alone lost no saved promise, since the saved branch wins. It took silencing the holders for longer than
   the grace period (`rivals-and-epochs`) to see a saved claim paid.
+- `changing-sets` first reported two gateways that had left the set, for refusing transactions. A gateway outside the schedule is
+  documented as not ready. It must now only serve the log, and every other gateway must be in the last epoch.
 
 ## Fifty unpaid promises
 

@@ -254,6 +254,11 @@ def a_process_ends_unasked(story: Story) -> None:
     story.events.append(r.Exited("ledger-0", "signal: 9"))
 
 
+@breaks("nodes_recover")
+def a_gateway_that_joined_is_never_scheduled(story: Story) -> None:
+    story.events.append(r.Fault(3, 3, "join", ["gateway-99"]))
+
+
 def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
     recorder = r.Recorder(tmp_path / "all.jsonl")
     for event in Story().events:
