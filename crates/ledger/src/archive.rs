@@ -75,7 +75,7 @@ pub struct Archive {
     disk: Arc<dyn Disk>,
     dir: Arc<Path>,
     temporaries: Arc<AtomicU64>,
-    /// Held while one chunk is written.
+    /// Held while one chunk is written, or a folder is made.
     writing: Arc<Mutex<()>>,
     /// Keeps the folder locked until the last write has ended.
     _claim: Arc<dyn Send + Sync>,
@@ -140,7 +140,11 @@ impl Archive {
             (self.path(key), self.dir.join(format!("tmp/{}", self.temporaries.fetch_add(1, Relaxed))));
         let folder = path.parent().expect("every path is inside the archive");
         let write = || {
-            self.disk.create_dir(folder)?;
+            {
+                // A folder that another write has just made must be durable before this one relies on it.
+                let _turn = self.writing.lock();
+                self.disk.create_dir(folder)?;
+            }
             let file = self.disk.open(&temporary, Mode::WriteDirect)?;
             for (chunk, offset) in blocks.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
                 let _turn = self.writing.lock();

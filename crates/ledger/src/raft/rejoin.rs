@@ -3,6 +3,9 @@
 //! Raft assumes that a voter remembers its votes and the entries that it acknowledged. So before a replica takes part,
 //! it asks the others where they stand. It adopts the highest vote, and the highest log id as its *floor*: it helps to
 //! elect nobody whose log ends below that. Whatever majority it once belonged to, it has then heard from another member.
+//!
+//! One that knows that it has forgotten must hear from everyone. A leader or candidate out of reach may still be
+//! counting what the replica told it earlier, and complete that majority after the others have answered.
 
 use serde::{Deserialize, Serialize};
 
@@ -30,10 +33,9 @@ pub struct Rejoin {
 pub fn decide(own: &Standing, others: &[Standing], waited: bool) -> Result<Rejoin, &'static str> {
     let replicas = own.marks.len();
     let majority = replicas / 2 + 1;
-    let reliable = others.iter().filter(|other| !other.forgetful).count();
     if others.len() + 1 < replicas {
-        if own.forgetful && reliable < replicas - majority + 1 {
-            return Err("its disk is empty, damaged or old, and too few intact replicas have answered");
+        if own.forgetful {
+            return Err("its disk is empty, damaged or old, and some replicas have not answered");
         }
         if !waited || others.len() + 1 < majority {
             return Err("too few replicas have answered");
@@ -63,14 +65,16 @@ mod tests {
     }
 
     #[test]
-    fn a_forgetful_replica_hears_from_every_majority_that_it_was_in() {
+    fn a_forgetful_replica_hears_from_everyone() {
         let (behind, ahead) = (intact(3, 2, 9), intact(3, 3, 7));
         assert!(decide(&blank(3), std::slice::from_ref(&behind), true).is_err());
         let rejoin = decide(&blank(3), &[behind, ahead.clone()], false);
         assert_eq!(rejoin, Ok(Rejoin { vote: ahead.vote, floor: ahead.reach }));
         let peer = intact(5, 1, 1);
-        assert!(decide(&blank(5), &[peer.clone(), peer.clone(), blank(5)], true).is_err());
-        assert!(decide(&blank(5), &[peer.clone(), peer.clone(), peer], true).is_ok());
+        // The fourth may be a leader that holds this replica's acknowledgement of entry 2, and needs one more.
+        assert!(decide(&blank(5), &[peer.clone(), peer.clone(), peer.clone()], true).is_err());
+        let all = [peer.clone(), peer, blank(5), intact(5, 1, 2)];
+        assert_eq!(decide(&blank(5), &all, false).unwrap().floor, all[3].reach);
     }
 
     #[test]

@@ -59,6 +59,25 @@ async fn every_disk_can_be_lost_in_turn() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_of_five_that_has_lost_its_disk_waits_for_all_the_others() {
+    let mut cluster = Cluster::running(5).await;
+    let [first, second, ..] = cluster.by_rank().await[..] else { unreachable!() };
+    for n in [first, second] {
+        cluster.stop(n).await;
+        fs::remove_dir_all(cluster.data(n)).unwrap();
+    }
+    cluster.start(second).await;
+    cluster.settle().await;
+    // Longer than the grace period.
+    sleep(Duration::from_secs(3)).await;
+    assert!(cluster.status(second).waiting_for.unwrap().contains("have not answered"));
+    cluster.start(first).await;
+    mended(&cluster, first).await;
+    mended(&cluster, second).await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_files_are_replaced_without_being_asked_for() {
     let mut cluster = Cluster::running(3).await;
     let [leader, ..] = cluster.by_rank().await[..] else { unreachable!() };
