@@ -146,9 +146,9 @@ async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<At>, QueryR
 }
 
 async fn ready(Extension(peer): Extension<Peer>) -> impl IntoResponse {
-    match peer.server.backend.status().ready {
-        true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    match peer.server.why_not_ready() {
+        None => (StatusCode::OK, "ready\n".into()),
+        Some(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
     }
 }
 

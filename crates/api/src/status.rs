@@ -75,6 +75,18 @@ impl Server {
         }
     }
 
+    pub fn why_not_ready(&self) -> Option<String> {
+        let node = Some(self.backend.status()).filter(|node| !node.ready)?;
+        let lag = node.known.saturating_sub(node.held);
+        Some(match node.waiting_for {
+            _ if self.identity.gateway && node.id.is_none() => "no published epoch has this gateway's key".into(),
+            Some(what) => format!("it is waiting for {what}"),
+            None if lag > 0 => format!("it lacks {lag} saved entries"),
+            None if node.idle_ms >= 1_000 => format!("it has not seen the log grow for {} s", node.idle_ms / 1_000),
+            None => "it is starting, catching up or stopping".into(),
+        })
+    }
+
     pub fn convictions(&self) -> Vec<Conviction> {
         let (schedule, offences) = (self.backend.schedule(), self.answers.history.lock().unwrap().offences.clone());
         let convict = |offence: Arc<tidewater_rules::Offence>| {

@@ -141,7 +141,12 @@ impl Client {
     }
 
     pub(crate) async fn status_of(&self, node: Rpc, limit: Duration) -> Result<Status, Error> {
-        let status: Status = node.call_within("tw_status", [(); 0], limit).await?;
+        let status: serde_json::Value = node.call_within("tw_status", [(); 0], limit).await?;
+        let unusable = |why: String| Error::NoAnswer { url: node.url(), why };
+        if status["role"] == "ledger" {
+            return Err(unusable("it is a ledger replica; ask a gateway or a follower".into()));
+        }
+        let status: Status = serde_json::from_value(status).map_err(|error| unusable(error.to_string()))?;
         let same = status.chain == self.verifier.chain().hash;
         if same { Ok(status) } else { Err(Error::WrongChain { url: node.url(), chain: status.chain }) }
     }

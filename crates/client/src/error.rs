@@ -26,13 +26,19 @@ pub enum Error {
     #[error(transparent)]
     Rpc(#[from] RpcError),
     #[error("the evidence does not verify: {0}")]
-    Invalid(#[from] Invalid),
+    Invalid(Invalid),
     #[error("the field `{0}` does not match the evidence")]
     Mismatch(String),
     #[error("{url} serves chain {chain}, which is not that of the genesis file")]
     WrongChain { url: String, chain: Hash },
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl From<Invalid> for Error {
+    fn from(why: Invalid) -> Error {
+        Error::Invalid(why)
+    }
 }
 
 impl Error {

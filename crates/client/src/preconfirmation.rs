@@ -69,6 +69,9 @@ impl Preconfirmation {
 
     /// Checks every field against the evidence, and the evidence against the genesis file.
     pub fn verify(&self, verifier: &Verifier) -> Result<(), Error> {
+        if self.chain != verifier.chain().hash {
+            return Err(invalid(format!("it is of chain {}, which is not that of the genesis file", self.chain)).into());
+        }
         let (evidence, epochs) = (self.evidence.clone(), self.epochs.clone());
         let expected = Preconfirmation::new(verifier.chain(), evidence, epochs, self.transaction().as_ref());
         if let Some(field) = difference(&self.to_value(), &expected.to_value()) {

@@ -22,7 +22,7 @@ pub enum Rejection {
     AlreadySettled,
     #[error("the batch does not continue the settled log, which ends at {tip:?}")]
     Disconnected { tip: FragmentId },
-    #[error("the key has no account")]
+    #[error("the key has no account, because nobody has paid it yet")]
     NoAccount,
     #[error("the account's next nonce is {expected}")]
     WrongNonce { expected: u64 },

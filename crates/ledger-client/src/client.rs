@@ -29,10 +29,17 @@ const MAX_IDLE_LINKS: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("the ledger refused it: {0}")]
-    Rejected(#[from] Rejection),
+    Rejected(Rejection),
     /// No replica gave a valid answer in time. Whether a submission took effect is unknown.
     #[error("the ledger is unavailable: {0}")]
     Unavailable(String),
+}
+
+// Not `#[from]`, which would make the rejection the error's source too, and a report would then repeat it.
+impl From<Rejection> for Error {
+    fn from(rejection: Rejection) -> Error {
+        Error::Rejected(rejection)
+    }
 }
 
 /// Cheap to clone. Every call runs on Tokio and can be cancelled.

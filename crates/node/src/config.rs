@@ -172,10 +172,22 @@ impl Config {
         within("network.max_strangers", self.network.max_strangers, 1..=100_000)?;
         within("network.relay_fanout", self.network.relay_fanout, 1..=64)?;
         within("api.threads", self.api.threads, 1..=256)?;
-        within("gateway.max_backlog_bytes", self.gateway.max_backlog_bytes, 1..=MOST)?;
         within("gateway.drain_timeout_ms", self.gateway.drain_timeout_ms, 0..=600_000)?;
         within("storage.segment_bytes", self.storage.segment_bytes, 1 << 16..=1 << 30)?;
         within("storage.max_unsynced_bytes", self.storage.max_unsynced_bytes as u64, 32 << 20..=MOST)?;
+        let (limits, ledger) = (&self.api.limits, &self.ledger);
+        for (key, value) in [
+            ("api.limits.connections", limits.connections),
+            ("api.limits.in_flight", limits.in_flight),
+            ("api.limits.in_flight_bytes", limits.in_flight_bytes),
+            ("api.limits.buffer_bytes", limits.buffer_bytes),
+            ("gateway.max_backlog_bytes", self.gateway.max_backlog_bytes),
+            ("ledger.max_clients", ledger.max_clients as u64),
+            ("ledger.snapshot_entries", ledger.snapshot_entries),
+            ("ledger.scrub_bytes_per_s", ledger.scrub_bytes_per_s),
+        ] {
+            ensure!(value > 0, "{key} is 0, but must be at least 1");
+        }
         self.log.targets()?;
         Ok(())
     }
@@ -216,6 +228,8 @@ mod tests {
             ("[api.limits]\nconections = 1", "unknown field `conections`"),
             ("[api]\nlisten = 'localhost'", "listen = 'localhost'"),
             ("[network]\ndatagram_bytes = 70000", "network.datagram_bytes is 70000"),
+            ("[api.limits]\nconnections = 0", "api.limits.connections is 0"),
+            ("[ledger]\nsnapshot_entries = 0", "ledger.snapshot_entries is 0"),
             ("[log]\nfilter = 'loud'", "`loud`"),
         ] {
             let error = format!("{:#}", load(text).unwrap_err());

@@ -92,12 +92,15 @@ impl Metrics {
         let counters = |name, help, label| enrol(&registry, IntCounterVec::new(Opts::new(name, help), &[label]));
         let stages = HistogramVec::new(durations("stage_seconds", "Time taken by each stage of saving"), &["stage"]);
         let turns = Histogram::with_opts(durations("turn_seconds", "Time taken by each turn of the protocol"));
+        let overflowed = counters("queue_overflows_total", "Work dropped because its queue was full", "queue");
+        // A family with no series is not exported, and an alert on it could not be told from a misspelt one.
+        overflowed.with_label_values(&["protocol"]);
         Metrics {
             stages: enrol(&registry, stages),
             turns: enrol(&registry, turns),
             events: counters("events_total", "Events of the protocol", "event"),
             dropped: counters("dropped_messages_total", "Peers' messages that were not used", "reason"),
-            overflowed: counters("queue_overflows_total", "Work dropped because its queue was full", "queue"),
+            overflowed,
             takeovers: counter("takeovers_total", "Slots that began without a clean handoff"),
             skipped_slots: counter("skipped_slots_total", "Slots that stayed empty"),
             offences: counter("offences_total", "Proofs of lying that the node has come to hold"),

@@ -32,13 +32,15 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
 
     let (name, role, version) = (&config.name, config.role.name(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, role, version, key = %key.public(), chain = %genesis.chain().hash, "starting");
+    if config.role == Role::Follower && genesis.gateways.iter().any(|gateway| gateway.key == key.public()) {
+        tracing::warn!("the key is a gateway's, but the role is follower, so the node does none of its duties");
+    }
     let threads = if config.role == Role::Ledger { REPLICA_THREADS.min(cores()) } else { config.api.threads };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(threads).max_blocking_threads(MAX_BLOCKING_THREADS).thread_name("api");
     let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(async {
-        let signals =
-            Signals { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? };
+        let signals = Signals::listen()?;
         match config.role {
             Role::Ledger => replica::run(config, genesis, key, environment, signals).await,
             Role::Gateway | Role::Follower => sequencer::run(config, genesis, key, environment, signals).await,
@@ -69,13 +71,23 @@ pub enum Stop {
 pub struct Signals {
     terminate: Signal,
     interrupt: Signal,
+    /// Left alone it would end the node without a word, when a terminal closes or an operator expects a reload.
+    hangup: Signal,
 }
 
 impl Signals {
+    fn listen() -> io::Result<Signals> {
+        let (terminate, interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        Ok(Signals { terminate, interrupt, hangup: signal(SignalKind::hangup())? })
+    }
+
     pub async fn next(&mut self) -> Stop {
-        tokio::select! {
-            _ = self.terminate.recv() => Stop::AfterHandover,
-            _ = self.interrupt.recv() => Stop::Now,
+        loop {
+            tokio::select! {
+                _ = self.terminate.recv() => return Stop::AfterHandover,
+                _ = self.interrupt.recv() => return Stop::Now,
+                _ = self.hangup.recv() => tracing::warn!("SIGHUP is ignored; new settings take a restart"),
+            }
         }
     }
 }

@@ -105,7 +105,8 @@ pub async fn run(command: Command) -> Result<()> {
         Rejoin(_) => (Action::Rejoin, "It is a candidate for the next epoch to be published."),
         Withdraw(_) => (Action::Withdraw, "The stake is back in the key's balance."),
         Show(_) => {
-            let (gateway, _) = registered(&ledger, key.public()).await?.context("no block so far lists this key")?;
+            let entry = registered(&ledger, key.public()).await?;
+            let (gateway, _) = entry.context("the latest block does not list this key; an order shows in the next")?;
             println!("{}", serde_json::to_string_pretty(&gateway)?);
             return Ok(());
         }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::Args;
 use serde_json::Value;
-use tidewater_client::Rpc;
+use tidewater_client::{Rpc, unix_ms};
 
 use super::Output;
 
@@ -29,12 +29,19 @@ impl Status {
             let mut fields: Vec<_> = status.iter().filter(|(name, _)| *name != "events").collect();
             fields.sort_by_key(|(name, _)| FIRST.iter().position(|first| first == name).unwrap_or(FIRST.len()));
             let events = status.get("events").and_then(Value::as_array).map_or(&[][..], Vec::as_slice);
-            let recent = events[events.len().saturating_sub(SHOWN_EVENTS)..].iter().map(|event| ("event", event));
-            let rows = fields.into_iter().map(|(name, value)| (name.as_str(), value)).chain(recent);
-            let lines = rows.map(|(name, value)| format!("{name:<15} {}", plain(value)).replace(char::is_control, " "));
+            let recent = events[events.len().saturating_sub(SHOWN_EVENTS)..].iter().map(|e| ("event", event(e)));
+            let rows = fields.into_iter().map(|(name, value)| (name.as_str(), plain(value))).chain(recent);
+            let lines = rows.map(|(name, text)| format!("{name:<15} {text}").replace(char::is_control, " "));
             lines.collect::<Vec<_>>().join("\n")
         })
     }
+}
+
+fn event(event: &Value) -> String {
+    let mut fields = event.as_object().cloned().unwrap_or_default();
+    let (kind, time) = (fields.remove("event").unwrap_or_default(), fields.remove("unix_ms").unwrap_or_default());
+    let age = unix_ms().saturating_sub(time.as_u64().unwrap_or(0)) as f64 / 1e3;
+    format!("{age:.1} s ago: {} {}", plain(&kind), plain(&fields.into()))
 }
 
 fn plain(value: &Value) -> String {
