@@ -13,6 +13,10 @@ use tidewater_node::{
     Config, Role,
     cluster::{Cluster, NodeEntry, Plan, Ports, Shape},
 };
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Only a test that fails waits this long.
@@ -52,8 +56,18 @@ impl Process {
         Process(command.args(&node.command[1..]).stderr(log_in(node.config.parent().unwrap())).spawn().unwrap())
     }
 
-    pub async fn stop(mut self, signal: Signal) -> ExitStatus {
+    /// With its standard output in the file `out`.
+    pub fn printing(dir: &Path, line: &str, out: &str) -> Process {
+        let out = std::fs::File::create(dir.join(out)).unwrap();
+        Process(command(dir, line).stdout(out).stderr(log_in(dir)).spawn().unwrap())
+    }
+
+    pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub async fn stop(mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
         eventually("the process ends", async || self.0.try_wait().unwrap()).await
     }
 }
@@ -106,6 +120,13 @@ pub async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>
 pub async fn ready(api: &str) -> Status {
     let rpc = Rpc::new(api).unwrap();
     eventually(&format!("{api} is ready"), async || rpc.status().await.ok().filter(|status| status.ready)).await
+}
+
+/// The whole HTTP response to a GET, if the node answers.
+pub async fn get(api: &str, path: &str) -> Option<String> {
+    let (mut socket, mut response) = (TcpStream::connect(api.trim_start_matches("http://")).await.ok()?, String::new());
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+    socket.read_to_string(&mut response).await.ok().map(|_| response)
 }
 
 pub fn client(genesis: &Path, urls: impl IntoIterator<Item = impl AsRef<str>>) -> Client {
@@ -175,6 +196,10 @@ impl Bench {
     pub async fn stop(&mut self, name: &str, signal: Signal) -> ExitStatus {
         let place = self.place(name);
         self.processes[place].take().unwrap().stop(signal).await
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        self.processes[self.place(name)].as_ref().unwrap().signal(signal);
     }
 
     pub fn restart(&mut self, name: &str) {

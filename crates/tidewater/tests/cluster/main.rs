@@ -3,5 +3,6 @@
 mod devnet;
 mod harness;
 mod operators;
+mod releases;
 mod restarts;
 mod users;

@@ -1,5 +1,6 @@
 use std::{fs, path::Path};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewater_client::{Rpc, keys};
 use tidewater_node::{Role, cluster::Ports};
@@ -8,9 +9,13 @@ use crate::harness::*;
 
 /// An operator's own folder, with a key and a configuration. Returns the flags that give its addresses.
 fn set_up(dir: &Path, name: &str, role: &str, ports: &[u16]) -> String {
-    let (address, api) = (format!("localhost:{}", ports[0]), format!("127.0.0.1:{}", ports[1]));
     fs::create_dir(dir.join(name)).unwrap();
     keys::create(&dir.join(name).join("node.key")).unwrap();
+    configure(dir, name, role, ports)
+}
+
+fn configure(dir: &Path, name: &str, role: &str, ports: &[u16]) -> String {
+    let (address, api) = (format!("localhost:{}", ports[0]), format!("127.0.0.1:{}", ports[1]));
     let network = format!("[network]\nlisten = '127.0.0.1:{}'\n[api]\nlisten = '{api}'", ports[0]);
     let config = format!("role = '{role}'\nname = '{name}'\ngenesis = '../genesis.json'\n{network}");
     fs::write(dir.join(name).join("config.toml"), config).unwrap();
@@ -23,8 +28,8 @@ fn launch(dir: &Path, name: &str) -> Process {
 }
 
 #[tokio::test]
-async fn operators_found_a_chain_and_another_joins_and_leaves() {
-    let (folder, ports) = (Folder::new(), Ports::claim(20).unwrap());
+async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
+    let (folder, ports) = (Folder::new(), Ports::claim(22).unwrap());
     let (dir, ports): (_, Vec<_>) = (folder.path(), ports.list().chunks(2).collect());
     let founders: Vec<_> = (0..9).map(|n| (format!("n{n}"), if n == 8 { "ledger" } else { "gateway" })).collect();
     for ((name, role), ports) in founders.iter().zip(&ports) {
@@ -39,7 +44,7 @@ async fn operators_found_a_chain_and_another_joins_and_leaves() {
     fails(dir, &make(8), "8 to 256 gateways");
     succeeds(dir, &make(9));
     let mut genesis: Value = tidewater_node::read_json(&dir.join("genesis.json")).unwrap();
-    for (setting, value) in [("block_ms", 500), ("lookahead_slots", 3), ("epoch_slots", 2)] {
+    for (setting, value) in [("block_ms", 500), ("lookahead_slots", 3), ("epoch_slots", 2), ("claim_blocks", 1)] {
         genesis[setting] = json!(value);
     }
     tidewater_node::write_json(&dir.join("genesis.json"), &genesis).unwrap();
@@ -52,20 +57,49 @@ async fn operators_found_a_chain_and_another_joins_and_leaves() {
     fails(dir, &register, "the ledger refused it");
     let key = keys::load(&dir.join("new/node.key")).unwrap().public();
     succeeds(dir, &format!("transfer --genesis genesis.json --key bank.key --to {key} --amount 1000000000"));
-    let _newcomer = launch(dir, "new");
+    let newcomer = launch(dir, "new");
+    let unscheduled = async || get(&api(9), "/readyz").await.filter(|why| why.contains("no published epoch"));
+    eventually("the newcomer says why it is not ready", unscheduled).await;
     assert!(succeeds(dir, &register).contains("as gateway 8"));
     let on_duty = async || ready(&api(9)).await.witnesses.contains(&"new".into()).then_some(());
     eventually("the newcomer is a witness", on_duty).await;
     let through_newcomer = client(&dir.join("genesis.json"), [api(9)]);
     assert_settles(&through_newcomer, &[save(&through_newcomer, "hello").await]).await;
 
-    succeeds(dir, &format!("gateway update {addresses}/moved"));
-    succeeds(dir, "gateway leave --config new/config.toml");
-    fails(dir, "gateway withdraw --config new/config.toml", "the ledger refused it");
-    let show = || serde_json::from_str::<Value>(&succeeds(dir, "gateway show --config new/config.toml")).unwrap();
-    let entry =
-        eventually("a block shows it", async || Some(show()).filter(|entry| entry["standing"] == "leaving")).await;
-    assert_eq!(entry["member"]["api"], api(9) + "/moved");
+    // It moves to other ports, and does its duties from there.
+    let order = |verb: &str| succeeds(dir, &format!("gateway {verb} --config new/config.toml"));
+    let shows = async |what: &str, test: &dyn Fn(&Value) -> bool| {
+        eventually(what, async || serde_json::from_str(&order("show")).ok().filter(test)).await
+    };
+    assert!(newcomer.stop(Signal::TERM).await.success());
+    succeeds(dir, &format!("gateway update {}", configure(dir, "new", "gateway", ports[10])));
+    let _newcomer = Process::start(&dir.join("new"), "run --config config.toml");
+    shows("a block has the new address", &|entry| entry["member"]["api"] == api(10)).await;
+    let leads = async || (ready(&api(10)).await.leader? == "new").then_some(());
+    eventually("the newcomer leads", leads).await;
+    assert_eq!(save(&client(&dir.join("genesis.json"), [api(10)]), "moved").await.index, 1);
+
+    fails(
+        dir,
+        "gateway withdraw --config new/config.toml",
+        "error: the ledger refused it: the stake is still locked\n",
+    );
+    order("leave");
+    shows("a block has it leaving", &|entry| entry["standing"] == "leaving").await;
+    order("rejoin");
+    shows("a block has it back", &|entry| entry["standing"] == "active").await;
+    order("leave");
+    let unlock =
+        shows("its duties have settled", &|entry| entry["unlock_height"].is_u64()).await["unlock_height"].take();
+    let balance = || {
+        let line = format!("balance --node {} --genesis genesis.json --key new/node.key --json", api(0));
+        serde_json::from_str::<Value>(&succeeds(dir, &line)).unwrap()
+    };
+    eventually("the stake unlocks", async || (balance()["height"].as_u64() >= unlock.as_u64()).then_some(())).await;
+    order("withdraw");
+    eventually("the stake is back", async || (balance()["balance"] == 1_000_000_000).then_some(())).await;
+    fails(dir, "gateway show --config new/config.toml", "does not list this key");
+    assert_eq!(save(&client(&dir.join("genesis.json"), [api(0)]), "without it").await.index, 2);
 }
 
 #[test]

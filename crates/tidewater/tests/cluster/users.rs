@@ -2,12 +2,13 @@
 
 use std::{fs, path::Path};
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewater_api::Ledger;
 use tidewater_client::{Level, read_genesis};
 use tidewater_node::Role;
 
-use crate::harness::{Bench, Folder, fails, gateways, succeeds};
+use crate::harness::*;
 
 fn parse(text: &str) -> Value {
     serde_json::from_str(text).unwrap()
@@ -54,7 +55,37 @@ async fn a_user_sends_verifies_and_reads_back() {
 
     let status = parse(&succeeds(dir, &format!("status {gateway} --json")));
     assert_eq!((&status["settled"], status["witnesses"].as_array().unwrap().len()), (&json!(2), 7));
+    fails(dir, &format!("log {ledger} {genesis} --level saved"), "it is a ledger replica");
     assert!(succeeds(dir, &format!("status {ledger}")).contains("ready"));
+}
+
+#[tokio::test]
+async fn a_followed_log_has_each_entry_once_across_a_restart_of_its_node() {
+    let mut bench = Bench::start(8, 1).await;
+    let (dir, sender) = (bench.folder.path().to_owned(), gateways(&bench.cluster));
+    let mut promises = vec![save(&sender, "skipped").await, save(&sender, "before").await];
+    let line = format!("log --node {} --genesis genesis.json --follow --from 1 --json", bench.node("follower-0").api);
+    let levels = ["saved", "settled"];
+    let _readers = levels.map(|level| Process::printing(&dir, &format!("{line} --level {level}"), level));
+    let printed = async |level: &str, count: usize| {
+        let read = async || fs::read_to_string(dir.join(level)).ok().filter(|text| text.matches('\n').count() >= count);
+        Vec::from_iter(eventually("the entries are printed", read).await.lines().map(|line| parse(line)["id"].take()))
+    };
+    for level in levels {
+        printed(level, 1).await;
+    }
+
+    bench.signal("follower-0", Signal::HUP);
+    let log = dir.join("nodes/follower-0/node.log");
+    eventually("SIGHUP is logged", async || fs::read_to_string(&log).unwrap().find("SIGHUP is ignored")).await;
+    ready(&bench.node("follower-0").api).await;
+    bench.stop("follower-0", Signal::KILL).await;
+    promises.push(save(&sender, "meanwhile").await);
+    bench.restart("follower-0");
+    promises.push(save(&sender, "after").await);
+    for level in levels {
+        assert_eq!(printed(level, 3).await, Vec::from_iter(promises[1..].iter().map(|promise| json!(promise.id))));
+    }
 }
 
 #[test]
