@@ -14,6 +14,8 @@ use crate::environment::Clocks;
 
 /// Inputs that can be refused are, once this much is waiting.
 const MAX_WAITING_BYTES: usize = 64 << 20;
+/// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
+const RECEDED_MICROS: u64 = 30_000;
 /// The longest that the timer is set for.
 const MAX_SLEEP_MICROS: u64 = 60_000_000;
 
@@ -112,7 +114,7 @@ impl<T: Turns> Pump<T> {
     fn leave(&self, waiting: &mut Waiting<T::Input>, due: u64) {
         waiting.taken = false;
         // Most deadlines only recede. An early turn now and then costs less than moving the timer after each input.
-        if waiting.alarm.is_none_or(|alarm| due < alarm) {
+        if waiting.alarm.is_none_or(|alarm| due < alarm || due - alarm > RECEDED_MICROS) {
             waiting.alarm = Some(due);
             // A time of zero would switch the timer off.
             let wait = Duration::from_micros(due.saturating_sub(self.clocks.micros()).clamp(1, MAX_SLEEP_MICROS));

@@ -7,10 +7,17 @@ use tidewater_protocol::{Input, Message, Now};
 use tidewater_relay::{Output, Relay};
 use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot, encode};
 
-use crate::{pump::Turns, shared::Shared, wire};
+use crate::{
+    lane::{Lane, Spec},
+    pump::Turns,
+    queue::Bounds,
+    shared::Shared,
+    wire,
+};
 
 /// How often the relay is told what the protocol knows.
 const REFRESH_MICROS: u64 = 200_000;
+const MAX_UNREAD_BYTES: usize = 24 << 20;
 
 pub enum Job {
     Receive(PublicKey, Bytes),
@@ -22,11 +29,15 @@ pub struct Relayer {
     shared: Arc<Shared>,
     relay: Relay,
     refresh_at: u64,
+    /// Most turns are taken on the receiving thread, where reading a bundle would hold up votes, shards and proofs.
+    unread: Arc<Lane<Bytes>>,
 }
 
 impl Relayer {
     pub fn new(shared: Arc<Shared>, relay: Relay) -> Relayer {
-        Relayer { shared, relay, refresh_at: 0 }
+        let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
+        let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, background: shared.gateway };
+        Relayer { shared, relay, refresh_at: 0, unread: Lane::new(spec, move |bundles| read(&reader, bundles)) }
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -71,11 +82,24 @@ impl Relayer {
             }
         }
         for bundle in bundles {
-            match borsh::from_slice(&bundle) {
-                Ok(segment) => shared.admit_own(Message::Log(segment), bundle.len()),
-                Err(_) => shared.metrics.dropped("malformed"),
+            if !self.unread.push(shared.me, bundle.clone(), bundle.len()) {
+                shared.metrics.overflowed(self.unread.name());
             }
         }
+    }
+}
+
+fn read(shared: &Shared, bundles: Vec<(PublicKey, Bytes)>) {
+    let (mut messages, mut bytes) = (Vec::new(), 0);
+    for (me, bundle) in bundles {
+        bytes += bundle.len();
+        match borsh::from_slice(&bundle) {
+            Ok(segment) => messages.push((me, Message::Log(segment))),
+            Err(_) => shared.metrics.dropped("malformed"),
+        }
+    }
+    if !messages.is_empty() {
+        shared.admit(messages, bytes);
     }
 }
 
@@ -88,9 +112,7 @@ impl Turns for Relayer {
             self.refresh(now);
         }
         jobs.into_iter().for_each(|job| self.handle(now, job));
-        if now.micros >= self.relay.deadline() {
-            self.relay.tick(now);
-        }
+        self.relay.tick(now);
         self.flush();
         self.relay.deadline()
     }

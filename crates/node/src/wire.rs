@@ -19,12 +19,15 @@ pub enum Channel {
     Transactions = 0x12,
     /// Stretches of the log.
     Log = 0x13,
+    /// Proofs of lying, which have to overtake everything else.
+    Proofs = 0x14,
 }
 
 impl Channel {
     fn of(message: &Message, bytes: usize) -> Channel {
         match message {
             Message::Log(_) => Channel::Log,
+            Message::Offence(_) => Channel::Proofs,
             Message::Forward { .. } | Message::Propose { .. } | Message::Outline(_) => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
             Message::Presence(_) | Message::Armed { .. } => Channel::Notes,
@@ -34,9 +37,9 @@ impl Channel {
 
     /// The channel that a message claims, which [`decode`] holds it to.
     pub fn claimed(bytes: &[u8]) -> Option<Channel> {
-        let all = [Channel::Notes, Channel::Votes, Channel::Transactions, Channel::Log];
+        let all = [Channel::Notes, Channel::Votes, Channel::Transactions, Channel::Log, Channel::Proofs];
         let channel = all.into_iter().find(|channel| bytes.first() == Some(&(*channel as u8)))?;
-        (bytes.len() <= MAX_VOTE_BYTES || matches!(channel, Channel::Transactions | Channel::Log)).then_some(channel)
+        (bytes.len() <= MAX_VOTE_BYTES || !matches!(channel, Channel::Notes | Channel::Votes)).then_some(channel)
     }
 }
 

@@ -10,7 +10,8 @@ use crate::{
     watch::Watch,
 };
 
-const COMPARE_EVERY: u64 = 100 * MS;
+/// A follower does it less often: the relay shows it the saved branch anyway.
+const COMPARE_EVERY: [u64; 2] = [400 * MS, 100 * MS];
 /// For this long a proof also goes with each comparison, to reach nodes that the flood missed.
 const REPEAT_FOR: u64 = 10_000 * MS;
 /// And it goes to this many of the nodes that compare with this one, since some are in nobody's sample.
@@ -100,7 +101,7 @@ impl Accuser {
             to.dedup();
             ctx.send_keys(to, Delivery::Urgent, Message::Offence(offence));
         }
-        if !self.compare.due(ctx.now, COMPARE_EVERY) {
+        if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some())]) {
             return;
         }
         self.watch.forget_before(final_slot.saturating_sub(4));

@@ -15,7 +15,7 @@ use crate::{
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
 pub(crate) const BEHIND: u64 = 1_000 * MS;
-const FOLLOWER_TICK: u64 = 100 * MS;
+const FOLLOWER_TICK: u64 = 400 * MS;
 const MAX_SAMPLE: usize = 32;
 
 /// The state that followers and gateways have in common.
@@ -69,7 +69,7 @@ impl Node {
                 segment.fragments.iter().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
                 segment.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
                 if from != ctx.key.public() {
-                    repair.answered(ctx, chain, segment, news);
+                    repair.answered(ctx, chain, from, segment, news);
                 }
             }
             Message::Propose { fragment, .. } => chain.insert(ctx, fragment.clone(), false),

@@ -1,6 +1,13 @@
 //! Fetching fragments that did not arrive, and serving them to others.
+//!
+//! A node is often behind because it is overloaded, and every answer adds to its load. So the search for the end of the
+//! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
+//! brings nothing makes the node wait longer.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
 
@@ -22,8 +29,17 @@ pub(crate) const GAP_WAIT: u64 = 4 * MS;
 /// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
 pub(crate) const REORDER_WAIT: u64 = 60 * MS;
 const RETRY: u64 = 40 * MS;
+/// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
+const MAX_CAUTION: [u64; 2] = [1_500 * MS, 250 * MS];
+const CAUTION_HALF_LIFE: u64 = 1_000 * MS;
+/// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
+const REMEMBERED: usize = 8;
 /// Bytes a microsecond that are served to followers, and to gateways.
 const SERVING_RATES: [u64; 2] = [24, 250];
+/// A leader or witness serves followers this many times more slowly.
+const ON_DUTY_SLOWDOWN: u64 = 8;
+/// A node that has lacked a saved fragment for this long serves no follower.
+const TOO_BUSY: u64 = 300 * MS;
 
 /// The fragments with enough of their certificates to make each of them saved.
 pub(crate) fn segment<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fragment>>) -> Segment {
@@ -57,6 +73,14 @@ pub(crate) struct Repair {
     wants: BTreeMap<Option<Hash>, Want>,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
+    /// An answer did not fit, so the node is looking for where its log parts from the others'.
+    astray: bool,
+    /// The latest requests for the end of the log that have no answer, oldest first.
+    asked: VecDeque<(PublicKey, u64)>,
+    /// What is added to the waits, and when that was set.
+    caution: (u64, u64),
+    /// When the end of the log will be overdue, if nothing arrives.
+    overdue_at: Option<u64>,
     /// A saved fragment that has not arrived, and since when it is known.
     awaited: Option<(Position, u64)>,
     /// The end of the log, and since when it has stood there.
@@ -80,24 +104,33 @@ impl Repair {
     }
 
     pub fn deadline(&self) -> u64 {
-        self.wants.values().map(|want| want.next_at).min().unwrap_or(u64::MAX)
+        self.wants.values().map(|want| want.next_at).chain(self.overdue_at).min().unwrap_or(u64::MAX)
+    }
+
+    fn caution(&self, ctx: &Context) -> u64 {
+        self.caution.0 >> (ctx.since(self.caution.1) / CAUTION_HALF_LIFE).min(63)
     }
 
     /// `sources` gives the nodes that may have more of the log.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain, sources: impl FnOnce(&Context) -> Vec<PublicKey>) {
         let (held, best) = (chain.held.position(), chain.best.position());
-        if let Some((_, since)) = self.awaited.take_if(|(position, _)| *position <= held) {
-            self.usual_lag = (7 * self.usual_lag + ctx.since(since).min(BEHIND)) / 8;
+        if held != self.held.0 && self.awaited.is_none_or(|(position, _)| position <= held) {
+            self.usual_lag = (7 * self.usual_lag + self.lag(ctx).min(BEHIND)) / 8;
+            self.awaited = None;
         }
         self.awaited = self.awaited.or((best > held).then_some((best, ctx.now)));
         if held != self.held.0 {
             self.held = (held, ctx.now);
         }
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
-        let stuck = self.lag(ctx).min(ctx.since(self.held.1)) > RELAY_WAIT + self.usual_lag;
-        let catching_up = self.lag(ctx) > RELAY_WAIT && (self.resume.is_some() || self.lag(ctx) > 2 * BEHIND);
-        if stuck || catching_up || ctx.since(chain.progress_at) > SILENCE + self.usual_lag {
-            let want = Want { sources: Vec::new(), next_at: ctx.now, tries: 0, renewed_at: 0 };
+        let (caution, silent_at) = (self.caution(ctx), chain.progress_at + SILENCE);
+        let stuck_at = self.awaited.map_or(u64::MAX, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
+        let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution);
+        self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
+        let catching_up = self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
+        if ctx.now >= overdue_at || catching_up {
+            let next_at = self.asked.back().map_or(0, |(_, at)| at + 2 * RETRY + caution).max(ctx.now);
+            let want = Want { sources: Vec::new(), next_at, tries: 0, renewed_at: 0 };
             let want = self.wants.entry(None).or_insert(want);
             want.renewed_at = ctx.now;
             if ctx.now >= want.next_at {
@@ -112,6 +145,11 @@ impl Repair {
             want.next_at = ctx.now + (RETRY << (want.tries / 2 + u32::from(tip.is_none())).min(3));
             want.tries += 1;
             let Some(source) = ctx.pick(&want.sources) else { continue };
+            if tip.is_none() {
+                want.next_at += caution;
+                self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
+                self.asked.push_back((source, ctx.now));
+            }
             // A gap with fragments above it is all that is needed, unless asking for it has not helped.
             let gaps = if tip.is_none() && want.tries % 3 != 0 { chain.gaps() } else { Vec::new() };
             let tip = tip
@@ -124,29 +162,47 @@ impl Repair {
     }
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
-    pub fn answered(&mut self, ctx: &Context, chain: &Chain, answer: &Segment, news: bool) {
+    pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
         let Some(last) = answer.fragments.last() else { return };
         // It was cut short, or came from a disk and ends where the peer's memory begins.
         let is_part = answer.size() >= SEGMENT_BYTES || answer.certificates.iter().any(|c| c.is_checkpoint());
         let (id, root) = (last.id(), chain.root().position);
         let fits = id.position <= root || chain.connected(&id.hash).is_some();
         // An answer that does not fit is from another branch, which can part from the log anywhere above the checkpoint.
-        self.resume = if fits { Some(id.position).filter(|_| is_part || !chain.in_log(&id)) } else { Some(root) };
-        for want in self
-            .wants
-            .values_mut()
-            .filter(|want| want.tries > 0)
-            .filter(|_| news || !fits || last.id().position < chain.held.position())
-        {
-            (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { 0 } else { GAP_WAIT }), 1);
+        self.astray = !fits || (self.astray && !news && id.position < chain.held.position());
+        let in_log = id.position <= root || chain.in_log(&id);
+        self.resume = match (fits, in_log) {
+            (false, _) => Some(root),
+            (true, false) => Some(id.position),
+            (true, true) => is_part.then(|| if self.astray { id.position } else { chain.held.position() }),
+        };
+        let is_latest = self.time_answer(ctx, from, news || self.astray);
+        for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
+            if (news || self.astray || is_part) && (tip.is_some() || is_latest) {
+                (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { 0 } else { GAP_WAIT }), 1);
+            }
         }
+    }
+
+    /// Learns from an answer how long to wait for the next, and says whether it was to the latest request.
+    fn time_answer(&mut self, ctx: &Context, from: PublicKey, useful: bool) -> bool {
+        let Some(at) = self.asked.iter().rposition(|(asked, _)| *asked == from) else { return false };
+        let (took, caution) = (ctx.since(self.asked[at].1), self.caution(ctx));
+        self.asked.drain(..=at);
+        let least = if useful { caution / 2 } else { caution * 3 / 2 + RETRY / 2 };
+        let caution = least.max((took * 3 / 2).saturating_sub(2 * RETRY));
+        self.caution = (caution.min(MAX_CAUTION[usize::from(ctx.me.is_some())]), ctx.now);
+        self.asked.is_empty()
     }
 
     pub fn serve(&mut self, ctx: &mut Context, chain: &Chain, to: PublicKey, after: Position, tip: Option<Hash>) {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
-        if self.served_until[class] > ctx.now + 250 * MS {
+        if self.served_until[class] > ctx.now + 250 * MS || (class == 0 && self.lag(ctx) > TOO_BUSY) {
             return;
         }
+        let duty = ctx.duty(chain.running()).zip(ctx.me);
+        let on_duty = duty.is_some_and(|(duty, me)| duty.leader == me || duty.witnesses.contains(&me));
+        let rate = SERVING_RATES[class] / if class == 0 && on_duty { ON_DUTY_SLOWDOWN } else { 1 };
         let mut bytes = SEGMENT_BYTES;
         if after < chain.root().position {
             ctx.outputs.push(Output::Serve { to, after });
@@ -178,6 +234,6 @@ impl Repair {
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));
             }
         }
-        self.served_until[class] = self.served_until[class].max(ctx.now) + bytes as u64 / SERVING_RATES[class];
+        self.served_until[class] = self.served_until[class].max(ctx.now) + bytes as u64 / rate;
     }
 }

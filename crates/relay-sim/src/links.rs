@@ -14,6 +14,8 @@ const BYTES_PER_MICRO: u64 = 125;
 const LOSS: f64 = 0.2;
 /// The transport codes each bulk message so that at most this share needs a repair.
 const BULK_FAILURE: f64 = 0.05;
+/// And each message that is never repaired so that at most this share is lost.
+const GOSSIP_FAILURE: f64 = 0.02;
 /// The wait before a repair or another handshake, on top of the round trip.
 const RETRY: u64 = 20 * MS;
 
@@ -51,7 +53,7 @@ impl Links {
         lost
     }
 
-    /// `None` if the sender has no link to the receiver and does not know its address.
+    /// `None` if the sender has no link to the receiver and does not know its address, or if the message is lost.
     pub fn arrival(
         &mut self,
         now: u64,
@@ -74,7 +76,17 @@ impl Links {
         let on_wire = if self.lossy { bytes * 3 / 2 } else { bytes } as u64;
         let sent = self.uplink_free_at[from].max(now) + on_wire / BYTES_PER_MICRO;
         self.uplink_free_at[from] = sent;
-        let repair = self.retries(if class == Delivery::Urgent { 0.001 } else { BULK_FAILURE }, round_trip);
+        if class == Delivery::Gossip && self.lossy && self.rng.random_bool(GOSSIP_FAILURE) {
+            return None;
+        }
+        let repair = self.retries(
+            match class {
+                Delivery::Urgent => 0.001,
+                Delivery::Bulk => BULK_FAILURE,
+                Delivery::Gossip => 0.0,
+            },
+            round_trip,
+        );
         Some(sent.max(ready_at) + round_trip / 2 + self.rng.random_range(0..MS) + repair)
     }
 }

@@ -21,6 +21,8 @@ struct Child {
     contact: Contact,
     stripe: Stripe,
     expires: u64,
+    /// What it was last told of the followers above it.
+    path: Vec<PublicKey>,
 }
 
 impl Child {
@@ -60,6 +62,12 @@ impl Children {
         self.0.iter().position(|child| child.contact.key == *key && child.stripe == stripe)
     }
 
+    /// Extends a lease whose terms are the same, and says whether there was one.
+    pub fn renew(&mut self, now: u64, key: &PublicKey, stripe: Stripe, offer: &Offer) -> bool {
+        let same = self.find(key, stripe).filter(|at| self.0[*at].path == offer.path);
+        same.inspect(|at| self.0[*at].expires = now + LEASE).is_some()
+    }
+
     /// Answers a subscription. A follower that relays the stripe takes the place of one that does not, which keeps
     /// the tree shallow and leaves room below for the one that is put out.
     pub fn subscribe(
@@ -72,11 +80,11 @@ impl Children {
     ) {
         let expires = io.now + LEASE;
         if let Some(at) = self.find(&key, stripe) {
-            self.0[at].expires = expires;
+            (self.0[at].expires, self.0[at].path) = (expires, offer.path.clone());
             return io.tell(key, Message::Accept { stripe, path: offer.path });
         }
         let Some(address) = address() else { return };
-        let child = Child { contact: Contact { key, address }, stripe, expires };
+        let child = Child { contact: Contact { key, address }, stripe, expires, path: offer.path.clone() };
         if self.of(stripe).count() < offer.fanout {
             self.0.push(child);
         } else if offer.fanout > 0

@@ -17,6 +17,8 @@ use crate::{
 const REMIND_EACH: u64 = 125 * MS;
 /// The leader sends each shard of a larger bundle only once. That adds a leg, on which a gateway can fail.
 const LARGE_BYTES: u32 = 64 << 10;
+/// Beyond this many gateways, each feeds fewer followers, down to one in a stripe.
+const FEW_GATEWAYS: usize = 11;
 
 #[derive(Default)]
 pub(crate) struct Gateways {
@@ -51,6 +53,11 @@ impl Gateways {
     /// Whether this node is a gateway now.
     pub fn seated(&self) -> bool {
         self.id.is_some()
+    }
+
+    /// How many followers each gateway feeds in a stripe, at `most`. Any of them may be leading, with little to spare.
+    pub fn fanout(&self, most: usize) -> usize {
+        (most * FEW_GATEWAYS / (self.others.len() + 1)).max(1).min(most)
     }
 
     pub fn contains(&self, key: &PublicKey) -> bool {
@@ -138,7 +145,8 @@ impl Gateways {
     /// Passes a shard to a few gateways directly, and to many through one member of each group.
     pub fn spread(&self, io: &mut Io, shard: &Bytes, to: &[GatewayId]) {
         if to.len() < MAX_GROUP {
-            return io.send(to.iter().filter_map(|id| self.key(*id)).collect(), Delivery::Bulk, shard.clone());
+            // On the last leg a loss costs one gateway one shard, which the others make up for.
+            return io.send(to.iter().filter_map(|id| self.key(*id)).collect(), Delivery::Gossip, shard.clone());
         }
         self.delegate(io, shard, to, MAX_GROUP);
     }

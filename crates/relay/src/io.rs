@@ -17,7 +17,7 @@ pub struct Config {
     pub seed: u64,
     /// Followers to try besides the gateways.
     pub seeds: Vec<(PublicKey, SocketAddr)>,
-    /// How many followers a gateway feeds in each of the five stripes. Each costs it a quarter of the stream.
+    /// The most followers that a gateway feeds in each of the five stripes. Each costs it a quarter of the stream.
     pub gateway_fanout: usize,
 }
 
@@ -88,6 +88,11 @@ impl Io {
     pub fn tell(&mut self, to: PublicKey, message: Message) {
         let delivery = if matches!(message, Message::Want { .. }) { Delivery::Urgent } else { Delivery::Bulk };
         self.send(vec![to], delivery, message.encode(&[]));
+    }
+
+    /// Says something that is said again soon, and so is not worth an acknowledgement.
+    pub fn mention(&mut self, to: PublicKey, message: Message) {
+        self.send(vec![to], Delivery::Gossip, message.encode(&[]));
     }
 
     /// Announces the address of a follower that is about to be told something.

@@ -198,7 +198,11 @@ impl Parents {
                 && io.now >= (parent.renewed + RENEW).min(parent.renewed.max(parent.heard) + QUIET)
             {
                 parent.renewed = io.now;
-                io.tell(parent.key, Message::Subscribe { stripe });
+                if io.now >= parent.heard + QUIET {
+                    io.tell(parent.key, Message::Subscribe { stripe });
+                } else {
+                    io.mention(parent.key, Message::Renew { stripe });
+                }
             }
             match feed.parent.as_ref().filter(|parent| !parent.is_failing(io.now)) {
                 None => feed.search.get_or_insert_default().climbing = false,

@@ -151,9 +151,13 @@ impl Relay {
             }
             Message::Want { bundle, index } => self.on_want(from, &bundle, index),
             Message::Feeding => self.gateways.is_feeding(io.now, from),
-            Message::Subscribe { stripe } => {
+            Message::Subscribe { stripe } | Message::Renew { stripe } => {
                 let offer = self.offer(stripe);
-                self.children.subscribe(&mut self.io, from, address, stripe, offer);
+                if !(matches!(message, Message::Renew { .. })
+                    && self.children.renew(self.io.now, &from, stripe, &offer))
+                {
+                    self.children.subscribe(&mut self.io, from, address, stripe, offer);
+                }
                 if !self.children.is_empty() {
                     self.gateways.remind(&mut self.io);
                 }
@@ -176,7 +180,7 @@ impl Relay {
 
     fn offer(&self, stripe: Stripe) -> Offer {
         if self.gateways.seated() {
-            return Offer { fanout: self.config.gateway_fanout, path: Vec::new() };
+            return Offer { fanout: self.gateways.fanout(self.config.gateway_fanout), path: Vec::new() };
         }
         let above = self.parents.path(stripe).filter(|_| stripe == home_stripe(&self.io.me));
         let path = [above.unwrap_or_default(), &[self.io.me]].concat();
@@ -186,9 +190,12 @@ impl Relay {
     /// When [`Relay::tick`] is next due, on the clock of [`Now::micros`].
     pub fn deadline(&self) -> u64 {
         let asks = self.bundles.passing.iter().filter_map(|passing| passing.ask_at);
-        asks.chain(self.parents.deadline()).fold(self.review_at, u64::min).max(self.io.now)
+        // While bundles pass, their shards bring calls enough, and a review needs no wake-up of its own.
+        let review_at = self.review_at + if self.bundles.passing.is_empty() { 0 } else { REVIEW };
+        asks.chain(self.parents.deadline()).fold(review_at, u64::min).max(self.io.now)
     }
 
+    /// Does what is due. It is cheap when nothing is, so call it after each batch of messages too.
     pub fn tick(&mut self, now: Now) {
         self.advance(now);
         if self.io.now >= self.review_at {

@@ -116,7 +116,7 @@ impl Relay {
     pub(crate) fn admit(&mut self, bundle: Bundle) -> usize {
         let length = u64::from(bundle.manifest.length);
         if !bundle.manifest.is_whole() {
-            let shards = (self.config.gateway_fanout + 1) * usize::from(STRIPES);
+            let shards = (self.gateways.fanout(self.config.gateway_fanout) + 1) * usize::from(STRIPES);
             let streams = if self.gateways.seated() { shards.div_ceil(DATA_SHARDS) as u64 } else { FOLLOWER_STREAMS };
             self.for_followers.earn(streams * length);
             self.for_gateways.earn(GATEWAY_REPAIR_STREAMS * length);
@@ -140,7 +140,8 @@ impl Relay {
                 passing.pushed |= 1 << stripe;
                 let to: Vec<_> = self.children.of(stripe).collect();
                 self.for_followers.spend(if whole { 0 } else { to.len() * message.len() });
-                self.io.send(to, Delivery::Bulk, message);
+                // The other stripes make up for a lost shard, which is cheaper than acknowledging every one.
+                self.io.send(to, if whole { Delivery::Bulk } else { Delivery::Gossip }, message);
             }
         }
         if passing.bundle.needs() == 0 {

@@ -76,6 +76,10 @@ pub(crate) enum Message {
     },
     /// The sender has dropped the receiver from its sample.
     Goodbye,
+    /// As [`Message::Subscribe`], from a child that is being fed. It is answered only if something has changed.
+    Renew {
+        stripe: Stripe,
+    },
 }
 
 impl Message {
@@ -97,9 +101,10 @@ impl Message {
             Message::Shard { manifest, index } => manifest.admits(*index, tail),
             Message::Spread { to } => to.len() < 2 * MAX_GATEWAYS,
             _ if tail > 0 => false,
-            Message::Want { index: stripe, .. } | Message::Subscribe { stripe } | Message::Leave { stripe } => {
-                known(stripe)
-            }
+            Message::Want { index: stripe, .. }
+            | Message::Subscribe { stripe }
+            | Message::Renew { stripe }
+            | Message::Leave { stripe } => known(stripe),
             Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
             Message::Refuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),

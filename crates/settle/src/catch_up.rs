@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use tidewater_ledger_client::{Cursor, Error};
-use tidewater_rules::{Position, Segment};
+use tidewater_rules::{Position, Segment, Slot};
 use tokio::time::{Instant, sleep};
 
 use crate::{Tasks, Update, scatter};
 
 /// How long the node has to take in an update.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Followers are many and replicas few. So one that is within this many slots leaves the work to its peers, for as long
+/// as its log grows.
+const NEAR_SLOTS: Slot = 15;
 
 impl Tasks<'_> {
     fn has(&self, position: Position) -> bool {
@@ -30,7 +33,7 @@ impl Tasks<'_> {
         while let Ok(tip) = tips.wait_for(|tip| !self.has(*tip)).await.map(|tip| *tip) {
             // A node that is only a moment behind gets the rest from its peers.
             scatter(200..400).await;
-            if !self.has(tip) {
+            if !self.has(tip) && !self.peers_help(tip).await {
                 self.shared.status.lock().behind = true;
                 if let Err(error) = self.stream().await {
                     tracing::warn!(%error, "cannot read the settled log");
@@ -39,6 +42,15 @@ impl Tasks<'_> {
             let behind = !self.has(*tips.borrow());
             self.shared.status.lock().behind = behind;
         }
+    }
+
+    async fn peers_help(&self, tip: Position) -> bool {
+        let before = self.log.checkpoint().position();
+        if self.shared.config.gateway || tip.slot > before.slot + NEAR_SLOTS {
+            return false;
+        }
+        scatter(1_500..2_500).await;
+        self.log.checkpoint().position() > before
     }
 
     /// Hands over one batch at a time, and stays at most two batches ahead of the store.

@@ -171,7 +171,7 @@ fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
         for answer in holder.sent() {
             let Message::Log(segment) = answer else { continue };
             segment.fragments.iter().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
-            repair.answered(ctx, chain, &segment, true);
+            repair.answered(ctx, chain, key(source).public(), &segment, true);
         }
     }
     panic!("the tail is still incomplete");
