@@ -1,8 +1,12 @@
 //! What signatures cost on one core, in microseconds: `cargo bench -p tidewater-rules --bench signatures [FILTER]`.
 //!
-//! The implementations take turns on the same input, and each figure is a median. `--alone` leaves out the libraries.
+//! The implementations take turns on the same input, and each figure is the mean over 16 batches of the best time.
+//! `--alone` leaves out the libraries.
 
-use std::{hint::black_box, time::Instant};
+use std::{
+    hint::black_box,
+    time::{Duration, Instant},
+};
 
 use tidewater_rules::{
     Batch, ChainId, Hash, Purpose, SecretKey,
@@ -34,25 +38,25 @@ fn batch(chain: &ChainId, purpose: Purpose, signers: impl Iterator<Item = u64>) 
 }
 
 fn row(name: &str, chains: &[ChainId], mut make: impl FnMut() -> Batch, run: impl Fn(&ChainId, &Batch)) {
-    if std::env::args().skip(1).any(|filter| !filter.starts_with("--") && !name.contains(&filter)) {
+    if std::env::args().skip(1).any(|filter| !filter.starts_with("--") && !format!("{name}$").contains(&filter)) {
         return;
     }
     let alone = std::env::args().any(|flag| flag == "--alone");
     let (chains, repeats) = if alone { (&chains[..1], 10) } else { (chains, 1) };
     let batches: Vec<Batch> = (0..VARIANTS).map(|_| make()).collect();
-    let mut times = vec![Vec::new(); chains.len()];
+    let mut best = vec![[Duration::MAX; VARIANTS]; chains.len()];
     for _ in 0..repeats * (200 / batches[0].0.len()).clamp(3, 21) {
-        for (chain, times) in chains.iter().zip(&mut times) {
-            let start = Instant::now();
-            batches.iter().for_each(|batch| run(chain, batch));
-            times.push(start.elapsed() / VARIANTS as u32);
+        for (chain, best) in chains.iter().zip(&mut best) {
+            for (batch, best) in batches.iter().zip(best) {
+                let start = Instant::now();
+                run(chain, batch);
+                *best = start.elapsed().min(*best);
+            }
         }
     }
     print!("{name:<28}");
-    for mut times in times {
-        times.sort();
-        print!("{:>12.1}", times[times.len() / 2].as_secs_f64() * 1e6);
-    }
+    best.iter()
+        .for_each(|best| print!("{:>12.1}", best.iter().sum::<Duration>().as_secs_f64() * 1e6 / VARIANTS as f64));
     println!();
 }
 

@@ -56,6 +56,10 @@ mod ifma {
 
         fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
             let regulars = checks.iter().all(|check| check.purpose.is_for_members());
+            if !regulars && checks.len() == 1 {
+                // The library halves the doublings of a lone signature by a trick that a batch cannot use.
+                return Commonware.verify(chain, checks);
+            }
             with_signed(
                 chain,
                 checks,
@@ -64,12 +68,15 @@ mod ifma {
         }
 
         fn failures(&self, chain: &Hash, checks: &[SignatureCheck]) -> Vec<usize> {
+            if checks.len() == 1 {
+                return Vec::from_iter((!self.verify(chain, checks)).then_some(0));
+            }
             with_signed(chain, checks, |batch| self.0.failures(batch))
         }
     }
 }
 
-/// Makes every signature, and checks them on processors other than x86.
+/// Makes every signature, and checks all of them on processors other than x86.
 pub struct Commonware;
 
 /// A quarter faster than [`Commonware`] on an x86 processor without IFMA.

@@ -26,7 +26,7 @@ struct Parsed<'a> {
 }
 
 /// The indexes of the invalid signatures, in no order. Unless `all` is set, it is enough that it is not empty.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn failures(minus_base: &AffineRow, batch: &[Signed], all: bool) -> Vec<usize> {
     // A key that signs several times is decompressed and multiplied once.
     let mut order: Vec<usize> = (0..batch.len()).collect();
@@ -54,7 +54,7 @@ pub fn failures(minus_base: &AffineRow, batch: &[Signed], all: bool) -> Vec<usiz
 }
 
 /// The weighted sum of the errors, up to a point of small order, in every lane.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn error(minus_base: &AffineRow, signatures: &[Parsed]) -> Point {
     let (mut terms, mut of_base) = (Vec::with_capacity(2 * signatures.len() + 1), WeightedSum::default());
     terms.extend(signatures.iter().map(|signature| Term { point: signature.r, factor: signature.weight.factor() }));
@@ -71,7 +71,7 @@ fn error(minus_base: &AffineRow, signatures: &[Parsed]) -> Point {
 }
 
 /// Halves the signatures until the invalid ones stand alone. The second half's error is what the first leaves over.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn blame(minus_base: &AffineRow, signatures: &[Parsed], total: &Point, failed: &mut Vec<usize>) {
     if total.has_small_order() != 0 {
         return;
@@ -82,5 +82,7 @@ fn blame(minus_base: &AffineRow, signatures: &[Parsed], total: &Point, failed: &
     let (first, second) = signatures.split_at(signatures.len() / 2);
     let of_first = error(minus_base, first);
     blame(minus_base, first, &of_first, failed);
-    blame(minus_base, second, &total.add(&of_first, !0), failed);
+    let mut of_second = *total;
+    of_second.add(&of_first, !0);
+    blame(minus_base, second, &of_second, failed);
 }

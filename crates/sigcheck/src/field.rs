@@ -63,7 +63,7 @@ impl<const A: bool, const B: bool> Add<Limbs<B>> for Limbs<A> {
     fn add(self, other: Limbs<B>) -> Loose {
         let sum = each!(n < 5 => self.0[n] + other.0[n]);
         #[cfg(test)]
-        assert!((0..5).all(|n| (self.0[n] | other.0[n] | sum[n]).negative() == 0));
+        crate::lanes::assert_below(63, [self.0, other.0, sum].as_flattened());
         Limbs(sum)
     }
 }
@@ -128,10 +128,12 @@ impl Loose {
 /// 125 * 2^52.
 #[inline(always)]
 fn fold(columns: [Lanes; 10]) -> Loose {
-    Limbs(each!(n < 5 => {
-        let upper = columns[n + 5];
-        (columns[n] + upper) + ((upper + upper) + (upper << 4))
-    }))
+    Limbs(each!(n < 5 => columns[n] + columns[n + 5] * NINETEEN))
+}
+
+#[inline(always)]
+fn doubled(columns: [Lanes; 10]) -> [Lanes; 10] {
+    each!(n in 0 1 2 3 4 5 6 7 8 9 => columns[n] + columns[n])
 }
 
 impl Mul for Tight {
@@ -139,12 +141,11 @@ impl Mul for Tight {
 
     #[inline(always)]
     fn mul(self, other: Tight) -> Loose {
-        let (mut low, mut high) = ([Lanes::ZERO; 10], [Lanes::ZERO; 10]);
-        each!(i < 5 => each!(j < 5 => {
-            low[i + j] = low[i + j].add_low(self.0[i], other.0[j]);
-            high[i + j + 1] = high[i + j + 1].add_high(self.0[i], other.0[j]);
-        }));
-        fold(each!(n in 0 1 2 3 4 5 6 7 8 9 => low[n] + (high[n] + high[n])))
+        let mut columns = [Lanes::ZERO; 10];
+        each!(i < 5 => each!(j < 5 => columns[i + j + 1] = columns[i + j + 1].add_high(self.0[i], other.0[j])));
+        columns = doubled(columns);
+        each!(i < 5 => each!(j < 5 => columns[i + j] = columns[i + j].add_low(self.0[i], other.0[j])));
+        fold(columns)
     }
 }
 
@@ -169,26 +170,30 @@ impl Tight {
     /// The same columns as `self * self`, with each product of two different limbs taken once and doubled.
     #[inline(always)]
     pub fn square(self) -> Loose {
-        let (a, [mut once, mut twice, mut fourfold]) = (self.0, [[Lanes::ZERO; 10]; 3]);
-        each!(i < 5 => each!(j < 5 => if i == j {
-            once[i + j] = once[i + j].add_low(a[i], a[j]);
-            twice[i + j + 1] = twice[i + j + 1].add_high(a[i], a[j]);
-        } else if i < j {
-            twice[i + j] = twice[i + j].add_low(a[i], a[j]);
-            fourfold[i + j + 1] = fourfold[i + j + 1].add_high(a[i], a[j]);
+        let (a, mut columns) = (self.0, [Lanes::ZERO; 10]);
+        each!(i < 5 => each!(j < 5 => if i < j {
+            columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
         }));
-        fold(each!(n in 0 1 2 3 4 5 6 7 8 9 => once[n] + (twice[n] << 1) + (fourfold[n] << 2)))
+        columns = doubled(columns);
+        each!(i < 5 => each!(j < 5 => if i < j {
+            columns[i + j] = columns[i + j].add_low(a[i], a[j]);
+        } else if i == j {
+            columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
+        }));
+        columns = doubled(columns);
+        each!(i < 5 => columns[2 * i] = columns[2 * i].add_low(a[i], a[i]));
+        fold(columns)
     }
 
     /// 1/x, as x^(p-2) = (x^((p-5)/8))^8 * x^3.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn invert(self) -> Tight {
         shift_in(root_power([self]), 3, &shift_in([self], 1, &[self]))[0]
     }
 }
 
 /// x^(2^bits) * tail. Each squaring waits for the last, so two values at once cost little more than one.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn shift_in<const N: usize>(mut x: [Tight; N], bits: usize, tail: &[Tight; N]) -> [Tight; N] {
     for _ in 0..bits {
         for x in &mut x {
@@ -202,7 +207,7 @@ fn shift_in<const N: usize>(mut x: [Tight; N], bits: usize, tail: &[Tight; N]) -
 }
 
 /// x^((p-5)/8). In binary that exponent is 250 ones, a zero and a one.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn root_power<const N: usize>(x: [Tight; N]) -> [Tight; N] {
     // The exponent so far is a run of ones, which doubles or grows by one to follow the bits of 250.
     let (mut power, mut ones) = (x, 1);

@@ -9,11 +9,11 @@
 use std::{
     arch::x86_64::*,
     mem::transmute,
-    ops::{Add, BitAnd, BitOr, Shl, Shr, Sub},
+    ops::{Add, BitAnd, BitOr, Mul, Shl, Shr, Sub},
 };
 
 pub fn available() -> bool {
-    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")
+    is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")
 }
 
 /// One bit for each lane, the first lane lowest.
@@ -39,6 +39,7 @@ macro_rules! operator {
 
 operator!(Add, add, Lanes, |a, b| _mm512_add_epi64(a, b.0));
 operator!(Sub, sub, Lanes, |a, b| _mm512_sub_epi64(a, b.0));
+operator!(Mul, mul, Lanes, |a, b| _mm512_mullo_epi64(a, b.0));
 operator!(BitAnd, bitand, Lanes, |a, b| _mm512_and_si512(a, b.0));
 operator!(BitOr, bitor, Lanes, |a, b| _mm512_or_si512(a, b.0));
 operator!(Shr, shr, Lanes, |a, b| _mm512_srlv_epi64(a, b.0));
@@ -69,7 +70,7 @@ impl Lanes {
     #[inline(always)]
     pub fn add_low(self, a: Lanes, b: Lanes) -> Lanes {
         #[cfg(test)]
-        assert!((a | b).words().iter().all(|word| word >> 52 == 0));
+        assert_below(52, &[a, b]);
         Lanes(unsafe { _mm512_madd52lo_epu64(self.0, a.0, b.0) })
     }
 
@@ -117,6 +118,13 @@ impl Lanes {
     pub fn prefetch(&self) {
         unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(self).cast()) }
     }
+}
+
+/// Kept out of line, or the tests would take minutes to compile.
+#[cfg(test)]
+#[inline(never)]
+pub fn assert_below(bits: u32, registers: &[Lanes]) {
+    assert!(registers.iter().flat_map(Lanes::words).all(|word| word >> bits == 0));
 }
 
 /// Word `j` of register `i` becomes word `i` of register `j`.

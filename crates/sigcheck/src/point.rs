@@ -95,9 +95,9 @@ impl Point {
         self.add_with(&other.scaled, self.z.carry() * other.two_z, negate)
     }
 
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn add(&self, other: &Point, negate: Mask) -> Point {
-        self.add_addend(&other.addend(), negate)
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn add(&mut self, other: &Point, negate: Mask) {
+        *self = self.add_addend(&other.addend(), negate);
     }
 
     #[inline(always)]
@@ -106,11 +106,11 @@ impl Point {
     }
 
     /// The lanes that hold a point of order 1, 2, 4 or 8.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn has_small_order(&self) -> Mask {
         let mut eightfold = *self;
         for _ in 0..3 {
-            eightfold = eightfold.add(&eightfold, 0);
+            eightfold.add(&{ eightfold }, 0);
         }
         // Z is never zero. If a fault made everything zero, this would still say no.
         eightfold.x.is_zero() & (eightfold.y - eightfold.z).is_zero() & !eightfold.z.is_zero()
@@ -167,7 +167,7 @@ impl Affine {
 /// The point that each encoding stands for, if any.
 ///
 /// As ZIP-215 demands, y may be p or more, and the sign bit may be set when x is zero.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn decompress(encodings: &[&[u8; 32]]) -> Vec<Option<AffineRow>> {
     let mut points = Vec::with_capacity(encodings.len().next_multiple_of(8));
     for group in encodings.chunks(16) {
@@ -181,7 +181,7 @@ pub fn decompress(encodings: &[&[u8; 32]]) -> Vec<Option<AffineRow>> {
     points
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn decompress_group<const N: usize>(encodings: &[&[u8; 32]], points: &mut Vec<Option<AffineRow>>) {
     let mut words = [[[0; 8]; 4]; N];
     for (n, encoding) in encodings.iter().enumerate() {

@@ -1,6 +1,4 @@
-//! What points are multiplied by. Reduction modulo the group's order is left to `curve25519-dalek`.
-
-use curve25519_dalek::Scalar;
+//! What points are multiplied by.
 
 use crate::lanes::{Lanes, each};
 
@@ -11,21 +9,52 @@ pub struct Factor([u64; 4]);
 /// The order of the base point.
 const ORDER: [u64; 4] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
 
+/// 2^512 divided by the order, rounded down.
+const RECIPROCAL: [u64; 5] = [0xed9ce5a30a2c131b, 0x2106215d086329a7, 0xffffffffffffffeb, 0xffffffffffffffff, 0xf];
+
+/// Adds `a * b`, and drops what does not fit.
+#[inline(always)]
+fn multiply_add(sum: &mut [u64], a: &[u64], b: &[u64]) {
+    for (shift, a) in a.iter().enumerate() {
+        let mut carry = 0;
+        for (n, word) in sum[shift..].iter_mut().enumerate() {
+            (*word, carry) = a.carrying_mul_add(*b.get(n).unwrap_or(&0), *word, carry);
+        }
+    }
+}
+
+/// The difference modulo 2^256, and whether it is negative.
+fn subtract(mut a: [u64; 4], b: [u64; 4]) -> ([u64; 4], bool) {
+    let mut borrow = false;
+    for (a, b) in a.iter_mut().zip(b) {
+        (*a, borrow) = a.borrowing_sub(b, borrow);
+    }
+    (a, borrow)
+}
+
 impl Factor {
     pub const ZERO: Factor = Factor([0; 4]);
 
     /// `None` unless it is below the order, as a signature's second half must be.
     pub fn canonical(bytes: &[u8; 32]) -> Option<Factor> {
-        let factor = Factor::read(bytes);
-        factor.0.iter().rev().lt(ORDER.iter().rev()).then_some(factor)
+        let words = std::array::from_fn(|n| u64::from_le_bytes(bytes.as_chunks().0[n]));
+        subtract(words, ORDER).1.then_some(Factor(words))
     }
 
     pub fn reduce(bytes: &[u8; 64]) -> Factor {
-        Factor::read(Scalar::from_bytes_mod_order_wide(bytes).as_bytes())
+        Factor::remainder(std::array::from_fn(|n| u64::from_le_bytes(bytes.as_chunks().0[n])))
     }
 
-    fn read(bytes: &[u8; 32]) -> Factor {
-        Factor(std::array::from_fn(|n| u64::from_le_bytes(bytes.as_chunks().0[n])))
+    /// Barrett's reduction. The quotient is estimated as (x / 2^192) * (2^512 / order) / 2^320, rounded down at each
+    /// step. The first rounding loses under 2^-60 and the second under 0.23, so it is right or one too small.
+    fn remainder(x: [u64; 8]) -> Factor {
+        let (mut estimate, mut multiple) = ([0; 10], [0; 4]);
+        multiply_add(&mut estimate, &x[3..], &RECIPROCAL);
+        // What is left is below twice the order, so it is enough to work modulo 2^256.
+        multiply_add(&mut multiple, &estimate[5..9], &ORDER);
+        let (left, _) = subtract([x[0], x[1], x[2], x[3]], multiple);
+        let (less, negative) = subtract(left, ORDER);
+        Factor(if negative { left } else { less })
     }
 
     /// Its digits in base 2^BITS, each at least -2^(BITS-1) and below 2^(BITS-1).
@@ -79,15 +108,10 @@ pub struct WeightedSum([u64; 8]);
 
 impl WeightedSum {
     pub fn add(&mut self, weight: Weight, factor: &Factor) {
-        for (shift, weight) in weight.0.into_iter().enumerate() {
-            let mut carry = 0;
-            for (n, word) in self.0[shift..].iter_mut().enumerate() {
-                (*word, carry) = weight.carrying_mul_add(*factor.0.get(n).unwrap_or(&0), *word, carry);
-            }
-        }
+        multiply_add(&mut self.0, &weight.0, &factor.0);
     }
 
     pub fn reduce(&self) -> Factor {
-        Factor::reduce(self.0.map(u64::to_le_bytes).as_flattened().try_into().expect("eight words have 64 bytes"))
+        Factor::remainder(self.0)
     }
 }

@@ -20,18 +20,20 @@ pub struct Term<'a> {
 const MANY_TERMS: usize = 300;
 
 /// The sum, in every lane. The factors of the first `short` terms are below 2^126.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn sum(terms: &[Term], short: usize) -> Point {
     if terms.len() < MANY_TERMS { by_tables(terms, short) } else { by_buckets(terms, short) }
 }
 
 /// Straus's method: makes the first eight multiples of each point, and adds one for each digit of four bits.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn by_tables(terms: &[Term], short: usize) -> Point {
     let mut positions = [Point::NEUTRAL; Digits::<4>::RUNS];
+    let mut tables = [[Tight::ZERO; 4]; 8];
     for (first, group) in (0..).step_by(8).zip(terms.chunks(8)) {
         let points = Affine::gather(each!(lane < 8 => group[lane.min(group.len() - 1)].point));
-        for ((n, term), multiples) in (first..).zip(group).zip(&multiples(&points)) {
+        fill_multiples(&mut tables, &points);
+        for ((n, term), multiples) in (first..).zip(group).zip(&tables) {
             let digits = term.factor.digits::<4>();
             let runs = if n < short { positions.len() / 2 } else { positions.len() };
             for (run, position) in positions[..runs].iter_mut().enumerate() {
@@ -44,19 +46,19 @@ pub fn by_tables(terms: &[Term], short: usize) -> Point {
 }
 
 /// For each of eight points, its multiples 1 to 8 in the eight lanes.
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn multiples(points: &Affine) -> [[Tight; 4]; 8] {
-    let (mut multiple, mut table) = (Point::NEUTRAL, [[Tight::ZERO; 4]; 8]);
-    for entry in &mut table {
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn fill_multiples(table: &mut [[Tight; 4]; 8], points: &Affine) {
+    let mut multiple = Point::NEUTRAL;
+    for entry in &mut *table {
         multiple = multiple.add_affine(points, 0);
         let Addend { scaled, two_z } = multiple.addend();
         *entry = [scaled.sum, scaled.difference, scaled.product, two_z];
     }
-    for (coordinate, limb) in (0..20).map(|n| (n / 5, n % 5)) {
+    for n in 0..20 {
+        let (coordinate, limb) = (n / 5, n % 5);
         let turned = transpose(each!(n < 8 => table[n][coordinate].0[limb]));
         each!(n < 8 => table[n][coordinate].0[limb] = turned[n]);
     }
-    table
 }
 
 /// In each lane, the multiple that the size of its digit names.
@@ -69,7 +71,7 @@ fn pick(multiples: &[Tight; 4], digits: Lanes) -> Addend {
 }
 
 /// Pippenger's method: adds each point to the bucket that its digit of eight bits names, then weighs the buckets.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn by_buckets(terms: &[Term], short: usize) -> Point {
     let digits: Vec<Digits<8>> = terms.iter().map(|term| term.factor.digits()).collect();
     let mut positions = [Point::NEUTRAL; Digits::<8>::RUNS];
@@ -88,15 +90,15 @@ pub fn by_buckets(terms: &[Term], short: usize) -> Point {
         }
         let mut larger = Point::NEUTRAL;
         for bucket in buckets[1..].iter().rev() {
-            larger = larger.add(&Point::gather(bucket.each_ref()), 0);
-            *position = position.add(&larger, 0);
+            larger.add(&Point::gather(bucket.each_ref()), 0);
+            position.add(&larger, 0);
         }
     }
     combine(&positions, 8)
 }
 
 /// Horner's rule over the digit positions, which are `bits` apart.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn combine(positions: &[Point], bits: usize) -> Point {
     let mut chain = Chain::start(&Point::NEUTRAL, 0);
     for (run, eight) in positions.iter().enumerate().rev() {

@@ -24,7 +24,7 @@ pub type BaseTable = Table<8>;
 impl<const BITS: u64> Table<BITS> {
     const SIZES: usize = 1 << (BITS - 1);
 
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn new(point: &AffineRow) -> Self {
         let mut chain = Chain::start(&Point::NEUTRAL.add_affine(&Affine::splat(point), 0), 0);
         let mut multiples = Vec::with_capacity(Digits::<BITS>::RUNS * Self::SIZES + 1);
@@ -63,7 +63,7 @@ impl<const BITS: u64> Table<BITS> {
 }
 
 /// Divides every point by its Z, with one inversion of the product of them all.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn normalize(points: &[Point]) -> Vec<[AffineRow; 8]> {
     let (mut product, mut before) = (Tight::ONE, Vec::with_capacity(points.len()));
     for point in points {
@@ -81,7 +81,7 @@ fn normalize(points: &[Point]) -> Vec<[AffineRow; 8]> {
 }
 
 /// Whether all of one to eight signatures are valid. `keys` has the table of each one's key.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn verify(minus_base: &BaseTable, batch: &[Signed], keys: &[&KeyTable]) -> bool {
     const LOOK_UPS: usize = Digits::<4>::RUNS + Digits::<8>::RUNS;
     let mut found = Vec::with_capacity(batch.len() * LOOK_UPS);
@@ -105,7 +105,8 @@ pub fn verify(minus_base: &BaseTable, batch: &[Signed], keys: &[&KeyTable]) -> b
         let half = sums.len().div_ceil(2);
         for n in 0..half {
             let (a, b) = (&sums[2 * n], sums.get(2 * n + 1).unwrap_or(&Point::NEUTRAL));
-            sums[n] = a.merge(b, [0, 2, 4, 6, 8, 10, 12, 14]).add(&a.merge(b, [1, 3, 5, 7, 9, 11, 13, 15]), 0);
+            let (even, odd) = (a.merge(b, [0, 2, 4, 6, 8, 10, 12, 14]), a.merge(b, [1, 3, 5, 7, 9, 11, 13, 15]));
+            sums[n] = even.add_addend(&odd.addend(), 0);
         }
         sums.truncate(half);
     }

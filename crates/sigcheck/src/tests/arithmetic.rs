@@ -83,7 +83,7 @@ ifma_test! { fn the_constants_and_inverses_are_what_they_claim(random) {
 }}
 
 /// The canonical encoding of a lane's point, which must be consistent with its T.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn encode(point: &Point, lane: usize) -> [u8; 32] {
     let [x, y, z, t] = [point.x, point.y, point.z, point.t].map(Loose::carry);
     assert_eq!((x * y - z * t).is_zero() >> lane & 1, 1);
@@ -117,7 +117,7 @@ ifma_test! { fn the_formulas_stay_in_bounds_and_agree_on_extreme_limbs(random) {
             let [x, y, z, t] = [(); 4].map(|()| extreme(MAX_PRODUCT, random));
             Point { x, y, z, t }
         });
-        let together = a.add(&b, 0);
+        let together = a.add_addend(&b.addend(), 0);
         for lane in 0..8 {
             let (alone, doubled) = (Chain::start(&a, lane).add(&b.addend(), lane).point(), Chain::start(&a, lane).double());
             for (one, other) in [(alone.x, together.x), (alone.y, together.y), (alone.z, together.z), (alone.t, together.t)] {
@@ -170,3 +170,20 @@ ifma_test! { fn weighted_sums_agree_with_dalek(random) {
         assert_eq!(ours.reduce(), factor(theirs));
     }
 }}
+
+#[test]
+fn reduction_agrees_with_dalek_on_extreme_words_and_around_multiples_of_the_order() {
+    let (random, order) = (&mut Rng::with_seed(1), BigUint::from_bytes_le((-Scalar::ONE).as_bytes()) + 1_u8);
+    for _ in 0..50_000 {
+        let words: [u64; 8] = from_fn(|_| [0, u64::MAX, u64::MAX, random.u64(..)][random.usize(..4)]);
+        let drawn = BigUint::from_bytes_le(words.map(u64::to_le_bytes).as_flattened());
+        let multiple = (&drawn / &order).max(1_u8.into()) * &order;
+        for number in [drawn, &multiple - 1_u8, &multiple + 1_u8, multiple] {
+            let mut bytes = number.to_bytes_le();
+            bytes.resize(64, 0);
+            let bytes = bytes.try_into().unwrap();
+            let expected = Factor::canonical(Scalar::from_bytes_mod_order_wide(&bytes).as_bytes());
+            assert_eq!(Some(Factor::reduce(&bytes)), expected);
+        }
+    }
+}

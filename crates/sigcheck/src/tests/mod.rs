@@ -12,7 +12,7 @@ macro_rules! ifma_test {
     (fn $name:ident($random:pat) $body:block) => {
         #[test]
         fn $name() {
-            #[target_feature(enable = "avx512f,avx512ifma")]
+            #[target_feature(enable = "avx512dq,avx512ifma")]
             fn run($random: &mut fastrand::Rng) $body
 
             if !crate::lanes::available() {
