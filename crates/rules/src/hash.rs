@@ -1,7 +1,14 @@
 //! SHA-256 digests and the canonical encoding that they are taken over.
 
 use borsh::BorshSerialize;
+use commonware_cryptography::Hasher;
+use commonware_parallel::Sequential;
 use sha2::{Digest, Sha256};
+
+/// The same function, with ways to hash several messages at once.
+pub(crate) type ManySha256 = commonware_cryptography::Sha256;
+/// Fewer messages than this gain nothing from it.
+pub(crate) const MANY_MESSAGES: usize = 8;
 
 /// Defines a fixed-size byte string that reads and prints as hex.
 macro_rules! hex_bytes {
@@ -58,6 +65,21 @@ impl Hash {
 
     pub fn of(bytes: &[u8]) -> Hash {
         Hash(Sha256::digest(bytes).into())
+    }
+
+    /// [`Hash::of`] each message. With AVX-512, sixteen of the same length are hashed at once.
+    pub(crate) fn of_each(messages: &[&[u8]]) -> Vec<Hash> {
+        if messages.len() < MANY_MESSAGES {
+            return messages.iter().map(|message| Hash::of(message)).collect();
+        }
+        let mut order: Vec<usize> = (0..messages.len()).collect();
+        order.sort_unstable_by_key(|&n| messages[n].len());
+        let by_length: Vec<&[u8]> = order.iter().map(|&n| messages[n]).collect();
+        let mut hashes = vec![Hash::ZERO; messages.len()];
+        for (n, digest) in order.into_iter().zip(ManySha256::hash_many(&by_length, &Sequential)) {
+            hashes[n] = Hash(digest.0);
+        }
+        hashes
     }
 
     /// The hash of `tidewater/1/TAG`, a zero byte, and the value's encoding.

@@ -5,17 +5,27 @@
 
 use std::ops::Range;
 
-use crate::Hash;
+use commonware_cryptography::Hasher;
+use commonware_parallel::Sequential;
 
-fn parent(left: &Hash, right: &Hash) -> Hash {
-    let mut both = [0; 64];
-    both[..32].copy_from_slice(&left.0);
-    both[32..].copy_from_slice(&right.0);
-    Hash::of(&both)
-}
+use crate::{
+    Hash,
+    hash::{MANY_MESSAGES, ManySha256},
+};
 
 fn parents(nodes: &[Hash]) -> Vec<Hash> {
-    nodes.chunks(2).map(|pair| if let [left, right] = pair { parent(left, right) } else { pair[0] }).collect()
+    let (pairs, odd) = nodes.as_chunks::<2>();
+    let mut parents = Vec::with_capacity(nodes.len().div_ceil(2));
+    if pairs.len() < MANY_MESSAGES {
+        parents.extend(pairs.iter().map(|[left, right]| Hash(ManySha256::hash(&[&left.0, &right.0]).0)));
+    } else {
+        let join =
+            |[left, right]: &[Hash; 2]| [left.0, right.0].as_flattened().try_into().expect("two hashes have 64 bytes");
+        let joined: Vec<[u8; 64]> = pairs.iter().map(join).collect();
+        parents.extend(ManySha256::hash_many(&joined, &Sequential).iter().map(|digest| Hash(digest.0)));
+    }
+    parents.extend(odd);
+    parents
 }
 
 /// The part of a tree that is needed to prove a run of its leaves, or the whole tree.
@@ -77,7 +87,11 @@ impl Tree {
 }
 
 pub fn root(leaves: &[Hash]) -> Hash {
-    Tree::new(leaves).root()
+    let mut nodes = parents(leaves);
+    while nodes.len() > 1 {
+        nodes = parents(&nodes);
+    }
+    nodes.pop().unwrap_or(Hash::ZERO)
 }
 
 /// Whether `path` shows `leaf` at `index` among the `count` leaves under `root`.
@@ -88,6 +102,26 @@ pub fn includes(root: &Hash, count: usize, index: usize, leaf: &Hash, path: &[Ha
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hashing_many_at_once_gives_the_root_of_the_definition() {
+        fn defined(leaves: &[Hash]) -> Hash {
+            if leaves.len() < 2 {
+                return leaves.first().copied().unwrap_or(Hash::ZERO);
+            }
+            let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+            Hash::of(&[defined(left).0, defined(right).0].concat())
+        }
+        let mut random = fastrand::Rng::with_seed(1);
+        for count in 0..200 {
+            let lengths = [random.usize(..300), random.usize(..300), count];
+            let mut message = |_| (0..random.choice(lengths).unwrap()).map(|_| random.u8(..)).collect();
+            let messages: Vec<Vec<u8>> = (0..count).map(&mut message).collect();
+            let leaves = Hash::of_each(&messages.iter().map(Vec::as_slice).collect::<Vec<_>>());
+            assert!(leaves.iter().copied().eq(messages.iter().map(|message| Hash::of(message))));
+            assert_eq!([root(&leaves), Tree::new(&leaves).root()], [defined(&leaves); 2]);
+        }
+    }
 
     #[test]
     fn every_run_proves_its_own_leaves_and_no_others() {

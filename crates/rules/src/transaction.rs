@@ -156,13 +156,13 @@ pub struct Entries {
 
 impl Entries {
     pub fn parse(bytes: Bytes) -> Result<Entries, Refusal> {
-        let (mut rest, mut ids) = (&bytes[..], Vec::new());
+        let (mut rest, mut transactions) = (&bytes[..], Vec::new());
         while !rest.is_empty() {
             let transaction = TransactionRef::first_in(rest)?.0;
-            ids.push(Hash::of(transaction));
+            transactions.push(transaction);
             rest = &rest[transaction.len()..];
         }
-        Ok(Entries { bytes, ids })
+        Ok(Entries { ids: Hash::of_each(&transactions), bytes })
     }
 
     pub fn bytes(&self) -> &Bytes {
