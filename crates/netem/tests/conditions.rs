@@ -79,8 +79,10 @@ fn duplicates_and_reordering_have_the_given_share() {
 fn each_address_has_its_own_delay() {
     let (netem, sent) = netem(Conditions { jitter: Duration::from_millis(2), ..Conditions::default() });
     let start = Instant::now();
-    [300, 5, 40].into_iter().for_each(|port| send(&netem, port, 28));
-    for (_, port, at) in sent.iter().take(3 * 28) {
+    [2_000, 5, 40].into_iter().for_each(|port| send(&netem, port, 28));
+    for (place, (_, port, at)) in sent.iter().take(3 * 28).enumerate() {
+        // The far address was served first, and holds up no other.
+        assert_eq!(port == 2_000, place >= 2 * 28);
         assert!(at - start + Duration::from_micros(50) >= Duration::from_millis(port.into()));
     }
     assert!(sent.try_recv().is_err());

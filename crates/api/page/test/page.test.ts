@@ -43,12 +43,18 @@ test("the schedule moves along, with the leader and witnesses that the genesis g
     const texts = await running();
     return texts.length > 0 && texts[0] !== first ? texts : undefined;
   });
-  const { leader, witnesses } = client.verifier.duty(Number(title.replace("slot ", "")));
+  const slot = Number(title.replace("slot ", ""));
+  assert.ok(slot > Number(first.replace("slot ", "")) && slot <= (await client.status()).slot + 1, title);
+  const { leader, witnesses } = client.verifier.duty(slot);
   assert.deepEqual(
     names,
     [leader, ...witnesses].map(({ name }) => name),
   );
   await shows(page, "#events li", /slot \d+ to gateway-\d/);
+  const events = (await page.locator("#events li").allTextContents()).join("\n");
+  for (const [, opened, name] of events.matchAll(/slot (\d+) to (gateway-\d+)/g)) {
+    assert.equal(name, client.verifier.duty(Number(opened)).leader.name);
+  }
 });
 
 test("hostile payloads and searches stay text", async (context) => {
