@@ -3,6 +3,7 @@
 mod delivery;
 mod formats;
 mod guards;
+mod handshakes;
 mod sessions;
 
 use std::{

@@ -1,0 +1,45 @@
+//! The transport's handshake: a true hello or welcome with edits.
+//!
+//! The modules are private to their crate, so they are compiled in here.
+#![no_main]
+#![allow(dead_code)]
+
+#[path = "../../crates/net/src/handshake.rs"]
+mod handshake;
+#[path = "../../crates/net/src/message.rs"]
+mod message;
+#[path = "../../crates/net/src/wire.rs"]
+mod wire;
+#[path = "../../crates/net/src/code.rs"]
+mod code;
+
+use std::sync::LazyLock;
+
+use handshake::{Handshake, Identity};
+use message::Class;
+use tidewater_rules::{ChainId, Hash, SecretKey};
+
+type Micros = u64;
+const MS: Micros = 1_000;
+const SECOND: Micros = 1_000_000;
+
+static PAIR: LazyLock<[Identity; 2]> =
+    LazyLock::new(|| [0, 1].map(|n| Identity::new(&SecretKey::from_seed([n; 32]), ChainId::new(Hash::ZERO))));
+
+/// Each edit is a place, a length and a byte to fill them with.
+fn edited(mut message: Handshake, edits: &[u8]) -> Handshake {
+    for &[place, length, byte] in edits.as_chunks().0 {
+        message[wire::PREFIX_BYTES..].iter_mut().skip(place.into()).take(length.into()).for_each(|old| *old = byte);
+    }
+    message
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let ([caller, called], Some((split, edits))) = (&*PAIR, input.split_first()) else { return };
+    let (first, second) = edits.split_at(edits.len().min(usize::from(split % 8) * 3));
+    let (mut state, hello) = caller.hello(1, &called.key).unwrap();
+    let Some((keys, welcome)) = called.welcome(1, &edited(hello, first)) else { return };
+    assert_eq!(keys.peer, caller.key);
+    let intact = edited(hello, first) == hello && edited(welcome, second) == welcome;
+    assert_eq!(caller.finish(&mut state, &edited(welcome, second)).map(|keys| keys.peer), intact.then_some(called.key));
+});
