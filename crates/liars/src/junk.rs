@@ -89,15 +89,17 @@ fn stranger() -> SecretKey {
     SecretKey::from_seed([7; 32])
 }
 
+pub fn forged_transaction(stage: &Stage, nonce: u64, expiry: u64, payload: usize) -> Option<Transaction> {
+    let signed = Transaction::sign(stage.chain(), &stage.key, nonce, expiry, &vec![0; payload]).ok()?;
+    let mut bytes = signed.bytes().to_vec();
+    bytes[signed.bytes().len() - 64] ^= 1;
+    Transaction::parse(bytes.into()).ok()
+}
+
 /// A fragment of the running slot under a signature that is not its leader's, with a transaction under none.
 fn forged_fragment(stage: &mut Stage, payloads: &[usize]) -> Fragment {
     let (slot, nonce) = (stage.running, stage.rng.u64(..));
-    let forge = |payload: &usize| {
-        let signed = Transaction::sign(stage.chain(), &stage.key, nonce, slot + 5, &vec![0; *payload]).ok()?;
-        let mut bytes = signed.bytes().to_vec();
-        bytes[signed.bytes().len() - 64] ^= 1;
-        Transaction::parse(bytes.into()).ok()
-    };
+    let forge = |payload: &usize| forged_transaction(stage, nonce, slot + 5, *payload);
     let transactions: Vec<_> = payloads.iter().filter_map(forge).collect();
     let parent = Header { slot, sequence: stage.rng.u32(..200), closing: false, ..Header::genesis(stage.chain()) };
     Fragment::sign(stage.chain(), &stranger(), &parent, None, transactions.iter().collect(), false)

@@ -5,6 +5,7 @@
 //! signs for whatever any leader shows it, and a forking leader picks the seals that admit the least.
 
 mod branch;
+mod contraband;
 mod fork;
 mod intake;
 mod junk;

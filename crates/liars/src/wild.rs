@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_protocol::{Message, Output};
 use tidewater_rules::{ArmVote, Fragment, Header, Position, Report, Segment, SignedHeader, Vote};
 
-use crate::{Lie, stage::Stage};
+use crate::{Lie, contraband, stage::Stage};
 
 /// Gives the honest output back, unless the copy has taken its place.
 pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
@@ -14,9 +14,17 @@ pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
     let one_in =
         if matches!(message, Message::Vote(_) | Message::Propose { .. } | Message::Headers(_)) { 10 } else { 2 };
     if stage.is_on(Lie::Wild) && stage.rng.u32(..one_in) == 0 {
-        let message = twisted(stage, message.clone());
-        stage.send(to.clone(), message);
         stage.report(Lie::Wild, stage.running, Vec::new());
+        let smuggled = match message {
+            Message::Forward { copied: true, .. } if stage.rng.bool() => {
+                contraband::miscopy(stage, to, message);
+                return None;
+            }
+            Message::Propose { fragment, .. } if stage.rng.bool() => contraband::smuggle(stage, to, fragment.header()),
+            _ => None,
+        };
+        let message = smuggled.unwrap_or_else(|| twisted(stage, message.clone()));
+        stage.send(to.clone(), message);
         return stage.rng.bool().then_some(output);
     }
     Some(output)

@@ -40,6 +40,10 @@ impl Disk {
         self.journal.partition_point(|(written, _)| *written <= time)
     }
 
+    pub fn fragment(&self, hash: &Hash) -> Option<&Arc<Fragment>> {
+        self.fragments.get(hash)
+    }
+
     pub fn checkpoint(&self) -> &Arc<Certificate> {
         self.checkpoints.last().unwrap_or(&self.genesis)
     }

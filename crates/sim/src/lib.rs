@@ -29,7 +29,7 @@ pub use tidewater_liars::Lie;
 use tidewater_rules::Hash;
 
 /// Paths that ordinary traffic never takes. A campaign fails if one of them never ran.
-const RARE_PATHS: [&str; 9] = [
+const RARE_PATHS: [&str; 11] = [
     "takeover",
     "late seals",
     "adopted tail",
@@ -39,10 +39,12 @@ const RARE_PATHS: [&str; 9] = [
     "set change",
     "answer from the log",
     "fetch from disk",
+    "outline",
+    "copy lacking",
 ];
 
 /// The same for a campaign with liars, beside those above.
-const LIARS_PATHS: [&str; 16] = [
+const LIARS_PATHS: [&str; 17] = [
     "dawdle",
     "equivocate",
     "equivocate-saved",
@@ -55,6 +57,7 @@ const LIARS_PATHS: [&str; 16] = [
     "junk",
     "wild",
     "twin",
+    "fragment rejected",
     "equivocator exposed",
     "saved branch beat a longer one",
     "slashing",

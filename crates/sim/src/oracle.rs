@@ -8,7 +8,8 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use tidewater_protocol::{Message, Ticket};
 use tidewater_rules::{
-    Basis, Fragment, FragmentId, GatewayId, Hash, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind, walk::walk,
+    Basis, ChainId, Fragment, FragmentId, GatewayId, Hash, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind,
+    walk::walk,
 };
 
 use crate::{Outcome, world::World};
@@ -45,6 +46,14 @@ pub struct Oracle {
     pub signed_off_below: Slot,
 }
 
+/// Whether a fragment holds a forged or an expired entry, or one twice.
+pub fn has_contraband(fragment: &Fragment, chain: &ChainId) -> bool {
+    let entries: Vec<Transaction> = fragment.entries().transactions().collect();
+    Transaction::check_each(chain, &entries).iter().any(Result::is_err)
+        || entries.iter().any(|entry| !entry.fields().is_valid_in(fragment.header().slot))
+        || entries.iter().map(Transaction::id).collect::<HashSet<Hash>>().len() < entries.len()
+}
+
 impl Oracle {
     pub fn violation(&mut self, text: String) {
         self.outcome.violations.push(text);
@@ -61,7 +70,12 @@ impl Oracle {
     }
 
     pub fn sent(&mut self, time: u64, message: &Message) {
-        let Message::Vote(vote) = message else { return };
+        let vote = match message {
+            Message::Vote(vote) => vote,
+            Message::Outline(_) => return self.count("outline"),
+            Message::Lacking { .. } => return self.count("copy lacking"),
+            _ => return,
+        };
         if vote.kind != VoteKind::Receipt {
             return;
         }
@@ -149,9 +163,12 @@ impl World<'_> {
 
         let mut places: HashMap<Hash, u64> = HashMap::default();
         for fragment in settled {
-            for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
-                if places.insert(*id, index).is_some() || !transaction.is_valid_in(fragment.header().slot) {
-                    found.push(format!("entry {index} is a repeat or has expired"));
+            if has_contraband(fragment, self.ledger.schedule.chain()) {
+                found.push(format!("{:?} settled with a forged, expired or repeated entry", fragment.id()));
+            }
+            for (id, index) in fragment.entries().ids().iter().zip(fragment.header().first_index..) {
+                if places.insert(*id, index).is_some() {
+                    found.push(format!("entry {index} is a repeat"));
                 }
             }
         }

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use foldhash::HashMap;
 use tidewater_inbox::Request;
 use tidewater_protocol::{Event, Input, Machine, Message, Output};
-use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Replica, SecretKey, Transaction, encode};
+use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Record, Replica, SecretKey, Transaction, encode};
 
 use crate::{
     Action, Fault, Outcome, Plan,
@@ -18,7 +18,7 @@ use crate::{
     justice::Justice,
     ledger::Ledger,
     letter::{Bundles, Letter},
-    oracle::{Answer, Oracle, Submission},
+    oracle::{Answer, Oracle, Submission, has_contraband},
 };
 
 pub const SECOND: u64 = 1_000_000;
@@ -324,6 +324,12 @@ impl<'a> World<'a> {
                 self.send(index, &to, message);
             }
             Output::Store(record) => {
+                if let Record::Witnessed(id) = &record
+                    && !(host.lied || self.justice.lies.is_empty())
+                    && host.disk.fragment(&id.hash).is_some_and(|signed| has_contraband(signed, host.schedule.chain()))
+                {
+                    self.oracle.violation(format!("node {index} witnessed a forged, expired or repeated entry"));
+                }
                 let before = host.disk.log.len();
                 if let Err(broken) = host.disk.append(self.time, record) {
                     self.oracle.violation(format!("node {index}: {broken}"));
@@ -382,6 +388,7 @@ impl<'a> World<'a> {
                 vec![(skipped > 0 && self.host_of(leader) == index, "skipped slot")]
             }
             Event::Rejoined { blank, stale, .. } => vec![(stale, "stale disk"), (blank && !stale, "empty disk")],
+            Event::Rejected { .. } => vec![(true, "fragment rejected")],
             Event::Rewound { .. } => vec![(true, "rewind")],
             Event::Diverged { position } => {
                 return self.oracle.violation(format!("node {index} diverged at {position:?}"));

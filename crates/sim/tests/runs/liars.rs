@@ -16,6 +16,18 @@ fn random_lies_break_no_promise_and_every_lie_fires() {
 }
 
 #[test]
+fn a_witness_that_loses_its_disk_beside_a_lying_one_finds_out_and_no_hidden_fragment_is_lost() {
+    for (loss, path) in [(Wipe, "empty disk"), (Rollback, "stale disk")] {
+        let plan = |seed| {
+            let plan = short(seed, 10).with(4_900, Witnesses(1), Lie(L::Lie), Some(3_000));
+            plan.with(5_000, Leader, Lie(L::Withhold), Some(3_000)).with(5_080, Witnesses(1), loss, Some(300))
+        };
+        let outcomes = each_seed(6, plan);
+        assert!(count(&outcomes, path) >= 3 && count(&outcomes, "withhold") == 6, "{outcomes:?}");
+    }
+}
+
+#[test]
 fn an_equivocator_is_proved_to_every_node_and_pays_its_victims() {
     let plan = |seed| Plan { followers: 20, ..busy(seed, 12) }.with(3_900, Leader, Lie(L::Equivocate), Some(2_000));
     for outcome in each_seed(3, plan) {
@@ -59,10 +71,19 @@ fn what_a_leader_censors_or_sits_on_is_saved_under_the_next() {
 
 #[test]
 fn a_twin_is_slashed_if_both_of_its_processes_lead() {
-    let outcomes = each_seed(3, |seed| busy(seed, 10).with(2_200, Successors(1), Twin, Some(4_000)));
-    assert!(
-        count(&outcomes, "slashing") > 0 && count(&outcomes, "slashing") == count(&outcomes, "equivocator exposed")
-    );
+    for outcome in each_seed(3, |seed| busy(seed, 10).with(2_200, Successors(1), Twin, Some(4_000))) {
+        let counts = ["equivocator exposed", "slashing"].map(|path| outcome.counts.get(path).copied());
+        assert_eq!(counts, [Some(1), Some(1)], "{outcome:?}");
+    }
+}
+
+#[test]
+fn no_witness_signs_for_contraband_and_false_copies_only_cost_time() {
+    let outcomes = each_seed(24, |seed| short(seed, 9).with(2_100, Leader, Lie(L::Wild), Some(2_000)));
+    assert!(count(&outcomes, "fragment rejected") >= 24);
+    let copier =
+        |seed| Plan { bursts_per_s: 400, ..busy(seed, 9) }.with(2_100, Witnesses(2), Lie(L::Wild), Some(4_000));
+    assert!(count(&each_seed(3, copier), "copy lacking") >= 10);
 }
 
 #[test]
