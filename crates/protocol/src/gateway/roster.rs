@@ -68,8 +68,14 @@ impl Roster {
 
     /// The live members' values of a field, highest first.
     pub fn ranked(&self, ctx: &Context, epoch: &Epoch, field: impl Fn(&Presence) -> Slot) -> Vec<Slot> {
-        let members = self.alive(ctx.now).filter(|(id, _)| epoch.member(*id).is_some());
-        let mut values: Vec<Slot> = members.map(|(_, presence)| field(presence)).collect();
+        let (mut members, mut values) = (epoch.members.iter().peekable(), Vec::with_capacity(epoch.members.len()));
+        // Both are in order of id.
+        for (id, presence) in self.alive(ctx.now) {
+            while members.next_if(|member| member.id < id).is_some() {}
+            if members.next_if(|member| member.id == id).is_some() {
+                values.push(field(presence));
+            }
+        }
         values.sort_unstable_by(|a, b| b.cmp(a));
         values
     }
