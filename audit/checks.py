@@ -323,12 +323,18 @@ def saving_resumes(h: History) -> Findings:
         gateways = len(h.began.genesis["gateways"])
         if fault.action == SIGN_OFF and not needs_sign_off(h.faults, fault.start, gateways):
             yield f"the chain needed {fault}, though few disks were lost"
+    for before, after in calm_gaps(h):
+        if after - before > RESUME_S:
+            yield f"with no fault, nothing was saved from {before:.3f} to {after:.3f}"
+
+
+def calm_gaps(h: History) -> Iterator[tuple[float, float]]:
+    """The stretches with no fault in force and nothing saved."""
     times = saved_times(h)
     for start, end in h.calm_periods():
-        within = times[bisect_left(times, start) : bisect_right(times, end)]
-        for before, after in pairwise([start, *within, end]):
-            if after - before > RESUME_S:
-                yield f"with no fault, nothing was saved from {before:.3f} to {after:.3f}"
+        yield from pairwise(
+            [start, *times[bisect_left(times, start) : bisect_right(times, end)], end]
+        )
 
 
 def saved_times(h: History) -> list[float]:

@@ -8,7 +8,7 @@ from pathlib import Path
 from . import formats as f
 from . import record as r
 from .borsh import Json
-from .checks import CHECKS, saved_times
+from .checks import CHECKS, calm_gaps, saved_times
 from .history import History
 
 EXAMPLES = 5
@@ -39,6 +39,7 @@ def summarize(record: r.Record) -> Json:
         "slashed": [slashing["name"] for slashing in h.holdings("slashing")],
         "fates": Counter(fate.fate for fate in record[r.Fate]),
         "longest_gap_s": round(max(gaps, default=0), 2),
+        "longest_calm_gap_s": round(max(b - a for a, b in calm_gaps(h)), 2),
     }
 
 
