@@ -8,6 +8,7 @@ use std::{
     time::SystemTime,
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 /// Two clusters at once would starve each other on a small machine.
@@ -111,4 +112,42 @@ fn a_bad_scenario_is_refused_by_name() {
         let output = lab(dir.path(), &format!("run s.toml --out out{arguments}")).output().unwrap();
         assert!(output.status.code() == Some(2) && printed(&output).contains(cause), "{}", printed(&output));
     }
+}
+
+/// A paused node gets SIGHUP and SIGCONT when its process group is orphaned, and a build replaces the lab's file.
+#[test]
+fn no_node_goes_missing_without_a_word() {
+    let _machine = MACHINE.lock();
+    let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'leader', action = 'power-loss', for_s = 0.5 }");
+    let (program, printed) = (dir.path().join("lab"), dir.path().join("printed"));
+    let install = || fs::copy(env!("CARGO_BIN_EXE_tidewater-lab"), dir.path().join("new")).unwrap();
+    let replace = || fs::rename(dir.path().join("new"), &program).unwrap();
+    install();
+    replace();
+    let mut command = Command::new(&program);
+    command.current_dir(dir.path()).args("cluster s.toml --out out --linger 30".split(' '));
+    let output = fs::File::create(&printed).unwrap();
+    let mut lab = command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
+    let mut await_text = |file: &Path, text: &str| {
+        while !fs::read_to_string(file).unwrap().contains(text) {
+            assert!(lab.try_wait().unwrap().is_none(), "no {text:?}: {}", fs::read_to_string(&printed).unwrap());
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    };
+    await_text(&printed, "ready");
+    install();
+    replace();
+    await_text(&printed, "the faults are over");
+    let cluster: Value = serde_json::from_slice(&fs::read(dir.path().join("out/cluster.json")).unwrap()).unwrap();
+    let nodes = cluster["nodes"].as_array().unwrap();
+    assert!(nodes.iter().all(|node| node["pid"].is_number()), "a node was not restarted: {cluster}");
+
+    let follower = nodes.iter().find(|node| node["name"] == "follower-0").unwrap();
+    let send = |signal| kill_process(Pid::from_raw(follower["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+    [Signal::STOP, Signal::HUP, Signal::CONT].into_iter().for_each(send);
+    await_text(&dir.path().join("out/nodes/follower-0/node.log"), "SIGHUP is ignored");
+    send(Signal::KILL);
+    await_text(&printed, "follower-0 has ended (signal: 9 (SIGKILL))");
+    kill_process(Pid::from_child(&lab), Signal::INT).unwrap();
+    lab.wait().unwrap();
 }

@@ -83,11 +83,16 @@ impl Signals {
 
     pub async fn next(&mut self) -> Stop {
         loop {
-            tokio::select! {
-                _ = self.terminate.recv() => return Stop::AfterHandover,
-                _ = self.interrupt.recv() => return Stop::Now,
-                _ = self.hangup.recv() => tracing::warn!("SIGHUP is ignored; new settings take a restart"),
-            }
+            let (signal, stop) = tokio::select! {
+                _ = self.terminate.recv() => ("SIGTERM", Stop::AfterHandover),
+                _ = self.interrupt.recv() => ("SIGINT", Stop::Now),
+                _ = self.hangup.recv() => {
+                    tracing::warn!("SIGHUP is ignored; new settings take a restart");
+                    continue;
+                }
+            };
+            tracing::info!(signal, "asked to stop");
+            return stop;
         }
     }
 }

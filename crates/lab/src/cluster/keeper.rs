@@ -185,7 +185,9 @@ impl Keeper {
                 Err(mpsc::RecvTimeoutError::Disconnected) => break,
             };
             if let Err(error) = outcome {
-                self.shared.lock().unwrap().errors.push(format!("{}: {error:#}", self.entry.name));
+                let error = format!("{}: {error:#}", self.entry.name);
+                eprintln!("{error}");
+                self.shared.lock().unwrap().errors.push(error);
             }
         }
         kill(&mut self.child);
@@ -211,14 +213,13 @@ impl Keeper {
         let actions = self.wanted.actions.clone();
         let begins = |action| actions.contains(&action) && !before.contains(&action);
         if actions.iter().any(|action| action.ends_process() && *action != Action::Stop) {
+            self.notice_end()?;
             self.note_end();
             kill(&mut self.child);
         }
-        self.switch(Switches {
-            actions: actions.clone(),
-            isolated: self.wanted.isolated.clone(),
-            write_through: false,
-        })?;
+        // The rest is done even if this fails, or a paused node would never be woken.
+        let isolated = self.wanted.isolated.clone();
+        let switched = self.switch(Switches { actions: actions.clone(), isolated, write_through: false });
         if begins(Action::Stop) && self.child.is_some() {
             self.signal(Signal::TERM);
             self.stopping = true;
@@ -234,16 +235,17 @@ impl Keeper {
             kill(&mut self.twin);
         }
         self.died &= !before.iter().any(|action| action.ends_process());
-        self.reconcile()
+        self.reconcile().and(switched)
     }
 
-    /// Notices a process that has ended, and starts one if one is wanted.
-    fn reconcile(&mut self) -> Result<()> {
+    /// Notices a process that has ended.
+    fn notice_end(&mut self) -> Result<()> {
         let usage = self.stopping.then(|| self.usage_now());
         if let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
             self.child = None;
             self.died = !self.stopping;
             if self.died || !status.success() {
+                eprintln!("{} has ended ({status})", self.entry.name);
                 let log = fs::read_to_string(self.entry.config.with_file_name("node.log")).unwrap_or_default();
                 let last: Vec<&str> = log.lines().rev().take(3).collect();
                 let last = last.into_iter().rev().collect::<Vec<_>>().join(" | ");
@@ -254,6 +256,12 @@ impl Keeper {
         if let Some(usage) = usage.filter(|_| self.child.is_none()) {
             self.usage = usage;
         }
+        Ok(())
+    }
+
+    /// Starts a process if one is wanted and none is running.
+    fn reconcile(&mut self) -> Result<()> {
+        self.notice_end()?;
         if self.child.is_none() && !self.died && !self.wanted.actions.iter().any(|action| action.ends_process()) {
             self.died = true;
             let child = spawn(&self.entry, self.niceness)?;
@@ -291,7 +299,8 @@ impl Keeper {
 
 fn spawn(node: &NodeEntry, niceness: i32) -> Result<Child> {
     let log = File::options().create(true).append(true).open(node.config.with_file_name("node.log"))?;
-    let mut command = Command::new(std::env::current_exe()?);
+    // The lab's own path stops naming it when a build replaces the file during a run.
+    let mut command = Command::new("/proc/self/exe");
     command.args(["exec", &std::process::id().to_string(), &niceness.to_string(), "--"]).args(&node.command);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn().context("cannot start the process")
 }

@@ -11,7 +11,14 @@ use crate::scenario::Action;
 const WITNESSES_HEARD: usize = 3;
 
 /// Why the faults that have no end leave too few nodes for progress after `slot`, if they do.
+///
+/// Faults that have ended excuse nothing by themselves, even lost disks that call for a sign-off.
 pub fn too_few_nodes(history: &History, schedule: &Schedule, slot: Slot) -> Option<String> {
+    let ended = History(history.0.iter().filter(|fired| fired.ended_us.is_some()).cloned().collect());
+    shortage(history, schedule, slot).filter(|_| shortage(&ended, schedule, slot).is_none())
+}
+
+fn shortage(history: &History, schedule: &Schedule, slot: Slot) -> Option<String> {
     let is_out = |name: &str| history.active(name).iter().any(|action| action.silences() || action.is_lie());
     let genesis = schedule.genesis();
     let replicas = genesis.ledger.iter().filter(|replica| !history.is_silent(&replica.name)).count();
@@ -62,7 +69,7 @@ mod tests {
         };
         let three = ["gateway-0", "gateway-1", "gateway-2"];
         assert!(excuse(Action::Kill, &three, 9, None).contains("quorum is 6"));
-        assert!(excuse(Action::Wipe, &three, 9, Some(1)).contains("quorum is 6"));
+        assert_eq!(excuse(Action::Wipe, &three, 9, Some(1)), "");
         assert!(excuse(Action::Pause, &["ledger-0"], 9, None).contains("ledger"));
         assert_eq!(excuse(Action::Kill, &three[..2], 9, None), "");
         assert_eq!(excuse(Action::Kill, &three, 9, Some(1)), "");
