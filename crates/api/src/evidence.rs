@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_client::wire::{At, Cause, ClaimFor, Conviction, Evidence, Judgement, RpcError};
 use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request};
-use tidewater_rules::{Invalid, Level, Offence, Position, Promise, Schedule, SignedHeader, Verify};
+use tidewater_rules::{Invalid, Level, LostPromise, Offence, Position, Promise, Schedule, SignedHeader, Verify};
 use tidewater_store::Log;
 
 use crate::{ledger::rejected, server::Server};
@@ -115,6 +115,7 @@ impl Server {
         let settled = ledger.block(None).await?.map_or(0, |block| block.value.settled);
         let winner = self.winner(promise.index, settled).await?;
         let unsettled = winner.is_none();
+        let loss = winner.clone().map(|winner| LostPromise { saved: promise.clone(), winner });
         let claim = Claim { promise, transaction: transaction.0.into(), winner };
         let verdict = match ledger.request(Request::Claims(vec![claim])).await? {
             Outcome::Claims(mut verdicts) => verdicts.pop(),
@@ -124,7 +125,22 @@ impl Server {
             Ok(_) | Err(Rejection::AlreadyClaimed) => Ok(true),
             // A block has settled the index since the latest one was read.
             Err(Rejection::NotLost) if unsettled => Err(rejected(Rejection::NotSettled)),
+            Err(Rejection::NobodySlashed) => {
+                self.accuse_witnesses(loss).await?;
+                Err(rejected(Rejection::NobodySlashed))
+            }
             Err(rejection) => Err(rejected(rejection)),
         }
+    }
+
+    /// Reports the witnesses whose old disks or whose absence lost a saved promise, so that its claim finds a stake.
+    async fn accuse_witnesses(&self, loss: Option<LostPromise>) -> Result<(), RpcError> {
+        let Some(loss) = loss.filter(|loss| loss.saved.level() == Level::Saved) else { return Ok(()) };
+        let Some(takeover) = self.backend.ledger().opening_after(loss.saved.fragment.slot).await? else {
+            return Ok(());
+        };
+        let proofs = self.checked(move |schedule| loss.proofs(schedule, &takeover)).await?;
+        proofs.into_iter().for_each(|proof| self.backend.report_offence(Arc::new(proof)));
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use tidewater_client::wire::{Cause, LedgerState, Page, RpcError};
 use tidewater_inbox::{Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error};
-use tidewater_rules::{Promise, SignedBlock, SignedEpoch, Slot};
+use tidewater_rules::{FinalOpening, Position, Promise, SignedBlock, SignedEpoch, Slot};
 
 use crate::reads::cut;
 
@@ -22,6 +22,8 @@ pub trait Ledger: Send + Sync {
     /// About `max_bytes` of the settled log, starting with the fragment that holds entry `index`.
     async fn page(&self, index: u64, max_bytes: usize) -> Result<Option<Page>, RpcError>;
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError>;
+    /// The first opening of the settled log after `slot`.
+    async fn opening_after(&self, slot: Slot) -> Result<Option<FinalOpening>, RpcError>;
 }
 
 pub(crate) fn rejected(rejection: Rejection) -> RpcError {
@@ -68,5 +70,12 @@ impl Ledger for Client {
 
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
         Client::promise(self, index).await.map_err(failed)
+    }
+
+    async fn opening_after(&self, slot: Slot) -> Result<Option<FinalOpening>, RpcError> {
+        let next = Position { slot: slot.saturating_add(1), sequence: 0 };
+        let Some(page) = self.read(Cursor::At(next)).await.map_err(failed)? else { return Ok(None) };
+        let (first, backing) = (&page.segment.fragments[0], page.backing(0));
+        Ok(first.opening().map(|opening| FinalOpening { header: *first.header(), backing, opening: opening.clone() }))
     }
 }

@@ -1,4 +1,5 @@
-//! Proofs that a gateway has contradicted itself. No two things that an honest gateway signs make one.
+//! Proofs that a gateway has contradicted itself. No two things that an honest gateway signs make one,
+//! unless its disk or its absence has lost a saved promise.
 
 use std::sync::Arc;
 
@@ -6,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Backing, Batch, FragmentId, GatewayId, Header, Invalid, Level, Promise, Schedule, Seal, SignedHeader,
+    ArmVote, Batch, FinalOpening, FragmentId, GatewayId, Header, Invalid, LostPromise, Schedule, Seal, SignedHeader,
     SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
 };
 
@@ -26,6 +27,8 @@ pub enum Offence {
     ///
     /// Where the seal is marked as restarted, an old backup may be to blame, and it convicts only with a `loss`.
     FalseSeal { seal: Arc<SignedSeal>, denied: Statement, loss: Option<Box<LostPromise>> },
+    /// Operators signed a slot off without this witness, and a promise that it had given a receipt for was lost.
+    SignedOff { witness: GatewayId, loss: Box<LostPromise>, takeover: Box<FinalOpening> },
 }
 
 /// Shows that one fragment is no ancestor of another. Two at the same position need no headers.
@@ -101,26 +104,13 @@ fn denies(seal: &Seal, kind: VoteKind, fragment: &FragmentId) -> bool {
     }
 }
 
-/// A saved promise, and the final or settled entry that has its index instead.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct LostPromise {
-    pub saved: Promise,
-    pub winner: Promise,
-}
-
-impl LostPromise {
-    /// Whether the promise was lost, and owning up to `denied` would have shown its fragment or its slot.
-    fn is_due_to(&self, seal: &Seal, denied: &Statement) -> bool {
-        let LostPromise { saved, winner } = self;
-        let Backing::Certificate { certificate, .. } = &saved.backing else { return false };
-        let lost = winner.level() >= Level::Final && winner.index == saved.index && winner.id != saved.id;
-        lost && match denied {
-            Statement::Vote(vote) => {
-                vote.fragment == certificate.header.id() && denies(seal, vote.kind, &saved.fragment.id())
-            }
-            Statement::Arm(vote) => vote.slot == saved.fragment.slot,
-        }
-    }
+/// Whether the promise was lost, and owning up to `denied` would have shown its fragment or its slot.
+fn is_due_to(loss: &LostPromise, seal: &Seal, denied: &Statement) -> bool {
+    let lost = loss.saved.fragment.id();
+    loss.certificate().is_some_and(|certificate| match denied {
+        Statement::Vote(vote) => vote.fragment == certificate.header.id() && denies(seal, vote.kind, &lost),
+        Statement::Arm(vote) => vote.slot == lost.position.slot,
+    })
 }
 
 impl Offence {
@@ -130,6 +120,7 @@ impl Offence {
             Offence::ConflictingReceipts { low, .. } => low.signer,
             Offence::ConflictingArms { armed, .. } => armed.signer,
             Offence::FalseSeal { seal, .. } => seal.signer,
+            Offence::SignedOff { witness, .. } => *witness,
         })
     }
 
@@ -140,6 +131,7 @@ impl Offence {
             Offence::ConflictingReceipts { low, .. } => low.fragment.position.slot,
             Offence::ConflictingArms { armed, .. } => armed.slot,
             Offence::FalseSeal { denied, .. } => denied.slot(),
+            Offence::SignedOff { loss, .. } => loss.saved.fragment.slot,
         }
     }
 
@@ -154,6 +146,7 @@ impl Offence {
                 VoteKind::Receipt => "denied_receipt",
                 VoteKind::Checkpoint => "denied_checkpoint",
             },
+            Offence::SignedOff { .. } => "signed_off",
         }
     }
 
@@ -170,8 +163,9 @@ impl Offence {
             }
             Offence::FalseSeal { seal, denied, loss: None } => denied.convicts(seal),
             Offence::FalseSeal { seal, denied, loss: Some(loss) } => {
-                denied.is_denied_by(seal) && loss.is_due_to(seal, denied)
+                denied.is_denied_by(seal) && is_due_to(loss, seal, denied)
             }
+            Offence::SignedOff { witness, loss, takeover } => loss.went_unheard(*witness, takeover),
         }
     }
 }
@@ -192,6 +186,10 @@ impl Verify for Offence {
                 };
                 parts.extend(loss.iter().flat_map(|loss| [&loss.saved as &dyn Verify, &loss.winner]));
                 parts
+            }
+            Offence::SignedOff { loss, takeover, .. } => {
+                loss.collect_sign_off(takeover, schedule, batch)?;
+                vec![&loss.saved, &loss.winner]
             }
         };
         parts.into_iter().try_for_each(|part| part.collect(schedule, batch))

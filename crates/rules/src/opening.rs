@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     ArmVote, Batch, Certificate, FragmentId, Hash, Header, Invalid, Schedule, Seal, SignedSeal, Slot, Verify,
@@ -11,9 +12,10 @@ use crate::{
 };
 
 /// The largest opening, so that a fragment always fits in a message.
-const MAX_OPENING_BYTES: usize = 2 * 1024 * 1024;
+pub const MAX_OPENING_BYTES: usize = 2 * 1024 * 1024;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Basis {
     /// A clean handoff from this closing. It holds only once the closing is saved, which each witness sees for itself.
     Closing(Header),
@@ -21,7 +23,7 @@ pub enum Basis {
     Takeover { floor: Arc<Certificate>, seals: Vec<Arc<SignedSeal>> },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Opening {
     /// In order of signer.
     pub votes: Vec<ArmVote>,
@@ -35,6 +37,14 @@ impl Opening {
 
     pub fn size(&self) -> usize {
         borsh::object_length(self).unwrap_or(usize::MAX)
+    }
+
+    /// A takeover's seals.
+    pub fn seals(&self) -> impl Iterator<Item = &Arc<SignedSeal>> {
+        match &self.basis {
+            Basis::Closing(_) => [].iter(),
+            Basis::Takeover { seals, .. } => seals.iter(),
+        }
     }
 
     /// The parent that it gives `slot`, taking its signatures as checked.
@@ -72,7 +82,15 @@ impl Opening {
         self.votes.iter().try_for_each(|vote| vote.collect(schedule, batch))?;
         if let Basis::Takeover { floor, seals } = &self.basis {
             floor.collect(schedule, batch)?;
-            seals.iter().try_for_each(|seal| seal.collect(schedule, batch))?;
+            // Most seals have one of a few floors, and a floor has six times the signatures of the seal itself.
+            let mut checked = vec![floor];
+            for seal in seals {
+                seal.collect_but_floor(schedule, batch)?;
+                if !checked.contains(&&seal.floor) {
+                    seal.floor.collect(schedule, batch)?;
+                    checked.push(&seal.floor);
+                }
+            }
         }
         self.parent(slot, schedule)
     }

@@ -147,10 +147,15 @@ impl Schedule {
         self.epochs.insert(epoch.first_slot, Arc::new(Scheduled { epoch, duties: OnceLock::new() }));
     }
 
-    /// Forgets the epochs that end at or before `slot`, except the newest.
+    /// Forgets the epochs that end at or before `slot`, except the newest, and the gateways that only they had.
     pub fn forget_before(&mut self, slot: Slot) {
         let end = self.end_slot();
         self.epochs.retain(|_, known| known.epoch.end_slot > slot || known.epoch.end_slot == end);
+        let is_kept = |id: &GatewayId| self.epochs.values().any(|known| known.epoch.member(*id).is_some());
+        if !self.members.keys().all(is_kept) {
+            Arc::make_mut(&mut self.members).retain(|id, _| is_kept(id));
+            Arc::make_mut(&mut self.ids).retain(|_, id| is_kept(id));
+        }
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -196,7 +201,7 @@ impl Schedule {
         Ok(&duties[((slot - known.epoch.first_slot) % duties.len() as u64) as usize])
     }
 
-    /// A member of any epoch seen, as the newest describes it.
+    /// A member of any epoch kept, as the newest describes it.
     pub fn member(&self, id: GatewayId) -> Option<&Member> {
         self.members.get(&id)
     }

@@ -95,6 +95,20 @@ pub struct SignedSeal {
 }
 
 impl SignedSeal {
+    pub(crate) fn collect_but_floor(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
+        let floor = &self.floor.header;
+        require(floor.slot < self.slot, "a seal's floor must be below its slot")?;
+        schedule.epoch(self.slot)?;
+        let within = |slot: &Slot| (floor.slot..self.slot).contains(slot);
+        require(self.armed.is_sorted_by(|a, b| a < b) && self.armed.iter().all(within), "armed slots out of order")?;
+        for reports in [&self.reports, &self.passed_on] {
+            let ordered = reports.is_sorted_by(|a, b| a.tip.slot < b.tip.slot);
+            require(ordered && reports.iter().all(|report| within(&report.tip.slot)), "reports out of order")?;
+        }
+        self.all_reports().try_for_each(|report| report.collect(floor, schedule, batch))?;
+        self.collect_signature(schedule, batch)
+    }
+
     pub(crate) fn collect_signature(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         let digest = Hash::tagged("seal", &self.seal).0.to_vec();
         batch.push(Purpose::Seal, schedule.key(self.signer)?, digest, self.signature);
@@ -112,17 +126,7 @@ impl std::ops::Deref for SignedSeal {
 
 impl Verify for SignedSeal {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
-        let floor = &self.floor.header;
-        require(floor.slot < self.slot, "a seal's floor must be below its slot")?;
-        schedule.epoch(self.slot)?;
-        let within = |slot: &Slot| (floor.slot..self.slot).contains(slot);
-        require(self.armed.is_sorted_by(|a, b| a < b) && self.armed.iter().all(within), "armed slots out of order")?;
-        for reports in [&self.reports, &self.passed_on] {
-            let ordered = reports.is_sorted_by(|a, b| a.tip.slot < b.tip.slot);
-            require(ordered && reports.iter().all(|report| within(&report.tip.slot)), "reports out of order")?;
-        }
-        self.all_reports().try_for_each(|report| report.collect(floor, schedule, batch))?;
-        self.floor.collect(schedule, batch)?;
-        self.collect_signature(schedule, batch)
+        self.collect_but_floor(schedule, batch)?;
+        self.floor.collect(schedule, batch)
     }
 }

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use crate::{FragmentId, Header, Invalid, RECEIPTS, Report, Schedule, Seal, Slot, WITNESSES};
 
 /// After the grace period, this many witnesses that have not restarted are enough: one of them holds whatever was saved.
-const LATE_WITNESSES: usize = WITNESSES - RECEIPTS + 1;
+pub const LATE_WITNESSES: usize = WITNESSES - RECEIPTS + 1;
 
 /// What a takeover is still waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

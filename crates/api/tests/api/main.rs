@@ -3,6 +3,7 @@
 mod calls;
 mod failover;
 mod limits;
+mod losses;
 mod node;
 mod reading;
 mod streaming;

@@ -236,4 +236,12 @@ impl Ledger for World {
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
         Ok(self.log.promise(index, Level::Settled).ok())
     }
+
+    async fn opening_after(&self, slot: Slot) -> Result<Option<FinalOpening>, RpcError> {
+        let fragments = self.log.read_after(Position { slot, sequence: u32::MAX }, 1).unwrap_or_default().fragments;
+        Ok(fragments.first().and_then(|first| {
+            let backing = self.log.promise(first.header().first_index, Level::Settled).ok()?.backing;
+            Some(FinalOpening { header: *first.header(), backing, opening: first.opening()?.clone() })
+        }))
+    }
 }

@@ -1,0 +1,109 @@
+//! Saved promises that a takeover dropped while their leader was honest. A claim makes the node find who answers.
+
+use std::{sync::Arc, time::Duration};
+
+use tidewater_inbox::Fate;
+use tidewater_rules::*;
+
+use crate::{
+    node::{Node, client},
+    world::{World, gateway_key, user},
+};
+
+/// Slot 1 saves a transaction, and slot 2 takes over below it on seals that `change` has shaped. Returns the loss, the
+/// takeover and the transaction.
+fn lose(world: &World, change: impl Fn(Seal, bool) -> Option<Seal>) -> (LostPromise, FinalOpening, Transaction) {
+    let ((first, floor), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
+    let dropped = world.fragment(first.header(), 1, &victim);
+    let certificate = world.certify(VoteKind::Receipt, dropped.header());
+    let seal = |signer| {
+        let (armed, reports, passed_on) = (vec![1], Vec::new(), Vec::new());
+        let (covers_from, restarted_below, late_below, signed_off_below, floor) = (0, 0, 2, 0, floor.clone());
+        let plain = Seal {
+            slot: 2,
+            signer,
+            covers_from,
+            restarted_below,
+            late_below,
+            signed_off_below,
+            floor,
+            armed,
+            reports,
+            passed_on,
+        };
+        let held_it = certificate.votes().any(|vote| vote.signer == signer);
+        Some(Arc::new(change(plain, held_it)?.sign(&world.chain, &gateway_key(signer))))
+    };
+    let schedule = world.schedule();
+    let seals = schedule.epoch(1).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
+    let opening = Opening { votes: Vec::new(), basis: Basis::Takeover { floor, seals } };
+    let (leader, others) = (gateway_key(schedule.duty(2).unwrap().leader), world.transactions(1, 0));
+    let opens = Some((2, opening.clone()));
+    let next = Arc::new(Fragment::sign(&world.chain, &leader, first.header(), opens, others.iter().collect(), false));
+    world.store(&next);
+    world.settle();
+    let winner = world.log.promise(1, Level::Settled).unwrap();
+    let takeover = FinalOpening { header: *next.header(), backing: winner.backing.clone(), opening };
+    let backing = Backing::Certificate { links: Vec::new(), certificate };
+    let saved = Promise { id: victim[0].id(), index: 1, fragment: *dropped.header(), path: Vec::new(), backing };
+    (LostPromise { saved, winner }, takeover, victim[0].clone())
+}
+
+fn wiped_and_signed_off(seal: Seal, held_it: bool) -> Option<Seal> {
+    Some(Seal { covers_from: if held_it { 2 } else { 0 }, signed_off_below: 2, ..seal })
+}
+
+fn on_backups(seal: Seal, held_it: bool) -> Option<Seal> {
+    Some(Seal { restarted_below: if held_it { 2 } else { 0 }, ..seal })
+}
+
+#[tokio::test]
+async fn one_claim_convicts_the_witnesses_that_lost_a_saved_promise_and_is_paid() {
+    for (change, kind) in [(wiped_and_signed_off as fn(_, _) -> _, "signed_off"), (on_backups, "denied_receipt")] {
+        let world = World::new();
+        let node = Node::start(&world);
+        let ((LostPromise { saved, .. }, _, transaction), client) = (lose(&world, change), client(&[&node]));
+        assert_eq!(client.fate(&saved).await.unwrap(), Fate::Lost);
+        let before = client.balance(user().public()).await.unwrap().1;
+        let block_after_the_claim = async {
+            while world.claims() == 0 {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            world.settle();
+        };
+        tokio::join!(client.claim(&saved, &transaction), block_after_the_claim).0.unwrap();
+        world.save_in(5, &[]);
+        (0..3).for_each(|_| drop(world.settle()));
+        let amount = client.payment(&saved).await.unwrap();
+        assert_eq!(amount, world.schedule().genesis().stake / 100);
+        assert_eq!(client.balance(user().public()).await.unwrap().1, before + amount);
+        let convictions = client.offences().await.unwrap();
+        assert!(
+            convictions.len() == RECEIPTS && convictions.iter().all(|conviction| conviction.offence.kind() == kind)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
+    let world = World::new();
+    let ((loss, takeover, _), schedule) = (lose(&world, wiped_and_signed_off), world.schedule());
+    let convicts = |witness, loss: &LostPromise, takeover: &FinalOpening| {
+        let (loss, takeover) = (Box::new(loss.clone()), Box::new(takeover.clone()));
+        Offence::SignedOff { witness, loss, takeover }.verify(&schedule).is_ok()
+    };
+    let witnesses = schedule.duty(1).unwrap().witnesses;
+    assert_eq!(witnesses.map(|id| convicts(id, &loss, &takeover)), [true, true, true, true, true, false, false]);
+    let kept = LostPromise { winner: loss.saved.clone(), ..loss.clone() };
+    let only_signed = LostPromise { saved: Promise { backing: Backing::None, ..loss.saved.clone() }, ..loss.clone() };
+    assert!([kept, only_signed].iter().all(|loss| !convicts(witnesses[0], loss, &takeover)));
+    let mut altered = takeover.clone();
+    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(0), 0, 2, 1));
+    let unsettled = FinalOpening { backing: Backing::None, ..takeover.clone() };
+    assert!([altered, unsettled].iter().all(|takeover| !convicts(witnesses[0], &loss, takeover)));
+
+    // Witnesses that a late takeover merely did not hear have done nothing, whoever else has lied.
+    let world = World::new();
+    let (loss, takeover, _) = lose(&world, |seal, held_it| (!held_it).then_some(seal));
+    assert_eq!(loss.proofs(&world.schedule(), &takeover), Ok(Vec::new()));
+}

@@ -1,0 +1,87 @@
+//! Who answers for a saved promise that a takeover dropped although its leader signed no rival.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Backing, Basis, Batch, Certificate, GatewayId, Invalid, Level, Offence, Opening, Promise, Schedule, SignedHeader,
+    SignedSeal, Statement, Verify, Vote, VoteKind, error::require,
+};
+
+/// A saved promise, and the final or settled entry that has its index instead.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct LostPromise {
+    pub saved: Promise,
+    pub winner: Promise,
+}
+
+/// A slot's first fragment, with the evidence that it is final and the opening that it was built on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct FinalOpening {
+    pub header: SignedHeader,
+    pub backing: Backing,
+    pub opening: Opening,
+}
+
+impl LostPromise {
+    /// The certificate that saved the promise, if another transaction did take its index.
+    pub(crate) fn certificate(&self) -> Option<&Certificate> {
+        let LostPromise { saved, winner } = self;
+        let Backing::Certificate { certificate, .. } = &saved.backing else { return None };
+        (winner.level() >= Level::Final && winner.index == saved.index && winner.id != saved.id).then_some(certificate)
+    }
+
+    /// Whether `takeover` passed over the promise without a word from `witness`, who had given a receipt for it.
+    pub(crate) fn went_unheard(&self, witness: GatewayId, takeover: &FinalOpening) -> bool {
+        let (FinalOpening { header, backing, opening }, lost) = (takeover, self.saved.fragment.position());
+        let Basis::Takeover { floor, seals } = &opening.basis else { return false };
+        let receipts = self.certificate().filter(|certificate| certificate.kind == VoteKind::Receipt);
+        let mut floors = seals.iter().map(|seal| &seal.floor).chain([floor]);
+        receipts.is_some_and(|receipts| receipts.votes().any(|vote| vote.signer == witness))
+            && backing.level() >= Level::Final
+            && header.opening == Some(opening.hash())
+            && header.slot > lost.slot
+            && header.first_index <= self.saved.index
+            && floors.all(|floor| floor.position() < lost)
+            && !seals.iter().any(|seal| seal.signer == witness && seal.covers_from <= lost.slot)
+    }
+
+    /// Checks that a quorum signed the promise's slot off in `takeover`. Its seals were checked before it became final.
+    pub(crate) fn collect_sign_off(
+        &self,
+        takeover: &FinalOpening,
+        schedule: &Schedule,
+        batch: &mut Batch,
+    ) -> Result<(), Invalid> {
+        let slot = self.saved.fragment.slot;
+        let epoch = schedule.epoch(slot)?;
+        let signed_off = takeover.opening.seals().filter(|seal| slot < seal.signed_off_below);
+        let operators = signed_off.filter(|seal| epoch.member(seal.signer).is_some()).count();
+        require(operators >= epoch.quorum(), "no quorum signed the slot off")?;
+        takeover.backing.collect(&takeover.header, schedule, batch)
+    }
+
+    /// The proofs against the promise's witnesses that follow from the first opening after its slot: against those whose
+    /// seals denied it, and those that a sign-off did without.
+    pub fn proofs(&self, schedule: &Schedule, takeover: &FinalOpening) -> Result<Vec<Offence>, Invalid> {
+        // An epoch that is missing must not pass for a witness's innocence.
+        [self.saved.fragment.slot, self.winner.fragment.slot, takeover.header.slot]
+            .into_iter()
+            .try_for_each(|slot| schedule.epoch(slot).map(drop))?;
+        let receipts = self.certificate().into_iter().flat_map(Certificate::votes);
+        let accuse = move |vote: Vote| {
+            let loss = Box::new(self.clone());
+            let speaks =
+                |seal: &&Arc<SignedSeal>| seal.signer == vote.signer && seal.covers_from <= vote.fragment.position.slot;
+            match takeover.opening.seals().find(speaks) {
+                Some(seal) => {
+                    Offence::FalseSeal { seal: seal.clone(), denied: Statement::Vote(vote), loss: Some(loss) }
+                }
+                None => Offence::SignedOff { witness: vote.signer, loss, takeover: Box::new(takeover.clone()) },
+            }
+        };
+        Ok(receipts.map(accuse).filter(|offence| offence.verify(schedule).is_ok()).collect())
+    }
+}
