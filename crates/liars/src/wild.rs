@@ -85,7 +85,8 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         }
         Message::Lacking { position, .. } => twist_position(stage, position),
         Message::Gap { slot, from, to } => twist_all(stage, [slot, from, to]),
-        Message::Armed { slot } | Message::Restarted { nonce: slot } => twist(stage, slot),
+        Message::Tail { tip } => twist_position(stage, &mut tip.position),
+        Message::Armed { slot } | Message::Working { slot } | Message::Restarted { nonce: slot } => twist(stage, slot),
         Message::Horizon { wished, .. } if stage.rng.bool() => *wished = stage.schedule.end_slot() - 1,
         Message::Horizon { wished, seen, .. } => twist_all(stage, [wished, seen]),
         Message::Fetch { after, .. } => twist_position(stage, after),
@@ -93,6 +94,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
             said.serial = said.serial.saturating_add(1);
             let slots = [&mut said.fit_from, &mut said.wish, &mut said.give_up, &mut said.bound, &mut said.unix_ms];
             twist_all(stage, slots);
+            twist(stage, &mut said.covers_from);
             twist_position(stage, &mut said.held);
         }
         Message::Placed { header, first, taken, receipts, .. } => {

@@ -30,7 +30,9 @@ impl Channel {
             Message::Offence(_) => Channel::Proofs,
             Message::Forward { .. } | Message::Propose { .. } | Message::Outline(_) => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
-            Message::Presence(_) | Message::Armed { .. } => Channel::Notes,
+            Message::Presence(_) | Message::Armed { .. } | Message::Working { .. } | Message::Tail { .. } => {
+                Channel::Notes
+            }
             _ => Channel::Votes,
         }
     }

@@ -105,6 +105,7 @@ impl Accuser {
             return;
         }
         self.watch.forget_before(final_slot.saturating_sub(4));
+        self.convicted.retain(|gateway, _| ctx.schedule.member(*gateway).is_some());
         // A small sample may hold only liars, so a gateway turns to another gateway every other time.
         let gateway = ctx.pick(gateways);
         let peers = Vec::from_iter(ctx.keys(gateway).into_iter().chain(ctx.pick(sample)));

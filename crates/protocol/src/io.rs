@@ -192,7 +192,7 @@ pub struct Status {
     pub pending: usize,
     /// Gateways heard from lately, itself included.
     pub gateways_alive: usize,
-    /// What the takeover that this node leads is waiting for, or that too few gateways can vote for there to be one.
+    /// What keeps a takeover from succeeding. A slot that it names is the one to sign off if the missing gateways are gone.
     pub waiting_for: Option<String>,
     /// After [`Input::Drain`]: it has no duty and no transaction left.
     pub safe_to_stop: bool,

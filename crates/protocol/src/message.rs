@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    ArmVote, Batch, Certificate, Entries, Fragment, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES, MAX_GATEWAYS,
-    Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
+    ArmVote, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES,
+    MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify,
+    Vote, VoteKind,
 };
 
 use crate::Outline;
@@ -23,6 +24,8 @@ pub struct Presence {
     pub unix_ms: u64,
     /// The first slot that it is fit to lead or witness.
     pub fit_from: Slot,
+    /// It has lost its record of the slots below this one.
+    pub covers_from: Slot,
     /// The slot that it wants to run next, or an old one if it is content.
     pub wish: Slot,
     /// It is ready to seal the slots below this one.
@@ -128,6 +131,14 @@ pub enum Message {
         position: Position,
         from: Option<GatewayId>,
     },
+    /// Leader to gateways, while it has no new saved fragment to show: it is alive and at work on `slot`.
+    Working {
+        slot: Slot,
+    },
+    /// Witness of a silent leader to the next slot's gateways: the last fragment that it gave a receipt for.
+    Tail {
+        tip: FragmentId,
+    },
 }
 
 impl Message {
@@ -196,6 +207,8 @@ impl Verify for Message {
             | Message::Lacking { .. }
             | Message::Presence(_)
             | Message::Armed { .. }
+            | Message::Working { .. }
+            | Message::Tail { .. }
             | Message::Fetch { .. }
             | Message::Restarted { .. } => Ok(()),
         }

@@ -94,8 +94,9 @@ impl Repair {
     /// Fetches the chain of `tip` from `holders`, after `wait`, and for as long as the caller keeps asking.
     pub fn want(&mut self, ctx: &Context, tip: Hash, holders: impl IntoIterator<Item = GatewayId>, wait: u64) {
         let next_at = ctx.now + wait;
-        let new = || Want { sources: ctx.keys(holders), next_at, tries: 0, renewed_at: 0 };
-        self.wants.entry(Some(tip)).or_insert_with(new).renewed_at = ctx.now;
+        let want =
+            self.wants.entry(Some(tip)).or_insert(Want { sources: Vec::new(), next_at, tries: 0, renewed_at: 0 });
+        (want.sources, want.renewed_at) = (ctx.keys(holders), ctx.now);
     }
 
     /// How long the log has lacked a fragment that is known to be saved.

@@ -2,7 +2,7 @@
 
 use tidewater_inbox::Request;
 use tidewater_liars::Lie;
-use tidewater_protocol::Input;
+use tidewater_protocol::{Input, Machine};
 use tidewater_rules::{Duty, GatewayId, Slot};
 
 use crate::{
@@ -61,6 +61,7 @@ impl World<'_> {
                 self.oracle.signed_off_below = slot + 1;
                 hosts.iter().for_each(|host| self.at(self.time, Happening::Input(*host, Input::SignOff(slot).into())));
             }
+            Action::SignOffAsTold => hosts.iter().for_each(|host| self.sign_off_as_told(*host)),
             Action::Lie(_) | Action::Twin => {
                 self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
                 hosts.iter().for_each(|host| self.corrupt(*host, action));
@@ -69,6 +70,17 @@ impl World<'_> {
         }
         if let Some(for_ms) = for_ms {
             self.at(self.time + for_ms * 1_000, Happening::Undo(hosts, action));
+        }
+    }
+
+    fn sign_off_as_told(&mut self, index: usize) {
+        let host = &self.hosts[index];
+        let told = host.process.as_ref().and_then(|process| process.machine.status(host.now(self.time)).waiting_for);
+        self.trace(format_args!("node {index} waits for {told:?}"));
+        let slot = told.and_then(|text| text.split_once("slot ")?.1.split(' ').next()?.parse::<Slot>().ok());
+        if let Some(slot) = slot {
+            self.oracle.signed_off_below = self.oracle.signed_off_below.max(slot + 1);
+            self.at(self.time, Happening::Input(index, Input::SignOff(slot).into()));
         }
     }
 

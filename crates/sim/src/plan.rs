@@ -62,6 +62,8 @@ pub enum Action {
     Join,
     /// Every running gateway's operator signs off the running slot and the next.
     SignOff,
+    /// Each signs off the slot that its own gateway's status names, if it names one.
+    SignOffAsTold,
     Lie(Lie),
     /// A second process runs with the same key and a copy of the disk.
     Twin,

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
-    ArmVote, Basis, FragmentId, GatewayId, Hash, Header, Opening, Seal, SignedSeal, Slot, walk::walk,
+    ArmVote, Basis, Certificate, FragmentId, GatewayId, Hash, Header, MAX_OPENING_BYTES, Opening, Schedule, Seal,
+    SignedSeal, Slot, walk::walk,
 };
 
 use super::{
@@ -63,6 +64,11 @@ impl Candidate {
         self.armed > self.opened.max(running)
     }
 
+    /// The slot that it could open but for fragments that are on their way.
+    pub fn fetching_for(&self) -> Option<Slot> {
+        (!self.wanted.is_empty()).then_some(self.armed)
+    }
+
     /// The slot to open now, with its parent and the proof. It gives each slot once at most.
     pub fn poll(&mut self, base: &mut Base, seen: &mut Seen, voter: &Voter) -> Option<(Slot, Header, Opening)> {
         let (slot, running) = (self.armed, base.chain.running());
@@ -75,6 +81,7 @@ impl Candidate {
         let (parent, opening, event) =
             self.hand_over(base, voter, slot, &votes).or_else(|| self.take_over(base, seen, voter, slot, votes))?;
         self.opened = slot;
+        self.wanted.clear();
         base.ctx.event(event);
         Some((slot, parent, opening))
     }
@@ -132,7 +139,7 @@ impl Candidate {
             }
             match seen.validate(ctx, chain, &tip.hash) {
                 Validity::Valid => {
-                    let opening = Opening { votes, basis: Basis::Takeover { floor, seals } };
+                    let opening = fitted(&ctx.schedule, slot, votes, floor, seals, tip);
                     opening.parent(slot, &ctx.schedule).ok()?;
                     let event = Event::Opened { slot, takeover: true, late: outcome.late, adopted: outcome.adopted };
                     return Some((*chain.connected(&tip.hash)?, opening, event));
@@ -158,6 +165,35 @@ impl Candidate {
             }
         }
     }
+}
+
+/// The opening with as many of the seals as fit. A late takeover among hundreds of gateways has a long report in each, so
+/// the largest of those that the walk to `parent` can do without are left out.
+pub(super) fn fitted(
+    schedule: &Schedule,
+    slot: Slot,
+    votes: Vec<ArmVote>,
+    floor: Arc<Certificate>,
+    mut seals: Vec<Arc<SignedSeal>>,
+    parent: FragmentId,
+) -> Opening {
+    let with = |seals: &[Arc<SignedSeal>]| Opening {
+        votes: votes.clone(),
+        basis: Basis::Takeover { floor: floor.clone(), seals: seals.to_vec() },
+    };
+    let mut excess = with(&seals).size().saturating_sub(MAX_OPENING_BYTES);
+    let size = |seal: &SignedSeal| borsh::object_length(seal).unwrap_or(0);
+    let mut spare: Vec<_> =
+        seals.iter().filter(|_| excess > 0).map(|s| (s.reports.is_empty(), size(s), s.signer)).collect();
+    spare.sort_unstable();
+    while let Some((_, bytes, signer)) = spare.pop().filter(|_| excess > 0) {
+        let rest: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).filter(|seal| seal.signer != signer).collect();
+        if walk(schedule, slot, &floor.header, &rest).is_ok_and(|outcome| outcome.parent == parent) {
+            seals.retain(|seal| seal.signer != signer);
+            excess = excess.saturating_sub(bytes);
+        }
+    }
+    with(&seals)
 }
 
 fn vouches_for(seal: &Seal, tip: &FragmentId) -> bool {

@@ -3,15 +3,18 @@
 mod candidate;
 mod collector;
 mod copies;
+mod impasse;
 mod intake;
 mod leader;
 mod load;
 mod outbox;
 mod outliner;
 mod pacemaker;
+mod pulse;
 mod rejoin;
 mod roster;
 mod seen;
+mod standby;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -34,15 +37,17 @@ use self::{
     leader::Leader,
     outbox::Outbox,
     pacemaker::{Health, Pacemaker},
+    pulse::Pulse,
     rejoin::Rejoin,
     roster::{ALIVE_FOR, Roster},
     seen::Seen,
+    standby::Standby,
     tally::Tally,
     voter::Voter,
     witness::Witness,
 };
 use crate::{
-    Config, Delivery, Event, Input, Message, Output, Status, Ticket,
+    Config, Delivery, Event, Input, Message, Output, Presence, Status, Ticket,
     chain::{Chain, Change},
     context::{Context, MS},
     node::{BEHIND, Base},
@@ -71,6 +76,8 @@ pub(crate) struct Gateway {
     standing: Standing,
     roster: Roster,
     pacemaker: Pacemaker,
+    pulse: Pulse,
+    standby: Standby,
     tally: Tally,
     seen: Seen,
     witness: Witness,
@@ -101,6 +108,8 @@ impl Gateway {
             standing: Standing::Rejoining { rejoin: Rejoin::new(ctx.random()), votes, signed_off_below: 0 },
             roster: Roster::default(),
             pacemaker: Pacemaker::default(),
+            pulse: Pulse::default(),
+            standby: Standby::default(),
             tally: Tally::default(),
             seen: Seen::default(),
             witness: Witness::new(witnessed),
@@ -230,6 +239,13 @@ impl Gateway {
         let Base { ctx, chain, .. } = base;
         let Some(from) = ctx.schedule.id_of(from).filter(|_| ctx.me.is_some()) else { return self.follow_chain(base) };
         let mut certificate = None;
+        let of_a_leader = matches!(
+            message,
+            Message::Propose { .. } | Message::Outline(_) | Message::Certified { .. } | Message::Working { .. }
+        );
+        if of_a_leader && ctx.leader(chain.running()) == Some(from) {
+            self.standby.hear_leader(ctx);
+        }
         match message {
             Message::Forward { slot, stream, from: start, to, entries, signed, copied }
                 if slot >= chain.running() && ctx.leads(slot) =>
@@ -277,7 +293,17 @@ impl Gateway {
                 self.leader.iter_mut().for_each(|leader| leader.routes.hear(ctx, &vote));
                 certificate = self.tally.vote(&ctx.schedule, &vote);
             }
+            Message::Working { slot } if ctx.leader(slot) == Some(from) => {
+                self.pacemaker.hear_working(ctx, slot, self.voter().map_or(0, Voter::bound));
+            }
+            Message::Tail { tip } => {
+                self.standby.hear_tail(ctx, from, tip);
+                self.stirred = true;
+            }
             Message::Certified { certificate, vote } => {
+                if Some(from) == ctx.me {
+                    self.pulse.shown(ctx);
+                }
                 if let Standing::Voting(voter) = &mut self.standing
                     && vote
                     && ctx.leader(certificate.header.slot) == Some(from)
@@ -306,7 +332,10 @@ impl Gateway {
                 self.stirred = true;
             }
             Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
-            Message::Restarted { nonce } => self.tell_horizon(ctx, chain, from, nonce),
+            Message::Restarted { nonce } => {
+                self.roster.hear_restart(from);
+                self.tell_horizon(ctx, chain, from, nonce);
+            }
             Message::Horizon { nonce, wished, seen, .. } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.answer(from, nonce, wished, seen);
@@ -342,6 +371,14 @@ impl Gateway {
         if let Some(wished) = wished {
             let (seen, floor) = (self.roster.highest_wish(to), chain.best.clone());
             ctx.send([to], Delivery::Gossip, Message::Horizon { nonce, wished, seen, floor });
+        }
+        if self.voter().is_some() && Some(to) != ctx.me {
+            // It takes no transactions until it has heard a quorum.
+            ctx.send(
+                [to],
+                Delivery::Gossip,
+                Message::Presence(Presence { unix_ms: ctx.unix_ms, ..self.pacemaker.said() }),
+            );
         }
     }
 
@@ -408,6 +445,10 @@ impl Gateway {
             let fit = self.draining_since.is_none() && repair.lag(ctx) < BEHIND && !ctx.disk_is_stuck();
             let health = Health { starved_for: self.outbox.starved_for(ctx), fit };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
+            if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
+                self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
+            }
+            self.standby.fetch(base, voter);
             voter.poll(base, &mut self.seen, &self.witness.receipts, &self.roster.audience);
             if let Some((slot, parent, opening)) = self.candidate.poll(base, &mut self.seen, voter)
                 && let Some(duty) = base.ctx.duty(slot)
@@ -437,16 +478,31 @@ impl Gateway {
                 leader.resend(&mut base.ctx, &self.tally);
             }
         }
+        let working = self.working_on(&base.chain);
+        self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
+    }
+
+    /// The slot that it is extending or is about to open.
+    fn working_on(&self, chain: &Chain) -> Option<Slot> {
+        let unfinished = |slot: &Slot| *slot > chain.running() || !chain.best.header.closing;
+        self.leader.as_ref().map(|leader| leader.slot).filter(unfinished).or(self.candidate.fetching_for())
     }
 
     fn next_tick(&self, base: &Base) -> u64 {
         let calm_until = self.voter().and_then(|_| self.pacemaker.calm_until(base, &self.roster));
+        let witnessing = self.witness.receipts.contains_key(&base.chain.running());
+        let calm_until =
+            calm_until.map(|at| if witnessing { at.min(self.standby.deadline(self.ticked_at)) } else { at });
         calm_until.unwrap_or(0).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)
     }
 
     pub fn deadline(&self, base: &Base) -> u64 {
         let leader = self.leader.as_ref().map_or(u64::MAX, Leader::deadline);
-        self.next_tick(base).min(leader).min(self.outbox.deadline()).min(self.copies.deadline())
+        self.next_tick(base)
+            .min(leader)
+            .min(self.pulse.deadline())
+            .min(self.outbox.deadline())
+            .min(self.copies.deadline())
     }
 
     /// The last slot in which, as far as it has heard, any gateway can have signed.
@@ -457,9 +513,18 @@ impl Gateway {
             }
             Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref().map_or(0, |v| v.wished), rejoin.wishes()),
         };
-        // Operators sign this slot off for good, so no liar may choose it.
+        // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
         let credible = rejoin::credible(ctx, wishes.clone());
         wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
+    }
+
+    /// What a chain that has stopped waits for, if no takeover can succeed without it.
+    fn impasse(&self, base: &Base) -> Option<String> {
+        let top = self.highest_wish(&base.ctx).max(base.chain.running());
+        match self.voter().filter(|_| self.hears_quorum) {
+            Some(voter) => impasse::find(base, &self.roster, voter, top).map(|unresolved| unresolved.to_string()),
+            None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
+        }
     }
 
     pub fn describe(&self, base: &Base, status: &mut Status) {
@@ -468,15 +533,8 @@ impl Gateway {
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         status.pending = self.outbox.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
-        let short = (self.voter().is_none() || !self.hears_quorum) && ctx.since(base.chain.progress_at) > BEHIND;
-        status.waiting_for = self.candidate.waiting_for.clone().or_else(|| {
-            short.then(|| {
-                format!(
-                    "a quorum of gateways with their disks, to speak for slot {}",
-                    self.highest_wish(ctx).max(running)
-                )
-            })
-        });
+        let impasse = (ctx.since(base.chain.progress_at) > BEHIND).then(|| self.impasse(base)).flatten();
+        status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
         let can_do_without = |slot: Slot| {
             let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {
                 return true;

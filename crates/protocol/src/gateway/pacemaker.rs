@@ -12,16 +12,26 @@ use super::{
 };
 use crate::{
     Delivery, Event, Message, Presence,
+    chain::Chain,
     context::{Context, Every, MS},
     node::Base,
 };
 
 /// The next slot is armed this long before the running one ends.
 const ARMING_LEAD_MS: u64 = 450;
+/// Gateways wish for it at times spread over this long, since all of them speaking at once holds up saving.
+const STAGGER_MS: u64 = 120;
 /// A slot that has not handed over this long after a successor was found, beyond its patience, is taken over.
 const OVERTIME: u64 = (ARMING_LEAD_MS + 300) * MS;
-/// How long saving may pause. A leader shows a new saved fragment every 25 ms.
+/// How long a leader may be silent. It shows a new saved fragment every 25 ms, or says that it is working.
 const PATIENCE: u64 = 80 * MS;
+/// What a leader that is heard working gets on top of each timeout.
+const FORBEARANCE: u64 = 600 * MS;
+/// A log that grows by this many entries while a gateway's own wait is crowded, and its leader is not holding them back.
+const CROWD: u64 = 512;
+/// A gateway that has not run for this long may have unread news, and listens for `WAKING` before it blames the leader.
+const DOZE: u64 = 75 * MS;
+const WAKING: u64 = 30 * MS;
 /// How long a gateway's own transactions may go unordered, beyond its patience.
 const STARVATION: u64 = 200 * MS;
 /// The wishes of one round arrive up to this long before enough of them have for the round to be noticed.
@@ -32,6 +42,8 @@ const CALM_SLACK: u64 = 130 * MS;
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
 const MAX_BACKOFF: u32 = 5;
+/// Load and distance hardly delay a sign of life, so a leader that dies in bad times is still replaced soon.
+const MAX_SILENCE_BACKOFF: u32 = 2;
 /// A slot may start this many slots early, after a clean handoff and after a failure. Its leader then keeps the log for
 /// that much longer, and a transaction must expire later than that to be ordered.
 pub(super) const EARLY_SLOTS: [Slot; 2] = [6, 16];
@@ -43,6 +55,12 @@ pub(super) struct Pacemaker {
     /// When it began to vote.
     started_at: Option<u64>,
     backoff: u32,
+    /// When the leaders of the running slot and of the next last said that they are working.
+    working: [(Slot, u64); 2],
+    polled_at: u64,
+    woke_at: u64,
+    /// The length of the log when its own transactions were last seen to move.
+    fed_at_length: u64,
     /// The slot that it has sealed for while `running` ran, and when.
     attempt: Option<(Slot, u64)>,
     /// It has given up on this slot's takeover too.
@@ -67,9 +85,42 @@ pub(super) struct Health {
     pub fit: bool,
 }
 
+/// How long before a slot ends this gateway wishes for the next.
+fn own_lead_ms(ctx: &Context) -> u64 {
+    ARMING_LEAD_MS - STAGGER_MS / 3 + u64::from(ctx.me.unwrap_or(0)) * 47 % STAGGER_MS
+}
+
 impl Pacemaker {
     fn patience(&self) -> u64 {
         PATIENCE << self.backoff
+    }
+
+    fn silence(&self) -> u64 {
+        PATIENCE << self.backoff.min(MAX_SILENCE_BACKOFF)
+    }
+
+    /// The leader of `slot` says that it is working. Only the running slot and the one that comes next matter.
+    pub fn hear_working(&mut self, ctx: &Context, slot: Slot, next: Slot) {
+        if slot == self.running || slot == next {
+            self.working[usize::from(slot > self.running)] = (slot, ctx.now);
+        }
+    }
+
+    /// When the leader of `slot` or of a later one last said that it is working.
+    fn worked_at(&self, slot: Slot) -> u64 {
+        self.working.iter().filter(|(of, _)| *of >= slot).map(|(_, at)| *at).max().unwrap_or(0)
+    }
+
+    /// When the running slot counts as stopped, unless something more is heard.
+    fn stopped_at(&self, chain: &Chain) -> u64 {
+        let worked_at = self.worked_at(self.running + Slot::from(chain.best.header.closing));
+        let heard_at = worked_at.clamp(chain.progress_at, chain.progress_at + FORBEARANCE + self.patience());
+        (heard_at + self.silence()).max(self.woke_at + WAKING)
+    }
+
+    /// What it last told the others.
+    pub fn said(&self) -> Presence {
+        self.said
     }
 
     /// When it next needs to look at anything, or `None` while a handoff is under way. News of wishes comes on top.
@@ -79,13 +130,9 @@ impl Pacemaker {
             !self.failed && self.round_since.is_none() && self.said.wish <= running && !chain.best.header.closing;
         let end_ms = ctx.schedule.genesis().slot_start_ms(running + 1);
         let left_ms = end_ms
-            .checked_sub(roster.clock_ms(ctx) + ARMING_LEAD_MS + 1)
+            .checked_sub(roster.clock_ms(ctx) + own_lead_ms(ctx) + 1)
             .filter(|_| quiet && running == self.running)?;
-        Some(
-            (ctx.now + (left_ms + 1) * MS)
-                .min(chain.progress_at + self.patience())
-                .min(self.speak.next(PRESENCE_EVERY)),
-        )
+        Some((ctx.now + (left_ms + 1) * MS).min(self.stopped_at(chain)).min(self.speak.next(PRESENCE_EVERY)))
     }
 
     pub fn poll(&mut self, base: &mut Base, roster: &mut Roster, voter: &mut Voter, health: Health) {
@@ -96,6 +143,16 @@ impl Pacemaker {
             }
             (self.running, self.running_since) = (running, base.ctx.now);
             (self.ending_since, self.alert_since, self.round_since, self.quorum_since) = Default::default();
+        }
+        // A stop that was already seen stays one, so a gateway that only ever runs in fits still gives up.
+        if base.ctx.since(std::mem::replace(&mut self.polled_at, base.ctx.now)) > DOZE
+            && base.ctx.since(base.chain.progress_at) < FORBEARANCE
+            && !self.failed
+        {
+            self.woke_at = base.ctx.now;
+        }
+        if health.starved_for < PATIENCE {
+            self.fed_at_length = base.chain.best.header.end_index();
         }
         let (wish, give_up) = self.wishes(base, roster, voter, &health).unwrap_or_default();
         voter.wish(&mut base.ctx, wish);
@@ -110,18 +167,18 @@ impl Pacemaker {
 
     fn failure(&self, base: &Base, health: &Health) -> Option<&'static str> {
         let Base { ctx, chain, accuser, .. } = base;
-
         let age = ctx.since(self.running_since);
-        if ctx.since(chain.progress_at) >= self.patience() {
+        let crowded = chain.best.header.end_index() >= self.fed_at_length + CROWD;
+        let slow = ctx.since(self.worked_at(self.running)) < FORBEARANCE;
+        let allowance = self.patience() + if crowded || slow { FORBEARANCE } else { 0 };
+        if ctx.now >= self.stopped_at(chain) {
             Some("saving has stopped")
         } else if ctx.leader(self.running).is_some_and(|leader| accuser.is_convicted(leader)) {
             Some("its leader is convicted")
-        } else if health.starved_for.min(age) > STARVATION + self.patience() {
+        } else if health.starved_for.min(age) > STARVATION + allowance {
             Some("transactions are not being ordered")
         } else {
-            self.ending_since
-                .is_some_and(|since| ctx.since(since) > OVERTIME + self.patience())
-                .then_some("its time is over")
+            self.ending_since.is_some_and(|since| ctx.since(since) > OVERTIME + allowance).then_some("its time is over")
         }
     }
 
@@ -155,11 +212,13 @@ impl Pacemaker {
             let prompt = ctx.duty(self.running)?.witnesses.into_iter().filter(|id| can_speak(*id)).count() >= RECEIPTS
                 && epoch.members.iter().filter(|member| can_speak(member.id)).count() >= quorum;
             let grace = if prompt || chain.best.header.closing { 0 } else { ctx.schedule.genesis().grace_ms * MS };
-            if ctx.since(since) > (ATTEMPT << self.backoff) + grace {
+            let working = ctx.since(self.worked_at(slot)) < self.patience();
+            if ctx.since(since) > (ATTEMPT << self.backoff) + grace + if working { FORBEARANCE } else { 0 } {
                 self.passed = slot;
             }
         }
-        let due = ctx.schedule.genesis().slot_at(clock_ms + ARMING_LEAD_MS);
+        let due =
+            ctx.schedule.genesis().slot_at(clock_ms + if self.failed { ARMING_LEAD_MS } else { own_lead_ms(ctx) });
         let (bound, sealed) = (voter.bound(), voter.votes.sealed);
         let ending = due > self.running || chain.best.header.closing;
         if !self.failed && (!ending || bound > self.running.max(due.saturating_sub(1))) {
@@ -174,7 +233,7 @@ impl Pacemaker {
         let since = if had_time { self.fresh_since(ctx) } else { ctx.now.saturating_sub(ALIVE_FOR) };
         let honest = |slot: Slot| ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader));
         // A gateway that has only just started cannot tell the dead from those that are starting too.
-        let settled_in = ctx.since(started_at) > ALIVE_FOR;
+        let settled_in = ctx.since(started_at) > ALIVE_FOR / 2;
         let early = if settled_in { EARLY_SLOTS[usize::from(self.failed)] } else { 2 };
         let last = (due + early).max(bound).max(joined);
         let Some(wish) = (first..=last).find(|slot| honest(*slot) && roster.can_run(ctx, *slot, since)) else {
@@ -190,7 +249,7 @@ impl Pacemaker {
     }
 
     fn presence_period(&self, ctx: &Context) -> u64 {
-        self.alert_since.map_or(PRESENCE_EVERY, |since| (ctx.since(since) / 4).clamp(40 * MS, PRESENCE_EVERY))
+        self.alert_since.map_or(PRESENCE_EVERY, |since| (ctx.since(since) / 4).clamp(70 * MS, PRESENCE_EVERY / 2))
     }
 
     /// A gateway that has not been heard from since this time is taken for dead.
@@ -215,7 +274,8 @@ impl Pacemaker {
         let presence = Presence {
             serial: if self.said.serial == 0 { ctx.unix_ms.saturating_mul(1_000) + 1 } else { self.said.serial + 1 },
             unix_ms: ctx.unix_ms,
-            fit_from: if fit { voter.fit_from } else { Slot::MAX },
+            fit_from: if fit { voter.first_usable() } else { Slot::MAX },
+            covers_from: voter.votes.covers_from,
             wish,
             give_up,
             bound: voter.bound(),

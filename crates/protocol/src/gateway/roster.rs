@@ -9,9 +9,10 @@ use crate::{
     context::{Context, MS},
 };
 
-pub(super) const PRESENCE_EVERY: u64 = 500 * MS;
+/// The round of wishes before each handoff counts as one, so this makes two in a slot.
+pub(super) const PRESENCE_EVERY: u64 = 1_050 * MS;
 /// A gateway counts as down after two presence messages in a row are missed.
-pub(super) const ALIVE_FOR: u64 = 1_200 * MS;
+pub(super) const ALIVE_FOR: u64 = 2_400 * MS;
 
 struct Peer {
     presence: Presence,
@@ -19,6 +20,14 @@ struct Peer {
     /// Its wall clock less this node's monotonic one, in milliseconds.
     clock_offset: i64,
     highest_wish: Slot,
+    /// It has started again since that presence.
+    restarted: bool,
+}
+
+impl Peer {
+    fn heard_since(&self, since: u64) -> bool {
+        self.heard_at >= since && !self.restarted
+    }
 }
 
 #[derive(Default)]
@@ -42,16 +51,21 @@ impl Roster {
     pub fn hear(&mut self, ctx: &Context, from: GatewayId, presence: Presence) -> bool {
         let old = self.peers.get(&from);
         // A lower serial is an overtaken message, unless the peer has been away and starts to count anew.
-        let overtaken =
-            old.is_some_and(|old| presence.serial <= old.presence.serial && ctx.since(old.heard_at) < PRESENCE_EVERY);
+        let overtaken = old
+            .is_some_and(|old| presence.serial <= old.presence.serial && ctx.since(old.heard_at) < PRESENCE_EVERY / 2);
         if overtaken || self.audience.binary_search(&from).is_err() {
             return false;
         }
-        let news = old.is_none_or(|old| old.presence.stance() != presence.stance());
+        let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(0, |old| old.highest_wish).max(presence.wish);
         let clock_offset = (presence.unix_ms as i64).saturating_sub((ctx.now / MS) as i64);
-        self.peers.insert(from, Peer { presence, heard_at: ctx.now, clock_offset, highest_wish });
+        self.peers.insert(from, Peer { presence, heard_at: ctx.now, clock_offset, highest_wish, restarted: false });
         news
+    }
+
+    /// A gateway that asks for its horizon is down until its next presence, however recent the last was.
+    pub fn hear_restart(&mut self, gateway: GatewayId) {
+        self.peers.entry(gateway).and_modify(|peer| peer.restarted = true);
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {
@@ -59,7 +73,7 @@ impl Roster {
     }
 
     pub fn heard_since(&self, since: u64) -> impl Iterator<Item = (GatewayId, &Presence)> {
-        self.peers.iter().filter(move |(_, peer)| peer.heard_at >= since).map(|(id, peer)| (*id, &peer.presence))
+        self.peers.iter().filter(move |(_, peer)| peer.heard_since(since)).map(|(id, peer)| (*id, &peer.presence))
     }
 
     pub fn alive(&self, now: u64) -> impl Iterator<Item = (GatewayId, &Presence)> {
@@ -81,7 +95,7 @@ impl Roster {
     }
 
     pub fn is_fit(&self, gateway: GatewayId, slot: Slot, since: u64) -> bool {
-        self.peers.get(&gateway).is_some_and(|peer| peer.heard_at >= since && peer.presence.fit_from <= slot)
+        self.peers.get(&gateway).is_some_and(|peer| peer.heard_since(since) && peer.presence.fit_from <= slot)
     }
 
     /// Whether the slot's leader and five of its witnesses are fit for it, and have been heard from since `since`.

@@ -4,6 +4,8 @@ use tidewater_rules::{
     Basis, Fragment, Genesis, Header, Member, Opening, Replica, Schedule, SecretKey, Signature, VoteKind,
 };
 
+mod takeovers;
+
 use super::*;
 use crate::{Now, Origin, Presence, chain::Chain, gateway::outbox::WINDOW_BYTES};
 
@@ -21,11 +23,15 @@ struct Rig {
 
 impl Rig {
     fn rejoining() -> Rig {
+        Rig::among(8)
+    }
+
+    fn among(gateways: GatewayId) -> Rig {
         let text = String::new;
         let member =
             |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
-        let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..8).map(member).collect()));
+        let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..gateways).map(member).collect()));
         let duty = *schedule.duty(1).unwrap();
         let (me, chain) = (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0));
         let mut ctx = Context::new(key(me), schedule, 0, Now { micros: 1_000 * MS, unix_ms: 1_000 });

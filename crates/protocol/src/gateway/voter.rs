@@ -18,7 +18,8 @@ use crate::{
     node::Base,
 };
 
-const REPEAT_EVERY: u64 = 60 * MS;
+/// A takeover is usually over by then, and each repeat costs its leader a round of signature checks.
+const REPEAT_EVERY: u64 = 100 * MS;
 /// When a takeover has taken this long, witnesses show their reports to every gateway, to be passed on.
 const SPREAD_AFTER: u64 = 200 * MS;
 
@@ -76,7 +77,13 @@ impl Voter {
 
     /// Whether it may still give receipts and checkpoint votes in `slot`, or lead it.
     pub fn may_sign_in(&self, slot: Slot) -> bool {
-        slot >= self.fit_from && slot >= self.votes.sealed
+        slot >= self.first_usable() && slot >= self.votes.sealed
+    }
+
+    /// The first slot that it can take part in. A takeover passes a signed-off slot without hearing its witnesses, so
+    /// nothing may be saved in one that has yet to run.
+    pub fn first_usable(&self) -> Slot {
+        self.fit_from.max(self.votes.signed_off_below)
     }
 
     pub fn wish(&mut self, ctx: &mut Context, slot: Slot) {
@@ -144,7 +151,7 @@ impl Voter {
             self.late_below = slot;
         }
         if let Some(vote) = self.arm_vote.filter(|vote| vote.slot > running)
-            && self.repeat_arm.due(ctx.now, 2 * REPEAT_EVERY)
+            && self.repeat_arm.due(ctx.now, REPEAT_EVERY)
         {
             ctx.after_sync(Deferred::Send(ctx.leader(vote.slot).into_iter().collect(), Message::Arm(vote)));
         }
@@ -159,7 +166,7 @@ impl Voter {
         for ((_, holder), tip) in self.reported.iter().filter(|_| spreading) {
             base.repair.want(ctx, tip.hash, [*holder], 0);
         }
-        if self.repeat_seal.due(ctx.now, if spreading { 3 * REPEAT_EVERY } else { REPEAT_EVERY }) {
+        if self.repeat_seal.due(ctx.now, if spreading { 2 * REPEAT_EVERY } else { REPEAT_EVERY }) {
             let seal = self.make_seal(base, seen, receipts);
             let ctx = &mut base.ctx;
             let mut to: Vec<GatewayId> = ctx.leader(seal.slot).into_iter().collect();

@@ -74,6 +74,22 @@ fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
 }
 
 #[test]
+fn one_sign_off_of_the_slot_that_each_gateway_names_is_enough() {
+    let outcomes = each_seed(24, |seed| {
+        let (at_ms, back) = (3_500 + seed * 37 % 560, Some(seed * 53 % 300));
+        let plan = Plan { heal_ms: 12_000, ..Plan::calm(seed, if seed % 4 == 3 { 20 } else { 8 }) };
+        let plan = match seed % 4 {
+            0 => plan.with(at_ms, LeaderAndWitnesses(2), Wipe, back),
+            1 => plan.with(at_ms, Leader, PowerLoss, back).with(at_ms + 20, Witnesses(4), Wipe, back),
+            2 => plan.with(at_ms, Gateways(3), Wipe, back).with(at_ms, Gateways(3), PowerLoss, Some(200)),
+            _ => plan.with(at_ms, LeaderAndWitnesses(5), Wipe, None),
+        };
+        plan.with(11_000, All, SignOffAsTold, None)
+    });
+    assert!(outcomes.iter().filter(|outcome| outcome.longest_gap_ms > 6_000).count() >= 18);
+}
+
+#[test]
 fn a_power_cut_of_every_node_at_a_handoff_recovers_by_itself() {
     each_seed(8, |seed| short(seed, 9).with(3_740 + 40 * seed, All, PowerLoss, Some(1_000)));
 }
@@ -81,6 +97,12 @@ fn a_power_cut_of_every_node_at_a_handoff_recovers_by_itself() {
 #[test]
 fn a_stalled_disk_delays_receipts_and_nothing_else() {
     each_seed(3, |seed| short(seed, 10).with(3_000, Witnesses(4), FullDisk, Some(3_000)));
+}
+
+#[test]
+fn a_leader_that_is_only_slow_keeps_its_slot() {
+    let outcomes = each_seed(3, |seed| short(seed, 12).with(2_300, Witnesses(7), SlowDisk, Some(1_000)));
+    assert!(count(&outcomes, "takeover") == 0 && longest_gap(&outcomes) > 150);
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Takeovers that wait for operators, and very large ones.
+
+use tidewater_rules::{ArmVote, Epoch, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
+
+use super::*;
+
+/// It does not lead the stuck takeover. It names the highest slot that is stuck, so one sign-off is enough.
+#[test]
+fn a_gateway_that_hears_a_quorum_names_the_slot_to_sign_off() {
+    for (covers_from, named) in [([0, 0, 4], None), ([3, 4, 4], Some("slot 2")), ([4, 4, 4], Some("slot 3"))] {
+        let mut rig = Rig::voting();
+        rig.base.ctx.now += 1;
+        for peer in 0..8 {
+            let covers_from = covers_from.get(peer as usize).copied().unwrap_or(0);
+            rig.hear(peer, Message::Presence(Presence { serial: 1, wish: 5, covers_from, ..Presence::default() }));
+        }
+        let mut status = Status::default();
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!(status.waiting_for, named.map(|slot| format!("no quorum of seals speaks for {slot}")));
+    }
+}
+
+/// A takeover would pass such a slot without hearing its witnesses, and so could drop what it had saved.
+#[test]
+fn a_slot_that_was_signed_off_ahead_of_time_never_runs() {
+    let mut rig = Rig::voting();
+    rig.gateway.handle(&mut rig.base, Input::SignOff(9));
+    let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
+    [9, 10].into_iter().for_each(|slot| voter.arm(&mut rig.base.ctx, slot));
+    assert_eq!((voter.may_sign_in(9), &voter.votes.armed[..]), (false, &[10][..]));
+}
+
+#[test]
+fn a_late_takeover_among_256_gateways_fits_in_an_opening() {
+    let rig = Rig::among(256);
+    let (schedule, mut tip) = (&rig.base.ctx.schedule, rig.base.chain.held.header.header);
+    let floor = rig.base.chain.held.clone();
+    let mut headers = Vec::new();
+    for _ in 0..MAX_REPORT_HEADERS {
+        headers.push(*rig.saved(&tip, &[]).0.header());
+        tip = headers[headers.len() - 1].header;
+    }
+    let report = Report { tip: headers.pop().unwrap(), ancestors: headers.iter().map(|h| h.header).collect() };
+    let witnesses = schedule.duty(1).unwrap().witnesses;
+    let seal = |signer| {
+        let reports = Vec::from_iter(witnesses.contains(&signer).then(|| report.clone()));
+        let (floor, armed, passed_on) = (floor.clone(), vec![1], vec![report.clone()]);
+        let (covers_from, restarted_below, late_below, signed_off_below) = (0, 0, 2, 0);
+        let seal = Seal {
+            slot: 2,
+            signer,
+            covers_from,
+            restarted_below,
+            late_below,
+            signed_off_below,
+            floor,
+            armed,
+            reports,
+            passed_on,
+        };
+        Arc::new(SignedSeal { seal, signature: Signature([0; 64]) })
+    };
+    let seals: Vec<_> = (0..256).filter(|id| !witnesses[3..].contains(id)).map(seal).collect();
+    let votes: Vec<_> =
+        (0..256).map(|signer| ArmVote { slot: 2, previous: 1, signer, signature: Signature([0; 64]) }).collect();
+    let whole = Opening { votes: votes.clone(), basis: Basis::Takeover { floor: floor.clone(), seals: seals.clone() } };
+    assert!(whole.size() > MAX_OPENING_BYTES);
+    assert_eq!(candidate::fitted(schedule, 2, votes, floor, seals, tip.id()).parent(2, schedule), Ok(tip.id()));
+}
+
+#[test]
+fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
+    let mut schedule = Rig::among(9).base.ctx.schedule;
+    let first = schedule.epoch(0).unwrap().clone();
+    let (first_slot, members) = (first.end_slot, first.members[1..].to_vec());
+    schedule.insert(Epoch { number: 1, first_slot, end_slot: first_slot + 1, members, ..first });
+    for (slot, known) in [(first_slot - 1, Some(0)), (first_slot, None)] {
+        schedule.forget_before(slot);
+        assert_eq!((schedule.member(0).map(|member| member.id), schedule.id_of(&key(0).public())), (known, known));
+        assert_eq!(schedule.id_of(&key(1).public()), Some(1));
+    }
+}
