@@ -94,7 +94,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
             said.serial = said.serial.saturating_add(1);
             let slots = [&mut said.fit_from, &mut said.wish, &mut said.give_up, &mut said.bound, &mut said.unix_ms];
             twist_all(stage, slots);
-            twist(stage, &mut said.covers_from);
+            twist_all(stage, [&mut said.covers_from, &mut said.arms_from]);
             twist_position(stage, &mut said.held);
         }
         Message::Placed { header, first, taken, receipts, .. } => {

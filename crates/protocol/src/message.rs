@@ -24,6 +24,8 @@ pub struct Presence {
     pub unix_ms: u64,
     /// The first slot that it is fit to lead or witness.
     pub fit_from: Slot,
+    /// The first slot that it can vote to arm.
+    pub arms_from: Slot,
     /// It has lost its record of the slots below this one.
     pub covers_from: Slot,
     /// The slot that it wants to run next, or an old one if it is content.

@@ -26,7 +26,7 @@ pub(super) fn find(Base { ctx, chain, .. }: &Base, roster: &Roster, voter: &Vote
         let speakers =
             || roster.alive(ctx.now).filter(|(id, said)| said.covers_from <= slot && epoch.member(*id).is_some());
         let witnesses = || speakers().filter(|(id, _)| duty.witnesses.contains(id));
-        let steady = witnesses().filter(|(_, said)| said.fit_from <= slot).count();
+        let steady = witnesses().filter(|(_, said)| said.arms_from <= slot).count();
         if speakers().count() < epoch.quorum() {
             Some(Unresolved::Quorum(slot))
         } else {

@@ -42,8 +42,9 @@ const CALM_SLACK: u64 = 130 * MS;
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
 const MAX_BACKOFF: u32 = 5;
-/// Load and distance hardly delay a sign of life, so a leader that dies in bad times is still replaced soon.
-const MAX_SILENCE_BACKOFF: u32 = 2;
+/// The patience with silence doubles only after a leader was wrongly taken for dead, and at most this many times. Load
+/// and distance hardly delay a sign of life, so a leader that dies in bad times is still replaced soon.
+const MAX_FALSE_ALARMS: u32 = 2;
 /// A slot may start this many slots early, after a clean handoff and after a failure. Its leader then keeps the log for
 /// that much longer, and a transaction must expire later than that to be ordered.
 pub(super) const EARLY_SLOTS: [Slot; 2] = [6, 16];
@@ -55,6 +56,7 @@ pub(super) struct Pacemaker {
     /// When it began to vote.
     started_at: Option<u64>,
     backoff: u32,
+    false_alarms: u32,
     /// When the leaders of the running slot and of the next last said that they are working.
     working: [(Slot, u64); 2],
     polled_at: u64,
@@ -96,7 +98,7 @@ impl Pacemaker {
     }
 
     fn silence(&self) -> u64 {
-        PATIENCE << self.backoff.min(MAX_SILENCE_BACKOFF)
+        PATIENCE << self.false_alarms
     }
 
     /// The leader of `slot` says that it is working. Only the running slot and the one that comes next matter.
@@ -138,8 +140,13 @@ impl Pacemaker {
     pub fn poll(&mut self, base: &mut Base, roster: &mut Roster, voter: &mut Voter, health: Health) {
         let running = base.chain.running();
         if running != self.running {
-            if self.attempt.take().is_none() {
-                self.backoff /= 2;
+            if let Some((_, sealed_at)) = self.attempt.take() {
+                let leader = base.ctx.leader(self.running).filter(|_| self.running > 0);
+                let alive =
+                    roster.heard_since(sealed_at.saturating_sub(ROUND_SPREAD)).any(|(id, _)| Some(id) == leader);
+                self.false_alarms = (self.false_alarms + u32::from(alive)).min(MAX_FALSE_ALARMS);
+            } else {
+                (self.backoff, self.false_alarms) = (self.backoff / 2, self.false_alarms.saturating_sub(1));
             }
             (self.running, self.running_since) = (running, base.ctx.now);
             (self.ending_since, self.alert_since, self.round_since, self.quorum_since) = Default::default();
@@ -226,7 +233,9 @@ impl Pacemaker {
         }
         // Nothing below a slot that a blocking set is bound to can gather a quorum any more.
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking - 1).copied().unwrap_or(0);
-        let first = [self.running + 1, due, self.passed + 1, bound, joined].into_iter().max()?;
+        // Nor can a slot that too many have sat out since a restart.
+        let armable = roster.ranked(ctx, epoch, |presence| presence.arms_from).into_iter().nth_back(quorum - 1)?;
+        let first = [self.running + 1, due, self.passed + 1, bound, joined, armable].into_iter().max()?;
         // Every live gateway speaks up in a round of wishes, so once they have had the time, silence means death.
         let had_time =
             self.quorum_since.is_some_and(|since| ctx.since(since) > 20 * MS + self.patience() / 8 + self.slack());
@@ -275,6 +284,7 @@ impl Pacemaker {
             serial: if self.said.serial == 0 { ctx.unix_ms.saturating_mul(1_000) + 1 } else { self.said.serial + 1 },
             unix_ms: ctx.unix_ms,
             fit_from: if fit { voter.first_usable() } else { Slot::MAX },
+            arms_from: voter.first_usable(),
             covers_from: voter.votes.covers_from,
             wish,
             give_up,
