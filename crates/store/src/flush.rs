@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,6 +17,9 @@ use crate::{
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_BYTES: usize = 16 << 20;
+/// Nodes that share a disk all get the same records at the same moment, and their writes would hold up a witness's sync.
+/// So what nobody waits for is written after a random pause, and a burst in parts.
+const PAUSE_MICROS: Range<u64> = 4_000..36_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_WRITE_BYTES: usize = 1 << 20;
 /// A sync that grows the file has to write metadata too. So when syncs come this close together and are this small,
@@ -90,25 +94,32 @@ impl Flusher {
     }
 
     pub fn run(mut self) {
-        let (journal, mut wanted, mut stalled) = (self.journal.clone(), None, false);
+        let (journal, mut wanted, mut stalled, mut streaming) = (self.journal.clone(), None, false, false);
         loop {
             let mut state = journal.state.lock();
             let deadline = if stalled { Instant::now() + RETRY_INTERVAL } else { self.last_sync + SYNC_INTERVAL };
-            let mut due = false;
-            while !(due || state.closing || state.fatal.is_some()) {
-                if !stalled && (state.wanted.is_some() || state.unwritten_bytes >= WRITE_OUT_BYTES) {
+            let (mut due, mut write_at) = (false, None);
+            while !(due || state.closing || state.fatal.is_some() || (!stalled && state.wanted.is_some())) {
+                if write_at.is_some_and(|at| Instant::now() >= at) {
                     break;
                 }
-                due = journal.wake_writer.wait_until(&mut state, deadline).timed_out();
+                if !stalled && write_at.is_none() && (streaming || state.unwritten_bytes >= WRITE_OUT_BYTES) {
+                    write_at = Some(Instant::now() + Duration::from_micros(rand::random_range(PAUSE_MICROS)));
+                }
+                state.writer_pausing = write_at.is_some();
+                journal.wake_writer.wait_until(&mut state, write_at.unwrap_or(deadline).min(deadline));
+                due = Instant::now() >= deadline;
             }
             if let Some(reason) = state.fatal.clone() {
                 drop(state);
                 return journal.notify(Notice::Fatal(reason));
             }
             wanted = state.wanted.take().or(wanted);
-            state.unwritten_bytes = 0;
-            let (end, closing) = (state.end, state.closing);
+            let closing = state.closing;
             let sync = wanted.is_some() || due || closing || state.unsynced_bytes >= SYNC_BYTES;
+            let (end, bytes) = if sync { (state.end, state.unwritten_bytes) } else { state.next_part(self.next()) };
+            state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
+            streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
             drop(state);
             match self.flush(end, sync) {
                 Ok(()) => {
@@ -132,10 +143,15 @@ impl Flusher {
         }
     }
 
+    /// The first frame that is not written.
+    fn next(&self) -> Address {
+        self.tail.as_ref().map_or(self.first, |tail| Address { segment: tail.name.number, offset: tail.offset })
+    }
+
     /// Writes the frames before `end`.
     pub fn flush(&mut self, end: Address, sync: bool) -> io::Result<()> {
         loop {
-            let next = self.tail.as_ref().map_or(self.first, |t| Address { segment: t.name.number, offset: t.offset });
+            let next = self.next();
             if next >= end {
                 break;
             }

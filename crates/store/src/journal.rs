@@ -20,7 +20,7 @@ use crate::{
 const MAX_SEGMENT_FRAMES: u32 = 32_768;
 const MAX_SEGMENT_BYTES: u32 = 1 << 30;
 /// This much is written out without waiting for a sync, so that no sync has much left to write.
-pub const WRITE_OUT_BYTES: usize = 256 << 10;
+pub const WRITE_OUT_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
 pub struct Recent {
@@ -44,6 +44,8 @@ pub struct State {
     pub synced: Address,
     /// The number of the latest sync that the writer's thread has not taken up yet.
     pub wanted: Option<u64>,
+    /// The writer's thread will write soon without being woken.
+    pub writer_pausing: bool,
     pub upkeep_due: bool,
     pub closing: bool,
     pub fatal: Option<String>,
@@ -62,6 +64,7 @@ impl State {
             frames: 0,
             synced: end,
             wanted: None,
+            writer_pausing: false,
             upkeep_due: false,
             closing: false,
             fatal: None,
@@ -70,6 +73,16 @@ impl State {
 
     pub fn recent_from(&self, address: Address) -> impl Iterator<Item = &Recent> {
         self.recent.range(self.recent.partition_point(|recent| recent.address < address)..)
+    }
+
+    /// The end and the size of what to write unasked from `from` on: half of a large backlog, or all of a small one.
+    pub fn next_part(&self, from: Address) -> (Address, usize) {
+        let bytes = (self.unwritten_bytes / 2).max(WRITE_OUT_BYTES * 3 / 2) as u32;
+        let end = self.recent_from(Address { offset: from.offset.saturating_add(bytes), ..from }).next();
+        match end.map(|recent| recent.address).filter(|end| end.segment == from.segment) {
+            Some(end) => (end, (end.offset - from.offset) as usize),
+            None => (self.end, self.unwritten_bytes),
+        }
     }
 
     pub fn mark_synced(&mut self, synced: Address) {
@@ -161,7 +174,7 @@ impl Journal {
             let Some(evicted) = state.recent.pop_front_if(|recent| recent.address < state.synced) else { break };
             state.recent_bytes -= evicted.weight;
         }
-        if state.unwritten_bytes >= WRITE_OUT_BYTES || state.fatal.is_some() {
+        if (state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing) || state.fatal.is_some() {
             self.wake_writer.notify_one();
         }
     }

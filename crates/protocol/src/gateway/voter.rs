@@ -22,6 +22,10 @@ use crate::{
 const REPEAT_EVERY: u64 = 100 * MS;
 /// When a takeover has taken this long, witnesses show their reports to every gateway, to be passed on.
 const SPREAD_AFTER: u64 = 200 * MS;
+/// Checkpoint votes are spread over this time, so that all gateways do not sync and write to the leader at once.
+const CHECKPOINT_SPREAD: u64 = 200 * MS;
+/// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
+const EARLY_SEQUENCES: u32 = 8;
 
 pub(super) struct Voter {
     me: GatewayId,
@@ -36,6 +40,7 @@ pub(super) struct Voter {
     reported: BTreeMap<(Slot, GatewayId), FragmentId>,
     /// Fragments on which a leader has asked for a checkpoint.
     asked: VecDeque<FragmentId>,
+    checkpoint_at: Option<u64>,
     repeat_arm: Every,
     repeat_seal: Every,
 }
@@ -58,6 +63,7 @@ impl Voter {
             late_below: 0,
             reported,
             asked,
+            checkpoint_at: None,
             repeat_arm,
             repeat_seal,
         };
@@ -183,6 +189,11 @@ impl Voter {
             return;
         };
         let fragment = self.asked[place];
+        let due = *self.checkpoint_at.get_or_insert_with(|| ctx.now + ctx.random() % CHECKPOINT_SPREAD);
+        if ctx.now < due && fragment.position.sequence >= EARLY_SEQUENCES {
+            return;
+        }
+        self.checkpoint_at = None;
         self.asked.truncate(place);
         let slot = fragment.position.slot;
         if self.may_sign_in(slot) && ctx.schedule.epoch(slot).is_ok_and(|epoch| epoch.member(self.me).is_some()) {
