@@ -1,5 +1,7 @@
 //! SHA-256 digests and the canonical encoding that they are taken over.
 
+use std::io;
+
 use borsh::BorshSerialize;
 use commonware_cryptography::Hasher;
 use commonware_parallel::Sequential;
@@ -84,8 +86,22 @@ impl Hash {
 
     /// The hash of `tidewater/1/TAG`, a zero byte, and the value's encoding.
     pub fn tagged(tag: &str, value: &impl BorshSerialize) -> Hash {
-        let hasher = Sha256::new().chain_update("tidewater/1/").chain_update(tag).chain_update([0]);
-        Hash(hasher.chain_update(encode(value)).finalize().into())
+        let mut hashing = Hashing(Sha256::new().chain_update("tidewater/1/").chain_update(tag).chain_update([0]));
+        value.serialize(&mut hashing).expect("hashing cannot fail");
+        Hash(hashing.0.finalize().into())
+    }
+}
+
+struct Hashing(Sha256);
+
+impl io::Write for Hashing {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -13,32 +13,39 @@ use crate::{
     hash::{MANY_MESSAGES, ManySha256},
 };
 
-fn parents(nodes: &[Hash]) -> Vec<Hash> {
-    let (pairs, odd) = nodes.as_chunks::<2>();
-    let mut parents = Vec::with_capacity(nodes.len().div_ceil(2));
-    if pairs.len() < MANY_MESSAGES {
-        parents.extend(pairs.iter().map(|[left, right]| Hash(ManySha256::hash(&[&left.0, &right.0]).0)));
+/// Overwrites the first of `nodes` with the level above them, and says how many those are.
+fn climb(nodes: &mut [Hash]) -> usize {
+    let pairs = nodes.len() / 2;
+    if pairs < MANY_MESSAGES {
+        (0..pairs).for_each(|n| nodes[n] = Hash(ManySha256::hash(&[&nodes[2 * n].0, &nodes[2 * n + 1].0]).0));
     } else {
-        let join =
-            |[left, right]: &[Hash; 2]| [left.0, right.0].as_flattened().try_into().expect("two hashes have 64 bytes");
-        let joined: Vec<[u8; 64]> = pairs.iter().map(join).collect();
-        parents.extend(ManySha256::hash_many(&joined, &Sequential).iter().map(|digest| Hash(digest.0)));
+        let joined: Vec<[u8; 32]> = nodes.iter().map(|node| node.0).collect();
+        let digests = ManySha256::hash_many(joined.as_flattened().as_chunks::<64>().0, &Sequential);
+        nodes.iter_mut().zip(digests).for_each(|(node, digest)| node.0 = digest.0);
     }
-    parents.extend(odd);
-    parents
+    if nodes.len() % 2 == 1 {
+        nodes[pairs] = nodes[2 * pairs];
+    }
+    nodes.len().div_ceil(2)
 }
 
 /// The part of a tree that is needed to prove a run of its leaves, or the whole tree.
 #[derive(Clone, Debug)]
 pub struct Tree {
     count: usize,
-    /// From the leaves up: the offset of the first node held, and the nodes.
-    levels: Vec<(usize, Vec<Hash>)>,
+    /// The nodes held, level after level from the leaves up.
+    nodes: Vec<Hash>,
+    /// For each level below the root: the offset in it of the first node held, and where those held are in `nodes`.
+    levels: Vec<(usize, Range<usize>)>,
 }
 
 impl Tree {
     pub fn new(leaves: &[Hash]) -> Tree {
-        Tree::from_run(leaves.len(), 0, leaves, &[]).unwrap_or(Tree { count: 0, levels: vec![(0, vec![Hash::ZERO])] })
+        Tree::from_run(leaves.len(), 0, leaves, &[]).unwrap_or_else(|| Tree {
+            count: 0,
+            nodes: vec![Hash::ZERO],
+            levels: Vec::new(),
+        })
     }
 
     /// Rebuilds the tree above `leaves`, which start at leaf `first` of `count`, from the output of [`Tree::path`].
@@ -46,25 +53,30 @@ impl Tree {
         if leaves.is_empty() || first.checked_add(leaves.len())? > count {
             return None;
         }
-        let (mut path, mut nodes, mut width, mut levels) = (path.iter(), leaves.to_vec(), count, Vec::new());
+        let depth = (usize::BITS - (count - 1).leading_zeros()) as usize;
+        let (mut nodes, mut levels) = (Vec::with_capacity(2 * leaves.len() + 3 * depth + 4), Vec::with_capacity(depth));
+        let (mut path, mut width, mut start) = (path.iter(), count, 0);
+        nodes.extend_from_slice(leaves);
         while width > 1 {
             if first % 2 == 1 {
-                nodes.insert(0, *path.next()?);
+                nodes.insert(start, *path.next()?);
                 first -= 1;
             }
-            if nodes.len() % 2 == 1 && first + nodes.len() < width {
+            if (nodes.len() - start) % 2 == 1 && first + (nodes.len() - start) < width {
                 nodes.push(*path.next()?);
             }
-            let above = parents(&nodes);
-            levels.push((first, std::mem::replace(&mut nodes, above)));
-            (first, width) = (first / 2, width.div_ceil(2));
+            let end = nodes.len();
+            levels.push((first, start..end));
+            nodes.extend_from_within(start..);
+            let parents = climb(&mut nodes[end..]);
+            nodes.truncate(end + parents);
+            (first, width, start) = (first / 2, width.div_ceil(2), end);
         }
-        levels.push((0, nodes));
-        path.next().is_none().then_some(Tree { count, levels })
+        path.next().is_none().then_some(Tree { count, nodes, levels })
     }
 
     pub fn root(&self) -> Hash {
-        self.levels[self.levels.len() - 1].1[0]
+        self.nodes[self.nodes.len() - 1]
     }
 
     /// The siblings that lead from a run of leaves to the root: bottom up, and left before right on each level.
@@ -72,8 +84,10 @@ impl Tree {
     /// # Panics
     /// If the run is not within the leaves that the tree was built from.
     pub fn path(&self, run: Range<usize>) -> Vec<Hash> {
-        let (mut start, mut end, mut width, mut path) = (run.start, run.end, self.count, Vec::new());
-        for (first, nodes) in &self.levels {
+        let (mut start, mut end, mut width, mut path) =
+            (run.start, run.end, self.count, Vec::with_capacity(2 * self.levels.len()));
+        for (first, held) in &self.levels {
+            let nodes = &self.nodes[held.clone()];
             if start % 2 == 1 {
                 path.push(nodes[start - 1 - first]);
             }
@@ -87,9 +101,10 @@ impl Tree {
 }
 
 pub fn root(leaves: &[Hash]) -> Hash {
-    let mut nodes = parents(leaves);
+    let mut nodes = leaves.to_vec();
     while nodes.len() > 1 {
-        nodes = parents(&nodes);
+        let parents = climb(&mut nodes);
+        nodes.truncate(parents);
     }
     nodes.pop().unwrap_or(Hash::ZERO)
 }

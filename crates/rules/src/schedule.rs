@@ -70,7 +70,9 @@ impl Epoch {
     }
 
     pub fn member(&self, id: GatewayId) -> Option<&Member> {
-        self.members.binary_search_by_key(&id, |member| member.id).ok().map(|at| &self.members[at])
+        // Until a gateway leaves, its id is its place, which spares a search through memory that is seldom in the cache.
+        let in_place = self.members.get(id as usize).filter(|member| member.id == id);
+        in_place.or_else(|| self.members.binary_search_by_key(&id, |member| member.id).ok().map(|at| &self.members[at]))
     }
 
     /// The members in the order of a draw from the seed.
