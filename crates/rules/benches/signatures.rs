@@ -44,10 +44,12 @@ fn row(name: &str, chains: &[ChainId], mut make: impl FnMut() -> Batch, run: imp
     let alone = std::env::args().any(|flag| flag == "--alone");
     let (chains, repeats) = if alone { (&chains[..1], 10) } else { (chains, 1) };
     let batches: Vec<Batch> = (0..VARIANTS).map(|_| make()).collect();
+    let mut sweep = vec![0_u8; if name.ends_with("cold") { 96 << 20 } else { 0 }];
     let mut best = vec![[Duration::MAX; VARIANTS]; chains.len()];
-    for _ in 0..repeats * (200 / batches[0].0.len()).clamp(3, 21) {
+    for _ in 0..if sweep.is_empty() { repeats * (200 / batches[0].0.len()).clamp(3, 21) } else { 3 } {
         for (chain, best) in chains.iter().zip(&mut best) {
             for (batch, best) in batches.iter().zip(best) {
+                sweep.iter_mut().step_by(64).for_each(|byte| *byte += black_box(0));
                 let start = Instant::now();
                 run(chain, batch);
                 *best = start.elapsed().min(*best);
@@ -76,6 +78,13 @@ fn main() {
     }
     for size in [1, 2, 6, 16, 34, 64] {
         row(&format!("gateways, {size}"), &chains, || batch(&chain, Purpose::Receipt, 0..size), passes);
+    }
+    // The caches are emptied before each check, as they are when many nodes share a machine.
+    for size in [1, 6, 16] {
+        row(&format!("gateways, {size}, cold"), &chains, || batch(&chain, Purpose::Receipt, 0..size), passes);
+    }
+    for size in [6, 16] {
+        row(&format!("users, {size}, cold"), &chains, || distinct(size), passes);
     }
     for (bad, size) in [(1, 16), (1, 64), (1, 512), (64, 64)] {
         let spoilt = || {

@@ -8,6 +8,7 @@ use std::{fmt, ops::Range};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_cryptography_curve25519::signing;
+use smallvec::SmallVec;
 
 use crate::{Hash, Invalid, Schedule, hash::hex_bytes};
 
@@ -61,14 +62,13 @@ impl Purpose {
         }
     }
 
-    pub(crate) fn namespace(self, chain: &Hash) -> Vec<u8> {
-        [b"tidewater/1/", self.name().as_bytes(), &chain.0].concat()
-    }
-
-    /// The signed bytes that come before the message.
-    pub(crate) fn prefix(self, chain: &Hash) -> Vec<u8> {
-        let namespace = self.namespace(chain);
-        [&[namespace.len() as u8], &namespace[..]].concat()
+    /// The signed bytes that come before the message: the namespace's length, and the namespace.
+    pub(crate) fn prefix(self, chain: &Hash) -> SmallVec<[u8; 64]> {
+        let mut prefix = SmallVec::from_slice(b"\0tidewater/1/");
+        prefix.extend_from_slice(self.name().as_bytes());
+        prefix.extend_from_slice(&chain.0);
+        prefix[0] = prefix.len() as u8 - 1;
+        prefix
     }
 }
 

@@ -19,6 +19,7 @@ pub(crate) fn fastest() -> &'static dyn Scheme {
 mod ifma {
     use std::sync::LazyLock;
 
+    use smallvec::SmallVec;
     use tidewater_sigcheck::{Signed, Verifier};
 
     use super::*;
@@ -36,8 +37,8 @@ mod ifma {
 
     fn with_signed<T>(chain: &Hash, checks: &[SignatureCheck], check: impl FnOnce(&[Signed]) -> T) -> T {
         let runs = || checks.chunk_by(|a, b| a.purpose == b.purpose);
-        let prefixes: Vec<_> = runs().map(|run| run[0].purpose.prefix(chain)).collect();
-        let mut batch = Vec::with_capacity(checks.len());
+        let prefixes: SmallVec<[_; 4]> = runs().map(|run| run[0].purpose.prefix(chain)).collect();
+        let mut batch = SmallVec::<[_; 8]>::with_capacity(checks.len());
         for (run, prefix) in runs().zip(&prefixes) {
             batch.extend(run.iter().map(|SignatureCheck { key, message, signature, .. }| Signed {
                 key: &key.0,
@@ -84,34 +85,29 @@ pub struct Zebra;
 
 impl Scheme for Commonware {
     fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
-        let signature = key.inner.sign(&purpose.namespace(chain), message);
+        let signature = key.inner.sign(&purpose.prefix(chain)[1..], message);
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
         const MIN_BATCH: usize = 5;
-        let mut namespaces: Vec<(Purpose, Vec<u8>)> = Vec::new();
+        // The library puts the length before the namespace by itself.
         let mut parsed = Vec::with_capacity(checks.len());
         for check in checks {
-            let known = namespaces.iter().position(|(purpose, _)| *purpose == check.purpose);
-            let namespace = known.unwrap_or_else(|| {
-                namespaces.push((check.purpose, check.purpose.namespace(chain)));
-                namespaces.len() - 1
-            });
             let key = signing::VerifyingKey::decode(Copying(&check.key.0[..]));
             let signature = signing::Signature::decode(Copying(&check.signature.0[..]));
             let (Ok(key), Ok(signature)) = (key, signature) else { return false };
-            parsed.push((namespace, key, signature));
+            parsed.push((check.purpose.prefix(chain), key, signature));
         }
         if parsed.len() < MIN_BATCH {
             let mut each = parsed.iter().zip(checks);
-            return each.all(|((n, key, signature), check)| key.verify(&namespaces[*n].1, &check.message, signature));
+            return each.all(|((prefix, key, signature), check)| key.verify(&prefix[1..], &check.message, signature));
         }
         signing::VerifyingKey::verify_batch(
             &mut rand::rng(),
             &parsed,
-            |i, (namespace, public_key, signature)| BatchEntry {
-                namespace: &namespaces[*namespace].1,
+            |i, (prefix, public_key, signature)| BatchEntry {
+                namespace: &prefix[1..],
                 message: &checks[i].message,
                 public_key,
                 signature,

@@ -3,27 +3,35 @@
 use commonware_cryptography::{Hasher, Sha512};
 use commonware_parallel::Sequential;
 
-use crate::{Signed, scalar::Factor};
+use smallvec::{SmallVec, smallvec};
+
+use crate::{Few, Signed, scalar::Factor};
 
 /// Longer messages are hashed where they lie, so that what is copied stays small.
 const MAX_COPIED_BYTES: usize = 2048;
 
-pub fn challenges(batch: &[Signed]) -> Vec<Factor> {
-    let mut challenges = vec![Factor::ZERO; batch.len()];
+pub fn challenges(batch: &[Signed]) -> Few<Factor> {
+    let alone = |n: usize| Factor::reduce(&Sha512::hash(&batch[n].hashed()).0);
+    let mut challenges = smallvec![Factor::ZERO; batch.len()];
     // The library hashes eight at once, for as long as the longest takes.
-    let mut by_length: Vec<usize> = (0..batch.len()).collect();
+    let mut by_length: Few<usize> = (0..batch.len()).collect();
     by_length.sort_unstable_by_key(|&n| batch[n].message.len());
-    let mut copies: [Vec<u8>; 8] = Default::default();
+    let mut copies = SmallVec::<[u8; 2048]>::new();
     for group in by_length.chunks(8) {
-        let (copied, long) = group.split_at(group.partition_point(|&n| batch[n].message.len() <= MAX_COPIED_BYTES));
-        for (copy, &n) in copies.iter_mut().zip(copied) {
-            let parts = batch[n].hashed();
-            copy.clear();
-            copy.reserve(parts.iter().map(|part| part.len()).sum());
-            parts.iter().for_each(|part| copy.extend_from_slice(part));
+        let (short, long) = group.split_at(group.partition_point(|&n| batch[n].message.len() <= MAX_COPIED_BYTES));
+        long.iter().for_each(|&n| challenges[n] = alone(n));
+        if let [n] = *short {
+            challenges[n] = alone(n);
+            continue;
         }
-        let digests = Sha512::hash_many(&copies[..copied.len()], &Sequential).into_iter();
-        for (&n, digest) in group.iter().zip(digests.chain(long.iter().map(|&n| Sha512::hash(&batch[n].hashed())))) {
+        copies.clear();
+        let mut ends: SmallVec<[usize; 9]> = smallvec![0];
+        for &n in short {
+            batch[n].hashed().iter().for_each(|part| copies.extend_from_slice(part));
+            ends.push(copies.len());
+        }
+        let messages: Few<&[u8]> = ends.windows(2).map(|ends| &copies[ends[0]..ends[1]]).collect();
+        for (&n, digest) in short.iter().zip(Sha512::hash_many(&messages, &Sequential)) {
             challenges[n] = Factor::reduce(&digest.0);
         }
     }

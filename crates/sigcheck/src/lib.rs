@@ -23,6 +23,8 @@ use std::sync::OnceLock;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 
+use smallvec::SmallVec;
+
 use crate::{
     point::AffineRow,
     regulars::Regulars,
@@ -31,7 +33,10 @@ use crate::{
 };
 
 /// Above this many signatures, one equation costs no more than tables that have left the cache.
-const MAX_BY_TABLES: usize = 24;
+const MAX_BY_TABLES: usize = 16;
+
+/// A list that stays on the stack for a small batch. In a node that has just woken, each allocation misses the cache.
+type Few<T> = SmallVec<[T; 8]>;
 
 /// A signature of `prefix` followed by `message`.
 #[derive(Clone, Copy)]
@@ -87,8 +92,8 @@ impl Verifier {
         }
         // SAFETY, for each block below: `detect` has found the instructions.
         let build = |key| unsafe { point::decompress(&[key])[0].map(|point| KeyTable::new(&point)) };
-        let regulars: Vec<_> = batch.iter().map(|signed| (self.regulars.get(signed.key), signed.key)).collect();
-        let tables: Vec<_> = regulars.iter().filter_map(|(regular, key)| regular.table(|| build(key))).collect();
+        let regulars: Few<_> = batch.iter().map(|signed| (self.regulars.get(signed.key), signed.key)).collect();
+        let tables: Few<_> = regulars.iter().filter_map(|(regular, key)| regular.table(|| build(key))).collect();
         if tables.len() < batch.len() {
             return self.verify(batch);
         }

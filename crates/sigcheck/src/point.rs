@@ -4,6 +4,7 @@
 //! order, so there are no special cases.
 
 use crate::{
+    Few,
     field::{Limbs, Loose, Tight, root_power},
     lanes::{Lanes, Mask, each, transpose},
 };
@@ -168,8 +169,8 @@ impl Affine {
 ///
 /// As ZIP-215 demands, y may be p or more, and the sign bit may be set when x is zero.
 #[target_feature(enable = "avx512dq,avx512ifma")]
-pub fn decompress(encodings: &[&[u8; 32]]) -> Vec<Option<AffineRow>> {
-    let mut points = Vec::with_capacity(encodings.len().next_multiple_of(8));
+pub fn decompress(encodings: &[&[u8; 32]]) -> Few<Option<AffineRow>> {
+    let mut points = Few::with_capacity(encodings.len().next_multiple_of(8));
     for group in encodings.chunks(16) {
         if group.len() > 8 {
             decompress_group::<2>(group, &mut points)
@@ -182,7 +183,7 @@ pub fn decompress(encodings: &[&[u8; 32]]) -> Vec<Option<AffineRow>> {
 }
 
 #[target_feature(enable = "avx512dq,avx512ifma")]
-fn decompress_group<const N: usize>(encodings: &[&[u8; 32]], points: &mut Vec<Option<AffineRow>>) {
+fn decompress_group<const N: usize>(encodings: &[&[u8; 32]], points: &mut Few<Option<AffineRow>>) {
     let mut words = [[[0; 8]; 4]; N];
     for (n, encoding) in encodings.iter().enumerate() {
         for (word, bytes) in words[n / 8].iter_mut().zip(encoding.as_chunks().0) {

@@ -2,14 +2,16 @@
 //!
 //! Each signature's error R + kA - sB is worked out by itself, so the answer involves no chance.
 
+use smallvec::SmallVec;
+
 use crate::{
-    Signed,
+    Few, Signed,
     chain::Chain,
     challenge::challenges,
     field::Tight,
-    lanes::{Lanes, each},
+    lanes::{Lanes, Mask, each},
     point::{Affine, AffineRow, Point, decompress},
-    scalar::{Digits, Factor},
+    scalar::Digits,
 };
 
 /// A point times every digit at every position: 65 KiB with digits of four bits, and 513 KiB with eight.
@@ -46,20 +48,20 @@ impl<const BITS: u64> Table<BITS> {
         Table { rows: normalize(&multiples) }
     }
 
-    /// The rows that add up to the point times `factor`, and their signs. Starts to fetch them from memory.
+    /// Eight of the rows that add up to the point times a factor.
     #[inline(always)]
-    fn look_up<'a>(&'a self, factor: &Factor, found: &mut Vec<([&'a AffineRow; 8], Lanes)>) {
-        let all = factor.digits::<BITS>();
-        for run in 0..Digits::<BITS>::RUNS {
-            let digits = all.eight(run);
-            let (sizes, zero) = (digits.abs(), Lanes::splat(self.rows.len() as u64 - 1));
-            let at = sizes + Lanes::splat((run * Self::SIZES) as u64) - Lanes::splat(1);
-            let at = at.blend(sizes.equals(Lanes::ZERO), zero);
-            let rows = each!(lane < 8 => &self.rows[at.words()[lane] as usize][lane]);
-            each!(lane < 8 => rows[lane].prefetch());
-            found.push((rows, digits));
-        }
+    fn look_up(&self, factor: &Digits<BITS>, run: usize) -> Found<'_> {
+        let digits = factor.eight(run);
+        let (sizes, zero) = (digits.abs(), Lanes::splat(self.rows.len() as u64 - 1));
+        let at = sizes + Lanes::splat((run * Self::SIZES) as u64) - Lanes::splat(1);
+        let at = at.blend(sizes.equals(Lanes::ZERO), zero);
+        Found { rows: each!(lane < 8 => &self.rows[at.words()[lane] as usize][lane]), negate: digits.negative() }
     }
+}
+
+struct Found<'a> {
+    rows: [&'a AffineRow; 8],
+    negate: Mask,
 }
 
 /// Divides every point by its Z, with one inversion of the product of them all.
@@ -84,31 +86,43 @@ fn normalize(points: &[Point]) -> Vec<[AffineRow; 8]> {
 #[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn verify(minus_base: &BaseTable, batch: &[Signed], keys: &[&KeyTable]) -> bool {
     const LOOK_UPS: usize = Digits::<4>::RUNS + Digits::<8>::RUNS;
-    let mut found = Vec::with_capacity(batch.len() * LOOK_UPS);
+    /// Tables are seldom in the cache, so rows are fetched this many additions before they are needed.
+    const AHEAD: usize = 4;
+
+    let mut found = SmallVec::<[Found; 8 * LOOK_UPS]>::new();
     for (n, k) in challenges(batch).iter().enumerate() {
         let Some(s) = batch[n].s() else { return false };
-        keys[n].look_up(k, &mut found);
-        minus_base.look_up(&s, &mut found);
-    }
-    let encodings: Vec<_> = batch.iter().map(Signed::r).collect();
-    let Some(mut rs) = decompress(&encodings).into_iter().collect::<Option<Vec<_>>>() else { return false };
-    rs.resize(8, Affine::NEUTRAL.rows()[0]);
-
-    let mut sums = vec![Point::NEUTRAL; batch.len()];
-    for (sum, found) in sums.iter_mut().zip(found.chunks(LOOK_UPS)) {
-        for (rows, digits) in found {
-            *sum = sum.add_affine(&Affine::gather(*rows), digits.negative());
+        let (k, s) = (k.digits(), s.digits());
+        for run in 0..Digits::<4>::RUNS {
+            found.push(keys[n].look_up(&k, run));
         }
+        for run in 0..Digits::<8>::RUNS {
+            found.push(minus_base.look_up(&s, run));
+        }
+    }
+    let prefetch = |n: usize| found.get(n).iter().flat_map(|found| found.rows).for_each(AffineRow::prefetch);
+    (0..AHEAD).for_each(prefetch);
+    let rs = decompress(&batch.iter().map(Signed::r).collect::<Few<_>>());
+    let Some(rs) = rs.iter().map(Option::as_ref).collect::<Option<Few<_>>>() else { return false };
+
+    let mut sums = Few::from_elem(Point::NEUTRAL, batch.len());
+    for (n, Found { rows, negate }) in found.iter().enumerate() {
+        prefetch(n + AHEAD);
+        let sum = &mut sums[n / LOOK_UPS];
+        *sum = sum.add_affine(&Affine::gather(*rows), *negate);
     }
     // Each round adds neighbouring lanes and packs two sums into one. After three, lane n holds all of signature n's.
     for _ in 0..3 {
         let half = sums.len().div_ceil(2);
         for n in 0..half {
             let (a, b) = (&sums[2 * n], sums.get(2 * n + 1).unwrap_or(&Point::NEUTRAL));
-            let (even, odd) = (a.merge(b, [0, 2, 4, 6, 8, 10, 12, 14]), a.merge(b, [1, 3, 5, 7, 9, 11, 13, 15]));
-            sums[n] = even.add_addend(&odd.addend(), 0);
+            let mut even = a.merge(b, [0, 2, 4, 6, 8, 10, 12, 14]);
+            even.add(&a.merge(b, [1, 3, 5, 7, 9, 11, 13, 15]), 0);
+            sums[n] = even;
         }
         sums.truncate(half);
     }
-    sums[0].add_affine(&Affine::gather(each!(lane < 8 => &rs[lane])), 0).has_small_order() == !0
+    let neutral = Affine::NEUTRAL.rows()[0];
+    let rs = Affine::gather(each!(lane < 8 => rs.get(lane).copied().unwrap_or(&neutral)));
+    sums[0].add_affine(&rs, 0).has_small_order() == !0
 }
