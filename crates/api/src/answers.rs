@@ -19,6 +19,8 @@ use tokio::sync::mpsc;
 
 use crate::stream::Stream;
 
+/// Longer than any refusal tells a client to wait.
+const PRESSURE_MICROS: u64 = 3_000_000;
 const MAX_EVENTS: usize = 64;
 /// Up to this much, writing a fragment's answers takes the caller about as long as waking another thread would.
 const AT_ONCE_SESSIONS: usize = 3;
@@ -95,6 +97,8 @@ pub(crate) struct History {
 pub struct Answers {
     routes: Arc<Mutex<Routes>>,
     gather_micros: Arc<AtomicU64>,
+    /// When the node last had no room, in Unix microseconds.
+    pressed_at: Arc<AtomicU64>,
     pub(crate) history: Arc<Mutex<History>>,
 }
 
@@ -117,7 +121,12 @@ impl Answers {
                 self.place(tickets, Placement { fragment: header, backing: Backing::None, tree });
             }
             Output::Found { ticket, index } => self.send(ticket, Reply::Found(ticket as u32, index)),
-            Output::Refused { ticket, refusal } => self.send(ticket, Reply::Refused(ticket as u32, refusal)),
+            Output::Refused { ticket, refusal } => {
+                if refusal.retry_after_ms().is_some() {
+                    self.note_pressure();
+                }
+                self.send(ticket, Reply::Refused(ticket as u32, refusal));
+            }
             _ => {}
         }
     }
@@ -134,6 +143,15 @@ impl Answers {
 
     pub(crate) fn gathering(&self) -> Duration {
         Duration::from_micros(self.gather_micros.load(Relaxed))
+    }
+
+    pub(crate) fn note_pressure(&self) {
+        self.pressed_at.store(unix_us(), Relaxed);
+    }
+
+    /// Whether the node has had no room lately, so that it pays to ask before checking signatures.
+    pub(crate) fn is_pressed(&self) -> bool {
+        unix_us().abs_diff(self.pressed_at.load(Relaxed)) < PRESSURE_MICROS
     }
 
     /// Keeps an event for the status.

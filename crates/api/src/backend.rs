@@ -16,10 +16,12 @@ pub struct Identity {
     pub gateway: bool,
 }
 
-/// The API calls these on its async threads, so none may block.
+/// The API calls these on its async threads, so none may block for longer than a turn of the protocol.
 pub trait Backend: Send + Sync + 'static {
     /// Queues transactions whose chain and signature have been checked, in order. An error refuses them all.
     fn submit(&self, transactions: Vec<(Ticket, Transaction)>) -> Result<(), Refusal>;
+    /// The places, in order, of one client's transactions that it is not worth checking, and why they are refused.
+    fn screen(&self, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
     fn status(&self) -> Status;
     fn schedule(&self) -> Schedule;
     /// The epoch of `slot`, if the node holds it. Clients need it even while the ledger is down.

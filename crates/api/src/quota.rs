@@ -127,6 +127,10 @@ impl Quota {
         self.total.give(resource, amount);
     }
 
+    pub fn admit_request(&self) -> Result<(), RpcError> {
+        self.requests.admit(1, "client_requests_per_s")
+    }
+
     pub fn admit_read(&self, bytes: u64) -> Result<(), RpcError> {
         self.reads.admit(bytes, "client_read_bytes_per_s")
     }
@@ -166,7 +170,12 @@ impl Lease {
 
     /// Admits one more request of `bytes`.
     pub fn admit(&mut self, bytes: usize) -> Result<(), RpcError> {
-        self.quota.requests.admit(1, "client_requests_per_s")?;
+        self.quota.admit_request()?;
+        self.hold(bytes)
+    }
+
+    /// Like [`Lease::admit`], for a request that the client's rate has paid for.
+    pub fn hold(&mut self, bytes: usize) -> Result<(), RpcError> {
         if !self.grow(Resource::InFlight, 1) {
             return Err(Resource::InFlight.exhausted());
         }

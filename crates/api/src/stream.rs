@@ -170,14 +170,25 @@ impl Stream {
         };
         let (decoder, input) = &mut *self.input.lock().unwrap();
         input.extend_from_slice(&buffer[..length]);
-        let state = &mut *self.state.lock().unwrap();
+        let (server, mut tags, mut parsed, mut refused) = (&self.peer.server, Vec::new(), Vec::new(), Vec::new());
         while let Some(Submission { tag, transaction }) = decoder.decode(input) {
-            match transaction.and_then(|bytes| state.admit(tag, bytes)) {
-                Ok((number, transaction)) => {
-                    tickets.push(self.session.ticket(number));
-                    transactions.push(transaction);
+            let allowed = transaction
+                .and_then(|bytes| self.peer.quota.admit_request().or(Err(Refusal::Overloaded)).and(Ok(bytes)));
+            match allowed.and_then(|bytes| server.parse(bytes)) {
+                Ok(transaction) => {
+                    tags.push(tag);
+                    parsed.push(transaction);
                 }
-                Err(refusal) => state.fail(tag, Cause::Refused(refusal)),
+                Err(refusal) => refused.push((tag, refusal)),
+            }
+        }
+        refused.extend(server.screen(&mut tags, &mut parsed));
+        let state = &mut *self.state.lock().unwrap();
+        refused.into_iter().for_each(|(tag, refusal)| state.fail(tag, Cause::Refused(refusal)));
+        for (tag, transaction) in tags.into_iter().zip(parsed) {
+            if let Some(number) = state.admit(tag, &transaction) {
+                tickets.push(self.session.ticket(number));
+                transactions.push(transaction);
             }
         }
         if input.is_empty() {
@@ -261,14 +272,13 @@ impl State {
         self.flow != Flow::Reading || !self.output.is_empty() || !self.repeats.is_empty()
     }
 
-    /// Gives the submission its number.
-    fn admit(&mut self, tag: u64, bytes: Bytes) -> Result<(u32, Transaction), Refusal> {
-        let (length, number) = (bytes.len(), self.next);
-        self.lease.admit(length).map_err(|_| Refusal::Overloaded)?;
-        let transaction = self.server.parse(bytes).inspect_err(|_| self.lease.release(length))?;
+    /// Gives the submission its number, or refuses it if the client has too much waiting.
+    fn admit(&mut self, tag: u64, transaction: &Transaction) -> Option<u32> {
+        let (length, number) = (transaction.bytes().len(), self.next);
+        self.lease.hold(length).inspect_err(|_| self.fail(tag, Cause::Refused(Refusal::Overloaded))).ok()?;
         self.pending.insert(number, Pending { tag, id: transaction.id(), bytes: length as u32, sweeps: 0 });
         self.next = number.wrapping_add(1);
-        Ok((number, transaction))
+        Some(number)
     }
 
     /// Ends a submission, and gives its tag.

@@ -30,6 +30,14 @@ fn is_small(transactions: &[Transaction]) -> bool {
     transactions.len() <= INLINE_COUNT && transactions.iter().map(|t| t.bytes().len()).sum::<usize>() <= INLINE_BYTES
 }
 
+fn take_out<T>(items: &mut Vec<T>, refused: &[(usize, Refusal)]) -> impl Iterator<Item = T> {
+    let (mut refused, mut places) = (refused.iter().peekable(), 0..);
+    items.extract_if(.., move |_| {
+        let place = places.next();
+        refused.next_if(|(refused, _)| Some(*refused) == place).is_some()
+    })
+}
+
 impl Server {
     /// Hands the transactions that passed their check to the node, and gives the place and cause of each refusal.
     pub fn hand_over<'a>(
@@ -59,6 +67,19 @@ impl Server {
         refused
     }
 
+    /// Takes out those of one client's submissions that the node has no room for, before anything is spent on them.
+    pub fn screen<T>(&self, owners: &mut Vec<T>, transactions: &mut Vec<Transaction>) -> Vec<(T, Refusal)> {
+        if transactions.is_empty() || !self.answers.is_pressed() {
+            return Vec::new();
+        }
+        let refused = self.backend.screen(transactions);
+        if !refused.is_empty() {
+            self.answers.note_pressure();
+        }
+        take_out(transactions, &refused).for_each(drop);
+        take_out(owners, &refused).zip(refused.iter().map(|(_, refusal)| *refusal)).collect()
+    }
+
     /// Reads a submission.
     pub fn parse(&self, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
         if self.identity.gateway { Transaction::parse(bytes) } else { Err(Refusal::NotAGateway) }
@@ -80,7 +101,7 @@ impl Server {
 
 /// Checks the submissions among `messages` together, and hands them to the node in order.
 pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
-    let (server, mut started, mut tickets, mut transactions) = (&peer.server, Vec::new(), Vec::new(), Vec::new());
+    let (server, mut started, mut transactions) = (&peer.server, Vec::new(), Vec::new());
     for request in messages.iter_mut().flat_map(|message| &mut message.requests) {
         let Work::Call(Call::Submit(submit)) = &request.work else { continue };
         let default_ms = if submit.wait == Level::Settled { 60_000 } else { 10_000 };
@@ -89,13 +110,16 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
             Ok((wait, transaction)) => {
                 let (level, (sender, replies)) = (submit.wait, mpsc::unbounded_channel());
                 let session = server.answers.open(Sink::Call(sender), level == Level::Signed);
-                tickets.push(session.ticket(0));
+                let ticket = session.ticket(0);
                 transactions.push(transaction.clone());
                 request.work = Work::Waiting(Waiting { _session: session, replies, transaction, level, wait });
-                started.push(request);
+                started.push((ticket, request));
             }
             Err(error) => request.work = Work::Failed(error),
         }
+    }
+    for ((_, request), refusal) in server.screen(&mut started, &mut transactions) {
+        request.work = Work::Failed(refusal.into());
     }
     let verdicts;
     if is_small(&transactions) {
@@ -103,9 +127,9 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
     } else {
         (transactions, verdicts) = server.check_aside(transactions).await;
     }
-    let checked = tickets.into_iter().zip(transactions.into_iter().zip(verdicts));
+    let checked = started.iter().map(|(ticket, _)| *ticket).zip(transactions.into_iter().zip(verdicts));
     for (place, refusal) in server.hand_over(|_| &peer.quota, checked) {
-        started[place].work = Work::Failed(refusal.into());
+        started[place].1.work = Work::Failed(refusal.into());
     }
 }
 

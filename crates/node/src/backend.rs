@@ -2,18 +2,24 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
 use tidewater_protocol::{Input, Message, Status, Ticket};
 use tidewater_rules::{Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
-use crate::{metrics, shared::Shared};
+use crate::{driver::Driver, metrics, shared::Shared};
+
+/// Taking the status holds up the protocol, so clients get one that is up to this old.
+const STATUS_MICROS: u64 = 2_000;
 
 pub struct NodeBackend {
     pub shared: Arc<Shared>,
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::Client,
+    /// The last one, and until when it is given out.
+    pub status: Mutex<(u64, Status)>,
 }
 
 impl Backend for NodeBackend {
@@ -22,8 +28,18 @@ impl Backend for NodeBackend {
         if self.shared.offer([Input::Submit(transactions)], bytes) { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
+    fn screen(&self, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        let screen = |driver: &mut Driver| driver.machine().screen(self.shared.clocks.now(), transactions);
+        self.shared.protocol.inspect(screen).unwrap_or_default()
+    }
+
     fn status(&self) -> Status {
-        self.shared.status()
+        let (until, status) = &mut *self.status.lock();
+        if self.shared.clocks.micros() >= *until {
+            *status = self.shared.status();
+            *until = self.shared.clocks.micros() + STATUS_MICROS;
+        }
+        status.clone()
     }
 
     fn schedule(&self) -> Schedule {

@@ -86,8 +86,8 @@ impl Driver {
         Ok(Driver { shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
     }
 
-    pub fn machine(&self) -> &dyn Machine {
-        &*self.machine
+    pub fn machine(&mut self) -> &mut dyn Machine {
+        &mut *self.machine
     }
 
     fn obey(&mut self, now: Now, command: Command) {

@@ -65,9 +65,9 @@ impl<T: Turns> Pump<T> {
         self.machine.lock().take()
     }
 
-    /// Looks at the machine between two turns.
-    pub fn inspect<R>(&self, look: impl FnOnce(&T) -> R) -> Option<R> {
-        self.machine.lock().as_ref().map(look)
+    /// Looks at the machine between two turns. No turn follows, so `look` must not make anything due.
+    pub fn inspect<R>(&self, look: impl FnOnce(&mut T) -> R) -> Option<R> {
+        self.machine.lock().as_mut().map(look)
     }
 
     /// Adds inputs unless too much is waiting, and takes a turn unless one is running.

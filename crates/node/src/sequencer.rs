@@ -143,8 +143,12 @@ fn start(
     tokio::spawn(settler.clone().run(shared.log.clone(), updates));
     tokio::spawn(follow_ledger(shared.clone(), updated, config.network.listen, complete));
     let identity = Identity { name: config.name.clone(), key: me, gateway };
-    let backend =
-        Arc::new(NodeBackend { shared: shared.clone(), settler, ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT) });
+    let backend = Arc::new(NodeBackend {
+        shared: shared.clone(),
+        settler,
+        ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT),
+        status: Default::default(),
+    });
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);
     let saved = shared.log.lengths().saved;
     tracing::info!(peers = %config.network.listen, api = %config.api.listen, saved, "listening");

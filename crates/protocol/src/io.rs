@@ -208,6 +208,11 @@ pub trait Machine: Send {
     fn status(&self, now: Now) -> Status;
     /// The gateways heard from lately. A follower hears none.
     fn alive(&self, now: Now) -> Vec<GatewayId>;
+    /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
+    /// The others must still be checked and submitted, and may be refused then.
+    fn screen(&mut self, _now: Now, _transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        Vec::new()
+    }
     /// The least time between two forwardings. Submitting more often than that gains nothing.
     fn gather_micros(&self) -> u64 {
         0

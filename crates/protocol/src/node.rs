@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_rules::{Fragment, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule};
+use tidewater_rules::{Fragment, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Transaction};
 
 use crate::{
     Config, Input, Machine, Message, Now, Output, Status,
@@ -166,6 +166,11 @@ impl Machine for Node {
             gateway.describe(&self.base, &mut status);
         }
         status
+    }
+
+    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.base.ctx.set_time(now);
+        self.gateway.as_mut().map(|gateway| gateway.screen(&self.base, transactions)).unwrap_or_default()
     }
 
     fn gather_micros(&self) -> u64 {

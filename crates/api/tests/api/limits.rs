@@ -98,3 +98,18 @@ async fn slow_and_oversized_clients_are_dropped() {
     deaf.send(&call("tw_subscribe", json!([0]))).await;
     await_metrics(&node, &["calls_total{method=\"tw_subscribe\"} 1", "connections 1", "buffer_bytes 0"]).await;
 }
+
+#[tokio::test]
+async fn a_node_without_room_refuses_before_it_checks_signatures() {
+    let world = World::new();
+    let node = Node::start(&world).acting(Conduct::Refusing(Refusal::BacklogFull));
+    let first = frames(&world, 1, 0);
+    assert_eq!(outcomes(&exchange(&node, false, &first).await, &first), [Err(Refusal::BacklogFull)]);
+    let transactions = world.transactions(40, 8);
+    let mut forged: Vec<_> = transactions.iter().map(|transaction| transaction.bytes().to_vec()).collect();
+    forged.iter_mut().for_each(|frame| frame[62] ^= 1);
+    let verdict = |nonce| Err(if nonce % 2 == 1 { Refusal::Overloaded } else { Refusal::BadSignature });
+    let expected: Vec<_> = transactions.iter().map(|transaction| verdict(transaction.fields().nonce())).collect();
+    assert_eq!(outcomes(&exchange(&node, false, &forged).await, &forged), expected);
+    await_metrics(&node, &["in_flight 0", "in_flight_bytes 0"]).await;
+}

@@ -17,6 +17,7 @@ pub enum Conduct {
     #[default]
     Honest,
     Ignoring,
+    /// With a full backlog, it also screens out odd nonces as overloaded.
     Refusing(Refusal),
     /// Answers with the evidence of the log's first entry.
     Swapping,
@@ -74,6 +75,16 @@ impl Backend for StandIn {
             }
         }
         Ok(())
+    }
+
+    fn screen(&self, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        let odd = |place: &usize| transactions[*place].fields().nonce() % 2 == 1;
+        match *self.conduct.lock().unwrap() {
+            Conduct::Refusing(Refusal::BacklogFull) => {
+                (0..transactions.len()).filter(odd).map(|place| (place, Refusal::Overloaded)).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn status(&self) -> Status {

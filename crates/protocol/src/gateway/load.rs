@@ -1,82 +1,237 @@
 //! How much a gateway lets wait. Past what the network can carry, a quick refusal is better than a late answer.
+//!
+//! Senders share the room evenly. What was refused before comes back for seconds after a flood, so it gets only the room
+//! that can be had without slowing the rest.
 
 use foldhash::HashMap;
-use tidewater_rules::{PublicKey, Transaction};
+use tidewater_rules::{Hash, PublicKey, Transaction};
 
 use crate::context::MS;
 
 const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
-/// The queue is congested once its oldest transaction has waited this long while the log grows.
-const CONGESTED_WAIT: u64 = 150 * MS;
-/// A congested queue holds what was served in this time, and `SLACK` more.
-const WINDOW: u64 = 400 * MS;
+/// The queue is congested once its oldest transaction has waited this much longer than usual while the log grows.
+const CONGESTED_WAIT: u64 = 130 * MS;
+/// A congested queue holds what was served in this time beyond the usual trip, and `SLACK` more.
+const WINDOW: u64 = 300 * MS;
 const SLACK: usize = 256;
-/// Once half of the room is used, a sender may have this many waiting.
-const FAIR_SHARE: u32 = 16;
+/// A sender with fewer than this waiting is small, and is served while there is any room.
+const SMALL: usize = 16;
+/// The least room for repeats of refused transactions, and the most.
+const REPEATS: [usize; 2] = [32, 16_384];
+/// The usual trip is averaged over about this long, leaving out the times when refusals are recent.
+const USUAL_OVER: u64 = 4_000 * MS;
+const MAX_USUAL: u64 = 400 * MS;
 
+/// The ids of transactions that were refused lately, as two Bloom filters that take turns.
 #[derive(Default)]
-pub(super) struct Load {
-    waiting: usize,
-    bytes: usize,
-    by_sender: HashMap<PublicKey, u32>,
-    /// How many left the queue in the last whole window, and so far in this one.
-    served: [usize; 2],
-    window_end: u64,
+struct Refused {
+    /// Empty until needed.
+    filters: [Vec<u64>; 2],
+    count: usize,
+    turn_at: u64,
 }
 
-impl Load {
-    pub fn add(&mut self, transaction: &Transaction) {
+impl Refused {
+    const WORDS: usize = 1 << 19;
+    /// With this many ids in a filter, 1 in 300 others is taken for one of them.
+    const MAX_COUNT: usize = 1 << 20;
+    /// An id is remembered for this long at least, unless they come faster than that count in this time.
+    const TURN: u64 = 3_000 * MS;
+
+    /// Five bits of one word, so that a look-up misses the cache once.
+    fn place(id: &Hash) -> (usize, u64) {
+        let word = u32::from_le_bytes(*id.0.first_chunk().expect("an id has 32 bytes")) as usize % Self::WORDS;
+        (word, id.0[4..9].iter().fold(0, |bits, byte| bits | 1 << (byte % 64)))
+    }
+
+    fn contains(&self, id: &Hash) -> bool {
+        let (word, bits) = Self::place(id);
+        self.filters.iter().any(|filter| filter.get(word).is_some_and(|word| word & bits == bits))
+    }
+
+    fn insert(&mut self, now: u64, id: &Hash) {
+        self.age(now);
+        let (word, bits) = Self::place(id);
+        if self.filters[0].is_empty() {
+            self.filters[0] = vec![0; Self::WORDS];
+        }
+        self.count += usize::from(self.filters[0][word] & bits != bits);
+        self.filters[0][word] |= bits;
+    }
+
+    fn age(&mut self, now: u64) {
+        if now >= self.turn_at || self.count >= Self::MAX_COUNT {
+            self.filters[1] = std::mem::take(&mut self.filters[0]);
+            (self.count, self.turn_at) = (0, now + Self::TURN);
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.filters.iter().all(Vec::is_empty)
+    }
+}
+
+/// What some transactions take of the room.
+#[derive(Default)]
+pub(super) struct Usage {
+    waiting: usize,
+    bytes: usize,
+    repeats: usize,
+    by_sender: HashMap<PublicKey, usize>,
+}
+
+impl Usage {
+    pub fn add(&mut self, transaction: &Transaction, repeat: bool) {
         self.waiting += 1;
         self.bytes += transaction.bytes().len();
+        self.repeats += usize::from(repeat);
         *self.by_sender.entry(transaction.fields().sender()).or_default() += 1;
     }
 
-    pub fn remove(&mut self, transaction: &Transaction) {
-        self.waiting -= 1;
-        self.bytes -= transaction.bytes().len();
+    fn of(&self, transaction: &Transaction) -> usize {
+        self.by_sender.get(&transaction.fields().sender()).copied().unwrap_or(0)
+    }
+}
+
+pub(super) struct Load {
+    pub usage: Usage,
+    /// How many left the queue in the last whole window, and so far in this one.
+    served: [usize; 2],
+    window_end: u64,
+    /// The time from forwarded to saved, when nothing is being refused.
+    usual: u64,
+    ticked_at: u64,
+    /// Whether the last trip was not much longer than that.
+    calm: bool,
+    refused: Refused,
+    /// How many repeats may wait. It grows by one for each that is saved while it is calm, and otherwise shrinks so.
+    repeats: usize,
+}
+
+impl Default for Load {
+    fn default() -> Load {
+        let (usage, served, refused) = Default::default();
+        Load { usage, served, window_end: 0, usual: 20 * MS, ticked_at: 0, calm: true, refused, repeats: REPEATS[0] }
+    }
+}
+
+impl Load {
+    pub fn remove(&mut self, transaction: &Transaction, repeat: bool) {
+        let usage = &mut self.usage;
+        if repeat {
+            let in_use = 2 * usage.repeats >= self.repeats;
+            let repeats = if self.calm { self.repeats + usize::from(in_use) } else { self.repeats - 1 };
+            self.repeats = repeats.clamp(REPEATS[0], REPEATS[1]);
+            usage.repeats -= 1;
+        }
+        usage.waiting -= 1;
+        usage.bytes -= transaction.bytes().len();
         self.served[1] += 1;
         let sender = transaction.fields().sender();
-        if self.by_sender.get_mut(&sender).is_some_and(|count| std::mem::replace(count, *count - 1) == 1) {
-            self.by_sender.remove(&sender);
+        if usage.by_sender.get_mut(&sender).is_some_and(|count| std::mem::replace(count, *count - 1) == 1) {
+            usage.by_sender.remove(&sender);
         }
     }
 
-    /// Called when something is saved, so that a stall does not count as slow service.
-    pub fn tick(&mut self, now: u64) {
+    /// Called when something is saved, so that a stall does not count as slow service. `trip` is a moving average.
+    pub fn tick(&mut self, now: u64, trip: u64) {
         if now >= self.window_end {
-            (self.served, self.window_end) = ([self.served[1], 0], now + WINDOW);
+            (self.served, self.window_end) = ([self.served[1], 0], now + WINDOW + self.usual);
         }
+        self.refused.age(now);
+        let weight = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now)).min(USUAL_OVER / 8);
+        if self.refused.is_empty() {
+            // A burst must not become usual before it is over.
+            let trip = trip.min(2 * self.usual + 10 * MS).min(MAX_USUAL);
+            self.usual = (self.usual * (USUAL_OVER - weight) + trip * weight) / USUAL_OVER;
+            self.repeats = REPEATS[0];
+        }
+        self.calm = trip < self.usual + self.usual / 8 + 2 * MS;
     }
 
-    pub fn has_room_for(&self, transaction: &Transaction, oldest_wait: u64) -> bool {
-        let served = self.served[0].max(self.served[1]);
-        let room = if oldest_wait > CONGESTED_WAIT { MAX_WAITING.min(served + SLACK) } else { MAX_WAITING };
-        let fits = |share: usize| self.waiting < room / share && self.bytes < MAX_WAITING_BYTES / share;
-        let is_small = || self.by_sender.get(&transaction.fields().sender()).is_none_or(|count| *count < FAIR_SHARE);
-        fits(2) || (fits(1) && is_small())
+    pub fn refuse(&mut self, now: u64, transaction: &Transaction) {
+        self.refused.insert(now, &transaction.id());
+    }
+
+    pub fn is_repeat(&self, transaction: &Transaction) -> bool {
+        self.refused.contains(&transaction.id())
+    }
+
+    /// Here and below, `ahead` is what will join the queue first.
+    pub fn is_small(&self, transaction: &Transaction, ahead: &Usage) -> bool {
+        self.usage.of(transaction) + ahead.of(transaction) < SMALL
+    }
+
+    pub fn has_room_for(&self, transaction: &Transaction, ahead: &Usage, oldest_wait: u64) -> bool {
+        let (served, congested) = (self.served[0].max(self.served[1]), oldest_wait > self.usual + CONGESTED_WAIT);
+        let room = if congested { MAX_WAITING.min(served + SLACK) } else { MAX_WAITING };
+        let (free, bytes) = (room.saturating_sub(self.usage.waiting + ahead.waiting), self.usage.bytes + ahead.bytes);
+        let own = self.usage.of(transaction) + ahead.of(transaction);
+        if own < SMALL {
+            return free > 0 && bytes < MAX_WAITING_BYTES;
+        }
+        // However many large senders there are, they end up with equal shares, and one such share stays free.
+        let held_back = self.usage.repeats + ahead.repeats >= self.repeats && self.is_repeat(transaction);
+        own < free && bytes < MAX_WAITING_BYTES / 2 && !held_back
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_rules::{ChainId, Hash, SecretKey};
+    use tidewater_rules::{ChainId, SecretKey};
 
     use super::*;
 
-    fn from(sender: u8) -> Transaction {
-        Transaction::sign(&ChainId::new(Hash::ZERO), &SecretKey::from_seed([sender; 32]), 0, 1, b"").unwrap()
+    const LONG: u64 = 1_000 * MS;
+
+    fn from(sender: u8, nonce: u64) -> Transaction {
+        Transaction::sign(&ChainId::new(Hash::ZERO), &SecretKey::from_seed([sender; 32]), nonce, 1, b"").unwrap()
+    }
+
+    /// Offers each in turn until none is taken, and gives how many of each were.
+    fn fill<const N: usize>(load: &mut Load, transactions: [&Transaction; N], oldest_wait: u64) -> [usize; N] {
+        let mut counts = [0; N];
+        loop {
+            let before = counts;
+            for (transaction, count) in transactions.iter().zip(&mut counts) {
+                if load.has_room_for(transaction, &Usage::default(), oldest_wait) {
+                    load.usage.add(transaction, load.is_repeat(transaction));
+                    *count += 1;
+                }
+            }
+            if counts == before {
+                return counts;
+            }
+        }
     }
 
     #[test]
-    fn a_congested_queue_turns_away_heavy_senders_first_and_then_all() {
-        let (heavy, light, mut load) = (from(1), from(2), Load::default());
-        (0..SLACK / 2).for_each(|_| load.add(&heavy));
-        assert!(load.has_room_for(&heavy, CONGESTED_WAIT));
-        assert!(!load.has_room_for(&heavy, CONGESTED_WAIT + 1) && load.has_room_for(&light, CONGESTED_WAIT + 1));
-        (0..SLACK / 2).for_each(|_| load.add(&heavy));
-        assert!(!load.has_room_for(&light, CONGESTED_WAIT + 1));
-        (0..SLACK / 2).for_each(|_| load.remove(&heavy));
-        assert!(load.has_room_for(&heavy, CONGESTED_WAIT + 1));
+    fn a_congested_queue_is_shared_evenly_and_keeps_room_for_small_senders() {
+        let (heavy, mut load) = ([1, 2, 3].map(|sender| from(sender, 0)), Load::default());
+        assert_eq!(fill(&mut load, heavy.each_ref(), LONG), [SLACK / 4; 3]);
+        assert!(load.has_room_for(&heavy[0], &Usage::default(), CONGESTED_WAIT));
+        let light = [4, 5, 6, 7, 8].map(|sender| fill(&mut load, [&from(sender, 0)], LONG)[0]);
+        assert_eq!((light[0], light.iter().sum::<usize>()), (SLACK / 8, SLACK / 4));
+        (0..SLACK / 4).for_each(|_| load.remove(&heavy[0], false));
+        assert!(load.has_room_for(&heavy[0], &Usage::default(), LONG));
+    }
+
+    #[test]
+    fn repeats_get_more_room_only_while_trips_stay_short() {
+        let (refused, fresh, mut load) = (from(1, 0), from(1, 1), Load::default());
+        load.refuse(0, &refused);
+        let mut trip = |micros| {
+            let [taken] = fill(&mut load, [&refused], 0);
+            assert!(load.has_room_for(&fresh, &Usage::default(), 0));
+            load.tick(MS, micros);
+            (0..taken).for_each(|_| load.remove(&refused, true));
+            taken
+        };
+        let calm: Vec<_> = (0..30).map(|_| trip(20 * MS)).collect();
+        assert!(calm.is_sorted() && calm[0] == REPEATS[0] && calm[29] > 100 * REPEATS[0], "{calm:?}");
+        assert_eq!((0..3).map(|_| trip(60 * MS)).last(), Some(REPEATS[0]));
+        (1..=2).for_each(|turn| load.tick(turn * Refused::TURN, 20 * MS));
+        assert!(!load.is_repeat(&refused) && load.refused.is_empty());
     }
 }

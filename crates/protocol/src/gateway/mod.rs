@@ -1,5 +1,6 @@
 //! A gateway: routes messages and timers to the parts that admit, lead, witness and vote.
 
+mod admission;
 mod candidate;
 mod collector;
 mod copies;
@@ -23,10 +24,7 @@ mod witness;
 
 use std::sync::Arc;
 
-use tidewater_rules::{
-    Certificate, FragmentId, GatewayId, MAX_EXPIRY_SLOTS, PublicKey, RECEIPTS, Refusal, Slot, Transaction,
-    VALIDITY_SLOTS, Votes,
-};
+use tidewater_rules::{Certificate, FragmentId, GatewayId, PublicKey, RECEIPTS, Refusal, Slot, Votes};
 
 pub use self::rejoin::furthest_wish;
 use self::{
@@ -47,7 +45,7 @@ use self::{
     witness::Witness,
 };
 use crate::{
-    Config, Delivery, Event, Input, Message, Output, Presence, Status, Ticket,
+    Config, Delivery, Event, Input, Message, Presence, Status,
     chain::{Chain, Change},
     context::{Context, MS},
     node::{BEHIND, Base},
@@ -58,9 +56,6 @@ const TICK: u64 = 10 * MS;
 const CALM_TICK: u64 = 60 * MS;
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
-
-/// With no new saved fragment for this long, a takeover is near, and transactions wait for it rather than be refused.
-const STALLED: u64 = 80 * MS;
 
 enum Standing {
     /// Just started, with what its disk says if that can be believed.
@@ -201,37 +196,6 @@ impl Gateway {
             Some(Refusal::ScheduleEnded)
         } else {
             (self.backlog_bytes > self.max_backlog_bytes).then_some(Refusal::BacklogFull)
-        }
-    }
-
-    fn admit(&mut self, base: &mut Base, submissions: Vec<(Ticket, Transaction)>) {
-        self.follow_chain(base);
-        let (closed, current) = (self.closed(base), self.is_current(base));
-        let Base { ctx, chain, .. } = base;
-        let (running, saved_len) = (chain.running(), chain.saved_len());
-        let now_slot = ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(running);
-        let flowing = ctx.since(chain.progress_at) < STALLED;
-        for (ticket, transaction) in submissions {
-            let (id, expiry) = (transaction.id(), transaction.fields().expiry());
-            if self.outbox.join(ticket, &id) {
-                continue;
-            }
-            let refusal = match self.seen.index_of(&id, expiry) {
-                Some(index) if index < saved_len && current => {
-                    ctx.outputs.push(Output::Found { ticket, index });
-                    continue;
-                }
-                // One that expired above the checkpoint may be in a fragment that has not arrived, so it waits.
-                _ if expiry < chain.root().position.slot => Some(Refusal::Expired),
-                _ if closed.is_some() => closed,
-                _ if expiry > now_slot + MAX_EXPIRY_SLOTS => Some(Refusal::ExpiryTooFar),
-                _ if expiry > running + VALIDITY_SLOTS => Some(Refusal::Unavailable),
-                _ => (!self.outbox.has_room_for(ctx, &transaction, flowing)).then_some(Refusal::Overloaded),
-            };
-            match refusal {
-                Some(refusal) => ctx.outputs.push(Output::Refused { ticket, refusal }),
-                None => self.outbox.push(ctx, Some(ticket), transaction),
-            }
         }
     }
 

@@ -13,7 +13,7 @@ use tidewater_rules::{
     Backing, Certificate, Fragment, FragmentId, Hash, MAX_GATEWAYS, Refusal, Slot, Transaction, merkle::Tree,
 };
 
-use super::load::Load;
+use super::load::{Load, Usage};
 use crate::{
     Delivery, Message, Output, Ticket,
     context::{Context, MS},
@@ -40,6 +40,8 @@ enum State {
 struct Item {
     transaction: Transaction,
     state: State,
+    /// It had been refused lately.
+    repeat: bool,
     submitted_at: u64,
     forwarded_at: u64,
 }
@@ -71,7 +73,7 @@ pub(super) struct Outbox {
     first_waiting: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
-    load: Load,
+    pub load: Load,
     streams: BTreeMap<Slot, Stream>,
     /// The bytes that leaders took in the last whole period of `PACE`, and so far in this one, which ends at `pace_end`.
     pace: [usize; 2],
@@ -116,6 +118,10 @@ impl Outbox {
         &mut self.queue[(offset - self.front) as usize]
     }
 
+    pub fn holds(&self, id: &Hash) -> bool {
+        self.waiting.contains_key(id)
+    }
+
     /// Adds a ticket to a transaction that is waiting already. A refusal would be untrue, so one past the limit gets
     /// no answer.
     pub fn join(&mut self, ticket: Ticket, id: &Hash) -> bool {
@@ -129,9 +135,13 @@ impl Outbox {
     }
 
     /// `flowing` unless the whole log has stalled.
-    pub fn has_room_for(&self, ctx: &Context, transaction: &Transaction, flowing: bool) -> bool {
+    pub fn has_room_for(&self, ctx: &Context, transaction: &Transaction, ahead: &Usage, flowing: bool) -> bool {
         let oldest = self.queue.get((self.first_waiting - self.front) as usize);
-        self.load.has_room_for(transaction, oldest.filter(|_| flowing).map_or(0, |item| ctx.since(item.submitted_at)))
+        self.load.has_room_for(
+            transaction,
+            ahead,
+            oldest.filter(|_| flowing).map_or(0, |item| ctx.since(item.submitted_at)),
+        )
     }
 
     pub fn push(&mut self, ctx: &Context, ticket: Option<Ticket>, transaction: Transaction) {
@@ -139,14 +149,15 @@ impl Outbox {
             self.progress_at = ctx.now;
         }
         self.waiting.insert(transaction.id(), self.end());
-        self.load.add(&transaction);
+        let repeat = self.load.is_repeat(&transaction);
+        self.load.usage.add(&transaction, repeat);
         let state = State::Waiting { ticket, repeats: Vec::new() };
-        self.queue.push_back(Item { transaction, state, submitted_at: ctx.now, forwarded_at: 0 });
+        self.queue.push_back(Item { transaction, state, repeat, submitted_at: ctx.now, forwarded_at: 0 });
     }
 
     /// Queues a transaction whose fragment lost, unless a user has sent it again already.
     pub fn push_again(&mut self, ctx: &Context, transaction: Transaction) {
-        if !self.waiting.contains_key(&transaction.id()) {
+        if !self.holds(&transaction.id()) {
             self.push(ctx, None, transaction);
         }
     }
@@ -156,7 +167,7 @@ impl Outbox {
         let mut tickets = (None, Vec::new());
         if let Some(offset) = self.waiting.remove(id) {
             let item = &mut self.queue[(offset - self.front) as usize];
-            self.load.remove(&item.transaction);
+            self.load.remove(&item.transaction, item.repeat);
             if let State::Waiting { ticket, repeats } = std::mem::replace(&mut item.state, state) {
                 tickets = (ticket, repeats);
             }
@@ -178,7 +189,7 @@ impl Outbox {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(500 * MS)) / 8;
                 ctx.stage("trip", forwarded_at.max(submitted_at));
-                self.load.tick(ctx.now);
+                self.load.tick(ctx.now, self.save_time);
                 self.progress_at = ctx.now;
             }
             tickets.extend(self.resolve(id, State::Saved(fragment)).map(|ticket| (ticket, place)));
