@@ -1,41 +1,81 @@
 //! A node's URL.
 
-use std::{fmt, io};
+use std::{fmt, io, sync::LazyLock, time::Duration};
 
 use hyper::Uri;
+use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier, crypto::ring};
 use tokio::net::TcpStream;
+use tower_service::Service;
 
-/// `http://host:port`, with an optional path prefix.
-#[derive(Clone, Debug, PartialEq, Eq)]
+const CONNECT_TIME: Duration = Duration::from_secs(2);
+
+pub(crate) type Connector = HttpsConnector<HttpConnector>;
+pub(crate) type Socket = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
+
+/// Reading the system's certificates takes some milliseconds, so it waits for the first `https` URL.
+static SYSTEM_TRUST: LazyLock<io::Result<ClientConfig>> =
+    LazyLock::new(|| Ok(tls().with_native_roots()?.with_no_client_auth()));
+
+fn tls() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    let builder = ClientConfig::builder_with_provider(ring::default_provider().into());
+    builder.with_safe_default_protocol_versions().expect("the default provider has the default versions")
+}
+
+/// `http://host:port` or `https://host:port`, with an optional path prefix.
+#[derive(Clone)]
 pub(crate) struct Address {
+    secure: bool,
     pub authority: String,
     pub prefix: String,
+    pub connector: Connector,
 }
 
 impl Address {
     pub fn parse(url: &str) -> io::Result<Address> {
         let bad = |why: &str| io::Error::new(io::ErrorKind::InvalidInput, format!("bad node URL {url:?}: {why}"));
         let uri: Uri = url.parse().map_err(|_| bad("expected http://HOST:PORT"))?;
-        if !matches!(uri.scheme_str(), None | Some("http" | "ws")) {
-            return Err(bad("only http:// is supported"));
-        }
+        let secure = match uri.scheme_str() {
+            None | Some("http" | "ws") => false,
+            Some("https" | "wss") => true,
+            Some(_) => return Err(bad("only http:// and https:// are supported")),
+        };
         let host = uri.host().ok_or_else(|| bad("it has no host"))?;
         if uri.port().is_none() && uri.authority().is_some_and(|authority| authority.as_str() != host) {
             return Err(bad("expected http://HOST:PORT"));
         }
-        let authority = format!("{host}:{}", uri.port_u16().unwrap_or(80));
-        Ok(Address { authority, prefix: uri.path().trim_end_matches('/').into() })
+        let authority = format!("{host}:{}", uri.port_u16().unwrap_or(if secure { 443 } else { 80 }));
+        let trust = match secure {
+            true => SYSTEM_TRUST
+                .as_ref()
+                .cloned()
+                .map_err(|error| io::Error::other(format!("cannot use {url}: {error}")))?,
+            false => tls().with_root_certificates(RootCertStore::empty()).with_no_client_auth(),
+        };
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIME));
+        let connector =
+            HttpsConnectorBuilder::new().with_tls_config(trust).https_or_http().enable_http1().wrap_connector(tcp);
+        Ok(Address { secure, authority, prefix: uri.path().trim_end_matches('/').into(), connector })
     }
 
-    pub async fn connect(&self) -> io::Result<TcpStream> {
-        let socket = TcpStream::connect(&self.authority).await?;
-        socket.set_nodelay(true)?;
-        Ok(socket)
+    pub async fn connect(&self) -> io::Result<Socket> {
+        let uri = self.to_string().parse().map_err(io::Error::other)?;
+        let socket = self.connector.clone().call(uri).await.map_err(|error| io::Error::other(root_cause(&*error)))?;
+        Ok(TokioIo::new(socket))
     }
+}
+
+/// The HTTP library wraps an error in layers that say little.
+pub(crate) fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
+    std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error).to_string()
 }
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "http://{}{}", self.authority, self.prefix)
+        write!(f, "{}://{}{}", if self.secure { "https" } else { "http" }, self.authority, self.prefix)
     }
 }

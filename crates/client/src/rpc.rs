@@ -1,12 +1,12 @@
 //! JSON-RPC over HTTP to one node. Nothing here verifies an answer.
 
-use std::{error::Error as _, io, time::Duration};
+use std::{io, time::Duration};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, StatusCode, header::CONTENT_TYPE};
 use hyper_util::{
-    client::legacy::{self, connect::HttpConnector},
+    client::legacy,
     rt::{TokioExecutor, TokioTimer},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -15,7 +15,7 @@ use tidewater_rules::{ChainId, Level, SecretKey, Slot};
 
 use crate::{
     Error,
-    address::Address,
+    address::{Address, Connector, root_cause},
     unix_ms,
     wire::{At, Cause, Conviction, Evidence, Lengths, Page, Report, RpcError, SignOff, Status},
 };
@@ -49,17 +49,15 @@ pub(crate) fn encode_call(method: &str, params: impl Serialize) -> io::Result<St
 #[derive(Clone)]
 pub struct Rpc {
     pub(crate) address: Address,
-    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    http: legacy::Client<Connector, Full<Bytes>>,
 }
 
 impl Rpc {
     pub fn new(url: &str) -> io::Result<Rpc> {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(Duration::from_secs(2)));
+        let address = Address::parse(url)?;
         let mut builder = legacy::Client::builder(TokioExecutor::new());
         builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIME);
-        Ok(Rpc { address: Address::parse(url)?, http: builder.build(connector) })
+        Ok(Rpc { http: builder.build(address.connector.clone()), address })
     }
 
     pub fn url(&self) -> String {
@@ -136,8 +134,7 @@ impl Rpc {
     ) -> Result<(StatusCode, Bytes), Error> {
         let exchange = async {
             let response = self.http.request(request.map_err(io::Error::other)?).await.map_err(|error| {
-                let root = std::iter::successors(error.source(), |&source| source.source()).last();
-                let why = root.map_or_else(|| error.to_string(), ToString::to_string);
+                let why = root_cause(&error);
                 if error.is_connect() { Error::Unreachable { url: self.url(), why } } else { self.no_answer(why) }
             })?;
             let status = response.status();

@@ -10,11 +10,15 @@ use bytes::{Buf, BytesMut};
 pub use codec::{Answer, PROTOCOL, Placed, Run, Submission, SubmissionDecoder};
 pub use codec::{decode_answer, encode_answer, encode_submission};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::tcp::{OwnedReadHalf, OwnedWriteHalf},
+    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    runtime::Handle,
 };
 
-use crate::{address::Address, files::invalid};
+use crate::{
+    address::{Address, Socket},
+    files::invalid,
+    rpc::CALL_TIME,
+};
 
 const MAX_HANDSHAKE_BYTES: usize = 16 * 1024;
 
@@ -33,8 +37,9 @@ fn request(host: &str, prefix: &str, signed_notices: bool) -> String {
 /// Keep reading while sending: a gateway stops taking transactions from a client that leaves its answers unread.
 pub async fn connect(url: &str, signed_notices: bool) -> io::Result<(Sender, Receiver)> {
     let address = Address::parse(url)?;
-    let (mut reader, mut writer) = address.connect().await?.into_split();
+    let (mut reader, mut writer) = tokio::io::split(address.connect().await?);
     writer.write_all(request(&address.authority, &address.prefix, signed_notices).as_bytes()).await?;
+    writer.flush().await?;
     let mut buffer = BytesMut::with_capacity(1024);
     let end = loop {
         if let Some(at) = buffer.windows(4).position(|four| four == b"\r\n\r\n") {
@@ -49,12 +54,17 @@ pub async fn connect(url: &str, signed_notices: bool) -> io::Result<(Sender, Rec
         return Err(io::Error::other(format!("{address} refused the stream: {:?}", head.lines().next().unwrap_or(""))));
     }
     buffer.advance(end);
-    Ok((Sender { writer, buffer: BytesMut::new() }, Receiver { reader, buffer }))
+    Ok((
+        Sender { writer: Some(writer), runtime: Handle::current(), buffer: BytesMut::new() },
+        Receiver { reader, buffer },
+    ))
 }
 
 /// The sending half. Once it is dropped, the gateway answers what is outstanding and closes the stream.
 pub struct Sender {
-    writer: OwnedWriteHalf,
+    /// `None` only while it is dropped.
+    writer: Option<WriteHalf<Socket>>,
+    runtime: Handle,
     buffer: BytesMut,
 }
 
@@ -66,13 +76,24 @@ impl Sender {
 
     /// Writes all that is queued. If cancelled, the next call carries on where it stopped.
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.writer.write_all_buf(&mut self.buffer).await
+        let writer = self.writer.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        writer.write_all_buf(&mut self.buffer).await?;
+        writer.flush().await
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        // Over TLS the end is a message, which may have to wait for room.
+        if let Some(mut writer) = self.writer.take() {
+            self.runtime.spawn(async move { tokio::time::timeout(CALL_TIME, writer.shutdown()).await });
+        }
     }
 }
 
 /// The receiving half.
 pub struct Receiver {
-    reader: OwnedReadHalf,
+    reader: ReadHalf<Socket>,
     buffer: BytesMut,
 }
 

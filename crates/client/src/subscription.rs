@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use tidewater_rules::Level;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 use tokio_tungstenite::{
     WebSocketStream, client_async_with_config,
     tungstenite::{Message, protocol::WebSocketConfig},
@@ -13,6 +13,7 @@ use tokio_tungstenite::{
 
 use crate::{
     Client, Error, Rpc, Update,
+    address::Socket,
     cursor::{Cursor, Step},
     rpc::{CALL_TIME, MAX_RESPONSE_BYTES, encode_call},
     wire::{Notice, Notification, Page, RpcError, Subscribe},
@@ -29,7 +30,7 @@ struct Incoming {
 }
 
 struct Connection {
-    socket: WebSocketStream<TcpStream>,
+    socket: WebSocketStream<Socket>,
     stale_notices: u32,
     /// Received and not yet verified, so that a cancelled call loses nothing.
     page: Option<Page>,
@@ -116,7 +117,7 @@ impl Subscription {
     }
 }
 
-async fn connect(node: &Rpc, subscribe: Subscribe) -> Result<WebSocketStream<TcpStream>, Error> {
+async fn connect(node: &Rpc, subscribe: Subscribe) -> Result<WebSocketStream<Socket>, Error> {
     let unreachable = |error: std::io::Error| Error::Unreachable { url: node.url(), why: error.to_string() };
     let socket = node.address.connect().await.map_err(unreachable)?;
     let url = format!("ws://{}{}/", node.address.authority, node.address.prefix);
