@@ -7,7 +7,7 @@ use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request};
 use tidewater_rules::{Invalid, Level, LostPromise, Offence, Position, Promise, Schedule, SignedHeader, Verify};
 use tidewater_store::Log;
 
-use crate::{ledger::rejected, server::Server};
+use crate::{ledger::rejected, listener::Peer};
 
 /// The most epochs that one piece of evidence may make the node fetch.
 const MAX_FETCHES: usize = 8;
@@ -33,7 +33,7 @@ fn contradiction(log: &Log, header: &SignedHeader) -> Option<SignedHeader> {
     stored.map(|fragment| *fragment.header()).find(|stored| stored.conflicts_with(header))
 }
 
-impl Server {
+impl Peer {
     /// Runs a check off the async threads, fetching the epochs that it lacks.
     async fn checked<T: Send + 'static>(
         &self,

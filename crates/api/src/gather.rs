@@ -35,6 +35,8 @@ use crate::{
 const MAX_STREAMS: usize = 512;
 /// The most that a round reads: shared equally, but no stream gets under a 256th or over a quarter.
 const ROUND_BYTES: usize = 1 << 20;
+/// A stream that brings this much may have been held back by its window, so the next round follows at once.
+const BUSY_BYTES: usize = 16 << 10;
 /// Another thread joins the check for each this many transactions, which take ten times as long as waking it.
 const SHARE: usize = 128;
 /// The key of the pipe that ends the thread. Streams' keys are their sessions' numbers.
@@ -110,7 +112,8 @@ fn run(watched: &Watched, runtime: &Handle, _stop: PipeReader) {
             if flags.contains(EventFlags::OUT) {
                 _ = epoll::modify(&watched.epoll, stream.socket(), event.data, EventFlags::IN);
             }
-            more |= stream.read(&mut buffer[..share], &mut round.tickets, &mut round.transactions) == share;
+            more |=
+                stream.read(&mut buffer[..share], &mut round.tickets, &mut round.transactions) >= share.min(BUSY_BYTES);
             round.streams.push((round.tickets.len(), stream));
         }
         if let Some(server) = round.streams.first().map(|(_, stream)| stream.peer.server.clone())

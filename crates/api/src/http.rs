@@ -158,6 +158,6 @@ async fn metrics(Extension(peer): Extension<Peer>) -> Response {
     }
     let mut text = peer.server.backend.metrics();
     peer.server.metrics.render(&peer.server.quotas, &mut text);
-    peer.quota.reads.spend(text.len() as u64);
+    peer.quota.spend_read(text.len() as u64);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
 }

@@ -21,6 +21,8 @@ pub struct Limits {
     pub stall_ms: u64,
     /// Addresses that only the totals above apply to. Empty it if a proxy on this machine forwards the public.
     pub trusted: Vec<IpAddr>,
+    /// What all other clients may read together.
+    pub public_read_bytes_per_s: u64,
     pub client_connections: u64,
     pub client_in_flight: u64,
     pub client_in_flight_bytes: u64,
@@ -39,6 +41,7 @@ impl Default for Limits {
             in_flight_bytes: 128 << 20,
             buffer_bytes: 128 << 20,
             stall_ms: 10_000,
+            public_read_bytes_per_s: 100 << 20,
             trusted: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
             client_connections: 100,
             client_in_flight: 50_000,

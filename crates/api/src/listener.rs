@@ -3,6 +3,7 @@
 use std::{
     io::{self, Write},
     net::SocketAddr,
+    ops::Deref,
     os::fd::AsFd,
     pin::Pin,
     sync::Arc,
@@ -35,6 +36,14 @@ pub(crate) struct Peer {
     pub server: Arc<Server>,
     pub quota: Arc<Quota>,
     _connection: Arc<Lease>,
+}
+
+impl Deref for Peer {
+    type Target = Server;
+
+    fn deref(&self) -> &Server {
+        &self.server
+    }
 }
 
 /// Listens with a backlog for thousands of clients that connect at once. Must be called within a Tokio runtime.

@@ -74,24 +74,24 @@ fn parse<T: DeserializeOwned>(params: &str) -> Result<T, RpcError> {
 impl Call {
     /// The result as JSON.
     pub async fn run(self, peer: &Peer) -> Result<Leased, RpcError> {
-        let (server, ledger) = (&peer.server, peer.server.backend.ledger());
+        let ledger = peer.backend.ledger();
         let light = matches!(self, Call::Status(_) | Call::Lengths(_) | Call::Read(_));
         peer.quota.admit_read(if light { 0 } else { HEAVY_CALL_BYTES })?;
         match self {
-            Call::Lookup(Lookup { id }) => json(peer, server.lookup(id).await?),
-            Call::Promise(at) => json(peer, server.await_promise(at).await?),
+            Call::Lookup(Lookup { id }) => json(peer, peer.lookup(id).await?),
+            Call::Promise(at) => json(peer, peer.await_promise(at).await?),
             Call::Read(at) => peer.read(at, Format::Json).await,
-            Call::Lengths(at) => json(peer, server.await_lengths(at).await?),
-            Call::Status(Nothing {}) => json(peer, server.status()),
-            Call::Schedule(slots) => json(peer, server.duties(slots).await?),
-            Call::Epoch(EpochOf { slot }) => json(peer, server.signed_epoch(slot).await?),
+            Call::Lengths(at) => json(peer, peer.await_lengths(at).await?),
+            Call::Status(Nothing {}) => json(peer, peer.status()),
+            Call::Schedule(slots) => json(peer, peer.duties(slots).await?),
+            Call::Epoch(EpochOf { slot }) => json(peer, peer.signed_epoch(slot).await?),
             Call::Block(BlockAt { height }) => json(peer, ledger.block(height).await?),
             Call::Ledger(asked) => json(peer, ledger.query(asked.query.unwrap_or(Query::OVERVIEW)).await?),
-            Call::Fate(asked) => json(peer, server.judge(asked.promise).await?),
-            Call::Claim(claim) => json(peer, server.claim(*claim).await?),
-            Call::Report(Report { evidence }) => json(peer, server.report(evidence).await?),
-            Call::Offences(Nothing {}) => json(peer, server.convictions()),
-            Call::SignOff(command) => json(peer, server.sign_off(command)?),
+            Call::Fate(asked) => json(peer, peer.judge(asked.promise).await?),
+            Call::Claim(claim) => json(peer, peer.claim(*claim).await?),
+            Call::Report(Report { evidence }) => json(peer, peer.report(evidence).await?),
+            Call::Offences(Nothing {}) => json(peer, peer.convictions()),
+            Call::SignOff(command) => json(peer, peer.sign_off(command)?),
             Call::Discover(Nothing {}) => peer.charge(OPENRPC.into()),
             Call::Subscribe(_) | Call::Unsubscribe(_) => {
                 Err(RpcError::new(Cause::InvalidRequest, "subscriptions need a WebSocket, and cannot be in a batch"))

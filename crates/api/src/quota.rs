@@ -12,6 +12,8 @@ use std::{
 
 use tidewater_client::wire::{Cause, RpcError};
 
+use tokio::sync::{Semaphore, SemaphorePermit};
+
 use crate::Limits;
 
 /// What a call that may touch the disk or the ledger, or check signatures, costs of a client's read rate.
@@ -19,6 +21,11 @@ pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
 
 /// Anything larger leaves the last quarter of a limit free, so that bulk cannot shut out small transactions and answers.
 const LARGE_BYTES: u64 = 16 * 1024;
+
+/// What each watcher of weight 1 adds to every watcher's pause, and how many times more to those of its own client.
+const WATCHER_MICROS: u64 = 50;
+const OWN_WATCHERS_COUNT: u64 = 4;
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Resource {
@@ -111,6 +118,13 @@ pub(crate) struct Quota {
     total: Arc<Usage>,
     pub requests: Rate,
     pub reads: Rate,
+    /// What it reads counts against this too, which it shares with the other clients of its kind.
+    shared_reads: Arc<Rate>,
+    /// Its places in the queue for the reading threads. With one each, clients take turns.
+    reading: Semaphore,
+    watchers: AtomicU64,
+    all_watchers: Arc<AtomicU64>,
+    trusted: bool,
 }
 
 impl Quota {
@@ -135,9 +149,60 @@ impl Quota {
         self.reads.admit(bytes, "client_read_bytes_per_s")
     }
 
+    pub fn spend_read(&self, bytes: u64) {
+        self.reads.spend(bytes);
+        self.shared_reads.spend(bytes);
+    }
+
+    /// Waits for the client's turn to read.
+    pub async fn turn(&self) -> Option<SemaphorePermit<'_>> {
+        let permit = self.reading.acquire().await.ok();
+        if let Some(delay) = self.shared_reads.delay() {
+            tokio::time::sleep(delay).await;
+        }
+        permit
+    }
+
+    /// Counts something that waits for the log to grow. `weight` is what its wake-up costs, with 1 for only looking.
+    pub fn watch(&self, weight: u64) -> Watcher<'_> {
+        self.watchers.fetch_add(weight, Relaxed);
+        self.all_watchers.fetch_add(weight, Relaxed);
+        Watcher { quota: self, weight }
+    }
+
     pub fn lease(self: &Arc<Quota>, resource: Resource, amount: usize) -> Result<Lease, RpcError> {
         let mut lease = Lease::new(self);
         if lease.grow(resource, amount) { Ok(lease) } else { Err(resource.exhausted()) }
+    }
+}
+
+/// The log grows a thousand times a second, and the thread that saves wakes whoever waits for that. So watchers pause
+/// between looks, for longer the more there are, and all together cost about the same however many they are.
+pub(crate) struct Watcher<'a> {
+    quota: &'a Quota,
+    weight: u64,
+}
+
+impl Watcher<'_> {
+    fn pause_time(&self) -> Duration {
+        let Quota { watchers, all_watchers, trusted, .. } = self.quota;
+        let own = if *trusted { 0 } else { OWN_WATCHERS_COUNT * watchers.load(Relaxed) };
+        Duration::from_micros(WATCHER_MICROS * (all_watchers.load(Relaxed) + own)).min(MAX_PAUSE)
+    }
+
+    pub async fn pause(&self, at_least: Duration) {
+        let time = self.pause_time().max(at_least);
+        // A timer would round a shorter time up to this.
+        if time >= Duration::from_millis(1) {
+            tokio::time::sleep(time).await;
+        }
+    }
+}
+
+impl Drop for Watcher<'_> {
+    fn drop(&mut self) {
+        self.quota.watchers.fetch_sub(self.weight, Relaxed);
+        self.quota.all_watchers.fetch_sub(self.weight, Relaxed);
     }
 }
 
@@ -228,6 +293,7 @@ pub(crate) struct Quotas {
     limits: Limits,
     total: Arc<Usage>,
     trusted: Arc<Quota>,
+    public_reads: Arc<Rate>,
     table: Mutex<Table>,
 }
 
@@ -235,8 +301,25 @@ impl Quotas {
     pub fn new(limits: Limits) -> Quotas {
         let total = [limits.connections, limits.in_flight, limits.in_flight_bytes, limits.buffer_bytes];
         let (total, own) = (Arc::new(Usage::new(total)), Usage::new([u64::MAX; 4]));
-        let trusted = Arc::new(Quota { own, total: total.clone(), requests: Rate::new(None), reads: Rate::new(None) });
-        Quotas { limits, total, trusted, table: Mutex::new(Table { by_address: HashMap::new(), sweep_at: 0 }) }
+        let trusted = Arc::new(Quota {
+            own,
+            total: total.clone(),
+            requests: Rate::new(None),
+            reads: Rate::new(None),
+            shared_reads: Arc::new(Rate::new(None)),
+            reading: Semaphore::new(Semaphore::MAX_PERMITS),
+            watchers: AtomicU64::new(0),
+            all_watchers: Arc::default(),
+            trusted: true,
+        });
+        let public_reads = Arc::new(Rate::new(Some(limits.public_read_bytes_per_s)));
+        Quotas {
+            limits,
+            total,
+            trusted,
+            public_reads,
+            table: Mutex::new(Table { by_address: HashMap::new(), sweep_at: 0 }),
+        }
     }
 
     pub fn used(&self, resource: Resource) -> u64 {
@@ -269,6 +352,11 @@ impl Quotas {
             total: self.total.clone(),
             requests: Rate::new(Some(limits.client_requests_per_s)),
             reads: Rate::new(Some(limits.client_read_bytes_per_s)),
+            shared_reads: self.public_reads.clone(),
+            reading: Semaphore::new(1),
+            watchers: AtomicU64::new(0),
+            all_watchers: self.trusted.all_watchers.clone(),
+            trusted: false,
         };
         table.by_address.entry(client).or_insert_with(|| Arc::new(new())).clone()
     }
@@ -289,6 +377,29 @@ mod tests {
         drop((first, second));
         assert_eq!(quotas.used(Resource::Connections), 0);
         assert_eq!([(); 3].map(|()| connect("::ffff:127.0.0.1")).iter().flatten().count(), 3);
+    }
+
+    #[test]
+    fn watchers_pause_for_longer_the_more_there_are_and_most_for_their_own_clients() {
+        let quotas = Quotas::new(Limits::default());
+        let [greedy, modest] = ["192.0.2.1", "192.0.2.2"].map(|address| quotas.of(address.parse().unwrap()));
+        let (many, one) = ((0..999).map(|_| greedy.watch(1)).collect::<Vec<_>>(), modest.watch(1));
+        assert_eq!([&many[0], &one].map(|watcher| watcher.pause_time().as_millis()), [249, 50]);
+        drop(many);
+        assert_eq!(one.pause_time().as_millis(), 0);
+    }
+
+    #[tokio::test]
+    async fn clients_read_one_at_a_time_and_within_the_public_rate() {
+        use futures_util::FutureExt;
+        let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });
+        let [first, second, own] = ["192.0.2.1", "192.0.2.2", "::1"].map(|address| quotas.of(address.parse().unwrap()));
+        let may_read = || [&first, &second, &own].map(|quota| quota.turn().now_or_never().is_some());
+        let turns = (first.turn().await, own.turn().await);
+        assert_eq!(may_read(), [false, true, true]);
+        drop(turns);
+        first.spend_read(1_000_000);
+        assert_eq!(may_read(), [false, false, true]);
     }
 
     #[test]

@@ -41,17 +41,17 @@ impl Format {
 impl Peer {
     /// Counts a response against the client's read rate and buffer.
     pub fn charge(&self, response: Vec<u8>) -> Result<Leased, RpcError> {
-        self.quota.reads.spend(response.len().max(MIN_CHARGE_BYTES) as u64);
+        self.quota.spend_read(response.len().max(MIN_CHARGE_BYTES) as u64);
         Leased::new(&self.quota, response)
     }
 
     /// An optional page, encoded.
     pub async fn read(&self, at: At, format: Format) -> Result<Leased, RpcError> {
-        self.server.await_lengths(at).await?;
+        self.await_lengths(at).await?;
         // Paid ahead, so that a burst of calls cannot all pass before the first is charged.
         self.quota.admit_read(HEAVY_CALL_BYTES)?;
-        let page = self.server.page(at.index, at.level, format.page_bytes()).await?;
-        let encoded = self.server.blocking(move |_| match format {
+        let page = self.page(at.index, at.level, format.page_bytes()).await?;
+        let encoded = self.blocking(move |_| match format {
             Format::Json => to_json(&page),
             Format::Borsh => encode(&page),
         });
@@ -91,20 +91,24 @@ fn stored_page(log: &Log, index: u64, level: Level, max_bytes: usize) -> Result<
 
 impl Server {
     pub fn lengths(&self) -> Lengths {
-        let lengths = self.backend.log().lengths();
-        Lengths { saved: lengths.saved, finalized: lengths.finalized, settled: lengths.settled }
+        self.backend.log().lengths().entries
     }
+}
 
+/// The least time between two looks. The lengths change a thousand times a second, but those of a checkpoint or a block
+/// only now and then.
+pub(crate) fn least_pause(level: Level) -> Duration {
+    if level >= Level::Final { Duration::from_millis(10) } else { Duration::ZERO }
+}
+
+impl Peer {
     /// The lengths, once the entry has reached the level or the time is up.
     pub async fn await_lengths(&self, At { index, level, timeout_ms }: At) -> Result<Lengths, RpcError> {
         let (wait, mut lengths) = (wait_time(timeout_ms)?, self.backend.log().watch());
-        // The lengths change a thousand times a second, but a checkpoint or a block only now and then.
-        let pause = if level >= Level::Final { Duration::from_millis(10) } else { Duration::ZERO };
         let reached = async {
+            let watcher = self.quota.watch(1);
             while lengths.borrow_and_update().at(level) <= index {
-                if !pause.is_zero() {
-                    tokio::time::sleep(pause).await;
-                }
+                watcher.pause(least_pause(level)).await;
                 if lengths.changed().await.is_err() {
                     break;
                 }
@@ -123,17 +127,13 @@ impl Server {
         match self.blocking(move |backend| stored_page(backend.log(), index, level, max_bytes)).await {
             Ok(page) => Ok(Some(page)),
             Err(ReadError::NotYet) => Ok(None),
-            Err(ReadError::NotHeld) => {
-                let _permit = self.ledger_readers.acquire().await;
-                self.backend.ledger().page(index, max_bytes).await
-            }
+            Err(ReadError::NotHeld) => self.remote(self.backend.ledger().page(index, max_bytes)).await,
         }
     }
 
     /// The settled promise of entry `index` as the ledger has it.
     pub async fn ledger_promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
-        let _permit = self.ledger_readers.acquire().await;
-        self.backend.ledger().promise(index).await
+        self.remote(self.backend.ledger().promise(index)).await
     }
 
     /// The promise for whichever entry has the index, once it reaches the level.

@@ -5,9 +5,10 @@ use std::{io, num::NonZero, sync::Arc, thread, time::Duration};
 use tidewater_rules::{ChainId, Refusal, Transaction};
 use tokio::sync::Semaphore;
 
-use crate::{Answers, Backend, Identity, Limits, gather::Gatherer, metrics::Metrics, quota::Quotas};
+use crate::{Answers, Backend, Identity, Limits, gather::Gatherer, listener::Peer, metrics::Metrics, quota::Quotas};
 
-/// Reads that may be on the disk or at the ledger at once. Each can hold a few MiB.
+/// Reads that may be on the disk or at the ledger at once. Each can hold a few MiB. Those on the disk also get no more
+/// than a quarter of the cores.
 const READERS: usize = 8;
 /// The most threads that check large arrivals of transactions: over a million signatures a second.
 pub(crate) const MAX_CHECKERS: usize = 8;
@@ -21,13 +22,14 @@ pub(crate) struct Server {
     pub quotas: Quotas,
     pub metrics: Metrics,
     pub stall: Duration,
-    pub ledger_readers: Semaphore,
+    ledger_readers: Semaphore,
     readers: Arc<Semaphore>,
     checkers: Arc<Semaphore>,
 }
 
 impl Server {
     pub fn new(identity: Identity, limits: Limits, backend: Arc<dyn Backend>, answers: Answers) -> io::Result<Server> {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
         Ok(Server {
             identity,
             chain: *backend.schedule().chain(),
@@ -38,17 +40,9 @@ impl Server {
             quotas: Quotas::new(limits),
             metrics: Metrics::default(),
             ledger_readers: Semaphore::new(READERS),
-            readers: Arc::new(Semaphore::new(READERS)),
-            checkers: Arc::new(Semaphore::new(
-                thread::available_parallelism().map_or(1, NonZero::get).min(MAX_CHECKERS),
-            )),
+            readers: Arc::new(Semaphore::new((cores / 4).clamp(1, READERS))),
+            checkers: Arc::new(Semaphore::new(cores.min(MAX_CHECKERS))),
         })
-    }
-
-    /// Runs work that may touch the disk or take a while, off the threads that answer submissions.
-    pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(&dyn Backend) -> T + Send + 'static) -> T {
-        let backend = self.backend.clone();
-        run_limited(&self.readers, move || work(&*backend)).await
     }
 
     /// [`Transaction::check_each`] on a thread of its own.
@@ -59,6 +53,20 @@ impl Server {
             (transactions, verdicts)
         })
         .await
+    }
+}
+
+impl Peer {
+    /// Runs work that may touch the disk or take a while, in the client's turn, off the threads that answer submissions.
+    pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(&dyn Backend) -> T + Send + 'static) -> T {
+        let (_turn, backend) = (self.quota.turn().await, self.backend.clone());
+        run_limited(&self.readers, move || work(&*backend)).await
+    }
+
+    /// Likewise for work that asks the ledger.
+    pub async fn remote<T>(&self, work: impl Future<Output = T>) -> T {
+        let _turn = (self.quota.turn().await, self.ledger_readers.acquire().await);
+        work.await
     }
 }
 

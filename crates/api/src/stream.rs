@@ -254,10 +254,9 @@ impl Stream {
             && let Some((number, index)) = state.repeats.pop_front()
         {
             if let Some(&Pending { id, .. }) = state.pending.get(&number) {
-                let Peer { server, quota, .. } = self.peer.clone();
-                lookups.spawn(async move {
-                    (number, server.find_repeat(&quota, id, index).await.map_err(|error| error.cause()))
-                });
+                let peer = self.peer.clone();
+                lookups
+                    .spawn(async move { (number, peer.find_repeat(id, index).await.map_err(|error| error.cause())) });
             }
         }
     }

@@ -84,12 +84,14 @@ impl Server {
     pub fn parse(&self, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
         if self.identity.gateway { Transaction::parse(bytes) } else { Err(Refusal::NotAGateway) }
     }
+}
 
+impl Peer {
     /// The evidence for a repeated submission. The protocol knows its `index` unless it has expired since.
-    pub async fn find_repeat(&self, quota: &Quota, id: Hash, index: Option<u64>) -> Result<Promise, RpcError> {
+    pub async fn find_repeat(&self, id: Hash, index: Option<u64>) -> Result<Promise, RpcError> {
         let found = match index {
             Some(index) => self.await_promise(At { index, level: Level::Saved, timeout_ms: 10_000 }).await,
-            None if quota.admit_read(HEAVY_CALL_BYTES).is_err() => return Err(Refusal::Overloaded.into()),
+            None if self.quota.admit_read(HEAVY_CALL_BYTES).is_err() => return Err(Refusal::Overloaded.into()),
             None => match self.lookup(id).await {
                 Ok(None) => return Err(Refusal::Expired.into()),
                 found => found,
@@ -152,12 +154,12 @@ impl Waiting {
         Leased::new(&peer.quota, to_json(&promise)).map_err(|_| unknown("too many answers are unread"))
     }
 
-    async fn promise(&mut self, Peer { server, quota, .. }: &Peer) -> Result<Promise, RpcError> {
+    async fn promise(&mut self, peer: &Peer) -> Result<Promise, RpcError> {
         let id = self.transaction.id();
         let promise = match self.replies.recv().await {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
-            Some(Reply::Found(_, index)) => Box::pin(server.find_repeat(quota, id, Some(index))).await?,
-            Some(Reply::Refused(_, Refusal::Expired)) => Box::pin(server.find_repeat(quota, id, None)).await?,
+            Some(Reply::Found(_, index)) => Box::pin(peer.find_repeat(id, Some(index))).await?,
+            Some(Reply::Refused(_, Refusal::Expired)) => Box::pin(peer.find_repeat(id, None)).await?,
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             None => return Err(unknown("the node is stopping")),
         };
@@ -165,7 +167,7 @@ impl Waiting {
             return Ok(promise);
         }
         let at = At { index: promise.index, level: self.level, timeout_ms: MAX_WAIT_MS };
-        match Box::pin(server.await_promise(at)).await {
+        match Box::pin(peer.await_promise(at)).await {
             Ok(Some(winner)) if winner.id == id => Ok(winner),
             Ok(Some(_)) => Err(unknown("its leader signed a conflicting fragment, which has won")),
             _ => Err(unknown("it was saved, but the evidence for more is not at hand")),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_client::wire::{Notice, Notification, Subscribe};
 use tidewater_rules::Level;
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch::error::RecvError},
     time::{sleep, timeout},
 };
 
@@ -13,9 +13,11 @@ use crate::{
     jsonrpc::to_json,
     listener::Peer,
     quota::{Lease, Leased},
-    reads::Format,
+    reads::{Format, least_pause},
 };
 
+/// Sending a small page costs about this many times as much as looking at the lengths.
+const WEIGHT: u64 = 10;
 const IDLE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
 
@@ -26,18 +28,35 @@ fn encode(subscription: u64, result: Notice) -> Vec<u8> {
 
 /// Runs until the connection or the ledger fails.
 pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::Sender<(u64, Leased)>) {
-    let (Subscribe { index: start, level }, log) = (asked, peer.server.backend.log());
+    let (Subscribe { index: start, level }, log) = (asked, peer.backend.log());
     let small = |notice| Leased { bytes: encode(number, notice), lease: Lease::new(&peer.quota) };
     let (mut next, mut lengths) = (start, log.watch());
-    let mut rewinds = lengths.borrow().rewinds;
+    let (mut rewinds, mut caught_up) = (lengths.borrow().rewinds, false);
+    let watcher = peer.quota.watch(WEIGHT);
     // Waiting for room before the read leaves a slow reader with one page in hand, not two.
     while let Ok(slot) = out.reserve().await {
-        let news = timeout(IDLE, lengths.wait_for(|now| now.at(level) > next || now.rewinds != rewinds));
-        let now = match news.await.map(|now| now.map(|now| *now)) {
+        // A subscriber that has caught up gets larger pages rather than more.
+        if std::mem::take(&mut caught_up) {
+            watcher.pause(Duration::ZERO).await;
+        }
+        let news = async {
+            let mut woken = false;
+            loop {
+                let now = *lengths.borrow_and_update();
+                if now.at(level) > next || now.rewinds != rewinds {
+                    return Ok::<_, RecvError>(now);
+                }
+                if std::mem::replace(&mut woken, true) {
+                    watcher.pause(least_pause(level)).await;
+                }
+                lengths.changed().await?;
+            }
+        };
+        let now = match timeout(IDLE, news).await {
             Ok(Ok(now)) => now,
             Ok(Err(_)) => return,
             Err(_) => {
-                slot.send((number, small(Notice::Idle { ready: peer.server.backend.status().ready })));
+                slot.send((number, small(Notice::Idle { ready: peer.backend.status().ready })));
                 continue;
             }
         };
@@ -53,7 +72,7 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
         if let Some(delay) = peer.quota.reads.delay() {
             sleep(delay).await;
         }
-        let page = match peer.server.page(next, level, Format::Json.page_bytes()).await {
+        let page = match peer.page(next, level, Format::Json.page_bytes()).await {
             // The page may be of either history.
             Ok(_) if log.lengths().rewinds != rewinds => continue,
             Ok(page) => page,
@@ -64,10 +83,11 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
             continue;
         };
         let end = page.end_index();
-        match peer.charge(peer.server.blocking(move |_| encode(number, Notice::Page(page))).await) {
+        match peer.charge(peer.blocking(move |_| encode(number, Notice::Page(page))).await) {
             Ok(notice) => {
                 next = end;
                 slot.send((number, notice));
+                caught_up = end >= now.at(level);
             }
             Err(_) => sleep(5 * RETRY).await,
         }

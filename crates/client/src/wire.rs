@@ -12,7 +12,8 @@ pub use error::{Cause, ErrorData, RpcError};
 pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState};
 pub use page::{Entry, Page, PageFragment};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-pub use status::{KnownOffence, Lengths, NextDuty, SlotDuty, Status};
+pub use status::{KnownOffence, NextDuty, SlotDuty, Status};
+pub use tidewater_rules::Lengths;
 use tidewater_rules::{
     ChainId, GatewayId, Hash, Level, Offence, Promise, PublicKey, Purpose, SecretKey, Signature, SignedHeader, Slot,
     encode,

@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Level, Position};
+use tidewater_rules::Position;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -48,23 +48,18 @@ pub enum Notice {
 /// How many entries the log has at each level.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lengths {
-    pub saved: u64,
-    pub finalized: u64,
-    pub settled: u64,
+    pub entries: tidewater_rules::Lengths,
     /// How often saved entries have been taken back since the store was opened.
     pub rewinds: u64,
     /// The first entry that the latest rewind took back.
     pub rewound_to: u64,
 }
 
-impl Lengths {
-    /// The log holds nothing that is only signed, so that level reads as saved.
-    pub fn at(&self, level: Level) -> u64 {
-        match level {
-            Level::Signed | Level::Saved => self.saved,
-            Level::Final => self.finalized,
-            Level::Settled => self.settled,
-        }
+impl std::ops::Deref for Lengths {
+    type Target = tidewater_rules::Lengths;
+
+    fn deref(&self) -> &Self::Target {
+        &self.entries
     }
 }
 

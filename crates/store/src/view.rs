@@ -297,9 +297,11 @@ impl View {
 
     pub fn lengths(&self) -> Lengths {
         Lengths {
-            saved: self.saved.header.end_index(),
-            finalized: self.finalized.header.end_index(),
-            settled: self.settled.header.end_index(),
+            entries: tidewater_rules::Lengths {
+                saved: self.saved.header.end_index(),
+                finalized: self.finalized.header.end_index(),
+                settled: self.settled.header.end_index(),
+            },
             rewinds: self.rewinds,
             rewound_to: self.rewound_to.front().copied().unwrap_or(0),
         }

@@ -1,10 +1,14 @@
 //! Ranges and subscriptions.
 
+use std::time::Duration;
+
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use tidewater_api::Limits;
 use tidewater_client::{Client, Subscription, Update};
 use tidewater_rules::{Hash, Level, Record, Transaction, VoteKind};
+
+use tokio::time::timeout;
 
 use crate::{
     calls::{Socket, call},
@@ -83,6 +87,53 @@ async fn what_a_node_has_pruned_comes_from_the_ledger() {
     assert_eq!(read_all(&client, 1, Level::Saved).await, stored(&world)[1..]);
     assert_eq!(client.promise_at(3, Level::Settled, Default::default()).await.unwrap().unwrap().id, stored(&world)[3]);
     catch_up(&mut client.subscribe(1, Level::Saved), 1, &mut Vec::new(), &world).await;
+}
+
+#[tokio::test]
+async fn a_subscription_that_starts_ahead_of_the_log_waits_for_its_index() {
+    let world = World::new();
+    world.save(&world.transactions(2, 0));
+    let (doomed, node) = (Node::start(&world), Node::start(&world));
+    let client = client(&[&doomed, &node]);
+    let mut subscriptions = [Level::Saved, Level::Settled].map(|level| client.subscribe(7, level));
+    // Long enough for an idle notice.
+    let mut stay_silent = async || {
+        let [saved, settled] =
+            subscriptions.each_mut().map(|subscription| timeout(Duration::from_millis(1200), subscription.next()));
+        assert!(matches!(tokio::join!(saved, settled), (Err(_), Err(_))));
+    };
+    stay_silent().await;
+    let (parent, _) = world.save(&world.transactions(2, 0));
+    world.save(&world.transactions(3, 0));
+    drop(doomed);
+    stay_silent().await;
+    world.fork(parent.header(), &world.transactions(6, 0));
+    world.save_in(2, &world.transactions(1, 0));
+    world.settle();
+    for subscription in &mut subscriptions {
+        assert!(catch_up(subscription, 7, &mut Vec::new(), &world).await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_loses_nothing_when_its_node_skips_to_a_checkpoint() {
+    let world = World::new();
+    let (writer, log, _folder) = open_store(&world.chain);
+    let copy = |(fragment, receipts)| {
+        [Record::Fragment(fragment), Record::Certificate(receipts)]
+            .into_iter()
+            .for_each(|record| writer.append(record));
+    };
+    copy(world.save(&world.transactions(2, 0)));
+    let node = Node::with(&world, log.clone(), Limits::default());
+    let (mut subscription, mut seen) = (client(&[&node]).subscribe(0, Level::Saved), Vec::new());
+    catch_up(&mut subscription, 0, &mut seen, &world).await;
+    (0..3).for_each(|_| drop(world.save(&world.transactions(2, 0))));
+    world.settle();
+    writer.start_from(world.finalize()).unwrap();
+    copy(world.save(&world.transactions(2, 0)));
+    assert_eq!(log.first_index(), 8);
+    assert!(catch_up(&mut subscription, 0, &mut seen, &world).await.is_empty());
 }
 
 #[tokio::test]

@@ -1,14 +1,19 @@
 //! The binary stream.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::BytesMut;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tidewater_api::Limits;
 use tidewater_client::{
     Verifier,
     stream::{self, Answer, Placed, SubmissionDecoder, decode_answer, encode_answer, encode_submission},
 };
 use tidewater_rules::{Hash, Level, Refusal};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use crate::{
     node::{Conduct, Node},
@@ -135,4 +140,49 @@ fn no_altered_answer_verifies() {
         }
     }
     assert!(decoded > 2000);
+}
+
+#[tokio::test]
+async fn a_client_that_reads_late_loses_no_answer_and_a_deaf_one_is_dropped() {
+    let world = World::new();
+    // Empty frames, whose refusals are more than the sockets' buffers hold.
+    let (count, patient) = (2_000_000, Node::start(&world));
+    let (mut sender, mut receiver) = stream::connect(&patient.url, false).await.unwrap();
+    (0..count).for_each(|tag| sender.push(tag, b""));
+    _ = tokio::time::timeout(Duration::from_millis(500), sender.flush()).await;
+    let receive = async {
+        for tag in 0..count {
+            assert_eq!(receiver.next().await.unwrap(), Some(Answer::Refused { tag, refusal: Refusal::Malformed }));
+        }
+        assert_eq!(receiver.next().await.unwrap(), None);
+    };
+    tokio::join!(async move { sender.flush().await.unwrap() }, receive);
+
+    let strict = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::default() });
+    let (mut sender, _deaf) = stream::connect(&strict.url, false).await.unwrap();
+    while sender.flush().await.is_ok() {
+        (0..100_000).for_each(|tag| sender.push(tag, b""));
+    }
+}
+
+#[tokio::test]
+async fn rounds_keep_each_of_many_streams_in_order_and_take_what_came_with_the_handshake() {
+    let world = World::new();
+    let node = Node::start(&world);
+    node.backend.answers.gather_for(20_000);
+    let batches: Vec<_> = (0..40).map(|n| frames(&world, 1 + n, 0)).collect();
+    let answers = futures_util::future::join_all(batches.iter().map(|frames| exchange(&node, false, frames))).await;
+    for (answers, frames) in answers.iter().zip(&batches) {
+        assert!(outcomes(answers, frames).into_iter().map(Result::unwrap).is_sorted());
+    }
+
+    let (mut socket, mut bytes) =
+        (TcpStream::connect(node.address()).await.unwrap(), stream::handshake("test", false).into_bytes());
+    encode_submission(&mut bytes, 9, b"");
+    socket.write_all(&bytes).await.unwrap();
+    let (mut expected, mut got) = (BytesMut::new(), Vec::new());
+    encode_answer(&mut expected, &Answer::Refused { tag: 9, refusal: Refusal::Malformed });
+    while !got.ends_with(&expected) {
+        assert!(socket.read_buf(&mut got).await.unwrap() > 0);
+    }
 }

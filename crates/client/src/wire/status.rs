@@ -1,26 +1,7 @@
 //! What a node says about itself and the schedule. None of it is signed.
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{GatewayId, Hash, Level, PublicKey, Slot};
-
-/// How many entries a node holds at each level.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lengths {
-    pub saved: u64,
-    #[serde(rename = "final")]
-    pub finalized: u64,
-    pub settled: u64,
-}
-
-impl Lengths {
-    pub fn at(&self, level: Level) -> u64 {
-        match level {
-            Level::Signed | Level::Saved => self.saved,
-            Level::Final => self.finalized,
-            Level::Settled => self.settled,
-        }
-    }
-}
+use tidewater_rules::{GatewayId, Hash, Lengths, PublicKey, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {

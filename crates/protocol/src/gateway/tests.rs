@@ -1,13 +1,13 @@
 //! Edges that a simulated run would reach only by luck, and peers' messages that are well formed but absurd.
 
 use tidewater_rules::{
-    Basis, Fragment, Genesis, Header, Member, Opening, Replica, Schedule, SecretKey, Signature, VoteKind,
+    Basis, Fragment, Genesis, Header, Member, Opening, Replica, Schedule, SecretKey, Signature, Transaction, VoteKind,
 };
 
 mod takeovers;
 
 use super::*;
-use crate::{Now, Origin, Presence, chain::Chain, gateway::outbox::WINDOW_BYTES};
+use crate::{Now, Origin, Output, Presence, chain::Chain, gateway::outbox::WINDOW_BYTES};
 
 fn key(id: GatewayId) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
