@@ -5,7 +5,7 @@ use std::{fmt, io, sync::LazyLock, time::Duration};
 use hyper::Uri;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier, crypto::ring};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, WantsVerifier, crypto::aws_lc_rs};
 use tokio::net::TcpStream;
 use tower_service::Service;
 
@@ -19,7 +19,7 @@ static SYSTEM_TRUST: LazyLock<io::Result<ClientConfig>> =
     LazyLock::new(|| Ok(tls().with_native_roots()?.with_no_client_auth()));
 
 fn tls() -> ConfigBuilder<ClientConfig, WantsVerifier> {
-    let builder = ClientConfig::builder_with_provider(ring::default_provider().into());
+    let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
     builder.with_safe_default_protocol_versions().expect("the default provider has the default versions")
 }
 

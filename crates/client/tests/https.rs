@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::BytesMut;
-use rustls::{ServerConfig, crypto::ring, pki_types::PrivatePkcs8KeyDer};
+use rustls::{ServerConfig, crypto::aws_lc_rs, pki_types::PrivatePkcs8KeyDer};
 use tidewater_client::{
     Error, Rpc,
     stream::{self, Answer, SubmissionDecoder, encode_answer},
@@ -37,7 +37,7 @@ async fn answer(acceptor: TlsAcceptor, socket: TcpStream) -> std::io::Result<()>
 
 async fn serve(issued: rcgen::CertifiedKey<rcgen::KeyPair>) -> String {
     let key = PrivatePkcs8KeyDer::from(issued.signing_key.serialize_der());
-    let config = ServerConfig::builder_with_provider(ring::default_provider().into());
+    let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
     let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let acceptor = TlsAcceptor::from(Arc::new(config.with_single_cert(vec![issued.cert.into()], key.into()).unwrap()));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
