@@ -2,7 +2,7 @@
 
 use tidewater_rules::{Hash, Refusal, SignedHeader};
 
-use crate::load::Offer;
+use crate::{load::Offer, measure::Histogram};
 
 /// How long a client tries.
 pub const PATIENCE_US: u64 = 10_000_000;
@@ -52,6 +52,8 @@ pub struct Record {
     pub promises: Vec<Promises>,
     /// Answers that did not verify.
     pub false_answers: Vec<String>,
+    /// How late the lab sent.
+    pub lateness: Histogram,
 }
 
 impl Record {

@@ -63,6 +63,18 @@ fn a_leader_loses_power_and_everything_settles() {
 }
 
 #[test]
+fn a_run_in_stretches_accounts_for_every_transaction() {
+    let _machine = MACHINE.lock();
+    let dir = with_faults("");
+    let report = report(dir.path(), "run s.toml --out out --set duration=7 --set traffic.stretch_s=3", 0);
+    assert_all_settled(&report);
+    for second in report["timeline"].as_array().unwrap() {
+        assert!(second["saved"].as_u64() > Some(50) && second["settle_p99_s"].is_number(), "{second}");
+        assert!(second["rss_mb"]["gateway"].as_f64() > Some(1.0), "{second}");
+    }
+}
+
+#[test]
 fn an_equivocator_is_proved_and_slashed() {
     let _machine = MACHINE.lock();
     let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'leader', action = 'equivocate', for_s = 2 }");

@@ -27,11 +27,11 @@ fn check_saved(promises: &Promises, record: &Record, log: &Log, violations: &mut
     for (sent, offset) in &promises.entries {
         let (id, index) = (record.sent[*sent as usize].id, header.first_index + u64::from(*offset));
         let promise = || format!("{id} was saved at {index} in {}", describe(header));
-        match log.ids.get(index as usize) {
+        match log.id_at(index) {
             Some(settled) if *settled == id => {}
             _ if log.at(header.position()).is_some_and(|rival| rival.header != header.header) => lost += 1,
             None if !log.reaches(header.position()) => {
-                violations.add(Kind::Unsettled, || format!("{}, and only {} have settled", promise(), log.ids.len()));
+                violations.add(Kind::Unsettled, || format!("{}, and only {} have settled", promise(), log.entries()));
             }
             settled => violations.add(Kind::SavedPromiseBroken, || {
                 let there = settled.map_or("nothing".into(), |id| id.to_string());

@@ -54,7 +54,9 @@ pub struct View {
 #[derive(Debug, Default)]
 pub struct Log {
     pub headers: Vec<SignedHeader>,
-    pub ids: Vec<Hash>,
+    /// The ids from index `first` on.
+    ids: Vec<Hash>,
+    pub first: u64,
     /// The slots that were opened on seals.
     pub takeovers: Vec<Slot>,
     /// Each id's first bytes and its index, in order.
@@ -66,51 +68,67 @@ fn prefix(id: &Hash) -> u64 {
 }
 
 impl Log {
-    /// Joins consecutive stretches from the genesis on, and checks that they are one final chain with no id twice.
-    pub fn join(schedule: &Schedule, stretches: Vec<Stretch>, violations: &mut Violations) -> Log {
-        let (mut log, mut checkpoint) = (Log::default(), None);
+    /// Adds consecutive stretches, from the genesis on, and checks that all is one final chain with no id twice.
+    pub fn extend(&mut self, schedule: &Schedule, stretches: Vec<Stretch>, violations: &mut Violations) {
+        let mut parent = self.headers.last().map_or(Header::genesis(schedule.chain()), |last| last.header);
+        let (known_headers, known_ids, mut checkpoint) = (self.headers.len(), self.entries(), None);
         for stretch in stretches {
             violations.merge(&stretch.violations);
-            log.headers.extend(stretch.headers);
-            log.ids.extend(stretch.ids);
-            log.takeovers.extend(stretch.takeovers);
+            self.headers.extend(stretch.headers);
+            self.ids.extend(stretch.ids);
+            self.takeovers.extend(stretch.takeovers);
             checkpoint = stretch.checkpoint.or(checkpoint);
         }
-        let mut parent = Header::genesis(schedule.chain());
-        for header in &log.headers {
+        for header in &self.headers[known_headers..] {
             if !header.follows(&parent) {
                 let evidence = || format!("{} does not follow {}", describe(header), describe(&parent));
                 violations.add(Kind::DifferentHistory, evidence);
             }
             parent = header.header;
         }
-        if !log.headers.is_empty() && checkpoint != Some(parent) {
+        if self.headers.len() > known_headers && checkpoint != Some(parent) {
             let evidence = || format!("the settled log ends with {}, which has no checkpoint", describe(&parent));
             violations.add(Kind::UnsavedFragmentSettled, evidence);
         }
-        log.sorted = log.ids.par_iter().enumerate().map(|(index, id)| (prefix(id), index as u64)).collect();
-        log.sorted.par_sort_unstable();
-        for alike in log.sorted.chunk_by(|a, b| a.0 == b.0) {
-            for (_, index) in &alike[1..] {
-                let id = &log.ids[*index as usize];
-                if let Some(first) = log.index_of(id).filter(|first| first != index) {
+        self.sorted = self.ids.par_iter().enumerate().map(|(n, id)| (prefix(id), self.first + n as u64)).collect();
+        self.sorted.par_sort_unstable();
+        for alike in self.sorted.chunk_by(|a, b| a.0 == b.0) {
+            for (_, index) in alike[1..].iter().filter(|(_, index)| *index >= known_ids) {
+                let id = &self.ids[(index - self.first) as usize];
+                if let Some(first) = self.index_of(id).filter(|first| first != index) {
                     violations.add(Kind::DuplicateEntry, || format!("{id} is at both {first} and {index}"));
                 }
             }
         }
-        log
+    }
+
+    /// Drops the ids of earlier slots. Their headers stay.
+    pub fn forget_before(&mut self, slot: Slot) {
+        let kept = self.headers.get(self.headers.partition_point(|header| header.slot < slot));
+        let first = kept.map_or(self.first, |header| header.first_index.clamp(self.first, self.entries()));
+        self.ids.drain(..(first - self.first) as usize);
+        self.first = first;
+    }
+
+    /// How many it has, the forgotten ones included.
+    pub fn entries(&self) -> u64 {
+        self.first + self.ids.len() as u64
+    }
+
+    pub fn id_at(&self, index: u64) -> Option<&Hash> {
+        self.ids.get(index.checked_sub(self.first)? as usize)
     }
 
     pub fn index_of(&self, id: &Hash) -> Option<u64> {
         let alike = self.sorted[self.sorted.partition_point(|entry| entry.0 < prefix(id))..].iter();
         let indexes = alike.take_while(|entry| entry.0 == prefix(id)).map(|entry| entry.1);
-        indexes.into_iter().find(|index| self.ids[*index as usize] == *id)
+        indexes.into_iter().find(|index| self.id_at(*index) == Some(id))
     }
 
     /// Where a transaction settled, which is nearly always where it was promised.
     pub fn find(&self, sent: &Sent) -> Option<u64> {
         let promised = sent.saved.map(|(_, index)| index);
-        promised.filter(|index| self.ids.get(*index as usize) == Some(&sent.id)).or_else(|| self.index_of(&sent.id))
+        promised.filter(|index| self.id_at(*index) == Some(&sent.id)).or_else(|| self.index_of(&sent.id))
     }
 
     pub fn at(&self, position: Position) -> Option<&SignedHeader> {

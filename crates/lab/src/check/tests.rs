@@ -73,7 +73,9 @@ impl Story {
     fn settle(&self, fragments: &[Arc<Fragment>], kind: VoteKind, violations: &mut Violations) -> Log {
         let certificates = vec![certify(&self.schedule, fragments.last().unwrap(), kind)];
         let stretch = Stretch::new(&Segment { fragments: fragments.to_vec(), certificates }, &self.schedule, true);
-        Log::join(&self.schedule, vec![stretch], violations)
+        let mut log = Log::default();
+        log.extend(&self.schedule, vec![stretch], violations);
+        log
     }
 
     fn judge(&self, settled: &[Arc<Fragment>], liars: &[u32]) -> (Vec<Kind>, u64) {
@@ -225,7 +227,7 @@ fn waits_run_from_the_due_time_and_gaps_need_a_waiting_client() {
     story.promise(&good[3..], 5_020_000);
     let log = story.settle(&good, VoteKind::Checkpoint, &mut Violations::default());
     let tally = Tally::new(&story.record, &log, &Growth(vec![(12_000_000, 4)]), &(1000..6_000_000));
-    assert_eq!((tally.waits.count(), tally.waits.quantile_ms(1.0), tally.settled), (5, Some(207.0), 5));
+    assert_eq!((tally.whole().waits.count(), tally.whole().waits.quantile_ms(1.0), tally.settled), (5, Some(207.0), 5));
     assert_eq!(tally.gaps(), [0..10, 11..210, 5000..5020]);
-    assert_eq!((tally.handoff.count(), tally.settling.ended()), (3, 3));
+    assert_eq!((tally.handoff.count(), tally.whole().settling.ended()), (3, 3));
 }

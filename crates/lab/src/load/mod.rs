@@ -108,7 +108,8 @@ pub fn run(lanes: Vec<Lane>, clock: Clock) -> Vec<Outcome> {
 pub fn verify(outcomes: Vec<Outcome>, verifier: &Verifier) -> Record {
     let mut record = Record::default();
     record.sent.reserve(outcomes.iter().map(|outcome| outcome.sent.len()).sum());
-    for Outcome { sent, answers, .. } in outcomes {
+    for Outcome { sent, answers, lateness } in outcomes {
+        record.lateness.merge(&lateness);
         let first = record.sent.len() as u32;
         let check = |(at_us, placed): (u64, Placed)| {
             let header = placed.fragment;

@@ -1,6 +1,9 @@
 //! Who sends what, and when. All of it follows from the scenario's seed, so every host draws the same traffic.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use rand::{Rng, RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::Xoshiro256PlusPlus};
@@ -55,8 +58,8 @@ pub struct Draw {
     pub by_gateway: Vec<u64>,
 }
 
-/// Draws the whole scenario's traffic, and keeps that of the gateways for which `keep` holds, in order of time.
-pub fn draw(scenario: &Scenario, keep: &[bool]) -> Draw {
+/// Draws the scenario's traffic of about `time`, and keeps that of the gateways for which `keep` holds, in order of time.
+pub fn draw(scenario: &Scenario, time: Range<u64>, keep: &[bool]) -> Draw {
     let (traffic, gateways) = (&scenario.traffic, scenario.cluster.gateways);
     let senders = Zipf::new(f64::from(traffic.accounts), traffic.sender_zipf).expect("the scenario is valid");
     let homes = Zipf::new(gateways as f64, traffic.gateway_zipf).expect("the scenario is valid");
@@ -67,7 +70,13 @@ pub fn draw(scenario: &Scenario, keep: &[bool]) -> Draw {
         let starts = (step.from_us..step.to_us).step_by(PIECE_US as usize);
         starts.map(move |from_us| Step { from_us, to_us: step.to_us.min(from_us + PIECE_US), ..step })
     };
-    let pieces: Vec<Step> = scenario.steps().into_iter().filter(|step| step.rate > 0.0).flat_map(split).collect();
+    let pieces: Vec<Step> = scenario
+        .steps()
+        .into_iter()
+        .filter(|step| step.rate > 0.0)
+        .flat_map(split)
+        .filter(|piece| time.contains(&piece.from_us))
+        .collect();
     let draw_piece = |piece: &Step| {
         let mut rng = seeded(scenario.seed, "lab arrivals", piece.from_us);
         let gaps = Exp::new(piece.rate * (1.0 + invalid) / 1e6).expect("the rate is above zero");
@@ -188,7 +197,7 @@ mod tests {
     #[test]
     fn traffic_has_the_scenarios_rates_and_shares() {
         let settings = ["rate=[[0, 10000], [5, 30000]]", "traffic.invalid_percent=10", "traffic.resend_percent=5"];
-        let offers = draw(&small("", &settings).unwrap(), &[true; 8]).offers;
+        let offers = draw(&small("", &settings).unwrap(), 0..u64::MAX, &[true; 8]).offers;
         let near = |matches: &dyn Fn(&Offer) -> bool, expected: f64| {
             let count = offers.iter().filter(|offer| matches(offer)).count() as f64;
             assert!((count - expected).abs() < 5.0 * expected.sqrt(), "{count} is far from {expected}");
@@ -208,17 +217,28 @@ mod tests {
     #[test]
     fn hosts_share_out_the_same_traffic() {
         let scenario = small("", &[]).unwrap();
-        let (mut whole, part) =
-            (draw(&scenario, &[true; 8]), draw(&scenario, &[0, 1, 2, 3, 4, 5, 6, 7].map(|n| n == 2)));
+        let (mut whole, part) = (
+            draw(&scenario, 0..u64::MAX, &[true; 8]),
+            draw(&scenario, 0..u64::MAX, &[0, 1, 2, 3, 4, 5, 6, 7].map(|n| n == 2)),
+        );
         whole.offers.retain(|offer| offer.gateway == 2);
         assert_eq!((whole.offers, whole.by_gateway), (part.offers, part.by_gateway));
+    }
+
+    #[test]
+    fn stretches_add_up_to_the_same_traffic() {
+        let scenario = small("", &["traffic.stretch_s=2.125"]).unwrap();
+        let parts = scenario.stretches().into_iter().map(|stretch| draw(&scenario, stretch, &[true; 8]).offers);
+        assert!(parts.len() > 2);
+        assert_eq!(parts.flatten().collect::<Vec<_>>(), draw(&scenario, 0..u64::MAX, &[true; 8]).offers);
     }
 
     #[test]
     fn each_transaction_has_its_flaw_and_no_other() {
         let scenario = small("", &["traffic.invalid_percent=50"]).unwrap();
         let genesis = Genesis::new("test", 0, Vec::new(), Vec::new());
-        let signed = Signer::new(&scenario, 100).sign(&genesis, 10_000, draw(&scenario, &[true; 8]).offers);
+        let signed =
+            Signer::new(&scenario, 100).sign(&genesis, 10_000, draw(&scenario, 0..u64::MAX, &[true; 8]).offers);
         for (n, offer) in signed.offers.iter().enumerate() {
             let transaction = Transaction::parse(Bytes::copy_from_slice(signed.bytes(n))).unwrap();
             assert_eq!(transaction.id(), signed.ids[n]);

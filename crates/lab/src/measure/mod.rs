@@ -39,12 +39,9 @@ impl Growth {
 /// What became of the valid transactions of measured time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
-    pub waits: Histogram,
     pub handoff: Histogram,
-    pub small_senders: Histogram,
     pub by_gateway: BTreeMap<u16, Histogram>,
-    pub by_second: BTreeMap<u64, Histogram>,
-    pub settling: Histogram,
+    pub by_second: BTreeMap<u64, SecondTally>,
     pub settled: u64,
     pub refused: u64,
     pub retried: u64,
@@ -52,6 +49,24 @@ pub struct Tally {
     pub refusals: BTreeMap<String, u64>,
     waiting: Milliseconds,
     answered: Milliseconds,
+}
+
+/// Of those that were due in one second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SecondTally {
+    pub waits: Histogram,
+    pub small_senders: Histogram,
+    pub settling: Histogram,
+    pub ever_refused: u64,
+}
+
+impl SecondTally {
+    fn merge(&mut self, other: &SecondTally) {
+        self.waits.merge(&other.waits);
+        self.small_senders.merge(&other.small_senders);
+        self.settling.merge(&other.settling);
+        self.ever_refused += other.ever_refused;
+    }
 }
 
 impl Tally {
@@ -71,8 +86,7 @@ impl Tally {
                     if next.is_some_and(|at| at.abs_diff(due_us) <= HANDOFF_WINDOW_US) {
                         tally.handoff.add_wait(wait_us);
                     }
-                    tally.by_second.entry((due_us - measured.start) / 1_000_000).or_default().add_wait(wait_us);
-                    tally.count(sent, log, settlement);
+                    tally.count(sent, (due_us - measured.start) / 1_000_000, log, settlement);
                 }
             }
             tally
@@ -80,12 +94,14 @@ impl Tally {
         record.sent.par_chunks(1 << 16).map(tally_group).reduce(Tally::default, |sum, part| sum.merged(&part))
     }
 
-    fn count(&mut self, sent: &Sent, log: &Log, settlement: &Growth) {
+    fn count(&mut self, sent: &Sent, second: u64, log: &Log, settlement: &Growth) {
         let (wait_us, index) = (sent.wait_us(), log.find(sent));
-        self.waits.add_wait(wait_us);
+        let second = self.by_second.entry(second).or_default();
+        second.waits.add_wait(wait_us);
+        second.ever_refused += u64::from(sent.refusals > 0);
         self.by_gateway.entry(sent.offer.gateway).or_default().add_wait(wait_us);
         if sent.offer.sender >= BUSIEST_SENDERS {
-            self.small_senders.add_wait(wait_us);
+            second.small_senders.add_wait(wait_us);
         }
         self.settled += u64::from(index.is_some());
         self.refused += u64::from(wait_us.is_none() && sent.refused);
@@ -94,14 +110,11 @@ impl Tally {
             *self.refusals.entry(format!("{refusal:?}")).or_default() += 1;
         }
         let settled_us = index.and_then(|index| settlement.time_of(index));
-        self.settling.add_wait(settled_us.map(|at_us| at_us.saturating_sub(sent.offer.due_us)));
+        second.settling.add_wait(settled_us.map(|at_us| at_us.saturating_sub(sent.offer.due_us)));
     }
 
     pub fn merged(mut self, other: &Tally) -> Tally {
-        self.waits.merge(&other.waits);
         self.handoff.merge(&other.handoff);
-        self.small_senders.merge(&other.small_senders);
-        self.settling.merge(&other.settling);
         other.by_gateway.iter().for_each(|(n, waits)| self.by_gateway.entry(*n).or_default().merge(waits));
         other.by_second.iter().for_each(|(n, waits)| self.by_second.entry(*n).or_default().merge(waits));
         other.refusals.iter().for_each(|(why, count)| *self.refusals.entry(why.clone()).or_default() += count);
@@ -111,6 +124,13 @@ impl Tally {
         self.waiting.merge(&other.waiting);
         self.answered.merge(&other.answered);
         self
+    }
+
+    /// All seconds together.
+    pub fn whole(&self) -> SecondTally {
+        let mut whole = SecondTally::default();
+        self.by_second.values().for_each(|second| whole.merge(second));
+        whole
     }
 
     /// The milliseconds of run time in which some client waited and none got a saved answer.

@@ -2,9 +2,11 @@
 
 mod lag;
 mod metrics;
+mod sizes;
 
 pub use lag::Lags;
 pub use metrics::{Metrics, Stage, Traffic};
+pub use sizes::Sizes;
 
 use crate::{
     chain::Chain,

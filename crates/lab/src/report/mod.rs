@@ -3,6 +3,7 @@
 mod part;
 mod plot;
 mod summary;
+mod trends;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,8 +18,8 @@ use tidewater_node::Role;
 use crate::{
     check::{Kind, Violations, check_deeds, check_liars},
     faults::History,
-    measure::{Growth, Histogram},
-    observe::{Stage, Traffic},
+    measure::{Growth, Histogram, SecondTally},
+    observe::{Sizes, Stage, Traffic},
     record::PATIENCE_US,
     scenario::{Action, Scenario},
 };
@@ -49,6 +50,11 @@ pub struct Second {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
     pub max: Option<f64>,
+    pub ever_refused: u64,
+    pub small_senders_p99: Option<f64>,
+    pub settle_p99_s: Option<f64>,
+    #[serde(flatten)]
+    pub sizes: Sizes,
 }
 
 #[derive(Debug, Serialize)]
@@ -142,6 +148,8 @@ fn add_up(parts: Vec<Part>) -> Findings {
         sum.takeovers = sum.takeovers.max(part.takeovers);
         sum.entries_checked = sum.entries_checked.max(part.entries_checked);
         sum.usage.extend(part.usage);
+        sum.sizes.resize_with(sum.sizes.len().max(part.sizes.len()), Sizes::default);
+        sum.sizes.iter_mut().zip(&part.sizes).for_each(|(sum, part)| sum.merge(part));
         sum.lab_cpu_s += part.lab_cpu_s;
         sum.metrics.merge(&part.metrics);
     }
@@ -209,7 +217,8 @@ impl Report {
         ensure!(distinct.len() == sum.usage.len(), "a part was given twice");
         let proof_us = judge(&mut sum, cluster_size);
         let (tally, measured) = (&sum.tally, scenario.measured());
-        let (offered, saved) = (tally.waits.count(), tally.waits.ended());
+        let whole = tally.whole();
+        let (offered, saved) = (whole.waits.count(), whole.waits.ended());
 
         let gateways = tally.by_gateway.values().filter(|waits| waits.count() >= GATEWAY_SAMPLE);
         let gateway_p99s: Option<Vec<f64>> = gateways.map(|waits| waits.quantile_ms(0.99)).collect();
@@ -217,12 +226,24 @@ impl Report {
             tally.gaps().into_iter().filter(|gap| gap.end * 1000 > measured.start && gap.start * 1000 < measured.end);
         let gap = gaps.max_by_key(|gap| gap.end - gap.start);
         let lag = sum.lags.behind(&sum.saving);
+        let settle_p99_s = |of: &SecondTally| of.settling.quantile_ms(0.99).map(|ms| ms / 1e3);
         let second = |second: u64| {
-            let waits = tally.by_second.get(&second).cloned().unwrap_or_default();
-            let Percentiles { p50, p99, max, .. } = Percentiles::from(&waits);
-            Second { second, offered: waits.count(), saved: waits.ended(), p50, p99, max }
+            let of = tally.by_second.get(&second).cloned().unwrap_or_default();
+            let Percentiles { p50, p99, max, .. } = Percentiles::from(&of.waits);
+            Second {
+                second,
+                offered: of.waits.count(),
+                saved: of.waits.ended(),
+                p50,
+                p99,
+                max,
+                ever_refused: of.ever_refused,
+                small_senders_p99: of.small_senders.quantile_ms(0.99),
+                settle_p99_s: settle_p99_s(&of),
+                sizes: sum.sizes.get(second as usize).cloned().unwrap_or_default(),
+            }
         };
-        let (small, cpu_s) = (&tally.small_senders, sum.usage.iter().map(|node| node.cpu_s).sum::<f64>());
+        let (small, cpu_s) = (&whole.small_senders, sum.usage.iter().map(|node| node.cpu_s).sum::<f64>());
         Ok(Report {
             violations: sum.violations.clone(),
             stalled: sum.stalled.is_some(),
@@ -231,11 +252,11 @@ impl Report {
             settled: tally.settled,
             refused: tally.refused,
             unanswered: offered - saved - tally.refused,
-            saved_ms: (&tally.waits).into(),
+            saved_ms: (&whole.waits).into(),
             handoff_p99_ms: tally.handoff.quantile_ms(0.99),
             worst_gateway_p99_ms: gateway_p99s.and_then(|p99s| p99s.into_iter().reduce(f64::max)),
             longest_gap_ms: (offered > 0).then(|| gap.as_ref().map_or(0, |gap| gap.end - gap.start)),
-            settle_p99_s: tally.settling.quantile_ms(0.99).map(|ms| ms / 1e3),
+            settle_p99_s: settle_p99_s(&whole),
             follower_lag_p99_ms: lag.quantile_ms(0.99),
             proof_max_ms: proof_us.map(|micros| micros as f64 / 1e3),
             faults_fired: sum.history.0.len(),
@@ -267,11 +288,12 @@ impl Report {
         })
     }
 
-    /// Writes `report.json`, `latency.svg` and `summary.txt`, and returns the summary.
+    /// Writes `report.json`, `latency.svg`, `trends.svg` and `summary.txt`, and returns the summary.
     pub fn write(&self, dir: &Path) -> Result<String> {
         let summary = summary::summary(self);
         std::fs::create_dir_all(dir)?;
         std::fs::write(dir.join("latency.svg"), plot::plot(self))?;
+        std::fs::write(dir.join("trends.svg"), trends::plot(self))?;
         std::fs::write(dir.join("summary.txt"), &summary)?;
         tidewater_node::write_json(&dir.join("report.json"), self)?;
         Ok(summary)

@@ -10,7 +10,7 @@ use crate::{
     cluster::Usage,
     faults::History,
     measure::{Growth, Histogram, Tally},
-    observe::{Lags, Metrics},
+    observe::{Lags, Metrics, Sizes},
     scenario::Scenario,
 };
 
@@ -48,11 +48,12 @@ pub struct Findings {
     pub entries_checked: u64,
     /// Over measured time.
     pub usage: Vec<Usage>,
+    pub sizes: Vec<Sizes>,
     pub lab_cpu_s: f64,
     pub metrics: Metrics,
 }
 
 impl Part {
     pub const FILE: &str = "part.json";
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 }

@@ -15,7 +15,7 @@ fn y(ms: f64) -> f64 {
     BOTTOM - (ms.log10().clamp(low, high) - low) / (high - low) * (BOTTOM - TOP)
 }
 
-fn text(x: f64, y: f64, style: &str, words: &str) -> String {
+pub fn text(x: f64, y: f64, style: &str, words: &str) -> String {
     format!("<text x='{x:.1}' y='{y:.1}' {style}>{}</text>\n", words.replace('&', "&amp;").replace('<', "&lt;"))
 }
 

@@ -57,6 +57,7 @@ pub fn summary(report: &Report) -> String {
         row(role, text);
     }
     row("lab", format!("{:.2} cores; sends late by (ms) {}", report.lab_cores, percentiles(&report.send_lateness_ms)));
+    super::trends::lines(report).into_iter().for_each(|line| row("by tenths", line));
     for fault in &report.faults {
         let end = fault.ended_s.map_or("for good".into(), |end| format!("until {end:.2}"));
         row("fault", format!("{:.3} s {end}, in slot {}: {}", fault.at_s, fault.slot, fault.describe()));

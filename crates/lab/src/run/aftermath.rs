@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use futures_util::future::join_all;
 use tidewater_inbox::Query;
-use tidewater_rules::{Level, Position, SLOT_MS, Verify};
+use tidewater_rules::{Block, Level, Position, SLOT_MS, Verify};
 use tokio::time::timeout;
 
 use super::{Run, readers};
@@ -20,7 +20,7 @@ use crate::{
     faults::{History, too_few_nodes},
     load::{self, Lane, Offer, Outcome},
     measure::{Growth, Tally},
-    observe::{Cost, Lags},
+    observe::{Cost, Lags, Sizes},
     record::Record,
     report::Findings,
     wrapped::{Note, read_notes},
@@ -32,14 +32,24 @@ const IDLE_BLOCKS: u32 = 3;
 
 /// What the threads of the run bring back.
 pub struct Seen {
+    pub books: Books,
+    /// Those that are not in the books yet.
     pub outcomes: Vec<Outcome>,
+    pub sizes: Vec<Sizes>,
     pub lags: Lags,
     pub views: Vec<Result<View, String>>,
     pub unfired: Vec<String>,
     pub cost: Cost,
 }
 
-fn highest_saved(outcomes: &[Outcome]) -> Option<Position> {
+/// The settled log as far as it has been read, and what has been found by holding records against it.
+#[derive(Default)]
+pub struct Books {
+    pub log: Log,
+    findings: Findings,
+}
+
+pub fn highest_saved(outcomes: &[Outcome]) -> Option<Position> {
     let answers = outcomes.iter().flat_map(|outcome| &outcome.answers).map(|(_, placed)| placed);
     answers.filter(|placed| placed.level() >= Level::Saved).map(|placed| placed.fragment.position()).max()
 }
@@ -50,17 +60,17 @@ fn warn_of(behind: &[String]) -> Option<String> {
 
 impl Run {
     pub(super) fn conclude(&self, seen: Seen, claimant: &mut Claimant) -> Result<Findings> {
-        let Seen { mut outcomes, lags, views, unfired, cost: Cost { usage, lab_cpu_s, metrics } } = seen;
-        let history = self.history();
+        let Seen { books, mut outcomes, sizes, lags, views, unfired, cost: Cost { usage, lab_cpu_s, metrics } } = seen;
+        let (history, Books { log, findings }) = (self.history(), books);
         let mut findings =
-            Findings { lags: lags.while_running(&history), usage, lab_cpu_s, metrics, ..Findings::default() };
-        outcomes.iter().for_each(|outcome| findings.lateness.merge(&outcome.lateness));
+            Findings { lags: lags.while_running(&history), sizes, usage, lab_cpu_s, metrics, ..findings };
         if self.traffic.is_empty() {
             // Long enough for the proof of a lie at the very end.
             std::thread::sleep(Duration::from_millis(2 * SLOT_MS));
             self.check_without_clients(&views, &history, &mut findings);
         } else {
-            let (highest, probe) = (highest_saved(&outcomes), self.probe());
+            let (highest, mut probe) = (highest_saved(&outcomes), self.probe());
+            probe.iter_mut().for_each(|outcome| outcome.lateness = Default::default());
             let resumed = highest_saved(&probe).is_some();
             if !resumed {
                 let evidence =
@@ -77,7 +87,7 @@ impl Run {
             }
             self.say("verifying the answers");
             let record = load::verify(outcomes, &self.chain.verifier);
-            self.check(&record, &views, claimant, &mut findings);
+            findings = self.check(&record, &views, claimant, Books { log, findings });
         }
         findings.noted = self.read_notes();
         findings.blocks = self.chain.block_hashes();
@@ -181,22 +191,52 @@ impl Run {
         }
     }
 
-    fn check(&self, record: &Record, views: &[Result<View, String>], claimant: &Claimant, findings: &mut Findings) {
+    /// One host checking every signature in the log is enough: the others have the same blocks.
+    fn is_thorough(&self) -> bool {
+        self.layout.gateways().next().is_some_and(|gateway| gateway.is_local())
+    }
+
+    pub(super) fn read_ledger(&self, block: &Block, Books { log, findings }: &mut Books) -> Result<()> {
+        readers::read_ledger(&self.chain, block, self.is_thorough(), log, &mut findings.violations)
+    }
+
+    /// Holds a record against the log, and adds up its figures.
+    pub(super) fn enter(&self, record: &Record, Books { log, findings }: &mut Books) {
         let (history, schedule, scenario) = (self.history(), self.chain.schedule(), &self.layout.scenario);
-        let violations = &mut findings.violations;
+        let liars = history.liars();
+        let liars = self.layout.nodes.iter().filter(|node| liars.contains(&*node.name));
+        let liars = liars.filter_map(|node| schedule.id_of(&node.key.public())).collect();
+        findings.saved_promises_lost += check_record(record, log, &schedule, &liars, &mut findings.violations);
+        let tally = Tally::new(record, log, &self.chain.settlement(self.clock), &scenario.measured());
+        findings.lateness.merge(&record.lateness);
+        findings.tally = tally.merged(&findings.tally);
+        if scenario.cluster.followers > 0 {
+            let saved = record.promises.iter().filter(|promises| promises.saved);
+            let hosts = self.layout.gateways().count() / self.layout.gateways().filter(|node| node.is_local()).count();
+            let sightings = saved.map(|promises| (promises.at_us, promises.header.end_index()));
+            findings.saving = Growth::new(sightings.chain(findings.saving.0.drain(..)).collect(), 500 * hosts as u64);
+        }
+    }
+
+    fn check(
+        &self,
+        record: &Record,
+        views: &[Result<View, String>],
+        claimant: &Claimant,
+        mut books: Books,
+    ) -> Findings {
         self.say("reading the ledger's log");
-        // One host checking every signature in the log is enough: the others have the same blocks.
-        let thorough = self.layout.gateways().next().is_some_and(|gateway| gateway.is_local());
-        let log = self.chain.latest().map(|block| readers::read_ledger(&self.chain, &block, thorough, violations));
-        let log = log.transpose().unwrap_or_else(|error| {
+        if let Some(Err(error)) = self.chain.latest().map(|block| self.read_ledger(&block, &mut books)) {
             let why = format!("cannot read the ledger's log: {error:#}");
-            match findings.stalled {
-                Some(_) => findings.warnings.push(why),
-                None => violations.add(Kind::ReadersDisagree, || why),
+            match books.findings.stalled {
+                Some(_) => books.findings.warnings.push(why),
+                None => books.findings.violations.add(Kind::ReadersDisagree, || why),
             }
-            None
-        });
-        let log: Log = log.unwrap_or_default();
+        }
+        self.say("checking the record");
+        self.enter(record, &mut books);
+        let (history, Books { log, mut findings }) = (self.history(), books);
+        let violations = &mut findings.violations;
         for view in views {
             match view {
                 Ok(view) => log.compare(view, violations),
@@ -206,11 +246,6 @@ impl Run {
         self.say("reading the nodes' logs");
         let behind = readers::compare_nodes(&self.layout, &self.chain, &history, &log, violations);
         findings.warnings.extend(warn_of(&behind));
-        self.say("checking the record");
-        let liars = history.liars();
-        let liars = self.layout.nodes.iter().filter(|node| liars.contains(&*node.name));
-        let liars = liars.filter_map(|node| schedule.id_of(&node.key.public())).collect();
-        findings.saved_promises_lost = check_record(record, &log, &schedule, &liars, violations);
 
         let mut accounts = || {
             let (_, state) = self.chain.query(Query::OVERVIEW)?;
@@ -225,20 +260,14 @@ impl Run {
                 None => violations.add(Kind::ReadersDisagree, || why),
             }
         }
-        if thorough {
+        if self.is_thorough() {
             findings.warnings.extend(self.pending_membership(&history, &log));
         }
-        findings.tally = Tally::new(record, &log, &self.chain.settlement(self.clock), &scenario.measured());
         // What happened while the nodes were starting is not the run's.
         let first_slot = log.holding(0).map_or(0, |header| header.slot);
         findings.takeovers = log.takeovers.iter().filter(|slot| **slot > first_slot).count() as u64;
-        findings.entries_checked = log.ids.len() as u64;
-        if scenario.cluster.followers > 0 {
-            let saved = record.promises.iter().filter(|promises| promises.saved);
-            let hosts = self.layout.gateways().count() / self.layout.gateways().filter(|node| node.is_local()).count();
-            let sightings = saved.map(|promises| (promises.at_us, promises.header.end_index())).collect();
-            findings.saving = Growth::new(sightings, 500 * hosts as u64);
-        }
+        findings.entries_checked = log.entries();
+        findings
     }
 
     /// Joins and departures that the settled log had not reached by the end, so that the run has not tried them.

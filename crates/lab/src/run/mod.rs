@@ -2,6 +2,7 @@
 
 mod aftermath;
 mod readers;
+mod stretches;
 
 use std::{
     path::Path,
@@ -27,8 +28,8 @@ use crate::{
     clock::{Clock, unix_micros},
     cluster::{Data, Keepers, Layout, Place},
     faults::{Fired, History, Player},
-    load::{self, Lane, Live, Offer, Setting, Signed, Signer},
-    observe::{self, Lags},
+    load::{self, Live, Offer, Setting, Signed, Signer},
+    observe::{self, Lags, Sizes},
     report::{Part, faults_fired},
     scenario::Scenario,
 };
@@ -62,7 +63,10 @@ pub struct Run {
     chain: Chain,
     clock: Clock,
     signer: Signer,
+    /// The first stretch.
     traffic: Vec<Arc<Signed>>,
+    /// Which gateways get their traffic from this host.
+    local: Vec<bool>,
     busiest: usize,
     history: Mutex<History>,
     live: Arc<Live>,
@@ -82,7 +86,7 @@ impl Run {
         let gateways = placements.iter().filter(|node| node.role == Role::Gateway && !node.spare);
         let is_local = |node: &Placement| with_traffic && host.as_ref().is_none_or(|host| host.name == node.host);
         let local: Vec<bool> = gateways.map(is_local).collect();
-        let draw = load::draw(scenario, &local);
+        let draw = load::draw(scenario, scenario.stretches().swap_remove(0), &local);
         let signer = Signer::new(scenario, draw.offers.len());
         let busiest = (0..local.len()).max_by_key(|gateway| draw.by_gateway[*gateway]).unwrap_or(0);
         let warmup_ms = scenario.measured().start / 1000;
@@ -116,6 +120,7 @@ impl Run {
             clock,
             signer,
             traffic,
+            local,
             busiest,
             history,
             live,
@@ -260,18 +265,20 @@ impl Run {
             let player = scope.spawn(|| self.play());
             let cost = scope.spawn(|| observe::measure_cost(layout, &self.keepers, chain, clock));
             let watcher = scope.spawn(move || chain.runtime.block_on(watch()));
-            let outcomes =
-                load::run(self.traffic.iter().map(|lane| Lane::new(&setting, lane.clone())).collect(), clock);
+            let sizes = scope.spawn(|| Sizes::sample(layout, &self.keepers, clock));
+            let sent = self.send(&setting);
             drop(setting);
             let (lags, views) = watcher.join().expect("no panic");
-            aftermath::Seen {
+            sent.map(|(books, outcomes)| aftermath::Seen {
+                books,
                 outcomes,
+                sizes: sizes.join().expect("no panic"),
                 lags,
                 views,
                 unfired: player.join().expect("no panic"),
                 cost: cost.join().expect("no panic"),
-            }
-        });
+            })
+        })?;
         let findings = self.conclude(seen, &mut claimant)?;
         self.say("done");
         let (scenario, chain, cluster_size) =

@@ -1,6 +1,6 @@
 //! Reading the settled log back: all of it from the ledger and from a few nodes, and its end from every node.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, future::try_join_all, stream};
@@ -23,35 +23,45 @@ const CATCH_UP: Duration = Duration::from_secs(15);
 /// While the traffic runs, one node after another is asked for its last settled entry, this far apart.
 const GLANCE_US: u64 = 500_000;
 
-/// Splits `0..end` into about as many ranges as there are cores.
-fn shares(end: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
-    let step = end.div_ceil(rayon::current_num_threads().min(16) as u64).max(1);
-    (0..end).step_by(step as usize).map(move |start| start..end.min(start + step))
+/// Splits a range into about as many as there are cores.
+fn shares(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let step = end.saturating_sub(start).div_ceil(rayon::current_num_threads().min(16) as u64).max(1);
+    (start..end).step_by(step as usize).map(move |start| start..end.min(start + step))
 }
 
-/// The ledger's log up to `block`. If `thorough`, every signature in it is checked.
-pub fn read_ledger(chain: &Chain, block: &Block, thorough: bool, violations: &mut Violations) -> Result<Log> {
+/// Extends `log` with the ledger's, up to `block`. If `thorough`, every signature in it is checked.
+pub fn read_ledger(
+    chain: &Chain,
+    block: &Block,
+    thorough: bool,
+    log: &mut Log,
+    violations: &mut Violations,
+) -> Result<()> {
     let (schedule, tip) = (chain.schedule(), block.tip.position);
-    let read_slots = |slots: std::ops::Range<u64>| {
-        let (first, end) = (Position { slot: slots.start, sequence: 0 }, Position { slot: slots.end, sequence: 0 });
-        let end = end.min(Position { sequence: tip.sequence + 1, ..tip });
-        let task = chain.runtime.spawn(read_range(chain.ledger.clone(), schedule.clone(), first..end, thorough));
+    let after = |position: Position| Position { sequence: position.sequence + 1, ..position };
+    let from = log.headers.last().map_or(Position::default(), |last| after(last.position()));
+    let positions = |slots: Range<u64>| {
+        from.max(Position { slot: slots.start, sequence: 0 })..after(tip).min(Position { slot: slots.end, sequence: 0 })
+    };
+    let read = |range| {
+        let task = chain.runtime.spawn(read_range(chain.ledger.clone(), schedule.clone(), range, thorough));
         async { task.await? }
     };
-    let stretches = chain.runtime.block_on(try_join_all(shares(tip.slot + 1).map(read_slots)))?;
-    let log = Log::join(&schedule, stretches.into_iter().flatten().collect(), violations);
-    if log.ids.len() as u64 != block.settled || log.headers.last().is_some_and(|last| last.id() != block.tip) {
+    let ranges = shares(from.slot..tip.slot + 1).map(positions).filter(|range| !range.is_empty());
+    let stretches = chain.runtime.block_on(try_join_all(ranges.map(read)))?;
+    log.extend(&schedule, stretches.into_iter().flatten().collect(), violations);
+    if log.entries() != block.settled || log.headers.last().is_some_and(|last| last.id() != block.tip) {
         let evidence =
-            || format!("block {} settles {} entries; the ledger gave {}", block.height, block.settled, log.ids.len());
+            || format!("block {} settles {} entries; the ledger gave {}", block.height, block.settled, log.entries());
         violations.add(Kind::ReadersDisagree, evidence);
     }
-    Ok(log)
+    Ok(())
 }
 
 async fn read_range(
     ledger: Client,
     schedule: Arc<Schedule>,
-    range: std::ops::Range<Position>,
+    range: Range<Position>,
     thorough: bool,
 ) -> Result<Vec<Stretch>> {
     let (mut pages, mut checks) = (ledger.pages(Cursor::At(range.start)), Vec::new());
@@ -155,7 +165,7 @@ pub fn compare_nodes(
     log: &Log,
     violations: &mut Violations,
 ) -> Vec<String> {
-    let Some(last) = (log.ids.len() as u64).checked_sub(1) else { return Vec::new() };
+    let Some(last) = log.entries().checked_sub(1) else { return Vec::new() };
     let (mut behind, mut caught_up) = (Vec::new(), Vec::new());
     for (node, end) in ask_running(layout, chain, history, last) {
         match end {
@@ -179,7 +189,7 @@ pub fn compare_nodes(
             let task = chain.runtime.spawn(read_node(node.rpc.clone(), chain.verifier.clone(), range));
             async { task.await? }
         };
-        match chain.runtime.block_on(try_join_all(shares(last + 1).map(read))) {
+        match chain.runtime.block_on(try_join_all(shares(log.first..last + 1).map(read))) {
             Ok(shares) => {
                 let pages = shares.into_iter().flatten();
                 pages.for_each(|headers| log.compare(&View { reader: node.name.clone(), headers }, violations));
@@ -191,7 +201,7 @@ pub fn compare_nodes(
 }
 
 /// The headers of each verified page that covers `range`.
-async fn read_node(rpc: Rpc, verifier: Arc<Verifier>, mut range: std::ops::Range<u64>) -> Result<Vec<Vec<Header>>> {
+async fn read_node(rpc: Rpc, verifier: Arc<Verifier>, mut range: Range<u64>) -> Result<Vec<Vec<Header>>> {
     let mut pages = Vec::new();
     while !range.is_empty() {
         let page = rpc.read(range.start, Level::Settled).await?;

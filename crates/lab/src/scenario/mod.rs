@@ -9,7 +9,7 @@ pub use fault::{Action, Fault, Firing, Target};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{MAX_GATEWAYS, MAX_PAYLOAD_BYTES, MIN_GATEWAYS};
 
-/// All traffic is signed beforehand and kept in memory.
+/// Traffic is signed beforehand and kept in memory.
 const MAX_TRAFFIC_BYTES: f64 = 64e9;
 const MAX_SECONDS: f64 = 86_400.0;
 
@@ -142,6 +142,8 @@ pub struct Traffic {
     pub payload_bytes: Vec<(usize, f64)>,
     pub resend_percent: f64,
     pub invalid_percent: f64,
+    /// Sign and check this much at a time while the run goes on, instead of all before and after it.
+    pub stretch_s: Option<f64>,
 }
 
 impl Default for Traffic {
@@ -154,6 +156,7 @@ impl Default for Traffic {
             payload_bytes: vec![(48, 0.6), (96, 0.35), (400, 0.05)],
             resend_percent: 0.0,
             invalid_percent: 0.0,
+            stretch_s: None,
         }
     }
 }
@@ -231,8 +234,14 @@ impl Scenario {
         ensure!(shares > 0.0, "traffic.payload_bytes needs a share above 0");
         within("traffic.resend_percent", traffic.resend_percent, 0.0, 100.0)?;
         within("traffic.invalid_percent", traffic.invalid_percent, 0.0, 10_000.0)?;
-        let bytes = self.transactions() * (self.mean_payload_bytes() + 300.0);
-        ensure!(bytes <= MAX_TRAFFIC_BYTES, "the traffic needs {:.0} GB of memory; the limit is 64", bytes / 1e9);
+        traffic.stretch_s.map_or(Ok(()), |seconds| within("traffic.stretch_s", seconds, 2.0, MAX_SECONDS))?;
+        let at_once = traffic.stretch_s.map_or(f64::MAX, |seconds| 3.0 * seconds * self.peak_rate());
+        let bytes = self.transactions().min(at_once) * (self.mean_payload_bytes() + 300.0);
+        ensure!(
+            bytes <= MAX_TRAFFIC_BYTES,
+            "the traffic needs {:.0} GB of memory; the limit is 64; see traffic.stretch_s",
+            bytes / 1e9
+        );
         for (n, fault) in self.faults.iter().enumerate() {
             fault.validate().with_context(|| format!("in fault {}", n + 1))?;
         }
@@ -257,6 +266,14 @@ impl Scenario {
     /// Measured time, in microseconds of run time.
     pub fn measured(&self) -> std::ops::Range<u64> {
         micros(self.warmup_s)..micros(self.warmup_s + self.duration_s)
+    }
+
+    /// Run time, cut into the stretches that are signed and checked together. The first has the warm-up too.
+    pub fn stretches(&self) -> Vec<std::ops::Range<u64>> {
+        let (measured, length) = (self.measured(), micros(self.traffic.stretch_s.unwrap_or(MAX_SECONDS)));
+        let from = |start: u64| if start == measured.start { 0 } else { start };
+        let stretch = |start: u64| from(start)..measured.end.min(start + length);
+        measured.clone().step_by(length as usize).map(stretch).collect()
     }
 
     /// The warm-up at the first rate, and then the steps that fall in measured time.
