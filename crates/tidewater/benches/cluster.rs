@@ -79,31 +79,53 @@ async fn time_submissions(bench: &Bench, what: &str, payload_bytes: usize, pause
     println!(" ({} each, {failed} not saved)", waits[0].len());
 }
 
-/// Sends `rate` transactions a second on one stream, and returns how many were not saved.
-async fn feed(api: String, transactions: Vec<Transaction>, rate: usize) -> usize {
-    let (mut sender, mut receiver) = stream::connect(&api, false).await.unwrap();
-    let (mut unsaved, started) = (transactions.len(), tokio::time::Instant::now());
-    tokio::spawn(async move {
-        for (tag, transaction) in (0..).zip(transactions) {
-            let due = started + Duration::from_secs_f64(tag as f64 / rate as f64);
-            if due > tokio::time::Instant::now() {
-                sender.flush().await.unwrap();
-                tokio::time::sleep_until(due).await;
-            }
-            sender.push(tag, transaction.bytes());
-        }
-        sender.flush().await.unwrap();
-    });
-    while let Some(answer) = receiver.next().await.unwrap() {
-        if let Answer::Placed(placed) = answer {
-            unsaved -= placed.positions().count();
-        }
+type Streams = Vec<(stream::Sender, stream::Receiver)>;
+
+async fn open_streams(api: &str, count: usize) -> Streams {
+    let mut streams = Vec::new();
+    for _ in 0..count {
+        streams.push(stream::connect(api, false).await.unwrap());
     }
-    unsaved
+    streams
 }
 
-/// Times submissions of each size while every gateway is fed its rate, by one sender of its own.
-async fn time_under_load(bench: &Bench, what: &str, rates: [usize; GATEWAYS], sizes: &[usize]) {
+/// Sends `rate` transactions a second on the streams in turn, and returns their waits in ms, from when each was due.
+async fn feed(streams: Streams, transactions: Vec<Transaction>, rate: usize) -> Vec<f64> {
+    let (count, started) = (transactions.len(), tokio::time::Instant::now());
+    let due = move |tag: u64| started + Duration::from_secs_f64(tag as f64 / rate as f64);
+    let (mut senders, receivers): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
+    let receive = move |mut receiver: stream::Receiver| async move {
+        let mut waits = Vec::new();
+        while let Some(answer) = receiver.next().await.unwrap() {
+            if let Answer::Placed(placed) = answer {
+                waits.extend(placed.positions().map(|(tag, _)| due(tag).elapsed().as_secs_f64() * 1e3));
+            }
+        }
+        waits
+    };
+    let receivers: JoinSet<_> = receivers.into_iter().map(receive).collect();
+    for (tag, transaction) in (0..).zip(transactions) {
+        if due(tag) > tokio::time::Instant::now() {
+            tokio::time::sleep_until(due(tag)).await;
+        }
+        let (turns, early) = (senders.len(), due(tag + 1) > tokio::time::Instant::now());
+        let sender = &mut senders[tag as usize % turns];
+        sender.push(tag, transaction.bytes());
+        if turns > 1 || early || tag + 1 == count as u64 {
+            sender.flush().await.unwrap();
+        }
+    }
+    // Closing thousands of streams would hold up the last answers.
+    sleep(Duration::from_millis(200)).await;
+    drop(senders);
+    let mut waits = receivers.join_all().await.concat();
+    waits.resize(count, f64::INFINITY);
+    waits
+}
+
+/// Times submissions of each size while every gateway is fed its rate, by one sender of its own. The first
+/// gateway is fed through `streams` connections.
+async fn time_under_load(bench: &Bench, what: &str, rates: [usize; GATEWAYS], streams: usize, sizes: &[usize]) {
     let client = bench.client(GATEWAY);
     let expiry = client.status().await.unwrap().slot + MAX_EXPIRY_SLOTS - 1;
     let (chain, seconds) = (client.verifier().chain(), SPELL.as_secs() as usize * sizes.len() + 1);
@@ -114,15 +136,20 @@ async fn time_under_load(bench: &Bench, what: &str, rates: [usize; GATEWAYS], si
         let signers = rates.map(|rate| scope.spawn(move || sign(keys::generate(), rate * seconds)));
         signers.map(|signer| signer.join().unwrap())
     });
-    let feeds = bench.cluster.with_role(Role::Gateway).zip(signed).zip(rates);
-    let feeds: JoinSet<_> = feeds.map(|((node, signed), rate)| feed(node.api.clone(), signed, rate)).collect();
+    let mut opened = Vec::new();
+    for node in bench.cluster.with_role(Role::Gateway) {
+        opened.push(open_streams(&node.api, if node.name == GATEWAY { streams } else { 1 }).await);
+    }
+    let feeds = opened.into_iter().zip(signed).zip(rates);
+    let feeds: Vec<_> = feeds.map(|((streams, signed), rate)| tokio::spawn(feed(streams, signed, rate))).collect();
     for &size in sizes {
         time_submissions(bench, what, size, Duration::from_millis(5)).await;
     }
-    let unsaved: usize = feeds.join_all().await.into_iter().sum();
-    if unsaved > 0 {
-        println!("{what}: {unsaved} of the background load not saved");
-    }
+    let mut waits = futures_util::future::try_join_all(feeds).await.unwrap();
+    let unsaved = waits.iter().flatten().filter(|wait| wait.is_infinite()).count();
+    waits[0].sort_by(f64::total_cmp);
+    let [p50, p99] = [50, 99].map(|percent| waits[0][waits[0].len() * percent / 100]);
+    println!("{what}: this gateway's load p50 {p50:.1}, p99 {p99:.1}; {unsaved} of all the load not saved");
 }
 
 fn print_rate(what: &str, entries: u64, started: Instant) {
@@ -177,16 +204,15 @@ async fn main() {
     for size in sizes {
         time_submissions(&bench, "10 tx/s", size, Duration::from_millis(100)).await;
     }
-    time_under_load(&bench, &format!("{rate} tx/s"), even, &sizes).await;
+    time_under_load(&bench, &format!("{rate} tx/s"), even, 1, &sizes).await;
     let mut skewed = [rate / 2 / (GATEWAYS - 1); GATEWAYS];
     skewed[0] = rate / 2;
-    time_under_load(&bench, "beside a sender of half", skewed, &[0]).await;
-    let (mut idle, started) = (Vec::new(), Instant::now());
-    for _ in 0..CONNECTIONS {
-        idle.push(stream::connect(&bench.node(GATEWAY).api, false).await.unwrap());
-    }
+    time_under_load(&bench, "beside a sender of half", skewed, 1, &[0]).await;
+    time_under_load(&bench, &format!("beside half through {CONNECTIONS} streams"), skewed, CONNECTIONS, &[0]).await;
+    let started = Instant::now();
+    let idle = open_streams(&bench.node(GATEWAY).api, CONNECTIONS).await;
     println!("{CONNECTIONS} streams opened in {:.2?}", started.elapsed());
-    time_under_load(&bench, "beside those idle streams", even, &[0]).await;
+    time_under_load(&bench, "beside those idle streams", even, 1, &[0]).await;
     drop(idle);
 
     let length = bench.client(GATEWAY).status().await.unwrap().lengths.saved;
