@@ -41,7 +41,7 @@ const CALM_SLACK: u64 = 130 * MS;
 /// Half of what the first leader gets for a takeover.
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
-const MAX_BACKOFF: u32 = 5;
+const MAX_BACKOFF: u32 = 4;
 /// The patience with silence doubles only after a leader was wrongly taken for dead, and at most this many times. Load
 /// and distance hardly delay a sign of life, so a leader that dies in bad times is still replaced soon.
 const MAX_FALSE_ALARMS: u32 = 2;
@@ -233,8 +233,9 @@ impl Pacemaker {
         }
         // Nothing below a slot that a blocking set is bound to can gather a quorum any more.
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking - 1).copied().unwrap_or(0);
-        // Nor can a slot that too many have sat out since a restart.
-        let armable = roster.ranked(ctx, epoch, |presence| presence.arms_from).into_iter().nth_back(quorum - 1)?;
+        // Nor can a slot that too many have passed, or sit out after a restart.
+        let armable =
+            roster.ranked(ctx, epoch, |said| said.arms_from.max(said.bound)).into_iter().nth_back(quorum - 1)?;
         let first = [self.running + 1, due, self.passed + 1, bound, joined, armable].into_iter().max()?;
         // Every live gateway speaks up in a round of wishes, so once they have had the time, silence means death.
         let had_time =

@@ -100,7 +100,8 @@ impl Roster {
 
     /// Whether the slot's leader and five of its witnesses are fit for it, and have been heard from since `since`.
     pub fn can_run(&self, ctx: &Context, slot: Slot, since: u64) -> bool {
-        let fit = |id: &GatewayId| self.is_fit(*id, slot, since);
+        // One that is bound to a later slot may have sealed this one.
+        let fit = |id: &GatewayId| self.is_fit(*id, slot, since) && self.peers[id].presence.bound <= slot;
         ctx.duty(slot)
             .is_some_and(|duty| fit(&duty.leader) && duty.witnesses.into_iter().filter(fit).count() >= RECEIPTS)
     }
