@@ -32,6 +32,21 @@ fn a_successor_that_lacks_the_tail_takes_over_a_leader_that_dies_at_1900_ms() {
 }
 
 #[test]
+fn a_successor_takes_over_whether_it_has_missed_one_fragment_or_the_whole_slot() {
+    for deaf_ms in [10, 60, 1_900] {
+        let deafened = |seed| short(seed, 12).with(3_900 - deaf_ms, Successors(1), Deafen, Some(deaf_ms));
+        let outcomes = each_seed(2, |seed| deafened(seed).with(3_900, Leader, PowerLoss, None));
+        assert!(count(&outcomes, "takeover") == 2 && longest_gap(&outcomes) <= 250, "{outcomes:?}");
+    }
+}
+
+#[test]
+fn a_leader_that_restarts_at_its_handoff_with_no_peer_in_reach_rejoins_later() {
+    let crash = |seed| short(seed, 10).with(3_980 + 10 * seed, Leader, PowerLoss, Some(100));
+    each_seed(4, |seed| crash(seed).with(3_980, Leader, Isolate, Some(3_000)));
+}
+
+#[test]
 fn several_leaders_known_to_be_dead_cost_no_gap() {
     let outcomes =
         each_seed(4, |seed| Plan { heal_ms: 12_000, ..short(seed, 64).with(2_200, Successors(3), PowerLoss, None) });

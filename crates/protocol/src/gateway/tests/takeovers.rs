@@ -1,4 +1,4 @@
-//! Takeovers that wait for operators, and very large ones.
+//! Handoffs and takeovers that wait: for operators, for a tail, for the ledger, or for room in the opening.
 
 use tidewater_rules::{ArmVote, Epoch, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
 
@@ -79,4 +79,41 @@ fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
         assert_eq!((schedule.member(0).map(|member| member.id), schedule.id_of(&key(0).public())), (known, known));
         assert_eq!(schedule.id_of(&key(1).public()), Some(1));
     }
+}
+
+#[test]
+fn a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows() {
+    let mut rig = Rig::voting();
+    let (tail, tail_receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 0));
+    let opening = Some((2, Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
+    let next =
+        Fragment::sign(rig.base.ctx.schedule.chain(), &key(0), tail.header(), opening, Default::default(), false);
+    let receipts = Arc::new(Certificate { header: *next.header(), ..Certificate::clone(&tail_receipts) });
+    let Base { ctx, chain, repair, .. } = &mut rig.base;
+    chain.insert(ctx, Arc::new(next), false);
+    chain.certify(ctx, receipts);
+    for _ in 0..2 {
+        repair.poll(ctx, chain, |_| vec![key(50).public()]);
+        ctx.now += BEHIND;
+    }
+    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (0, Some(Refusal::Unavailable)));
+    assert!(rig.sent().any(|sent| matches!(sent, Message::Fetch { .. })));
+
+    let Base { ctx, chain, repair, .. } = &mut rig.base;
+    chain.insert(ctx, tail, false);
+    repair.poll(ctx, chain, |_| Vec::new());
+    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (2, None));
+}
+
+#[test]
+fn without_the_ledger_a_gateway_refuses_past_its_backlog_limit_and_the_end_of_the_schedule() {
+    let mut rig = Rig::voting();
+    rig.gateway.max_backlog_bytes = 1_000;
+    for (backlog, refusal) in [(1_000, None), (1_001, Some(Refusal::BacklogFull)), (0, None)] {
+        rig.gateway.handle(&mut rig.base, Input::Backlog(backlog));
+        assert_eq!(rig.gateway.closed(&rig.base), refusal);
+    }
+    let schedule = &rig.base.ctx.schedule;
+    rig.base.ctx.unix_ms = schedule.genesis().slot_start_ms(schedule.end_slot());
+    assert_eq!(rig.gateway.closed(&rig.base), Some(Refusal::ScheduleEnded));
 }
