@@ -18,6 +18,8 @@ pub struct Process {
     pub relay: Relay,
     /// When its next timer is set for.
     pub wake_at: u64,
+    /// When it can act again.
+    pub busy_until: u64,
     pub told_relay_at: u64,
     /// How many of the ledger's slashings it has been told of.
     pub told_slashings: usize,
@@ -118,8 +120,15 @@ impl Host {
         machine.handle(now, Input::WantSigned(seed.is_multiple_of(4)));
         let relay = Relay::new(tidewater_relay::Config::new(self.key.clone(), seed), self.schedule.clone(), now);
         self.life += 1;
-        self.process =
-            Some(Box::new(Process { machine, config, relay, wake_at: u64::MAX, told_relay_at: 0, told_slashings: 0 }));
+        self.process = Some(Box::new(Process {
+            machine,
+            config,
+            relay,
+            wake_at: u64::MAX,
+            busy_until: 0,
+            told_relay_at: 0,
+            told_slashings: 0,
+        }));
         self.switch_lies();
     }
 }

@@ -92,6 +92,8 @@ pub struct Plan {
     /// Of whole messages, after the transport's coding and repair.
     pub loss: f64,
     pub skew_ms: u64,
+    /// A node acts at most this often, on all that has come meanwhile, as a busy one does.
+    pub turn_us: u64,
     pub epoch_slots: u64,
     pub lookahead_slots: u64,
     pub claim_blocks: u64,
@@ -115,6 +117,7 @@ impl Plan {
             jitter_us: 2_000,
             loss: 0.0,
             skew_ms: 0,
+            turn_us: 0,
             epoch_slots: 32,
             lookahead_slots: 150,
             claim_blocks: 5,
@@ -151,6 +154,7 @@ impl Plan {
             jitter_us: pick(rng, [100, 2_000, 10_000]),
             loss: pick(rng, [0.0, 0.0, 0.002, 0.02, 0.05]),
             skew_ms: pick(rng, [0, 50, 300]),
+            turn_us: [0, 300, 1_000, 3_000][seed as usize % 4],
             ..Plan::calm(seed, gateways)
         };
         if rng.u32(..4) == 0 {

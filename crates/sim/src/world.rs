@@ -259,7 +259,13 @@ impl<'a> World<'a> {
             }
             _ => return,
         }
-        self.step(index);
+        if self.time >= process.busy_until {
+            process.busy_until = self.time + self.plan.turn_us;
+            self.step(index);
+        } else if process.busy_until < process.wake_at {
+            process.wake_at = process.busy_until;
+            self.agenda.add(process.wake_at, Happening::Wake(index));
+        }
     }
 
     /// Lets a process act on what it has been given.
@@ -305,7 +311,8 @@ impl<'a> World<'a> {
                 tidewater_relay::Output::Address(..) => {}
             }
         }
-        let deadline = process.machine.deadline().min(process.relay.deadline()).max(self.time + 1);
+        let deadline =
+            process.machine.deadline().min(process.relay.deadline()).max(process.busy_until).max(self.time + 1);
         if deadline < process.wake_at {
             process.wake_at = deadline;
             self.at(deadline, Happening::Wake(index));
