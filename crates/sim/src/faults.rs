@@ -44,6 +44,8 @@ impl World<'_> {
     pub fn inflict(&mut self, Fault { target, action, for_ms, .. }: Fault) {
         let hosts = self.choose(target);
         self.oracle.count("faults");
+        self.oracle.judge_stall(self.time);
+        (self.oracle.disturbed_at, self.oracle.in_force) = (self.time, self.oracle.in_force + for_ms.iter().len());
         self.trace(format_args!("{action:?} of {target:?} {hosts:?} for {for_ms:?} ms"));
         match action {
             Action::LedgerDown => self.ledger.outages += 1,
@@ -139,6 +141,7 @@ impl World<'_> {
 
     pub fn undo(&mut self, hosts: Vec<usize>, action: Action) {
         self.trace(format_args!("end of {action:?} {hosts:?}"));
+        (self.oracle.disturbed_at, self.oracle.in_force) = (self.time, self.oracle.in_force - 1);
         if action == Action::LedgerDown {
             self.ledger.outages -= 1;
             return;

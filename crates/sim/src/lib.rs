@@ -116,7 +116,9 @@ impl Campaign {
         name_seeds_in_panics();
         let one = |seed| {
             SEED.set(Some(seed));
-            let Outcome { violations, counts, .. } = run(&Plan::of(seed, mix), false);
+            let plan = Plan::of(seed, mix);
+            let Outcome { violations, mut counts, .. } = run(&plan, false);
+            counts.extend((plan.gateways == 64).then_some(("runs with 64 gateways", 1)));
             SEED.set(None);
             Campaign {
                 runs: 1,

@@ -12,7 +12,10 @@ use tidewater_rules::{
     walk::walk,
 };
 
-use crate::{Outcome, world::World};
+use crate::{
+    Outcome,
+    world::{RESUME_WITHIN, World},
+};
 
 pub enum Answer {
     /// The index, and the slot of the fragment if the answer named it.
@@ -40,6 +43,9 @@ pub struct Oracle {
     /// The longest final log that any node has had.
     final_log: Vec<Hash>,
     last_saved_at: Option<u64>,
+    /// How many faults that have an end are in force, and when the last fault began or ended.
+    pub in_force: usize,
+    pub disturbed_at: u64,
     /// The highest fragment with five receipts.
     pub highest_saved: Position,
     /// Slots whose saved fragments the operators have given up.
@@ -84,8 +90,20 @@ impl Oracle {
             signers.push(vote.signer);
             if signers.len() == RECEIPTS {
                 self.highest_saved = self.highest_saved.max(vote.fragment.position);
+                self.judge_stall(time);
                 let gap = time - self.last_saved_at.replace(time).unwrap_or(time);
                 self.outcome.longest_gap_ms = self.outcome.longest_gap_ms.max(gap / 1_000);
+            }
+        }
+    }
+
+    /// Ends a stretch with no fault in force and nothing saved.
+    pub fn judge_stall(&mut self, time: u64) {
+        let stall = time - self.disturbed_at.max(self.last_saved_at.unwrap_or(0));
+        if self.in_force == 0 && stall > RESUME_WITHIN / 2 {
+            self.count("stall of over 5 s with no fault");
+            if stall > RESUME_WITHIN {
+                self.violation(format!("with no fault in force, saving stopped for {} ms", stall / 1_000));
             }
         }
     }

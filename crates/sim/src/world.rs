@@ -23,7 +23,7 @@ use crate::{
 
 pub const SECOND: u64 = 1_000_000;
 /// Saving must have resumed this long after the last fault ends.
-const RESUME_WITHIN: u64 = 10 * SECOND;
+pub const RESUME_WITHIN: u64 = 10 * SECOND;
 /// And everything must have been answered, spread and settled within this much more.
 const SETTLE_WITHIN: u64 = 30 * SECOND;
 pub const ROUND: u64 = SECOND / 4;
