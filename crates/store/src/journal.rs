@@ -158,9 +158,10 @@ impl Journal {
         } else if state.unsynced_bytes > bound {
             state.fatal = Some(format!("more than {bound} bytes are waiting for a disk that is full, broken or slow"));
         } else {
-            if state.end.offset >= self.options.segment_bytes.min(MAX_SEGMENT_BYTES)
-                || state.frames >= MAX_SEGMENT_FRAMES
-            {
+            // Nodes that share a disk should not all start a file and write an index at the same moment.
+            let most = self.options.segment_bytes.min(MAX_SEGMENT_BYTES);
+            let salt = state.segments.get(&state.end.segment).map_or(0, |name| name.salt as u32);
+            if state.end.offset >= most - salt % (most / 2 + 1) || state.frames >= MAX_SEGMENT_FRAMES {
                 state.roll(None);
             }
             let final_rows = state.view.finalized.rows;

@@ -22,7 +22,7 @@ const BEAT: u64 = 25 * MS;
 /// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
 const PUBLISH_EVERY: u64 = 90 * MS;
 const PUBLISH_BYTES: usize = 256 * 1024;
-const CHECKPOINT_EVERY: u64 = 500 * MS;
+const CHECKPOINT_EVERY: u64 = 1_000 * MS;
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
@@ -93,8 +93,8 @@ impl Leader {
             }
             ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
         } else {
-            // Only an adopted tail needs a checkpoint at once.
-            checkpoint.due(ctx.now.saturating_sub(CHECKPOINT_EVERY / 2), 0);
+            // Only an adopted tail needs a checkpoint at once. Any other stays clear of the handoffs.
+            checkpoint.due(ctx.now.saturating_sub(CHECKPOINT_EVERY * 3 / 4), 0);
         }
         Leader {
             slot,

@@ -23,7 +23,7 @@ const REPEAT_EVERY: u64 = 100 * MS;
 /// When a takeover has taken this long, witnesses show their reports to every gateway, to be passed on.
 const SPREAD_AFTER: u64 = 200 * MS;
 /// Checkpoint votes are spread over this time, so that all gateways do not sync and write to the leader at once.
-const CHECKPOINT_SPREAD: u64 = 200 * MS;
+const CHECKPOINT_SPREAD: u64 = 300 * MS;
 /// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
 const EARLY_SEQUENCES: u32 = 8;
 
