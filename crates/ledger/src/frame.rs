@@ -31,17 +31,32 @@ pub fn wrap(payload: &[u8]) -> Vec<u8> {
     [&header(payload), payload].concat()
 }
 
+fn claimed_end(bytes: &[u8]) -> Option<usize> {
+    let length = bytes.strip_prefix(MAGIC)?.get(8..)?.first_chunk()?;
+    Some(HEADER_BYTES + u32::from_le_bytes(*length) as usize)
+}
+
 /// Where the payload of the frame at the start of `bytes` lies.
 pub fn payload(bytes: &[u8]) -> Result<Range<usize>, Unreadable> {
-    if bytes.len() < HEADER_BYTES || !bytes.starts_with(MAGIC) {
-        return Err(Unreadable::Damaged);
-    }
+    let end = claimed_end(bytes).ok_or(Unreadable::Damaged)?;
     let field = |at: usize| u32::from_le_bytes([bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]]);
-    let end = HEADER_BYTES + field(12) as usize;
     match bytes.get(8..end).map(crc32fast::hash) {
         Some(checksum) if checksum == field(4) && field(8) == VERSION => Ok(HEADER_BYTES..end),
         Some(checksum) if checksum == field(4) => Err(Unreadable::Version(field(8))),
         _ => Err(Unreadable::Damaged),
+    }
+}
+
+/// Whether `bytes`, which start with a damaged frame, go on with a later one. If not, they are a torn last write.
+///
+/// Users choose some bytes of a payload, such as the key that they pay, and these can form a frame. So a frame inside
+/// the length that the damaged one claims counts only if the checksum shows that it is this length that is wrong.
+pub fn has_successor(bytes: &[u8]) -> bool {
+    let mut later = (HEADER_BYTES..bytes.len()).filter(|at| payload(&bytes[*at..]).is_ok());
+    if claimed_end(bytes).is_some_and(|end| end >= bytes.len()) {
+        later.any(|at| header(&bytes[HEADER_BYTES..at])[..12] == bytes[..12])
+    } else {
+        later.next().is_some()
     }
 }
 
@@ -50,6 +65,17 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    #[test]
+    fn a_frame_inside_a_torn_payload_is_no_successor() {
+        let outer = wrap(&[&[7; 20][..], &wrap(b"a user's"), &[7; 20]].concat());
+        assert!((0..outer.len()).all(|length| !has_successor(&outer[..length])));
+        for bit in 0..outer.len() * 8 {
+            let mut both = [outer.clone(), wrap(b"next")].concat();
+            both[bit / 8] ^= 1 << (bit % 8);
+            assert!(has_successor(&both), "bit {bit}");
+        }
+    }
 
     #[test]
     fn any_flip_or_cut_is_noticed() {

@@ -113,7 +113,7 @@ fn read(disk: &dyn Disk, path: &Path) -> io::Result<(Image, Marks)> {
             Err(Unreadable::Version(version)) => {
                 return Err(invalid(format!("{} has the unknown format version {version}", path.display())));
             }
-            Err(Unreadable::Damaged) if (1..rest.len()).any(|at| frame::payload(&rest[at..]).is_ok()) => {
+            Err(Unreadable::Damaged) if frame::has_successor(rest) => {
                 tracing::warn!(path = %path.display(), "the Raft journal is damaged, so the replica starts blank");
                 return Ok(Default::default());
             }
