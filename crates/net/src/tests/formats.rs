@@ -66,6 +66,19 @@ fn every_size_has_a_shape_that_fits() {
     }
 }
 
+/// The library picks its vector instructions by CPU, and the two ends of a link may differ.
+#[test]
+fn parity_is_the_same_on_every_cpu() {
+    let double = |a: u8| (a << 1) ^ if a >= 0x80 { 0x1d } else { 0 };
+    let times = |a: u8, b: u8| (0..8).rev().fold(0, |sum, bit| double(sum) ^ (a * (b >> bit & 1)));
+    let data: Vec<u8> = (0..=255).chain(0..23).collect();
+    for index in 1..=255 {
+        let mut parity = vec![0; data.len()];
+        code::encode(&data, index, &mut parity);
+        assert_eq!(Vec::from_iter(parity.iter().map(|byte| times(*byte, index))), data);
+    }
+}
+
 #[test]
 fn any_shards_of_the_right_number_rebuild_a_block() {
     let mut random = fastrand::Rng::with_seed(5);
