@@ -47,3 +47,57 @@ No index, range, subtraction or `expect` in `rules`, `protocol`, `relay` or the 
 - A witness that collects can overstate how far the leader has taken a stream. That costs the gateway time only.
 - A search for repeated code found one real pair, the five lines of `Lengths::at` in `store` and `client`. Neither crate
   depends on the other, and one type is a wire format.
+
+# A second reading: the ledger's storage and rejoining, the store's recovery, the handshake and the code
+
+This one read all of `ledger` against openraft 0.10.2 (its start-up, vote handling, configuration notes and FAQ), then
+`ledger-client`, the store's flusher, recovery, indexes and pruning, the handshake, and both erasure codes.
+
+## What was wrong
+
+Both were found by reasoning. Neither was seen in a run.
+
+**A blank replica of five trusted three answers.** The argument was that any majority it had belonged to contains one of those
+three. That covers majorities that are complete. openraft keeps a follower's matched index until that follower answers with
+a conflict, so one can be completed later:
+
+1. Leader A sends entry 10 to B, and B acknowledges it.
+2. B loses its disk and restarts. It cannot reach A, and hears 9 from C, D and E.
+3. C receives entry 10. A counts A, B and C, and commits it.
+4. A dies. B, D and E elect D, which lacks the entry.
+
+A vote that B gave to a paused candidate does the same harm. Three replicas were never affected, since there the rule
+already meant everyone.
+
+| option | verdict |
+| --- | --- |
+| also hear the leader of the highest vote | Mends the entry, and not the vote for a candidate that nobody else has heard of yet. |
+| number each start, and have leaders discard answers of earlier ones | Complete, but openraft's progress and vote counts cannot be told to forget. |
+| hear everyone (chosen) | One condition fewer than before. A blank replica now waits while another is down, with the other three still working. |
+
+**A user's bytes could pass for a journal frame.** After a bad frame, recovery searched the rest of the file for a good one,
+to tell damage from a torn last write. An empty frame takes 16 bytes, and a transfer carries 32 that its sender chooses. Torn
+in such an entry, a replica would have started blank; a power cut that did so to all of them would have stopped the ledger. The
+store salts its checksums against this, but a salt here would be a new format. Instead, a frame inside the length that the bad
+one claims now counts only if the bad one's checksum fits the bytes before it, which is the mark of a damaged length. A tear that
+loses the header and keeps later sectors can still be misread.
+
+A third, smaller: two writes into a new folder of the archive could race, and the second be acknowledged before the first had
+synced the folder's parent. They now take turns.
+
+## Assumptions that held
+
+| Library | Assumption | Where it was confirmed |
+| --- | --- | --- |
+| openraft | A blank former leader may adopt its own committed vote from a peer | `Engine::startup` demotes such a vote in memory, and a refused vote request yields only an uncommitted one |
+| openraft | A purge need not be durable, and the committed index need not be stored | `get_initial_state` purges again up to the snapshot. Reads that must be current go through `ReadIndex`; the others serve signed blocks. |
+| openraft | A restarted follower keeps its leader's lease | `startup` renews it for a committed vote |
+| fec-rs 0.1.0 | Its five code paths compute in one field | The GFNI paths use the affine instruction, not the one with AES's polynomial. `parity_is_the_same_on_every_cpu` holds whichever path runs against plain shifts. |
+| Linux | What a killed process wrote and never synced is not relied on | The store syncs the last segment before it starts, and the Raft journal is written anew |
+
+## Corrected, and left as it is
+
+- The first reading says that a forged welcome does not spoil a handshake. That holds for garbage. Someone on the path can
+  make one that Noise accepts and the identity check refuses, and that dial is then lost until it expires. They could as well drop it.
+- A replica's floor can be an uncommitted entry that one other replica holds. If that one dies before sending it, the other two
+  elect nobody until it returns. It costs time only.

@@ -1,0 +1,46 @@
+# Keeping the guides true, and old data readable
+
+## What following the guides showed
+
+Each guide was typed into a shell against version 0.1.0, as a wallet developer and then as an operator. Every command worked.
+The trouble was in what the program said when something was not right.
+
+| did | got | now |
+| --- | --- | --- |
+| registered before the stake had arrived | the ledger's refusal twice on one line, as the error and as its source | once, with the cause |
+| `gateway show` straight after `register` | "no block so far lists this key", which reads as a failure | says that the next block shows it |
+| asked a newcomer's `/readyz` | "not ready" | the reason |
+| took the first node of `cluster.json`, a replica, for `log` | a JSON parser's complaint | "it is a ledger replica" |
+| verified against another genesis file | "the field `chain` does not match the evidence" | names the other chain |
+| wrote `connections = 0`, for "no limit" | a node that starts and answers nobody | refused by `config check` |
+| joined by "set a follower up as above" | a running follower with a used folder, which `init` refuses | the guide starts from a new folder |
+
+Some 170 reformatted copies of a configuration, genesis, key, preconfirmation, host list and scenario were each read correctly or
+refused with the cause. A genesis a year old starts within a second. One in the future starts at once too, and settles nothing until its time.
+
+A node had no handler for SIGHUP, so it ended with no log line, and the guide starts it with `&` in a terminal. Treating the
+signal as a stop would have undone `nohup`. It is now logged and ignored.
+
+The systemd unit was not run under systemd. `systemd-analyze verify` has no complaint about its settings, and each system call in a
+trace of a follower's start, catch-up and stop is in `@system-service`.
+
+## Commands in CI
+
+| option | verdict |
+| --- | --- |
+| tests that do the same as the guides | Existed already, and passed while the guide for joining led into a refusal. |
+| guides generated from scripts | The pages would be harder to edit, and still need placeholders. |
+| a script that cuts the blocks out of the pages (chosen) | 36 s. It replaces only placeholders, paths and addresses, and fails if a block is gone. |
+
+It uses the release archive's program. `cargo install --git` from a local URL was tried once, with the demo, and is not in CI: it
+builds everything a second time.
+
+## Old data
+
+Golden bytes for each stored type would miss what matters most in the ledger. A restarted replica applies its Raft entries
+again, so a changed *rule* changes the state root under blocks that are already signed. The fixture is therefore whole folders
+from a real run with a registration, a slashing and a paid claim, 300 kB packed. It has the replica twice, with every entry and
+with a snapshot. The gateway and the follower are started with no ledger and no peer, which could otherwise refill what they had lost.
+
+A wrong guess: the test first expected the follower to have settled all 147 entries. It had been stopped at 145, as 0.1.0 itself
+says of that folder. Each node's folder now comes with that version's own status.
