@@ -13,9 +13,9 @@ The trouble was in what the program said when something was not right.
 | took the first node of `cluster.json`, a replica, for `log` | a JSON parser's complaint | "it is a ledger replica" |
 | verified against another genesis file | "the field `chain` does not match the evidence" | names the other chain |
 | wrote `connections = 0`, for "no limit" | a node that starts and answers nobody | refused by `config check` |
-| joined by "set a follower up as above" | a running follower with a used folder, which `init` refuses | the guide starts from a new folder |
+| joined by "set a follower up as above" | a running follower with a used folder, and a later step that needs an empty one | the guide starts from a new folder |
 
-Some 170 reformatted copies of a configuration, genesis, key, preconfirmation, host list and scenario were each read correctly or
+Over 140 reformatted copies of a configuration, genesis, key, preconfirmation, host list and scenario were each read correctly or
 refused with the cause. A genesis a year old starts within a second. One in the future starts at once too, and settles nothing until its time.
 
 A node had no handler for SIGHUP, so it ended with no log line, and the guide starts it with `&` in a terminal. Treating the
@@ -24,11 +24,14 @@ signal as a stop would have undone `nohup`. It is now logged and ignored.
 The systemd unit was not run under systemd. `systemd-analyze verify` has no complaint about its settings, and each system call in a
 trace of a follower's start, catch-up and stop is in `@system-service`.
 
+A rolling restart of all 8 gateways at 4,000 tx/s over four zones (`rolling-restart.toml`, 32 s, the test profile of 212a268, one
+run) had no takeover, and its longest gap was 9 ms.
+
 ## Commands in CI
 
 | option | verdict |
 | --- | --- |
-| tests that do the same as the guides | Existed already, and passed while the guide for joining led into a refusal. |
+| tests that do the same as the guides | Existed already. They go on passing when a page is wrong. |
 | guides generated from scripts | The pages would be harder to edit, and still need placeholders. |
 | a script that cuts the blocks out of the pages (chosen) | 36 s. It replaces only placeholders, paths and addresses, and fails if a block is gone. |
 
