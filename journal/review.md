@@ -93,6 +93,7 @@ synced the folder's parent. They now take turns.
 | openraft | A purge need not be durable, and the committed index need not be stored | `get_initial_state` purges again up to the snapshot. Reads that must be current go through `ReadIndex`; the others serve signed blocks. |
 | openraft | A restarted follower keeps its leader's lease | `startup` renews it for a committed vote |
 | fec-rs 0.1.0 | Its five code paths compute in one field | The GFNI paths use the affine instruction, not the one with AES's polynomial. `parity_is_the_same_on_every_cpu` holds whichever path runs against plain shifts. |
+| `sigcheck`, against ZIP-215 | Its batch and its tables accept what the libraries accept | Read apart from `lanes.rs`: both paths require a canonical `s`, take `y` unreduced and multiply by the cofactor, and each batch draws fresh weights from the thread's secure generator |
 | Linux | What a killed process wrote and never synced is not relied on | The store syncs the last segment before it starts, and the Raft journal is written anew |
 
 ## Corrected, and left as it is
