@@ -1,17 +1,14 @@
 //! What signatures cost on one core, in microseconds: `cargo bench -p tidewater-rules --bench signatures [FILTER]`.
 //!
 //! The implementations take turns on the same input, and each figure is the mean over 16 batches of the best time.
-//! `--alone` leaves out the libraries.
+//! `--alone` times only the first.
 
 use std::{
     hint::black_box,
     time::{Duration, Instant},
 };
 
-use tidewater_rules::{
-    Batch, ChainId, Hash, Purpose, SecretKey,
-    ed25519::{Commonware, Zebra},
-};
+use tidewater_rules::{Batch, ChainId, Hash, Purpose, SecretKey, ed25519};
 
 /// Batches in each row, so that neither the caches nor the branch predictor learn the input.
 const VARIANTS: usize = 16;
@@ -65,11 +62,12 @@ fn row(name: &str, chains: &[ChainId], mut make: impl FnMut() -> Batch, run: imp
 fn main() {
     fastrand::seed(1);
     let chain = ChainId::new(Hash::ZERO);
-    let chains = [chain, chain.with_scheme(&Commonware), chain.with_scheme(&Zebra)];
+    let (names, chains): (Vec<_>, Vec<_>) =
+        ed25519::all().map(|(name, scheme)| (name, chain.with_scheme(scheme))).unzip();
     let passes = |chain: &ChainId, batch: &Batch| batch.verify(chain).unwrap();
     let zipf = |size| batch(&chain, Purpose::Transaction, (0..size).map(|_| SENDERS.powf(fastrand::f64()) as u64));
     let distinct = |size| batch(&chain, Purpose::Transaction, (0..size).map(|_| fastrand::u64(..)));
-    println!("{:<28}{:>12}{:>12}{:>12}", "", "chosen", "commonware", "zebra");
+    println!("{:<28}{}", "", String::from_iter(names.iter().map(|name| format!("{name:>12}"))));
     for size in [1, 2, 4, 6, 16, 40, 64, 128, 256, 512, 2048] {
         row(&format!("users, Zipf, {size}"), &chains, || zipf(size), passes);
     }

@@ -1,4 +1,4 @@
-//! Three implementations of Ed25519 under the ZIP-215 rules, which accept exactly the same signatures.
+//! Several implementations of Ed25519 under the ZIP-215 rules, which accept exactly the same signatures.
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -7,16 +7,28 @@ use commonware_parallel::Sequential;
 
 use crate::{Hash, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
 
-/// The one that is fastest on this processor.
-pub(crate) fn fastest() -> &'static dyn Scheme {
+type Detect = fn() -> Option<&'static dyn Scheme>;
+
+/// Those that run on this processor, with their names, the fastest first.
+pub fn all() -> impl Iterator<Item = (&'static str, &'static dyn Scheme)> {
     #[cfg(target_arch = "x86_64")]
-    return ifma::SCHEME.as_ref().map_or(&Zebra, |scheme| scheme);
+    let schemes: [(_, Detect); _] = [
+        ("ifma", vector::ifma),
+        ("avx2", vector::avx2),
+        ("zebra", || Some(&Zebra)),
+        ("commonware", || Some(&Commonware)),
+    ];
     #[cfg(not(target_arch = "x86_64"))]
-    &Commonware
+    let schemes: [(_, Detect); _] = [("commonware", || Some(&Commonware)), ("zebra", || Some(&Zebra))];
+    schemes.into_iter().filter_map(|(name, detect)| Some((name, detect()?)))
+}
+
+pub(crate) fn fastest() -> &'static dyn Scheme {
+    all().next().expect("the libraries run anywhere").1
 }
 
 #[cfg(target_arch = "x86_64")]
-mod ifma {
+mod vector {
     use std::sync::LazyLock;
 
     use smallvec::SmallVec;
@@ -24,9 +36,25 @@ mod ifma {
 
     use super::*;
 
-    pub static SCHEME: LazyLock<Option<Ifma>> = LazyLock::new(|| Verifier::detect().map(Ifma));
+    /// `None` if the processor lacks AVX-512 IFMA.
+    pub fn ifma() -> Option<&'static dyn Scheme> {
+        static SCHEME: LazyLock<Option<Vector>> =
+            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::ifma()?, alone: &Commonware }));
+        Some(SCHEME.as_ref()?)
+    }
 
-    pub struct Ifma(Verifier);
+    /// `None` if the processor lacks AVX2.
+    pub fn avx2() -> Option<&'static dyn Scheme> {
+        static SCHEME: LazyLock<Option<Vector>> =
+            LazyLock::new(|| Some(Vector { verifier: tidewater_sigcheck::avx2()?, alone: &Zebra }));
+        Some(SCHEME.as_ref()?)
+    }
+
+    struct Vector {
+        verifier: Box<dyn Verifier>,
+        /// The libraries are quicker for a single signature by a key that has no table.
+        alone: &'static dyn Scheme,
+    }
 
     impl Purpose {
         /// Whether only gateways and the ledger's replicas sign for it, so that strangers do not choose the key.
@@ -50,7 +78,7 @@ mod ifma {
         check(&batch)
     }
 
-    impl Scheme for Ifma {
+    impl Scheme for Vector {
         fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
             Commonware.sign(chain, purpose, key, message)
         }
@@ -58,21 +86,18 @@ mod ifma {
         fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
             let regulars = checks.iter().all(|check| check.purpose.is_for_members());
             if !regulars && checks.len() == 1 {
-                // The library halves the doublings of a lone signature by a trick that a batch cannot use.
-                return Commonware.verify(chain, checks);
+                return self.alone.verify(chain, checks);
             }
-            with_signed(
-                chain,
-                checks,
-                |batch| if regulars { self.0.verify_regulars(batch) } else { self.0.verify(batch) },
-            )
+            with_signed(chain, checks, |batch| {
+                if regulars { self.verifier.verify_regulars(batch) } else { self.verifier.verify(batch) }
+            })
         }
 
         fn failures(&self, chain: &Hash, checks: &[SignatureCheck]) -> Vec<usize> {
             if checks.len() == 1 {
                 return Vec::from_iter((!self.verify(chain, checks)).then_some(0));
             }
-            with_signed(chain, checks, |batch| self.0.failures(batch))
+            with_signed(chain, checks, |batch| self.verifier.failures(batch))
         }
     }
 }

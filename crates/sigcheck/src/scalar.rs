@@ -1,7 +1,5 @@
 //! What points are multiplied by.
 
-use crate::lanes::{Lanes, each};
-
 /// A number below 2^253, the least word first.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Factor([u64; 4]);
@@ -59,7 +57,7 @@ impl Factor {
 
     /// Its digits in base 2^BITS, each at least -2^(BITS-1) and below 2^(BITS-1).
     pub fn digits<const BITS: u64>(&self) -> Digits<BITS> {
-        // Half the base is added to every digit here, and taken off again in `Digits::eight`. That constant is under
+        // Half the base is added to every digit here, and taken off again when it is read. That constant is under
         // 0.54 * 2^256, so the sum fits. Likewise a factor below 2^126 has only zero digits from bit 128 up.
         let halves = (u64::MAX / ((1 << BITS) - 1)) << (BITS - 1);
         let (mut words, mut carry) = (self.0, false);
@@ -77,13 +75,11 @@ impl<const BITS: u64> Digits<BITS> {
     /// How many runs of eight digits there are.
     pub const RUNS: usize = 32 / BITS as usize;
 
-    /// The digits from number `8 * run` up, as signed words.
+    /// The digits from number `8 * run` up, each with half the base added.
     #[inline(always)]
-    pub fn eight(&self, run: usize) -> Lanes {
+    pub fn packed(&self, run: usize) -> u64 {
         let bit = run * 8 * BITS as usize;
-        let shifts = Lanes::new(each!(n < 8 => n as u64 * BITS));
-        let digits = (Lanes::splat(self.0[bit / 64] >> (bit % 64)) >> shifts) & Lanes::splat((1 << BITS) - 1);
-        digits - Lanes::splat(1 << (BITS - 1))
+        self.0[bit / 64] >> (bit % 64)
     }
 }
 

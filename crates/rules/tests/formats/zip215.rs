@@ -6,10 +6,7 @@ use curve25519_dalek::{
 };
 use ed25519_zebra::{SigningKey, VerificationKey};
 use sha2::{Digest, Sha512};
-use tidewater_rules::{
-    Batch, ChainId, Hash, PublicKey, Purpose, SecretKey, Signature,
-    ed25519::{Commonware, Zebra},
-};
+use tidewater_rules::{Batch, ChainId, Hash, PublicKey, Purpose, SecretKey, Signature, ed25519};
 
 const CHAIN: Hash = Hash([9; 32]);
 const MESSAGE: &[u8] = b"an edge case";
@@ -28,9 +25,8 @@ fn join(r: [u8; 32], s: [u8; 32]) -> Signature {
 /// What ed25519-zebra says when it is called directly, which every scheme must say too.
 fn verdict(key: PublicKey, signature: Signature) -> bool {
     let reference = VerificationKey::try_from(key.0).and_then(|key| key.verify(&signature.0.into(), &signed_bytes()));
-    let chosen = ChainId::new(CHAIN);
-    for chain in [chosen, chosen.with_scheme(&Commonware), chosen.with_scheme(&Zebra)] {
-        agrees(chain, key, signature, reference.is_ok());
+    for (_, scheme) in ed25519::all() {
+        agrees(ChainId::new(CHAIN).with_scheme(scheme), key, signature, reference.is_ok());
     }
     reference.is_ok()
 }

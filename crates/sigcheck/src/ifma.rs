@@ -1,10 +1,7 @@
-//! Eight 64-bit words in one register. Every processor instruction that the crate names is in this file.
+//! The engine on AVX-512 IFMA: eight 64-bit words in one register, and a multiplier for 52 bits of each.
 //!
-//! The type is private to the crate, whose only way in is a [`crate::Verifier`], and that exists only if [`available`]
-//! has said yes. This is what makes the `unsafe` blocks here sound.
-//!
-//! The methods are fast only when inlined into a function that enables the instructions. A closure that is handed to
-//! the standard library may not be, so the arithmetic in this crate is written with plain loops.
+//! The `unsafe` blocks here need the instructions and nothing else. Only the engine uses this module, and its only way in
+//! is [`engine::Engine::detect`], which asks [`available`] first.
 
 use std::{
     arch::x86_64::*,
@@ -12,12 +9,26 @@ use std::{
     ops::{Add, BitAnd, BitOr, Mul, Shl, Shr, Sub},
 };
 
+use crate::{Mask, each::each};
+
+#[path = "engine/mod.rs"]
+#[allow(clippy::duplicate_mod)]
+#[deny(unsafe_code)]
+pub mod engine;
+
 pub fn available() -> bool {
     is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")
 }
 
-/// One bit for each lane, the first lane lowest.
-pub type Mask = u8;
+/// Calls `work` from a function that enables the instructions.
+#[inline(always)]
+pub fn with_instructions<T>(work: impl FnOnce() -> T) -> T {
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    fn enabled<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+    unsafe { enabled(work) }
+}
 
 #[derive(Clone, Copy)]
 #[repr(transparent)]
@@ -66,17 +77,21 @@ impl Lanes {
         unsafe { transmute::<&Lanes, &[u64; 8]>(self) }
     }
 
+    /// Adds `a * b`, for `a` and `b` below 2^16.
+    #[inline(always)]
+    pub fn add_product(self, a: Lanes, b: Lanes) -> Lanes {
+        self.add_low(a, b)
+    }
+
     /// Adds the low 52 bits of `a * b`. Bits of `a` and `b` above the 52nd are ignored.
     #[inline(always)]
-    pub fn add_low(self, a: Lanes, b: Lanes) -> Lanes {
-        #[cfg(test)]
-        assert_below(52, &[a, b]);
+    fn add_low(self, a: Lanes, b: Lanes) -> Lanes {
         Lanes(unsafe { _mm512_madd52lo_epu64(self.0, a.0, b.0) })
     }
 
     /// Adds `a * b >> 52`, likewise.
     #[inline(always)]
-    pub fn add_high(self, a: Lanes, b: Lanes) -> Lanes {
+    fn add_high(self, a: Lanes, b: Lanes) -> Lanes {
         Lanes(unsafe { _mm512_madd52hi_epu64(self.0, a.0, b.0) })
     }
 
@@ -120,37 +135,45 @@ impl Lanes {
     }
 }
 
-/// Kept out of line, or the tests would take minutes to compile.
-#[cfg(test)]
-#[inline(never)]
-pub fn assert_below(bits: u32, registers: &[Lanes]) {
-    assert!(registers.iter().flat_map(Lanes::words).all(|word| word >> bits == 0));
-}
-
-/// Word `j` of register `i` becomes word `i` of register `j`.
+/// Folds the ten columns of a product into five, as 2^255 = 19.
+///
+/// Two tight limbs multiply to a low half under 2^52 and a high half under 2^50 + 2^19, which counts double in the next
+/// column. The fullest result is the first: one low half, plus 19 times four low and five high halves. That is under
+/// 125 * 2^52.
 #[inline(always)]
-pub fn transpose(rows: [Lanes; 8]) -> [Lanes; 8] {
-    /// Exchanges one bit of the register's number with the same bit of the word's.
-    #[inline(always)]
-    fn exchange(mut rows: [Lanes; 8], bit: usize, lower: [u64; 8], upper: [u64; 8]) -> [Lanes; 8] {
-        for n in 0..8 {
-            if n & bit == 0 {
-                let (a, b) = (rows[n], rows[n | bit]);
-                (rows[n], rows[n | bit]) = (a.merge(b, lower), a.merge(b, upper));
-            }
-        }
-        rows
-    }
-    let rows = exchange(rows, 1, [0, 8, 2, 10, 4, 12, 6, 14], [1, 9, 3, 11, 5, 13, 7, 15]);
-    let rows = exchange(rows, 2, [0, 1, 8, 9, 4, 5, 12, 13], [2, 3, 10, 11, 6, 7, 14, 15]);
-    exchange(rows, 4, [0, 1, 2, 3, 8, 9, 10, 11], [4, 5, 6, 7, 12, 13, 14, 15])
+fn fold(columns: [Lanes; 10]) -> [Lanes; 5] {
+    each!(n < 5 => columns[n] + columns[n + 5] * Lanes::splat(19))
 }
 
-/// The array of `$body` for each `$n` below `$count`, as straight-line code.
-macro_rules! each {
-    ($n:ident < 4 => $body:expr) => { each!($n in 0 1 2 3 => $body) };
-    ($n:ident < 5 => $body:expr) => { each!($n in 0 1 2 3 4 => $body) };
-    ($n:ident < 8 => $body:expr) => { each!($n in 0 1 2 3 4 5 6 7 => $body) };
-    ($n:ident in $($value:literal)* => $body:expr) => { [$({ let $n: usize = $value; $body }),*] };
+#[inline(always)]
+fn doubled(columns: [Lanes; 10]) -> [Lanes; 10] {
+    each!(n < 10 => columns[n] + columns[n])
 }
-pub(crate) use each;
+
+/// The product modulo 2^255 - 19 of two numbers with tight limbs.
+#[inline(always)]
+pub fn multiply(a: &[Lanes; 5], b: &[Lanes; 5]) -> [Lanes; 5] {
+    let mut columns = [Lanes::ZERO; 10];
+    each!(i < 5 => each!(j < 5 => columns[i + j + 1] = columns[i + j + 1].add_high(a[i], b[j])));
+    columns = doubled(columns);
+    each!(i < 5 => each!(j < 5 => columns[i + j] = columns[i + j].add_low(a[i], b[j])));
+    fold(columns)
+}
+
+/// The same columns, with each product of two different limbs taken once and doubled.
+#[inline(always)]
+pub fn square(a: &[Lanes; 5]) -> [Lanes; 5] {
+    let mut columns = [Lanes::ZERO; 10];
+    each!(i < 5 => each!(j < 5 => if i < j {
+        columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
+    }));
+    columns = doubled(columns);
+    each!(i < 5 => each!(j < 5 => if i < j {
+        columns[i + j] = columns[i + j].add_low(a[i], a[j]);
+    } else if i == j {
+        columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
+    }));
+    columns = doubled(columns);
+    each!(i < 5 => columns[2 * i] = columns[2 * i].add_low(a[i], a[i]));
+    fold(columns)
+}

@@ -5,11 +5,12 @@ use ed25519_zebra::VerificationKey;
 use fastrand::Rng;
 use sha2::{Digest, Sha512};
 
-use super::{bytes, edge_encodings, ifma_test, mixed, scalar};
-use crate::{
-    MAX_BY_TABLES, Signed, Verifier,
+use super::super::{
+    Engine, MAX_BY_TABLES,
     regulars::{MAX_KEYS, USES_BEFORE_TABLE},
 };
+use super::{bytes, edge_encodings, engine_test, mixed, scalar};
+use crate::{Signed, Verifier};
 
 #[derive(Clone, Debug)]
 struct Case {
@@ -81,7 +82,7 @@ fn good_cases(count: usize, keys: usize, random: &mut Rng) -> Vec<Case> {
     keys.iter().cycle().take(count).map(|(secret, key)| Case::good(secret, *key, random)).collect()
 }
 
-fn agrees(verifier: &Verifier, cases: &[Case]) {
+fn agrees(verifier: &Engine, cases: &[Case]) {
     let batch: Vec<_> = cases.iter().map(Case::signed).collect();
     let invalid: Vec<_> = (0..cases.len()).filter(|&n| !cases[n].valid).collect();
     assert_eq!(verifier.failures(&batch), invalid, "{cases:?}");
@@ -92,8 +93,8 @@ fn agrees(verifier: &Verifier, cases: &[Case]) {
     }
 }
 
-ifma_test! { fn every_pair_of_edge_encodings_gets_the_same_verdict(random) {
-    let (verifier, edges, good) = (Verifier::detect().unwrap(), edge_encodings(), good_cases(8, 8, random));
+engine_test! { fn every_pair_of_edge_encodings_gets_the_same_verdict(random) {
+    let (verifier, edges, good) = (Engine::detect().unwrap(), edge_encodings(), good_cases(8, 8, random));
     let small = |encoding: &&[u8; 32]| CompressedEdwardsY(**encoding).decompress().is_some_and(|p| p.is_small_order());
     let mut passed = 0;
     for (key, r) in edges.iter().flat_map(|key| edges.iter().map(move |r| (key, r))).filter(|(a, b)| small(a) || small(b)) {
@@ -108,8 +109,8 @@ ifma_test! { fn every_pair_of_edge_encodings_gets_the_same_verdict(random) {
     edges.iter().filter(small).for_each(|key| agrees(&verifier, &[Case::good(&Scalar::ZERO, *key, random)]));
 }}
 
-ifma_test! { fn s_must_be_below_the_order(random) {
-    let (verifier, neutral) = (Verifier::detect().unwrap(), CompressedEdwardsY::default().0);
+engine_test! { fn s_must_be_below_the_order(random) {
+    let (verifier, neutral) = (Engine::detect().unwrap(), CompressedEdwardsY::default().0);
     for s in [Scalar::ZERO, Scalar::ONE, -Scalar::ONE, scalar(random)] {
         let case = Case::new(neutral, mixed(&s, random).compress().0, s.to_bytes(), Vec::new());
         assert!(case.valid && !case.unreduced().valid);
@@ -119,8 +120,8 @@ ifma_test! { fn s_must_be_below_the_order(random) {
     }
 }}
 
-ifma_test! { fn any_flipped_bit_fails(random) {
-    let (verifier, good) = (Verifier::detect().unwrap(), good_cases(1, 1, random).remove(0));
+engine_test! { fn any_flipped_bit_fails(random) {
+    let (verifier, good) = (Engine::detect().unwrap(), good_cases(1, 1, random).remove(0));
     for bit in 0..768 {
         let case = good.flipped(bit);
         assert!(!case.valid);
@@ -128,8 +129,8 @@ ifma_test! { fn any_flipped_bit_fails(random) {
     }
 }}
 
-ifma_test! { fn one_bad_signature_is_found_at_every_place_in_every_small_batch(random) {
-    let (verifier, mut good) = (Verifier::detect().unwrap(), good_cases(60, 30, random));
+engine_test! { fn one_bad_signature_is_found_at_every_place_in_every_small_batch(random) {
+    let (verifier, mut good) = (Engine::detect().unwrap(), good_cases(60, 30, random));
     for size in 0..=34 {
         random.shuffle(&mut good);
         agrees(&verifier, &good[..size]);
@@ -141,8 +142,8 @@ ifma_test! { fn one_bad_signature_is_found_at_every_place_in_every_small_batch(r
     }
 }}
 
-ifma_test! { fn large_batches_agree_whatever_share_is_bad(random) {
-    let verifier = Verifier::detect().unwrap();
+engine_test! { fn large_batches_agree_whatever_share_is_bad(random) {
+    let verifier = Engine::detect().unwrap();
     for (size, keys) in [(64, 1), (149, 149), (150, 150), (297, 1), (298, 1), (700, 400)] {
         let good = good_cases(size, keys, random);
         for bad in [0, 1, 2, size / 3, size] {
@@ -154,8 +155,8 @@ ifma_test! { fn large_batches_agree_whatever_share_is_bad(random) {
     }
 }}
 
-ifma_test! { fn errors_that_cancel_are_both_found(random) {
-    let verifier = Verifier::detect().unwrap();
+engine_test! { fn errors_that_cancel_are_both_found(random) {
+    let verifier = Engine::detect().unwrap();
     for (size, keys) in [(2, 1), (2, 2), (8, 8), (40, 3), (400, 400)] {
         let (mut cases, change) = (good_cases(size, keys, random), scalar(random));
         (cases[0], cases[size - 1]) = (cases[0].with_s_plus(change), cases[size - 1].with_s_plus(-change));
@@ -164,15 +165,15 @@ ifma_test! { fn errors_that_cancel_are_both_found(random) {
     }
 }}
 
-ifma_test! { fn keys_that_start_alike_are_kept_apart(random) {
-    let (verifier, good) = (Verifier::detect().unwrap(), good_cases(4, 1, random));
+engine_test! { fn keys_that_start_alike_are_kept_apart(random) {
+    let (verifier, good) = (Engine::detect().unwrap(), good_cases(4, 1, random));
     for bit in 248..256 {
         agrees(&verifier, &[good[0].clone(), good[1].flipped(bit), good[2].clone(), good[3].flipped(bit)]);
     }
 }}
 
-ifma_test! { fn more_keys_than_there_is_room_for_and_random_bytes_agree_across_threads(random) {
-    let (verifier, mut cases) = (Verifier::detect().unwrap(), good_cases(MAX_KEYS + 20, MAX_KEYS + 20, random));
+engine_test! { fn more_keys_than_there_is_room_for_and_random_bytes_agree_across_threads(random) {
+    let (verifier, mut cases) = (Engine::detect().unwrap(), good_cases(MAX_KEYS + 20, MAX_KEYS + 20, random));
     cases.extend((0..100).map(|_| Case::new(bytes(random), bytes(random), scalar(random).to_bytes(), Vec::new())));
     std::thread::scope(|scope| {
         for size in [1, 5] {

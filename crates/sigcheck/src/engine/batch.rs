@@ -6,12 +6,14 @@
 
 use rand::RngExt;
 
+use super::{
+    point::{AffineRow, Point, decompress},
+    sum::{Term, sum},
+};
 use crate::{
     Signed,
     challenge::challenges,
-    point::{AffineRow, Point, decompress},
     scalar::{Factor, Weight, WeightedSum},
-    sum::{Term, sum},
 };
 
 /// A signature whose parts are well formed.
@@ -26,7 +28,6 @@ struct Parsed<'a> {
 }
 
 /// The indexes of the invalid signatures, in no order. Unless `all` is set, it is enough that it is not empty.
-#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn failures(minus_base: &AffineRow, batch: &[Signed], all: bool) -> Vec<usize> {
     // A key that signs several times is decompressed and multiplied once.
     let mut order: Vec<usize> = (0..batch.len()).collect();
@@ -54,7 +55,6 @@ pub fn failures(minus_base: &AffineRow, batch: &[Signed], all: bool) -> Vec<usiz
 }
 
 /// The weighted sum of the errors, up to a point of small order, in every lane.
-#[target_feature(enable = "avx512dq,avx512ifma")]
 fn error(minus_base: &AffineRow, signatures: &[Parsed]) -> Point {
     let (mut terms, mut of_base) = (Vec::with_capacity(2 * signatures.len() + 1), WeightedSum::default());
     terms.extend(signatures.iter().map(|signature| Term { point: signature.r, factor: signature.weight.factor() }));
@@ -71,7 +71,6 @@ fn error(minus_base: &AffineRow, signatures: &[Parsed]) -> Point {
 }
 
 /// Halves the signatures until the invalid ones stand alone. The second half's error is what the first leaves over.
-#[target_feature(enable = "avx512dq,avx512ifma")]
 fn blame(minus_base: &AffineRow, signatures: &[Parsed], total: &Point, failed: &mut Vec<usize>) {
     if total.has_small_order() != 0 {
         return;

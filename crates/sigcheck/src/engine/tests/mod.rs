@@ -1,30 +1,24 @@
 //! Holds each layer against another implementation, with the bounds on limbs asserted at every operation.
 
-#![expect(unsafe_code)]
-
 mod arithmetic;
 mod verdicts;
 
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
 
-/// Defines a test that may use the instructions. A processor without them never runs this crate's code at all.
-macro_rules! ifma_test {
-    (fn $name:ident($random:pat) $body:block) => {
+/// Defines a seeded test that may use the instructions. A processor without them never runs this copy of the engine.
+macro_rules! engine_test {
+    (fn $name:ident($random:ident) $body:block) => {
         #[test]
         fn $name() {
-            #[target_feature(enable = "avx512dq,avx512ifma")]
-            fn run($random: &mut fastrand::Rng) $body
-
-            if !crate::lanes::available() {
-                return eprintln!("not run: this processor has no AVX-512 IFMA");
+            if super::super::Engine::detect().is_none() {
+                return eprintln!("not run: this processor lacks the instructions");
             }
-            let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
-            // SAFETY: the instructions are available.
-            unsafe { run(&mut fastrand::Rng::with_seed(seed)) }
+            let $random = &mut fastrand::Rng::with_seed(std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap()));
+            $body
         }
     };
 }
-use ifma_test;
+use engine_test;
 
 fn bytes<const N: usize>(random: &mut fastrand::Rng) -> [u8; N] {
     std::array::from_fn(|_| random.u8(..))

@@ -3,11 +3,11 @@
 //! The formulas are those of RFC 8032, section 5.1.4. They hold for every pair of points on the curve, whatever their
 //! order, so there are no special cases.
 
-use crate::{
-    Few,
+use super::{
     field::{Limbs, Loose, Tight, root_power},
-    lanes::{Lanes, Mask, each, transpose},
+    lanes::{Lanes, Mask, each, transpose, vectorized},
 };
+use crate::Few;
 
 /// x = X/Z, y = Y/Z and xy = T/Z. No coordinate's limbs are larger than those of one product.
 #[derive(Clone, Copy)]
@@ -96,9 +96,10 @@ impl Point {
         self.add_with(&other.scaled, self.z.carry() * other.two_z, negate)
     }
 
-    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add(&mut self, other: &Point, negate: Mask) {
-        *self = self.add_addend(&other.addend(), negate);
+        vectorized!({
+            *self = self.add_addend(&other.addend(), negate);
+        })
     }
 
     #[inline(always)]
@@ -107,14 +108,15 @@ impl Point {
     }
 
     /// The lanes that hold a point of order 1, 2, 4 or 8.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn has_small_order(&self) -> Mask {
-        let mut eightfold = *self;
-        for _ in 0..3 {
-            eightfold.add(&{ eightfold }, 0);
-        }
-        // Z is never zero. If a fault made everything zero, this would still say no.
-        eightfold.x.is_zero() & (eightfold.y - eightfold.z).is_zero() & !eightfold.z.is_zero()
+        vectorized!({
+            let mut eightfold = *self;
+            for _ in 0..3 {
+                eightfold.add(&{ eightfold }, 0);
+            }
+            // Z is never zero. If a fault made everything zero, this would still say no.
+            eightfold.x.is_zero() & (eightfold.y - eightfold.z).is_zero() & !eightfold.z.is_zero()
+        })
     }
 
     /// See [`Lanes::merge`].
@@ -168,7 +170,6 @@ impl Affine {
 /// The point that each encoding stands for, if any.
 ///
 /// As ZIP-215 demands, y may be p or more, and the sign bit may be set when x is zero.
-#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn decompress(encodings: &[&[u8; 32]]) -> Few<Option<AffineRow>> {
     let mut points = Few::with_capacity(encodings.len().next_multiple_of(8));
     for group in encodings.chunks(16) {
@@ -182,31 +183,32 @@ pub fn decompress(encodings: &[&[u8; 32]]) -> Few<Option<AffineRow>> {
     points
 }
 
-#[target_feature(enable = "avx512dq,avx512ifma")]
 fn decompress_group<const N: usize>(encodings: &[&[u8; 32]], points: &mut Few<Option<AffineRow>>) {
-    let mut words = [[[0; 8]; 4]; N];
-    for (n, encoding) in encodings.iter().enumerate() {
-        for (word, bytes) in words[n / 8].iter_mut().zip(encoding.as_chunks().0) {
-            word[n % 8] = u64::from_le_bytes(*bytes);
+    vectorized!({
+        let mut words = [[[0; 8]; 4]; N];
+        for (n, encoding) in encodings.iter().enumerate() {
+            for (word, bytes) in words[n / 8].iter_mut().zip(encoding.as_chunks().0) {
+                word[n % 8] = u64::from_le_bytes(*bytes);
+            }
         }
-    }
-    // x² = u/v, where v is never zero because -1/d is not a square.
-    let [mut y, mut u, mut v, mut uv] = [[Tight::ZERO; N]; 4];
-    for n in 0..N {
-        y[n] = Tight::from_words(each!(word < 4 => Lanes::new(words[n][word])));
-        let yy = y[n].square().carry();
-        (u[n], v[n]) = ((yy - Tight::ONE).carry(), (yy * Tight::D + Tight::ONE).carry());
-        uv[n] = (u[n] * v[n]).carry();
-    }
-    for (n, power) in root_power(uv).into_iter().enumerate() {
-        // For this x, vx² = u (uv)^((p-1)/4). That is u or -u exactly if u/v is a square.
-        let x = (u[n] * power).carry();
-        let vxx = v[n] * x.square().carry();
-        let (right, opposite) = ((vxx - u[n]).is_zero(), (vxx + u[n]).is_zero());
-        let x = x.loose().blend(opposite, x * Tight::SQRT_MINUS_ONE);
-        let x = x.blend(x.is_odd() ^ Lanes::new(words[n][3]).negative(), Loose::ZERO - x).carry();
-        for (lane, row) in Affine::new(x.loose(), y[n].loose(), x * y[n]).rows().into_iter().enumerate() {
-            points.push(((right | opposite) >> lane & 1 == 1).then_some(row));
+        // x² = u/v, where v is never zero because -1/d is not a square.
+        let [mut y, mut u, mut v, mut uv] = [[Tight::ZERO; N]; 4];
+        for n in 0..N {
+            y[n] = Tight::from_words(each!(word < 4 => Lanes::new(words[n][word])));
+            let yy = y[n].square().carry();
+            (u[n], v[n]) = ((yy - Tight::ONE).carry(), (yy * Tight::D + Tight::ONE).carry());
+            uv[n] = (u[n] * v[n]).carry();
         }
-    }
+        for (n, power) in root_power(uv).into_iter().enumerate() {
+            // For this x, vx² = u (uv)^((p-1)/4). That is u or -u exactly if u/v is a square.
+            let x = (u[n] * power).carry();
+            let vxx = v[n] * x.square().carry();
+            let (right, opposite) = ((vxx - u[n]).is_zero(), (vxx + u[n]).is_zero());
+            let x = x.loose().blend(opposite, x * Tight::SQRT_MINUS_ONE);
+            let x = x.blend(x.is_odd() ^ Lanes::new(words[n][3]).negative(), Loose::ZERO - x).carry();
+            for (lane, row) in Affine::new(x.loose(), y[n].loose(), x * y[n]).rows().into_iter().enumerate() {
+                points.push(((right | opposite) >> lane & 1 == 1).then_some(row));
+            }
+        }
+    })
 }

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use crate::table::KeyTable;
+use super::table::KeyTable;
 
 /// Room for the largest gateway set and the ledger's replicas. Their tables take 21 MiB.
 pub const MAX_KEYS: usize = 320;

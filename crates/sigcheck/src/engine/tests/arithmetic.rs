@@ -6,15 +6,15 @@ use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY, traits
 use fastrand::Rng;
 use num_bigint::BigUint;
 
-use super::{bytes, edge_encodings, ifma_test, mixed, scalar};
-use crate::{
+use super::super::{
     chain::Chain,
     field::{Limbs, Loose, Tight},
     lanes::Lanes,
     point::{Affine, Point, decompress},
-    scalar::{Factor, Weight, WeightedSum},
     sum::{Term, by_buckets, by_tables},
 };
+use super::{bytes, edge_encodings, engine_test, mixed, scalar};
+use crate::scalar::{Factor, Weight, WeightedSum};
 
 const MAX_TIGHT: u64 = (1 << 51) + (1 << 18) - 1;
 const MAX_PRODUCT: u64 = (1 << 59) - 1;
@@ -47,7 +47,7 @@ fn extreme<const TIGHT: bool>(max: u64, random: &mut Rng) -> Limbs<TIGHT> {
     Limbs(from_fn(|n| Lanes::new(lanes.map(|limbs| limbs[n]))))
 }
 
-ifma_test! { fn the_field_is_right_and_within_its_bounds_on_extreme_limbs(random) {
+engine_test! { fn the_field_is_right_and_within_its_bounds_on_extreme_limbs(random) {
     let p = prime();
     for _ in 0..3_000 {
         let (a, b): (Tight, Tight) = (extreme(MAX_TIGHT, random), extreme(MAX_TIGHT, random));
@@ -71,7 +71,7 @@ ifma_test! { fn the_field_is_right_and_within_its_bounds_on_extreme_limbs(random
     }
 }}
 
-ifma_test! { fn the_constants_and_inverses_are_what_they_claim(random) {
+engine_test! { fn the_constants_and_inverses_are_what_they_claim(random) {
     let number = |n| Tight::constant([n, 0, 0, 0, 0]);
     assert_eq!((Tight::D * number(121_666) + number(121_665)).is_zero(), !0);
     assert_eq!((Tight::D + Tight::D - Tight::TWO_D).is_zero(), !0);
@@ -83,7 +83,6 @@ ifma_test! { fn the_constants_and_inverses_are_what_they_claim(random) {
 }}
 
 /// The canonical encoding of a lane's point, which must be consistent with its T.
-#[target_feature(enable = "avx512dq,avx512ifma")]
 fn encode(point: &Point, lane: usize) -> [u8; 32] {
     let [x, y, z, t] = [point.x, point.y, point.z, point.t].map(Loose::carry);
     assert_eq!((x * y - z * t).is_zero() >> lane & 1, 1);
@@ -94,7 +93,7 @@ fn encode(point: &Point, lane: usize) -> [u8; 32] {
     encoding.try_into().unwrap()
 }
 
-ifma_test! { fn decompression_agrees_on_edges_and_random_bytes_in_every_lane(random) {
+engine_test! { fn decompression_agrees_on_edges_and_random_bytes_in_every_lane(random) {
     let mut encodings = edge_encodings();
     encodings.extend((0..100).map(|_| bytes::<32>(random)));
     for size in (1..=35).chain([encodings.len(); 16]) {
@@ -110,7 +109,7 @@ ifma_test! { fn decompression_agrees_on_edges_and_random_bytes_in_every_lane(ran
     }
 }}
 
-ifma_test! { fn the_formulas_stay_in_bounds_and_agree_on_extreme_limbs(random) {
+engine_test! { fn the_formulas_stay_in_bounds_and_agree_on_extreme_limbs(random) {
     // These are not on the curve, but the two forms of addition are the same polynomials.
     for _ in 0..300 {
         let [a, b] = [(); 2].map(|()| {
@@ -142,7 +141,7 @@ fn awkward(short: bool, random: &mut Rng) -> Scalar {
     if !short && random.u8(..8) == 0 { -Scalar::ONE } else { Scalar::from_bytes_mod_order(bytes) }
 }
 
-ifma_test! { fn both_ways_to_sum_agree_with_dalek(random) {
+engine_test! { fn both_ways_to_sum_agree_with_dalek(random) {
     for size in (0..=40).chain([100, 700]) {
         let short = random.usize(..=size);
         // Points repeat and cancel, and some have small order, so that additions meet all their special cases.
@@ -159,7 +158,7 @@ ifma_test! { fn both_ways_to_sum_agree_with_dalek(random) {
     }
 }}
 
-ifma_test! { fn weighted_sums_agree_with_dalek(random) {
+engine_test! { fn weighted_sums_agree_with_dalek(random) {
     let factor = |scalar: Scalar| Factor::canonical(scalar.as_bytes()).unwrap();
     let (mut ours, mut theirs) = (WeightedSum::default(), Scalar::ZERO);
     for _ in 0..5_000 {

@@ -1,7 +1,7 @@
 //! A long run of doublings of one point. No step can start before the last has ended, so the lanes are spent on the
 //! four multiplications within a step.
 
-use crate::{
+use super::{
     field::{Limbs, Loose, Tight},
     lanes::Lanes,
     point::{Addend, Point},

@@ -1,12 +1,12 @@
 //! Eight numbers modulo p = 2^255 - 19, one in each lane, as five limbs of weights 2^0, 2^51, ... 2^204.
 //!
-//! The multiplier reads 52 bits of a limb, so only a [`Tight`] can be multiplied, and only [`Loose::carry`] makes one
+//! Limbs must be small to be multiplied, so only a [`Tight`] can be multiplied, and only [`Loose::carry`] makes one
 //! from the result of arithmetic. Limbs never overflow, by these bounds:
 //!
 //! | value | each limb is below |
 //! | --- | --- |
 //! | a [`Tight`] | 2^51 + 2^18 |
-//! | a product | 2^59 |
+//! | a product, as each `multiply` shows | 2^59 |
 //! | what is subtracted: at most three products | 2^61 - 2^15, the least limb of the multiple of p that is added first |
 //! | a sum or difference: at most four products and two such multiples | 2^63 |
 //!
@@ -14,7 +14,7 @@
 
 use std::ops::{Add, Mul, Sub};
 
-use crate::lanes::{Lanes, Mask, each};
+use super::lanes::{Lanes, Mask, each, multiply, square, vectorized};
 
 const LOW_51: u64 = (1 << 51) - 1;
 const LIMB: Lanes = Lanes::splat(LOW_51);
@@ -63,7 +63,7 @@ impl<const A: bool, const B: bool> Add<Limbs<B>> for Limbs<A> {
     fn add(self, other: Limbs<B>) -> Loose {
         let sum = each!(n < 5 => self.0[n] + other.0[n]);
         #[cfg(test)]
-        crate::lanes::assert_below(63, [self.0, other.0, sum].as_flattened());
+        super::lanes::assert_below(63, [self.0, other.0, sum].as_flattened());
         Limbs(sum)
     }
 }
@@ -85,7 +85,7 @@ impl Loose {
         let low = each!(n < 5 => self.0[n] & LIMB);
         let high = each!(n < 5 => self.0[n] >> 51);
         Limbs([
-            low[0].add_low(high[4], NINETEEN),
+            low[0].add_product(high[4], NINETEEN),
             low[1] + high[0],
             low[2] + high[1],
             low[3] + high[2],
@@ -102,7 +102,7 @@ impl Loose {
         for limb in limbs {
             over = (limb + over) >> 51;
         }
-        let mut carry = Lanes::ZERO.add_low(over, NINETEEN);
+        let mut carry = Lanes::ZERO.add_product(over, NINETEEN);
         for limb in &mut limbs {
             (*limb, carry) = ((*limb + carry) & LIMB, (*limb + carry) >> 51);
         }
@@ -121,31 +121,14 @@ impl Loose {
     }
 }
 
-/// Folds the ten columns of a product into five, as 2^255 = 19.
-///
-/// Two tight limbs multiply to a low half under 2^52 and a high half under 2^50 + 2^19, which counts double in the next
-/// column. The fullest result is the first: one low half, plus 19 times four low and five high halves. That is under
-/// 125 * 2^52.
-#[inline(always)]
-fn fold(columns: [Lanes; 10]) -> Loose {
-    Limbs(each!(n < 5 => columns[n] + columns[n + 5] * NINETEEN))
-}
-
-#[inline(always)]
-fn doubled(columns: [Lanes; 10]) -> [Lanes; 10] {
-    each!(n in 0 1 2 3 4 5 6 7 8 9 => columns[n] + columns[n])
-}
-
 impl Mul for Tight {
     type Output = Loose;
 
     #[inline(always)]
     fn mul(self, other: Tight) -> Loose {
-        let mut columns = [Lanes::ZERO; 10];
-        each!(i < 5 => each!(j < 5 => columns[i + j + 1] = columns[i + j + 1].add_high(self.0[i], other.0[j])));
-        columns = doubled(columns);
-        each!(i < 5 => each!(j < 5 => columns[i + j] = columns[i + j].add_low(self.0[i], other.0[j])));
-        fold(columns)
+        #[cfg(test)]
+        super::lanes::assert_below(52, [self.0, other.0].as_flattened());
+        Limbs(multiply(&self.0, &other.0))
     }
 }
 
@@ -167,47 +150,33 @@ impl Tight {
         Limbs(each!(n < 5 => limbs[n] & LIMB))
     }
 
-    /// The same columns as `self * self`, with each product of two different limbs taken once and doubled.
     #[inline(always)]
     pub fn square(self) -> Loose {
-        let (a, mut columns) = (self.0, [Lanes::ZERO; 10]);
-        each!(i < 5 => each!(j < 5 => if i < j {
-            columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
-        }));
-        columns = doubled(columns);
-        each!(i < 5 => each!(j < 5 => if i < j {
-            columns[i + j] = columns[i + j].add_low(a[i], a[j]);
-        } else if i == j {
-            columns[i + j + 1] = columns[i + j + 1].add_high(a[i], a[j]);
-        }));
-        columns = doubled(columns);
-        each!(i < 5 => columns[2 * i] = columns[2 * i].add_low(a[i], a[i]));
-        fold(columns)
+        Limbs(square(&self.0))
     }
 
     /// 1/x, as x^(p-2) = (x^((p-5)/8))^8 * x^3.
-    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn invert(self) -> Tight {
         shift_in(root_power([self]), 3, &shift_in([self], 1, &[self]))[0]
     }
 }
 
 /// x^(2^bits) * tail. Each squaring waits for the last, so two values at once cost little more than one.
-#[target_feature(enable = "avx512dq,avx512ifma")]
 fn shift_in<const N: usize>(mut x: [Tight; N], bits: usize, tail: &[Tight; N]) -> [Tight; N] {
-    for _ in 0..bits {
-        for x in &mut x {
-            *x = x.square().carry();
+    vectorized!({
+        for _ in 0..bits {
+            for x in &mut x {
+                *x = x.square().carry();
+            }
         }
-    }
-    for (x, tail) in x.iter_mut().zip(tail) {
-        *x = (*x * *tail).carry();
-    }
-    x
+        for (x, tail) in x.iter_mut().zip(tail) {
+            *x = (*x * *tail).carry();
+        }
+        x
+    })
 }
 
 /// x^((p-5)/8). In binary that exponent is 250 ones, a zero and a one.
-#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn root_power<const N: usize>(x: [Tight; N]) -> [Tight; N] {
     // The exponent so far is a run of ones, which doubles or grows by one to follow the bits of 250.
     let (mut power, mut ones) = (x, 1);
