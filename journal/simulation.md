@@ -27,6 +27,7 @@ the attack grows to fit.
 | A gateway with any sample never compared headers with other gateways. One had only the equivocator to talk to, by its trace. | 1 of 5,000 seeds | 10cb0a1 | the random plans only |
 | A header's first index plus its count could overflow, and the promise reached a user. | a panic under `wild` | f72d1f2 | `a_header_whose_indexes_overflow_is_refused` |
 | Loose fragments were bounded in bytes only: room for 1.5 million empty ones, all gone through at each checkpoint. | from reading; the stall was not measured | 5fa1777 | `a_flood_of_empty_fragments_for_a_slot_to_come_is_not_kept` |
+| A few gateways sealed far ahead when their disks or links came back. The rest counted them as fit, and tried slot after slot that could not be armed, for 2 to 4 s each. | crash seeds 200980, 203302 and 206091 of 6,100 on 72b9243, and 222844 of 5,600 after a first fix | 9273b3d, 8a0c09a | `seeds_that_once_failed_pass` |
 
 No run lost a saved fragment outside the stated exceptions. On d24b55a, with overflow checks on, liar seeds 5000 to 6999
 and crash seeds 0 to 999 passed. The 2,000 liar runs had 15,032 faults, 6,449 takeovers, 4,373 slashings and 29,601 paid
@@ -46,9 +47,38 @@ Wrong guesses, all in the test bench:
 
 ## Cost
 
-A run takes 0.40 s of CPU with crashes and 0.51 s with liars (100 seeds, AMD EPYC, every hardware thread busy). The profile
-is flat: hashing 12%, copying 8%, the watch for contradictions 9%. mimalloc and a boxed process brought no gain that
-stood out from the noise, and the liars' checks added work. Seeds are independent, so a large campaign wants many cores.
+The aim was 100,000 seeds of each mix, and a seed took 0.3 to 0.5 s. The hope was a factor of five to ten. It came to about
+2.5, because the profile is flat: a run is some 60,000 events, and no function had more than 8%.
+
+| Step | Commit | CPU seconds for crash seeds 0 to 39, before and after |
+| --- | --- | --- |
+| Share an empty fragment's receipts only after traffic; sorted deques in the watch; a tally that forgets; one check of a message for all its receivers; a heap for the agenda | 8e46b6f, 9d8f7fb | 13.0 to 8.3, and 14.9 to 10.4 in a second pair |
+| Those, built with a profile, fat LTO and `target-cpu=native` | build flags | 11.4 to 6.2; with liars 19.4 to 13.1 |
+| Huge pages and no purging (`MIMALLOC_ALLOW_THP=1 MIMALLOC_PURGE_DELAY=-1`) | environment | 7.3 to 6.3 |
+
+Each pair ran side by side on a 32-thread AMD EPYC that was busy with other work, so only the ratios mean anything. With
+presence every 1,050 ms as well, campaigns of thousands took 0.13 to 0.15 s a seed with crashes and 0.15 to 0.18 s with liars.
+A plain release build gives the same results more slowly.
+
+The first step is the product's gain too. An idle leader signs 40 empty fragments a second, and each witness sent its
+receipt for each to the six others: 42 messages a beat, against 14 for the fragment and the leader's receipts.
+
+Not done: shorter timeouts, a slower beat or fewer slots, which would test another protocol. Fewer large clusters would
+have saved a third at most (a run with 64 gateways takes ten times as long as one with 9), and the time after healing is 7%.
+
+## Second reading
+
+Reading the simulator and four tests that their authors had changed after a failure showed these gaps.
+
+| Gap | Now |
+| --- | --- |
+| The 10 s for saving to resume ran from the end of the tenth slot, however early the last fault ended. | Every stretch with no fault is held to it, and stalls of over 5 s are counted. |
+| No liar offered a bad entry under a true header, and the oracle never checked an entry's signature. | `wild` does, by three routes. Two more wrong variants cover the outline's checks. |
+| A node was polled after every input, and a real driver polls after many. | Most plans have busy nodes. |
+| The twin's test passed if one run in three had a slashing. | Each run must have one. |
+| The liars' coverage test excused lost disks as having tests of their own, but none had a liar in it. | One has. |
+| The test of per-address delay passed if every address got the longest. | The near ones must arrive first. |
+| The page's test accepted any leader in a handoff event, and any change of slot. | Both are held against the schedule and the node. |
 
 ## The model check
 
@@ -106,6 +136,7 @@ Each target ran on one core of a busy machine, with debug assertions, and none c
 | --- | --- | --- | --- |
 | `formats` | 60 | 3,485,839 | 12,344 |
 | `gateway` | 120 | 12,771 | 6,164 |
+| `handshake` | 60 | 18,361 | 1,005 |
 | `net` | 60 | 336,363 | 360 |
 | `relay` | 60 | 314,325 | 1,973 |
 | `store` | 120 | 3,663 | 2,358 |

@@ -141,3 +141,10 @@ fn gateways_that_left_while_behind_catch_up() {
     let campaign = Campaign::run(102_634..102_635, Mix::Crashes);
     assert!(campaign.failures.is_empty(), "{campaign}");
 }
+
+/// In these, a few gateways sealed far ahead, and the rest tried slot after slot that needed them.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let outcomes = each_seed(4, |n| Plan::of([200_980, 203_302, 206_091, 222_844][n as usize], Mix::Crashes));
+    assert_eq!(count(&outcomes, "stall of over 5 s with no fault"), 0);
+}
