@@ -97,5 +97,7 @@ fn main() {
     let signer = key(0);
     let signs =
         |chain: &ChainId, batch: &Batch| _ = black_box(signer.sign(Purpose::Receipt, chain, &batch.0[0].message));
-    row("signing", &chains, || batch(&chain, Purpose::Receipt, 0..1), signs);
+    row("making a key", &chains[..1], || zipf(1), |_, _| _ = black_box(key(0)));
+    row("signing, cold", &chains[..1], || zipf(1), signs);
+    row("signing", &chains[..1], || batch(&chain, Purpose::Receipt, 0..1), signs);
 }

@@ -3,11 +3,10 @@
 //! The signed bytes are `len(namespace) || namespace || message`, where the length is one byte and the namespace is
 //! `tidewater/1/PURPOSE` followed by the 32 bytes of the chain id.
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::Arc};
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use bytes::Bytes;
-use commonware_codec::DecodeExt;
-use commonware_cryptography_curve25519::signing;
 use smallvec::SmallVec;
 
 use crate::{Hash, Invalid, Schedule, hash::hex_bytes};
@@ -70,6 +69,12 @@ impl Purpose {
         prefix[0] = prefix.len() as u8 - 1;
         prefix
     }
+
+    pub(crate) fn signed_bytes(self, chain: &Hash, message: &[u8]) -> SmallVec<[u8; 256]> {
+        let mut bytes = SmallVec::from_slice(&self.prefix(chain));
+        bytes.extend_from_slice(message);
+        bytes
+    }
 }
 
 /// One signature to be checked.
@@ -83,7 +88,11 @@ pub struct SignatureCheck {
 
 /// A signature algorithm. Nodes and clients use Ed25519; a simulator can supply a cheaper one.
 pub trait Scheme: Sync {
-    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature;
+    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
+        let signature = key.inner.sign(&purpose.signed_bytes(chain, message));
+        Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
+    }
+
     /// Whether every one of the checks passes.
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool;
 
@@ -154,14 +163,14 @@ impl fmt::Debug for ChainId {
 /// An Ed25519 private key.
 #[derive(Clone)]
 pub struct SecretKey {
-    pub(crate) inner: signing::SigningKey,
+    inner: Arc<Ed25519KeyPair>,
     public: PublicKey,
 }
 
 impl SecretKey {
     pub fn from_seed(seed: [u8; 32]) -> SecretKey {
-        let inner = signing::SigningKey::decode(commonware_codec::Copying(&seed[..])).expect("any 32 bytes are a seed");
-        let public = PublicKey(inner.verifying_key().as_ref().try_into().expect("a key has 32 bytes"));
+        let inner = Arc::new(Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed"));
+        let public = PublicKey(inner.public_key().as_ref().try_into().expect("a key has 32 bytes"));
         SecretKey { inner, public }
     }
 

@@ -1,11 +1,11 @@
-//! Several implementations of Ed25519 under the ZIP-215 rules, which accept exactly the same signatures.
+//! Several ways to check Ed25519 under the ZIP-215 rules, which accept exactly the same signatures.
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
 
-use crate::{Hash, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
+use crate::{Hash, Scheme, SignatureCheck};
 
 type Detect = fn() -> Option<&'static dyn Scheme>;
 
@@ -35,6 +35,7 @@ mod vector {
     use tidewater_sigcheck::{Signed, Verifier};
 
     use super::*;
+    use crate::Purpose;
 
     /// `None` if the processor lacks AVX-512 IFMA.
     pub fn ifma() -> Option<&'static dyn Scheme> {
@@ -79,10 +80,6 @@ mod vector {
     }
 
     impl Scheme for Vector {
-        fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
-            Commonware.sign(chain, purpose, key, message)
-        }
-
         fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
             let regulars = checks.iter().all(|check| check.purpose.is_for_members());
             if !regulars && checks.len() == 1 {
@@ -102,18 +99,13 @@ mod vector {
     }
 }
 
-/// Makes every signature, and checks all of them on processors other than x86.
+/// The faster library with AVX-512 IFMA, and on processors other than x86.
 pub struct Commonware;
 
 /// A quarter faster than [`Commonware`] on an x86 processor without IFMA.
 pub struct Zebra;
 
 impl Scheme for Commonware {
-    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
-        let signature = key.inner.sign(&purpose.prefix(chain)[1..], message);
-        Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
-    }
-
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
         const MIN_BATCH: usize = 5;
         // The library puts the length before the namespace by itself.
@@ -143,13 +135,9 @@ impl Scheme for Commonware {
 }
 
 impl Scheme for Zebra {
-    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
-        Commonware.sign(chain, purpose, key, message)
-    }
-
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
         let item = |check: &SignatureCheck| {
-            let signed = [&check.purpose.prefix(chain)[..], &check.message].concat();
+            let signed = check.purpose.signed_bytes(chain, &check.message);
             let signature = ed25519_zebra::Signature::from_bytes(&check.signature.0);
             ed25519_zebra::batch::Item::from((check.key.0.into(), signature, &signed))
         };
