@@ -37,7 +37,7 @@ def evidence(h: History) -> Findings:
 
 def saved_settles(h: History) -> Findings:
     for header, finding in _disagreements(h, (f.SAVED,)):
-        if not h.forked_by(header):
+        if not h.payable(header):
             yield finding
 
 
@@ -170,7 +170,9 @@ def liars_slashed(h: History) -> Findings:
 
 def honest_unharmed(h: History) -> Findings:
     accused = _proved(h) | {slashing["name"] for slashing in h.holdings("slashing")}
-    for name in sorted(accused - h.liars):
+    losses = {fate.slot for fate in h.record[r.Fate] if fate.level >= f.SAVED}
+    careless = {name for slot in losses for name in h.lost_disks(slot)}
+    for name in sorted(accused - h.liars - careless):
         proof = next((p.offence for p in h.record[r.Proved] if p.offender == name), None)
         yield f"{name} is honest, and convicted by {str(proof)[:1500]}"
 
@@ -180,13 +182,14 @@ def losers_paid(h: History) -> Findings:
     fates = {(fate.id, fate.slot): fate for fate in h.record[r.Fate]}
     for p in h.record[r.Promised]:
         header = h.headers[p.fragment]
-        lost = p.level >= f.SAVED and h.entries.get(p.place) != p.id and h.forked_by(header)
+        lost = p.level >= f.SAVED and h.entries.get(p.place) != p.id and h.payable(header)
         if lost and (p.id, header.slot) not in fates:
             yield f"{p} lost, and has no fate"
     owed: Counter[str] = Counter()
     for fate in fates.values():
         owed[fate.sender] += fate.amount
         slashing, told = slashings.get(h.leader(fate.slot)), fate._replace(promise=None)
+        liable = [slashing] if slashing else list(slashings.values())
         kept = h.entries.get(fate.promise["index"]) == fate.id
         if kept != (fate.fate == "settled"):
             yield f"the log contradicts {told}"
@@ -195,8 +198,10 @@ def losers_paid(h: History) -> Findings:
         elif fate.fate != "paid":
             if fate.level >= f.SAVED or slashing:
                 yield f"not paid: {told}; the slashing is {slashing}"
-        elif slashing and fate.amount < _share(slashing, saved=fate.level >= f.SAVED):
-            yield f"paid too little: {told} from {slashing}"
+        elif fate.amount < min(
+            (_share(s, saved=fate.level >= f.SAVED) for s in liable), default=inf
+        ):
+            yield f"paid too little: {told} from {liable}"
     balances = {account["key"]: account["balance"] for account in h.holdings("account")}
     for sender, amount in owed.items():
         if balances.get(sender, 0) < amount:

@@ -79,7 +79,9 @@ class Wallet:
                         fate, amount = await self._fate(node, promise)
                         if fate in ("paid", "settled"):
                             return
-                        if fate == "lost" and not await self._convicted(node, held, promise):
+                        alone = fate == "lost" and not await self._convicted(node, held, promise)
+                        # The claim for a saved promise is what convicts those who lost it.
+                        if alone and held.level == f.SIGNED:
                             if last:
                                 return
                         elif fate in ("lost", "claimable"):

@@ -89,6 +89,9 @@ SEAL = struct(
     signed_off_below=U64, floor=CERTIFICATE, armed=array(U64), reports=array(REPORT),
     passed_on=array(REPORT),
 )  # fmt: skip
+ARM_VOTE = struct(slot=U64, previous=U64, signer=U32, signature=SIG)
+TAKEOVER = struct(floor=CERTIFICATE, seals=array(struct(seal=SEAL, signature=SIG)))
+OPENING = struct(votes=array(ARM_VOTE), basis=enum(closing=HEADER, takeover=TAKEOVER))
 
 
 def tagged(tag: str, codec: Codec, value: Json) -> str:

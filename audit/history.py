@@ -95,7 +95,7 @@ class History:
         self._slots = list(accumulate(polls, lambda a, b: (b[0], max(a[1], b[1]))))
         self.told = {told.fragment: told.time for told in record[r.Told]}
         self.forks = dict(self._forks())
-        self.forked_by = cache(self._forked_by)
+        self.payable = cache(self._payable)
 
     def _forks(self) -> Iterator[tuple[int, tuple[Header, Header]]]:
         """For each slot with conflicting headers, the lowest such pair."""
@@ -124,6 +124,23 @@ class History:
         after = next((other for other, _ in self.log if other[:2] >= header[:2]), None)
         # Pages leave out empty fragments, so the rival may be one that nobody showed.
         return after is not None and (after.slot == header.slot or after.parent not in self.headers)
+
+    def lost_disks(self, slot: int) -> set[str]:
+        """The witnesses of a slot that lost their disks before it was handed over."""
+        witnesses = map(self.chain.name, self.chain.duty(slot).witnesses)
+        return {
+            name
+            for name in witnesses
+            for fault in self.hits[name]
+            if fault.action in DISK_LOSSES and self.highest_slot(fault.start) == slot
+        }
+
+    def _payable(self, header: Header) -> bool:
+        """Whether a saved fragment may lose, at a stake's expense."""
+        if self._forked_by(header):
+            return True
+        signed_off = any(fault.action == SIGN_OFF for fault in self.faults)
+        return signed_off and len(self.lost_disks(header.slot)) >= 5
 
     def holder(self, place: int) -> Header | None:
         """The settled fragment that has this index."""

@@ -2,7 +2,7 @@
 
 from . import formats as f
 from .borsh import U64, Json, require, variant
-from .chain import Chain, require_chain
+from .chain import Chain, quorum, require_chain
 from .formats import Header
 
 
@@ -14,6 +14,7 @@ def offender(chain: Chain, offence: Json) -> int:
         "conflicting_receipts": _receipts,
         "conflicting_arms": _arms,
         "false_seal": _seal,
+        "signed_off": _signed_off,
     }
     return rules[kind](chain, proof)
 
@@ -89,6 +90,37 @@ def _denies_vote(seal: Json, kind: str, fragment: Json) -> bool:
     return (slot, sequence) > Header.of(seal["floor"]["header"]["header"])[:2]
 
 
+def _lost(chain: Chain, loss: Json) -> Header:
+    """The fragment of a saved promise whose index another transaction has taken for good."""
+    saved, winner = loss["saved"], loss["winner"]
+    header, level = chain.promise(saved)
+    require(level in (f.SAVED, f.FINAL) and chain.promise(winner)[1] >= f.FINAL, "a weak loss")
+    require(saved["index"] == winner["index"] and saved["id"] != winner["id"], "nothing was lost")
+    return header
+
+
+def _signed_off(chain: Chain, proof: Json) -> int:
+    witness, saved, takeover = proof["witness"], proof["loss"]["saved"], proof["takeover"]
+    lost, first = _lost(chain, proof["loss"]), chain.header(takeover["header"])
+    receipts = saved["backing"]["certificate"]["certificate"]
+    signers = [signer for signer, _ in receipts["signatures"]]
+    require(receipts["kind"] == "receipt" and witness in signers, "the witness gave no receipt")
+    require(chain.backing(first, takeover["backing"]) >= f.FINAL, "the takeover is not final")
+    opening = f.tagged("opening", f.OPENING, takeover["opening"])
+    require(takeover["header"]["header"]["opening"] == opening, "another opening")
+    require(first.slot > lost.slot and first.first_index <= saved["index"], "another takeover")
+    basis = takeover["opening"]["basis"]["takeover"]
+    seals = [signed["seal"] for signed in basis["seals"]]
+    floors = [basis["floor"], *(seal["floor"] for seal in seals)]
+    require(all(Header.of(c["header"]["header"])[:2] < lost[:2] for c in floors), "a high floor")
+    members = chain.duty(lost.slot).members
+    agreed = {seal["signer"] for seal in seals if seal["signed_off_below"] > lost.slot}
+    require(len(agreed & set(members)) >= quorum(len(members)), "too few signed the slot off")
+    heard = any(s["signer"] == witness and s["covers_from"] <= lost.slot for s in seals)
+    require(not heard, "the witness was heard")
+    return int(witness)
+
+
 def _seal(chain: Chain, proof: Json) -> int:
     seal, (kind, denied), loss = proof["seal"]["seal"], variant(proof["denied"]), proof["loss"]
     message = bytes.fromhex(f.tagged("seal", f.SEAL, seal))
@@ -103,10 +135,7 @@ def _seal(chain: Chain, proof: Json) -> int:
     if loss is None:
         require(slot >= seal["restarted_below"], "the statement is from before a restart")
         return signer
-    saved, winner = loss["saved"], loss["winner"]
-    header, level = chain.promise(saved)
-    require(level in (f.SAVED, f.FINAL) and chain.promise(winner)[1] >= f.FINAL, "a weak loss")
-    require(saved["index"] == winner["index"] and saved["id"] != winner["id"], "nothing was lost")
+    saved, header = loss["saved"], _lost(chain, loss)
     if kind == "arm":
         require(header.slot == slot, "the loss is in another slot")
     else:

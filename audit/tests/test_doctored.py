@@ -259,6 +259,28 @@ def a_gateway_that_joined_is_never_scheduled(story: Story) -> None:
     story.events.append(r.Fault(3, 3, "join", ["gateway-99"]))
 
 
+def _lose_the_tail_with_disks(story: Story, disks: int) -> None:
+    witnesses = map(story.chain.name, story.chain.duty(10).witnesses[:disks])
+    story.sign(10, 2, [story.send(21.9)])
+    story.events += [r.Fault(21.95, 22, "wipe", list(witnesses)), r.Fault(22, 33, "sign-off", [])]
+
+
+@breaks("saved_settles")
+def four_lost_disks_do_not_excuse_a_loss(story: Story) -> None:
+    _lose_the_tail_with_disks(story, 4)
+
+
+@breaks("losers_paid")
+def nobody_pays_for_what_five_disks_lost(story: Story) -> None:
+    _lose_the_tail_with_disks(story, 5)
+
+
+@breaks("honest_unharmed")
+def a_lost_disk_that_lost_nothing_is_convicted(story: Story) -> None:
+    name = story.chain.name(story.chain.duty(10).witnesses[0])
+    story.events += [r.Fault(21.95, 22, "wipe", [name]), r.Proved(story.honest, name, {})]
+
+
 def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
     recorder = r.Recorder(tmp_path / "all.jsonl")
     for event in Story().events:
