@@ -12,6 +12,7 @@ use tidewater_store::Writer;
 use crate::{
     environment::WrapMachine,
     lane::{Lane, Spec},
+    priority::Priority,
     pump::Turns,
     queue::Bounds,
     relaying::Job,
@@ -78,11 +79,13 @@ impl Driver {
         let machine = builder.build(&shared, recovered)?;
         let bounds = Bounds { bytes: MAX_UNPUBLISHED_BYTES, sender_bytes: MAX_UNPUBLISHED_BYTES };
         let relay = shared.relay.clone();
-        let publisher =
-            Lane::new(Spec { name: "publish", threads: 1, bounds, batch_bytes: 0, background: false }, move |jobs| {
+        let publisher = Lane::new(
+            Spec { name: "publish", threads: 1, bounds, batch_bytes: 0, priority: Priority::Lengthy },
+            move |jobs| {
                 // Followers fetch what a full relay has missed.
                 _ = relay.offer(jobs.into_iter().map(|(_, job)| job), MAX_FRAGMENT_BYTES);
-            });
+            },
+        );
         Ok(Driver { shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
     }
 

@@ -9,6 +9,7 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     lane::{Lane, Spec},
+    priority::Priority,
     process::cores,
     queue::Bounds,
     relaying::Job,
@@ -45,12 +46,14 @@ pub struct Inbound {
 impl Inbound {
     pub fn new(shared: &Arc<Shared>) -> Inbound {
         let lane = |name, threads, bytes, sender_bytes, batch_bytes| {
-            // A follower has no urgent work to yield to, and the answers to its fetches come from strangers.
-            let background = shared.gateway && ["shards", "strangers"].contains(&name);
-            let (spec, shared) = (
-                Spec { name, threads, bounds: Bounds { bytes, sender_bytes }, batch_bytes, background },
-                shared.clone(),
-            );
+            let priority = match name {
+                "votes" | "proofs" => Priority::Brief,
+                // A follower has no urgent work to yield to, and the answers to its fetches come from strangers.
+                "shards" | "strangers" if shared.gateway => Priority::Background,
+                _ => Priority::Lengthy,
+            };
+            let (spec, shared) =
+                (Spec { name, threads, bounds: Bounds { bytes, sender_bytes }, batch_bytes, priority }, shared.clone());
             Lane::new(spec, move |batch| process(&shared, batch))
         };
         let cores = cores();

@@ -1,22 +1,18 @@
 //! A queue with its own threads, which start when first needed and take work in batches.
 
-use std::{cell::Cell, sync::Arc, thread};
+use std::{sync::Arc, thread};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewater_rules::PublicKey;
 
-use crate::queue::{Bounds, Queue};
+use crate::{
+    priority::Priority,
+    queue::{Bounds, Queue},
+};
 
 /// A wake-up costs about as much as checking ten signatures, so a further thread joins only for this much work for each
 /// thread that is busy already.
 const WAKE_BYTES: usize = 2 << 10;
-
-thread_local!(static BACKGROUND: Cell<bool> = const { Cell::new(false) });
-
-/// Whether this thread may be kept waiting for the processor, so that it must not take on urgent work.
-pub fn in_background() -> bool {
-    BACKGROUND.get()
-}
 
 #[derive(Clone, Copy)]
 pub struct Spec {
@@ -24,8 +20,7 @@ pub struct Spec {
     pub threads: usize,
     pub bounds: Bounds,
     pub batch_bytes: usize,
-    /// No user waits for its work, so its threads yield to all others.
-    pub background: bool,
+    pub priority: Priority,
 }
 
 struct State<T> {
@@ -84,10 +79,7 @@ impl<T: Send + 'static> Lane<T> {
     }
 
     fn serve(self: &Arc<Self>) {
-        if self.spec.background {
-            BACKGROUND.set(true);
-            _ = rustix::process::nice(10);
-        }
+        self.spec.priority.apply();
         let mut state = self.state.lock();
         loop {
             let batch = state.queue.take(self.spec.batch_bytes);
@@ -115,7 +107,7 @@ mod tests {
             threads,
             bounds: Bounds { bytes: 1 << 30, sender_bytes: 1 << 30 },
             batch_bytes: 4096,
-            background: false,
+            priority: Priority::Brief,
         }
     }
 

@@ -14,6 +14,7 @@ mod lane;
 mod logging;
 mod metrics;
 mod peers;
+mod priority;
 mod process;
 mod pump;
 mod queue;

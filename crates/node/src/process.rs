@@ -10,7 +10,7 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 
-use crate::{Config, Environment, Role, replica, sequencer};
+use crate::{Config, Environment, Role, priority::Priority, replica, sequencer};
 
 const REPLICA_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
@@ -19,6 +19,9 @@ const MAX_BLOCKING_THREADS: usize = 32;
 pub fn run(config: Config, environment: Environment) -> Result<()> {
     config.validate()?;
     config.log.install()?;
+    if config.role == Role::Gateway {
+        Priority::Brief.apply();
+    }
     let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?);
     // A node that has lost a thread must not stay half alive.
     let report = std::panic::take_hook();

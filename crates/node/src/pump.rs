@@ -94,7 +94,7 @@ impl<T: Turns> Pump<T> {
         if waiting.taken || waiting.inputs.is_empty() {
             return;
         }
-        if T::URGENT && crate::lane::in_background() {
+        if T::URGENT && crate::priority::in_background() {
             return self.leave(&mut waiting, 0);
         }
         waiting.taken = true;

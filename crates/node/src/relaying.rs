@@ -9,6 +9,7 @@ use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot, encode};
 
 use crate::{
     lane::{Lane, Spec},
+    priority::Priority,
     pump::Turns,
     queue::Bounds,
     shared::Shared,
@@ -36,7 +37,8 @@ pub struct Relayer {
 impl Relayer {
     pub fn new(shared: Arc<Shared>, relay: Relay) -> Relayer {
         let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
-        let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, background: shared.gateway };
+        let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
+        let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, priority };
         Relayer { shared, relay, refresh_at: 0, unread: Lane::new(spec, move |bundles| read(&reader, bundles)) }
     }
 

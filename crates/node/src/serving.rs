@@ -8,6 +8,7 @@ use tidewater_rules::{Position, PublicKey};
 
 use crate::{
     lane::{Lane, Spec},
+    priority::Priority,
     queue::Bounds,
     shared::Shared,
     wire,
@@ -27,9 +28,12 @@ impl Server {
     pub fn new(shared: &Arc<Shared>) -> Server {
         let lane = |name| {
             let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES }, shared.clone());
-            Lane::new(Spec { name, threads: 1, bounds, batch_bytes: 0, background: true }, move |requests| {
-                requests.into_iter().for_each(|(to, after)| serve(&shared, to, after));
-            })
+            Lane::new(
+                Spec { name, threads: 1, bounds, batch_bytes: 0, priority: Priority::Background },
+                move |requests| {
+                    requests.into_iter().for_each(|(to, after)| serve(&shared, to, after));
+                },
+            )
         };
         let (gateways, strangers) = (lane("serve-gateways"), lane("serve-strangers"));
         Server { shared: shared.clone(), gateways, strangers }
