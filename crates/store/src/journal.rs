@@ -160,7 +160,7 @@ impl Journal {
         } else {
             // Nodes that share a disk should not all start a file and write an index at the same moment.
             let most = self.options.segment_bytes.min(MAX_SEGMENT_BYTES);
-            let salt = state.segments.get(&state.end.segment).map_or(0, |name| name.salt as u32);
+            let salt = state.segments.get(&state.end.segment).map_or(0, |name| name.salt);
             if state.end.offset >= most - salt % (most / 2 + 1) || state.frames >= MAX_SEGMENT_FRAMES {
                 state.roll(None);
             }
