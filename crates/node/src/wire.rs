@@ -12,15 +12,15 @@ const MAX_VOTE_BYTES: usize = 16 << 10;
 #[repr(u8)]
 pub enum Channel {
     /// Small and free of signatures, so cheaper to handle than to pass to another thread.
-    Notes = 0x10,
+    Notes = 0x20,
     /// Small, with a few signatures.
-    Votes = 0x11,
+    Votes = 0x21,
     /// Users' signatures, and whatever is too large for the channels above.
-    Transactions = 0x12,
+    Transactions = 0x22,
     /// Stretches of the log.
-    Log = 0x13,
+    Log = 0x23,
     /// Proofs of lying, which have to overtake everything else.
-    Proofs = 0x14,
+    Proofs = 0x24,
 }
 
 impl Channel {
@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn a_message_cannot_choose_a_faster_lane() {
         let samples = samples();
-        assert_eq!(samples.iter().map(|bytes| bytes[0]).collect::<Vec<_>>(), [0x10, 0x11, 0x12, 0x13]);
+        assert_eq!(samples.iter().map(|bytes| bytes[0]).collect::<Vec<_>>(), [0x20, 0x21, 0x22, 0x23]);
         for sample in samples {
             for first in 0..=255 {
                 assert_eq!(decode(&[&[first], &sample[1..]].concat()).is_some(), first == sample[0]);

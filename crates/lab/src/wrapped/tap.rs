@@ -18,7 +18,7 @@ const FILE: &str = "notes.jsonl";
 /// A header that is sent again among this many is noted once.
 const REMEMBERED: usize = 256;
 /// The first bytes by which nodes route messages to their decoders.
-const CHANNELS: [u8; 6] = [0x10, 0x11, 0x12, 0x13, 0x14, 0x52];
+const CHANNELS: [u8; 6] = [0x20, 0x21, 0x22, 0x23, 0x24, 0x52];
 
 /// Each with the true Unix microseconds.
 #[derive(Debug, Serialize, Deserialize)]
