@@ -55,7 +55,7 @@ struct Attempt {
 /// What a lane's clients did and got. The low half of a tag is a place in `sent`.
 pub struct Outcome {
     pub sent: Vec<Sent>,
-    pub answers: Vec<(u64, Placed)>,
+    pub answers: Vec<(u64, Box<Placed>)>,
     pub lateness: Histogram,
 }
 
@@ -83,8 +83,9 @@ impl<'a> Lane<'a> {
             gateways: setting.gateways.iter().map(|_| Gateway::default()).collect(),
             poller: Poller::new().expect("the limit on files has been raised"),
             attempts: vec![Attempt::default(); sent.len()],
-            outcome: Outcome { sent, answers: Vec::new(), lateness: Histogram::default() },
-            timers: BinaryHeap::new(),
+            // Moving these when they grow would stall the sending.
+            timers: BinaryHeap::with_capacity(2 * sent.len()),
+            outcome: Outcome { answers: Vec::with_capacity(2 * sent.len()), sent, lateness: Histogram::default() },
             oldest: 0,
             in_time: 0,
             next: 0,
@@ -99,7 +100,7 @@ impl<'a> Lane<'a> {
         let mut used = vec![false; self.gateways.len()];
         self.traffic.offers.iter().take(100_000).for_each(|offer| used[usize::from(offer.gateway)] = true);
         (0..used.len()).filter(|gateway| used[*gateway]).for_each(|gateway| self.dial(gateway));
-        let (mut buffer, mut answers) = (vec![0; 32 << 10], Vec::new());
+        let (mut buffer, mut answers) = (vec![0; 64 << 10], Vec::new());
         let (mut round_us, mut chores_us) = (0, 0);
         while self.oldest < self.attempts.len() {
             self.now_us = clock.now_us();
@@ -245,7 +246,7 @@ impl<'a> Lane<'a> {
                 if let Some(keeper) = &self.setting.keeper {
                     _ = keeper.send((self.traffic.clone(), placed.clone()));
                 }
-                self.outcome.answers.push((self.now_us, placed));
+                self.outcome.answers.push((self.now_us, Box::new(placed)));
             }
             Answer::Refused { tag, refusal } => self.refused(gateway, tag, refusal),
             Answer::Unknown { tag } => {

@@ -46,6 +46,8 @@ impl Link {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
+        // The machine's default may be BBR, which paces a connection and now and then cuts its window to four packets.
+        socket.set_tcp_congestion(b"reno")?;
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
             _ => {}

@@ -111,7 +111,7 @@ pub fn verify(outcomes: Vec<Outcome>, verifier: &Verifier) -> Record {
     for Outcome { sent, answers, lateness } in outcomes {
         record.lateness.merge(&lateness);
         let first = record.sent.len() as u32;
-        let check = |(at_us, placed): (u64, Placed)| {
+        let check = |(at_us, placed): (u64, Box<Placed>)| {
             let header = placed.fragment;
             let id_of = |tag: u64| sent.get(tag as u32 as usize).map(|sent| sent.id);
             verifier.placed(&placed, id_of).map_err(|invalid| {

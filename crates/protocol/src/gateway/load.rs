@@ -3,6 +3,8 @@
 //! Senders share the room evenly. What was refused before comes back for seconds after a flood, so it gets only the room
 //! that can be had without slowing the rest.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
 use tidewater_rules::{Hash, PublicKey, Transaction};
 
@@ -18,7 +20,7 @@ const SLACK: usize = 256;
 /// A sender with fewer than this waiting is small, and is served while there is any room.
 const SMALL: usize = 16;
 /// The least room for repeats of refused transactions, and the most.
-const REPEATS: [usize; 2] = [32, 16_384];
+const REPEATS: [usize; 2] = [64, 32_768];
 /// The usual trip is averaged over about this long, leaving out the times when refusals are recent.
 const USUAL_OVER: u64 = 4_000 * MS;
 const MAX_USUAL: u64 = 400 * MS;
@@ -78,7 +80,8 @@ pub(super) struct Usage {
     waiting: usize,
     bytes: usize,
     repeats: usize,
-    by_sender: HashMap<PublicKey, usize>,
+    /// How many, and how many of them are repeats.
+    by_sender: HashMap<PublicKey, (u32, u32)>,
 }
 
 impl Usage {
@@ -86,11 +89,14 @@ impl Usage {
         self.waiting += 1;
         self.bytes += transaction.bytes().len();
         self.repeats += usize::from(repeat);
-        *self.by_sender.entry(transaction.fields().sender()).or_default() += 1;
+        let own = self.by_sender.entry(transaction.fields().sender()).or_default();
+        *own = (own.0 + 1, own.1 + u32::from(repeat));
     }
 
-    fn of(&self, transaction: &Transaction) -> usize {
-        self.by_sender.get(&transaction.fields().sender()).copied().unwrap_or(0)
+    /// The sender's transactions in this and in `other`, and its repeats among them.
+    fn of(&self, other: &Usage, transaction: &Transaction) -> (usize, usize) {
+        let found = [self, other].into_iter().filter_map(|usage| usage.by_sender.get(&transaction.fields().sender()));
+        found.fold((0, 0), |sum, own| (sum.0 + own.0 as usize, sum.1 + own.1 as usize))
     }
 }
 
@@ -105,7 +111,7 @@ pub(super) struct Load {
     /// Whether the last trip was not much longer than that.
     calm: bool,
     refused: Refused,
-    /// How many repeats may wait. It grows by one for each that is saved while it is calm, and otherwise shrinks so.
+    /// The room for repeats, which senders share evenly too. It grows by one for each that is saved while it is calm, and otherwise shrinks so.
     repeats: usize,
 }
 
@@ -120,7 +126,7 @@ impl Load {
     pub fn remove(&mut self, transaction: &Transaction, repeat: bool) {
         let usage = &mut self.usage;
         if repeat {
-            let in_use = 2 * usage.repeats >= self.repeats;
+            let in_use = 3 * usage.repeats >= self.repeats;
             let repeats = if self.calm { self.repeats + usize::from(in_use) } else { self.repeats - 1 };
             self.repeats = repeats.clamp(REPEATS[0], REPEATS[1]);
             usage.repeats -= 1;
@@ -128,9 +134,11 @@ impl Load {
         usage.waiting -= 1;
         usage.bytes -= transaction.bytes().len();
         self.served[1] += 1;
-        let sender = transaction.fields().sender();
-        if usage.by_sender.get_mut(&sender).is_some_and(|count| std::mem::replace(count, *count - 1) == 1) {
-            usage.by_sender.remove(&sender);
+        if let Entry::Occupied(mut own) = usage.by_sender.entry(transaction.fields().sender()) {
+            match *own.get() {
+                (1, _) => _ = own.remove(),
+                (count, repeats) => _ = own.insert((count - 1, repeats - u32::from(repeat))),
+            }
         }
     }
 
@@ -160,19 +168,19 @@ impl Load {
 
     /// Here and below, `ahead` is what will join the queue first.
     pub fn is_small(&self, transaction: &Transaction, ahead: &Usage) -> bool {
-        self.usage.of(transaction) + ahead.of(transaction) < SMALL
+        self.usage.of(ahead, transaction).0 < SMALL
     }
 
     pub fn has_room_for(&self, transaction: &Transaction, ahead: &Usage, oldest_wait: u64) -> bool {
         let (served, congested) = (self.served[0].max(self.served[1]), oldest_wait > self.usual + CONGESTED_WAIT);
         let room = if congested { MAX_WAITING.min(served + SLACK) } else { MAX_WAITING };
         let (free, bytes) = (room.saturating_sub(self.usage.waiting + ahead.waiting), self.usage.bytes + ahead.bytes);
-        let own = self.usage.of(transaction) + ahead.of(transaction);
+        let (own, own_repeats) = self.usage.of(ahead, transaction);
         if own < SMALL {
             return free > 0 && bytes < MAX_WAITING_BYTES;
         }
         // However many large senders there are, they end up with equal shares, and one such share stays free.
-        let held_back = self.usage.repeats + ahead.repeats >= self.repeats && self.is_repeat(transaction);
+        let held_back = own_repeats + self.usage.repeats + ahead.repeats >= self.repeats && self.is_repeat(transaction);
         own < free && bytes < MAX_WAITING_BYTES / 2 && !held_back
     }
 }
@@ -229,8 +237,8 @@ mod tests {
             taken
         };
         let calm: Vec<_> = (0..30).map(|_| trip(20 * MS)).collect();
-        assert!(calm.is_sorted() && calm[0] == REPEATS[0] && calm[29] > 100 * REPEATS[0], "{calm:?}");
-        assert_eq!((0..3).map(|_| trip(60 * MS)).last(), Some(REPEATS[0]));
+        assert!(calm.is_sorted() && calm[0] == REPEATS[0] / 2 && calm[29] > 20 * REPEATS[0], "{calm:?}");
+        assert_eq!((0..20).map(|_| trip(60 * MS)).last(), Some(REPEATS[0] / 2));
         (1..=2).for_each(|turn| load.tick(turn * Refused::TURN, 20 * MS));
         assert!(!load.is_repeat(&refused) && load.refused.is_empty());
     }
