@@ -1,8 +1,7 @@
 //! The clients of some gateways, on one thread: sending on time, and retrying as a careful client would.
 
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, atomic::Ordering},
 };
 
@@ -20,6 +19,8 @@ use crate::{
 };
 
 const CHORES_US: u64 = 5_000;
+/// Retries between two looks at the sockets. More would make new transactions and answers wait for the lab.
+const RETRIES_IN_A_ROW: usize = 512;
 /// A gateway that owes answers and gives none for this long, plus a few round trips, has failed.
 const SILENCE_US: u64 = 300_000;
 /// One transaction is tried elsewhere after this long, plus a few round trips, and then after twice as long each time.
@@ -66,8 +67,9 @@ pub struct Lane<'a> {
     poller: Poller,
     attempts: Vec<Attempt>,
     outcome: Outcome,
-    /// When to try which transaction again, unless a later sending has replaced this one.
-    timers: BinaryHeap<Reverse<(u64, u32, u16)>>,
+    /// By the count of `CHORES_US` at which they are due: which transactions to try again, unless a later sending has
+    /// replaced this one.
+    timers: BTreeMap<u64, VecDeque<(u32, u16)>>,
     /// The first transaction that is not finished, whose first attempt has not timed out, and that is not due yet.
     oldest: usize,
     in_time: usize,
@@ -83,8 +85,8 @@ impl<'a> Lane<'a> {
             gateways: setting.gateways.iter().map(|_| Gateway::default()).collect(),
             poller: Poller::new().expect("the limit on files has been raised"),
             attempts: vec![Attempt::default(); sent.len()],
-            // Moving these when they grow would stall the sending.
-            timers: BinaryHeap::with_capacity(2 * sent.len()),
+            timers: BTreeMap::new(),
+            // Moving the answers when they grow would stall the sending.
             outcome: Outcome { answers: Vec::with_capacity(2 * sent.len()), sent, lateness: Histogram::default() },
             oldest: 0,
             in_time: 0,
@@ -116,8 +118,10 @@ impl<'a> Lane<'a> {
                 self.chores();
                 chores_us = self.now_us + CHORES_US;
             }
+            let behind = self.retry_what_is_due();
             self.flush();
             let due_us = self.traffic.offers.get(self.next).map_or(u64::MAX, |offer| offer.due_us.max(round_us));
+            let due_us = if behind { 0 } else { due_us };
             for gateway in self.poller.wait(clock.until(due_us.min(chores_us) + 1)) {
                 let Some(link) = &mut self.gateways[gateway].link else { continue };
                 let received = link.receive(&mut buffer, &mut answers);
@@ -202,7 +206,8 @@ impl<'a> Lane<'a> {
     }
 
     fn wake(&mut self, n: usize, after_us: u64) {
-        self.timers.push(Reverse((self.now_us + after_us, n as u32, self.attempts[n].send)));
+        let tick = (self.now_us + after_us).div_ceil(CHORES_US);
+        self.timers.entry(tick).or_default().push_back((n as u32, self.attempts[n].send));
     }
 
     /// Waits at least `wait_us`, and longer after each retry, so that refused clients do not become a flood.
@@ -299,13 +304,25 @@ impl<'a> Lane<'a> {
                 self.time_out(n);
             }
         }
-        while let Some(Reverse((_, n, send))) = self.timers.peek().copied().filter(|timer| timer.0.0 <= self.now_us) {
-            self.timers.pop();
-            if self.is_open(n as usize) && self.attempts[n as usize].send == send {
-                self.time_out(n as usize);
+        (0..self.gateways.len()).for_each(|gateway| self.watch(gateway));
+    }
+
+    /// Returns whether more may be due.
+    fn retry_what_is_due(&mut self) -> bool {
+        for _ in 0..RETRIES_IN_A_ROW {
+            let Some(mut due) = self.timers.first_entry().filter(|due| due.key() * CHORES_US <= self.now_us) else {
+                return false;
+            };
+            match due.get_mut().pop_front() {
+                Some((n, send)) => {
+                    if self.is_open(n as usize) && self.attempts[n as usize].send == send {
+                        self.time_out(n as usize);
+                    }
+                }
+                None => drop(due.remove()),
             }
         }
-        (0..self.gateways.len()).for_each(|gateway| self.watch(gateway));
+        true
     }
 
     /// Sending again helps only if the transaction's gateway has failed or has passed it over. One that is merely slow
