@@ -22,6 +22,8 @@ pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
 /// Anything larger leaves the last quarter of a limit free, so that bulk cannot shut out small transactions and answers.
 const LARGE_BYTES: u64 = 16 * 1024;
 
+const MIN_REFUSALS_PER_S: u64 = 10_000;
+
 /// What each watcher of weight 1 adds to every watcher's pause, and how many times more to those of its own client.
 const WATCHER_MICROS: u64 = 50;
 const OWN_WATCHERS_COUNT: u64 = 4;
@@ -117,6 +119,8 @@ pub(crate) struct Quota {
     own: Usage,
     total: Arc<Usage>,
     pub requests: Rate,
+    /// Frames that were refused unchecked. They cost little each, but the thread that reads them serves all streams.
+    pub refusals: Rate,
     pub reads: Rate,
     /// What it reads counts against this too, which it shares with the other clients of its kind.
     shared_reads: Arc<Rate>,
@@ -305,6 +309,7 @@ impl Quotas {
             own,
             total: total.clone(),
             requests: Rate::new(None),
+            refusals: Rate::new(None),
             reads: Rate::new(None),
             shared_reads: Arc::new(Rate::new(None)),
             reading: Semaphore::new(Semaphore::MAX_PERMITS),
@@ -337,8 +342,10 @@ impl Quotas {
         };
         let mut table = self.table.lock().unwrap();
         if table.by_address.len() >= table.sweep_at {
-            let forgettable =
-                |quota: &Arc<Quota>| Arc::strong_count(quota) == 1 && quota.requests.is_paid() && quota.reads.is_paid();
+            let forgettable = |quota: &Arc<Quota>| {
+                Arc::strong_count(quota) == 1
+                    && [&quota.requests, &quota.refusals, &quota.reads].into_iter().all(Rate::is_paid)
+            };
             table.by_address.retain(|_, quota| !forgettable(quota));
             table.sweep_at = 2 * table.by_address.len() + 1024;
         }
@@ -351,6 +358,7 @@ impl Quotas {
             ]),
             total: self.total.clone(),
             requests: Rate::new(Some(limits.client_requests_per_s)),
+            refusals: Rate::new(Some(limits.client_requests_per_s.saturating_mul(4).max(MIN_REFUSALS_PER_S))),
             reads: Rate::new(Some(limits.client_read_bytes_per_s)),
             shared_reads: self.public_reads.clone(),
             reading: Semaphore::new(1),

@@ -24,7 +24,7 @@ use tokio::{
     io::{Interest, unix::AsyncFd},
     sync::Notify,
     task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval_at, sleep_until},
+    time::{Instant, MissedTickBehavior, interval_at, sleep, sleep_until},
 };
 
 use crate::{
@@ -64,7 +64,7 @@ struct Pending {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Flow {
     Reading,
-    /// Until the client has read its answers.
+    /// Until the client has read its answers, and has not been refused too often.
     Paused,
     /// The client has sent all that it will.
     Ended,
@@ -113,6 +113,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
     let mut sweep = interval_at(Instant::now() + SWEEP, SWEEP);
     sweep.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
+        let mut rest = None;
         let blocked_at = {
             let state = &mut *stream.state.lock().unwrap();
             stream.answer(state);
@@ -120,8 +121,11 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
                 Flow::Broken(kind) => return Err(kind.into()),
                 Flow::Ended if state.pending.is_empty() && state.output.is_empty() => return Ok(()),
                 Flow::Paused if state.keeps_up() => {
-                    state.flow = Flow::Reading;
-                    stream.peer.server.gatherer.watch(stream)?;
+                    rest = stream.peer.quota.refusals.delay();
+                    if rest.is_none() {
+                        state.flow = Flow::Reading;
+                        stream.peer.server.gatherer.watch(stream)?;
+                    }
                 }
                 _ => {}
             }
@@ -133,6 +137,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
             _ = sweep.tick() => stream.state.lock().unwrap().sweep(),
             Some(Ok((number, outcome))) = lookups.join_next() => stream.state.lock().unwrap().conclude(number, outcome),
             room = stream.room(blocked_at) => room?,
+            () = async { sleep(rest.unwrap_or_default()).await }, if rest.is_some() => {}
             // A blocked stream has nothing to do before there is room.
             () = stream.chores.notified(), if blocked_at.is_none() => {}
         }
@@ -183,6 +188,8 @@ impl Stream {
             }
         }
         refused.extend(server.screen(&mut tags, &mut parsed));
+        self.peer.quota.refusals.spend(refused.len() as u64);
+        let pestering = !refused.is_empty() && self.peer.quota.refusals.delay().is_some();
         let state = &mut *self.state.lock().unwrap();
         refused.into_iter().for_each(|(tag, refusal)| state.fail(tag, Cause::Refused(refusal)));
         for (tag, transaction) in tags.into_iter().zip(parsed) {
@@ -195,7 +202,7 @@ impl Stream {
             *input = BytesMut::new();
         }
         if state.flow == Flow::Reading {
-            state.flow = if flow == Flow::Reading && !state.keeps_up() { Flow::Paused } else { flow };
+            state.flow = if flow == Flow::Reading && (pestering || !state.keeps_up()) { Flow::Paused } else { flow };
         }
         if state.flow != Flow::Reading {
             self.peer.server.gatherer.unwatch(self);

@@ -113,3 +113,13 @@ async fn a_node_without_room_refuses_before_it_checks_signatures() {
     assert_eq!(outcomes(&exchange(&node, false, &forged).await, &forged), expected);
     await_metrics(&node, &["in_flight 0", "in_flight_bytes 0"]).await;
 }
+
+#[tokio::test]
+async fn a_stream_that_is_refused_without_end_is_read_slowly() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { client_requests_per_s: 10_000, ..untrusting() });
+    let started = std::time::Instant::now();
+    // 40,000 are refused at once, a read may bring 22,000 more, and the rest take a second at least.
+    assert_eq!(exchange(&node, false, &vec![Vec::new(); 102_000]).await.len(), 102_000);
+    assert!(started.elapsed() >= Duration::from_secs(1));
+}

@@ -111,7 +111,8 @@ pub(super) struct Load {
     /// Whether the last trip was not much longer than that.
     calm: bool,
     refused: Refused,
-    /// The room for repeats, which senders share evenly too. It grows by one for each that is saved while it is calm, and otherwise shrinks so.
+    /// The room for repeats, which senders share evenly too. It grows by about an eighth in a calm trip, and
+    /// halves in any other.
     repeats: usize,
 }
 
@@ -126,8 +127,8 @@ impl Load {
     pub fn remove(&mut self, transaction: &Transaction, repeat: bool) {
         let usage = &mut self.usage;
         if repeat {
-            let in_use = 3 * usage.repeats >= self.repeats;
-            let repeats = if self.calm { self.repeats + usize::from(in_use) } else { self.repeats - 1 };
+            let grows = 3 * usage.repeats >= self.repeats && self.served[1].is_multiple_of(4);
+            let repeats = if self.calm { self.repeats + usize::from(grows) } else { self.repeats - 1 };
             self.repeats = repeats.clamp(REPEATS[0], REPEATS[1]);
             usage.repeats -= 1;
         }
@@ -230,14 +231,18 @@ mod tests {
         let (refused, fresh, mut load) = (from(1, 0), from(1, 1), Load::default());
         load.refuse(0, &refused);
         let mut trip = |micros| {
-            let [taken] = fill(&mut load, [&refused], 0);
-            assert!(load.has_room_for(&fresh, &Usage::default(), 0));
+            fill(&mut load, [&refused], 0);
+            let waiting = load.usage.repeats;
             load.tick(MS, micros);
-            (0..taken).for_each(|_| load.remove(&refused, true));
-            taken
+            for _ in 0..waiting {
+                load.remove(&refused, true);
+                fill(&mut load, [&refused], 0);
+            }
+            assert!(load.has_room_for(&fresh, &Usage::default(), 0));
+            waiting
         };
-        let calm: Vec<_> = (0..30).map(|_| trip(20 * MS)).collect();
-        assert!(calm.is_sorted() && calm[0] == REPEATS[0] / 2 && calm[29] > 20 * REPEATS[0], "{calm:?}");
+        let calm: Vec<_> = (0..40).map(|_| trip(20 * MS)).collect();
+        assert!(calm.is_sorted() && calm[0] == REPEATS[0] / 2 && calm[39] > 20 * REPEATS[0], "{calm:?}");
         assert_eq!((0..20).map(|_| trip(60 * MS)).last(), Some(REPEATS[0] / 2));
         (1..=2).for_each(|turn| load.tick(turn * Refused::TURN, 20 * MS));
         assert!(!load.is_repeat(&refused) && load.refused.is_empty());
