@@ -126,21 +126,20 @@ class History:
         return after is not None and (after.slot == header.slot or after.parent not in self.headers)
 
     def lost_disks(self, slot: int) -> set[str]:
-        """The witnesses of a slot that lost their disks before it was handed over."""
+        """The witnesses that lost their disks in a slot, if five did and operators signed off."""
         witnesses = map(self.chain.name, self.chain.duty(slot).witnesses)
-        return {
+        lost = {
             name
             for name in witnesses
             for fault in self.hits[name]
             if fault.action in DISK_LOSSES and self.highest_slot(fault.start) == slot
         }
+        signed_off = any(fault.action == SIGN_OFF for fault in self.faults)
+        return lost if signed_off and len(lost) >= 5 else set()
 
     def _payable(self, header: Header) -> bool:
         """Whether a saved fragment may lose, at a stake's expense."""
-        if self._forked_by(header):
-            return True
-        signed_off = any(fault.action == SIGN_OFF for fault in self.faults)
-        return signed_off and len(self.lost_disks(header.slot)) >= 5
+        return self._forked_by(header) or bool(self.lost_disks(header.slot))
 
     def holder(self, place: int) -> Header | None:
         """The settled fragment that has this index."""

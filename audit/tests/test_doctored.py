@@ -276,9 +276,9 @@ def nobody_pays_for_what_five_disks_lost(story: Story) -> None:
 
 
 @breaks("honest_unharmed")
-def a_lost_disk_that_lost_nothing_is_convicted(story: Story) -> None:
-    name = story.chain.name(story.chain.duty(10).witnesses[0])
-    story.events += [r.Fault(21.95, 22, "wipe", [name]), r.Proved(story.honest, name, {})]
+def a_lost_disk_is_convicted_for_what_a_lie_lost(story: Story) -> None:
+    name = story.chain.name(story.chain.duty(FORKED_SLOT).witnesses[0])
+    story.events += [r.Fault(7, 7.5, "wipe", [name]), r.Proved(story.honest, name, {})]
 
 
 def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
