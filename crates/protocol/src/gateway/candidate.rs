@@ -64,9 +64,9 @@ impl Candidate {
         self.armed > self.opened.max(running)
     }
 
-    /// The slot that it could open but for fragments that are on their way.
-    pub fn fetching_for(&self) -> Option<Slot> {
-        (!self.wanted.is_empty()).then_some(self.armed)
+    /// The slot that it could open but for fragments that are on their way. With `closing_due`, those of a clean handoff.
+    pub fn fetching_for(&self, running: Slot, closing_due: bool) -> Option<Slot> {
+        (self.is_due(running) && (closing_due || !self.wanted.is_empty())).then_some(self.armed)
     }
 
     /// The slot to open now, with its parent and the proof. It gives each slot once at most.

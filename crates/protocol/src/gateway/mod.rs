@@ -442,14 +442,21 @@ impl Gateway {
                 leader.resend(&mut base.ctx, &self.tally);
             }
         }
-        let working = self.working_on(&base.chain);
+        let working = self.working_on(base, clock_ms);
         self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
     }
 
     /// The slot that it is extending or is about to open.
-    fn working_on(&self, chain: &Chain) -> Option<Slot> {
-        let unfinished = |slot: &Slot| *slot > chain.running() || !chain.best.header.closing;
-        self.leader.as_ref().map(|leader| leader.slot).filter(unfinished).or(self.candidate.fetching_for())
+    fn working_on(&self, Base { ctx, chain, .. }: &Base, clock_ms: u64) -> Option<Slot> {
+        let running = chain.running();
+        let closing_due = clock_ms >= ctx.schedule.genesis().slot_start_ms(running + 1)
+            && self.voter().is_some_and(|voter| voter.votes.sealed <= running);
+        let unfinished = |slot: &Slot| *slot > running || !chain.best.header.closing;
+        self.leader
+            .as_ref()
+            .map(|leader| leader.slot)
+            .filter(unfinished)
+            .or(self.candidate.fetching_for(running, closing_due))
     }
 
     fn next_tick(&self, base: &Base) -> u64 {

@@ -4,6 +4,8 @@
 //! a quorum wishes for that slot or a later one. So no single timer or clock can end a slot, and a gateway that has lost
 //! its memory can learn from the others' wishes how far it may have voted.
 
+use std::ops::Range;
+
 use tidewater_rules::{GatewayId, RECEIPTS, Slot};
 
 use super::{
@@ -42,9 +44,9 @@ const CALM_SLACK: u64 = 130 * MS;
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
 const MAX_BACKOFF: u32 = 4;
-/// The patience with silence doubles only after a leader was wrongly taken for dead, and at most this many times. Load
-/// and distance hardly delay a sign of life, so a leader that dies in bad times is still replaced soon.
-const MAX_FALSE_ALARMS: u32 = 2;
+/// The patience with silence grows by half only after a leader was wrongly taken for dead, and at most this many times.
+/// Load and distance hardly delay a sign of life, so a leader that dies in bad times is still replaced soon.
+const MAX_FALSE_ALARMS: u32 = 6;
 /// A slot may start this many slots early, after a clean handoff and after a failure. Its leader then keeps the log for
 /// that much longer, and a transaction must expire later than that to be ordered.
 pub(super) const EARLY_SLOTS: [Slot; 2] = [6, 16];
@@ -68,6 +70,8 @@ pub(super) struct Pacemaker {
     /// It has given up on this slot's takeover too.
     passed: Slot,
     failed: bool,
+    /// The running slot has a saved closing.
+    closed: bool,
     /// Since when it has wished for a successor.
     ending_since: Option<u64>,
     /// Since when enough gateways to block a quorum have been giving up.
@@ -98,7 +102,7 @@ impl Pacemaker {
     }
 
     fn silence(&self) -> u64 {
-        PATIENCE << self.false_alarms
+        PATIENCE + u64::from(self.false_alarms) * PATIENCE / 2
     }
 
     /// The leader of `slot` says that it is working. Only the running slot and the one that comes next matter.
@@ -108,14 +112,17 @@ impl Pacemaker {
         }
     }
 
-    /// When the leader of `slot` or of a later one last said that it is working.
-    fn worked_at(&self, slot: Slot) -> u64 {
-        self.working.iter().filter(|(of, _)| *of >= slot).map(|(_, at)| *at).max().unwrap_or(0)
+    /// When the leader of one of these slots last said that it is working.
+    fn worked_at(&self, slots: Range<Slot>) -> u64 {
+        self.working.iter().filter(|(of, _)| slots.contains(of)).map(|(_, at)| *at).max().unwrap_or(0)
     }
 
     /// When the running slot counts as stopped, unless something more is heard.
     fn stopped_at(&self, chain: &Chain) -> u64 {
-        let worked_at = self.worked_at(self.running + Slot::from(chain.best.header.closing));
+        // A successor that waits for a closing says nothing about the leader that owes it.
+        let closed = chain.best.header.closing;
+        let worked_at =
+            self.worked_at(if closed { self.running + 1..Slot::MAX } else { self.running..self.running + 1 });
         let heard_at = worked_at.clamp(chain.progress_at, chain.progress_at + FORBEARANCE + self.patience());
         (heard_at + self.silence()).max(self.woke_at + WAKING)
     }
@@ -141,16 +148,17 @@ impl Pacemaker {
         let running = base.chain.running();
         if running != self.running {
             if let Some((_, sealed_at)) = self.attempt.take() {
-                let leader = base.ctx.leader(self.running).filter(|_| self.running > 0);
+                let leader = base.ctx.leader(self.running).filter(|_| !self.closed);
                 let alive =
                     roster.heard_since(sealed_at.saturating_sub(ROUND_SPREAD)).any(|(id, _)| Some(id) == leader);
                 self.false_alarms = (self.false_alarms + u32::from(alive)).min(MAX_FALSE_ALARMS);
             } else {
-                (self.backoff, self.false_alarms) = (self.backoff / 2, self.false_alarms.saturating_sub(1));
+                (self.backoff, self.false_alarms) = (self.backoff / 2, self.false_alarms / 2);
             }
             (self.running, self.running_since) = (running, base.ctx.now);
             (self.ending_since, self.alert_since, self.round_since, self.quorum_since) = Default::default();
         }
+        self.closed = base.chain.best.header.closing;
         // A stop that was already seen stays one, so a gateway that only ever runs in fits still gives up.
         if base.ctx.since(std::mem::replace(&mut self.polled_at, base.ctx.now)) > DOZE
             && base.ctx.since(base.chain.progress_at) < FORBEARANCE
@@ -176,7 +184,7 @@ impl Pacemaker {
         let Base { ctx, chain, accuser, .. } = base;
         let age = ctx.since(self.running_since);
         let crowded = chain.best.header.end_index() >= self.fed_at_length + CROWD;
-        let slow = ctx.since(self.worked_at(self.running)) < FORBEARANCE;
+        let slow = ctx.since(self.worked_at(self.running..Slot::MAX)) < FORBEARANCE;
         let allowance = self.patience() + if crowded || slow { FORBEARANCE } else { 0 };
         if ctx.now >= self.stopped_at(chain) {
             Some("saving has stopped")
@@ -219,7 +227,7 @@ impl Pacemaker {
             let prompt = ctx.duty(self.running)?.witnesses.into_iter().filter(|id| can_speak(*id)).count() >= RECEIPTS
                 && epoch.members.iter().filter(|member| can_speak(member.id)).count() >= quorum;
             let grace = if prompt || chain.best.header.closing { 0 } else { ctx.schedule.genesis().grace_ms * MS };
-            let working = ctx.since(self.worked_at(slot)) < self.patience();
+            let working = ctx.since(self.worked_at(slot..Slot::MAX)) < self.patience();
             if ctx.since(since) > (ATTEMPT << self.backoff) + grace + if working { FORBEARANCE } else { 0 } {
                 self.passed = slot;
             }
