@@ -1,0 +1,69 @@
+# Slow leaders, dead leaders, and the length of a takeover
+
+## The problem
+
+One timer served two cases: 80 ms with nothing saved meant "take over". That is right for a dead leader and wrong for a
+busy one, whose successor meets the same load and a backlog too. Doubling the timer after each takeover stopped the
+cascade, and then made real deaths slow to notice. On separate machines recovery took 5 to 35 s
+([many machines](many-machines.md)). On one machine that could not carry 40,000 transactions a second (`2cf0cb0`, 64
+gateways), takeovers early in the run drove the patience up, and two kills took 1.5 and 2.1 s to be acted on.
+
+## Options
+
+**A longer timer for all.** It adds its whole length to every real failover. Not built.
+
+**A timer that follows the measured time to save.** That is longest just when the load is highest, which is when a gap
+costs most. Not built.
+
+**A sign of life** (built). A leader with nothing new to show for 38 ms says so every 20 ms. Silence keeps its 80 ms, and
+a leader that is heard gets 600 ms more. It costs nothing while saving flows. The price: a leader that is alive and
+useless (deaf, or with an opening that its witnesses refuse) holds the chain for 0.7 s, not 0.1 s.
+
+Two leaders and a zone killed in 15 s on that overloaded machine, one run each:
+
+| | Saved a second | Median wait | Longest gap |
+| --- | --: | --: | --: |
+| Before | 6,000 to 15,000 for the first 10 s | 6.4 s | 1,022 ms |
+| With signs of life | 24,000 to 31,000 | 2.5 s | 188 ms |
+
+The machine was shared, and not equally busy. In the simulator, seven witnesses with 200 ms syncs cause no takeover now.
+
+## Where the time goes
+
+A leader killed in mid-slot, from the nodes' logs: 64 gateways, four zones, 25,000 a second.
+
+| Stage | Ends at, ms | Floor |
+| --- | --: | --- |
+| Gateways give up (first, median, last) | 76, 92, 96 | 80 after the last sign of life |
+| A wish is synced, crosses, and a quorum is counted; gateways seal | 103 | one sync, one leg |
+| Seals are synced, cross and are checked; the new leader opens | 121 | one sync, one leg |
+| The opening is checked and saved | 149 | one sync, two legs |
+
+Taken out of that path:
+
+- **Fetching the tail.** The new leader and its witnesses learnt what they lacked from the seals, and fetched it in turn.
+  Now the old witnesses name their last fragment after 48 ms of silence, and it moves during the rest of the 80.
+- **Signatures.** Each of 34 or more seals carried a floor with six signatures. An opening now checks each distinct floor once.
+- **Repeats.** Presences were repeated after 40 ms and seals after 60, in the middle of the takeover. Now 70 and 100.
+
+These were not timed one by one.
+
+## What went wrong
+
+- **The prefetch stalled a takeover for 860 ms.** A fetch kept the sources of whoever asked first, and that was one lying
+  witness. A later caller's sources now replace them.
+- **Syncing the wish early**, after 50 ms of silence, takes a sync out of the gap: 100 ms in one run with a busy disk, 1 to 3
+  ms usually. But silences that long occur in calm times, and each raises the horizon of whoever restarts next and
+  hides an old disk for longer. Two simulator tests failed with it in. It was dropped before it landed.
+- **Doubling the patience with silence after every takeover** made the first kill after a start take 340 ms. It now grows
+  only if the old leader is heard during the takeover.
+- **Slots that could not run were waited for.** A slot counted as runnable with its leader and five witnesses, even if
+  fewer than a quorum could arm it after restarts, or if a witness had sealed past it. Each such slot took 4 s, and the
+  simulator found stalls of 13 s.
+
+## Presences
+
+A message costs about 250 µs of CPU on the test machine, and 64 gateways sent each other 8,000 presences a second. They are
+now half as frequent, and the round before each handoff is spread over 120 ms. A dead gateway then looks alive for 2.4 s, not
+1.2 s, but that round still finds it in time. A restarted one looked fit for as long, which raised horizons by a slot
+and broke a sign-off test. Its request for a horizon now marks it as down.
