@@ -35,3 +35,10 @@ A denied arming vote convicts too, but no node builds that proof: a promise does
 With 256 gateways, late seals that each pass on 128 headers come to 3 MB, and the limit is 2 MiB. Sharing reports between
 seals would change a stored format. The leader now leaves out the largest seals that the walk can spare, down to a quorum,
 1.6 MB. A quorum that passes on full-length reports of two slots would still not fit. An honest leader stops at 64 unsaved fragments.
+
+## When nobody holds the last saved fragment
+
+With a leader and all its witnesses destroyed, the others know of receipts for fragments that they will never get. No test
+had that case, and a sign-off did not revive it, for two reasons. Every gateway counted itself as behind, and so as unfit
+for any slot. And the seal of one operator who had not signed still carried those receipts as its floor, so the new leader
+waited for the fragment for ever. A sign-off now excuses the lag, and the leader sets such a seal aside.

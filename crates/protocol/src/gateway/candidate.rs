@@ -157,9 +157,15 @@ impl Candidate {
                 }
                 Validity::Invalid(_) => {}
             }
-            // A seal counts only with the fragments that it reports.
+            // A seal counts only with the fragments that it reports. After a sign-off, so does the floor of a gateway that
+            // has not signed: it may be receipts for what nobody holds any more.
+            let given_up = |seal: &Seal| {
+                (seal.signed_off_below..voter.votes.signed_off_below).contains(&tip.position.slot)
+                    && seal.floor.header.id() == tip
+                    && !seal.floor.is_checkpoint()
+            };
             let before = seals.len();
-            seals.retain(|seal| !vouches_for(seal, &tip));
+            seals.retain(|seal| !vouches_for(seal, &tip) && !given_up(seal));
             if seals.len() == before {
                 return None;
             }

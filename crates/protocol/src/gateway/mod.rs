@@ -24,7 +24,7 @@ mod witness;
 
 use std::sync::Arc;
 
-use tidewater_rules::{Certificate, FragmentId, GatewayId, PublicKey, RECEIPTS, Refusal, Slot, Votes};
+use tidewater_rules::{Certificate, FragmentId, GatewayId, Position, PublicKey, RECEIPTS, Refusal, Slot, Votes};
 
 pub use self::rejoin::furthest_wish;
 use self::{
@@ -86,6 +86,8 @@ pub(crate) struct Gateway {
     backlog_bytes: u64,
     draining_since: Option<u64>,
     hears_quorum: bool,
+    /// The highest saved fragment when it began to vote. It takes no duty before it has the log up to there.
+    rejoined_at: Position,
     ticked_at: u64,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
     pub stirred: bool,
@@ -118,6 +120,7 @@ impl Gateway {
             backlog_bytes: 0,
             draining_since: None,
             hears_quorum: false,
+            rejoined_at: Position::default(),
             ticked_at: 0,
             stirred: false,
         };
@@ -383,7 +386,7 @@ impl Gateway {
         let blank = votes.is_none();
         let voter = Voter::new(ctx, me, votes, horizon, *signed_off_below);
         ctx.event(Event::Rejoined { from: voter.fit_from, blank, stale });
-        self.standing = Standing::Voting(Box::new(voter));
+        (self.standing, self.rejoined_at) = (Standing::Voting(Box::new(voter)), chain.best.position());
     }
 
     /// The outlines that have become whole, as the proposals that their leaders would have sent.
@@ -405,8 +408,11 @@ impl Gateway {
         }
         let Standing::Voting(voter) = &mut self.standing else { return };
         if std::mem::take(&mut self.stirred) || ticked {
-            let Base { ctx, repair, .. } = &*base;
-            let fit = self.draining_since.is_none() && repair.lag(ctx) < BEHIND && !ctx.disk_is_stuck();
+            let Base { ctx, chain, repair, .. } = &*base;
+            // After a sign-off, what it lacks may be gone for good.
+            let caught_up = (repair.lag(ctx) < BEHIND && chain.held.position() >= self.rejoined_at)
+                || chain.running() < voter.votes.signed_off_below;
+            let fit = self.draining_since.is_none() && caught_up && !ctx.disk_is_stuck();
             let health = Health { starved_for: self.outbox.starved_for(ctx), fit };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
             if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
