@@ -70,6 +70,8 @@ impl Node {
                 segment.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
                 if from != ctx.key.public() {
                     repair.answered(ctx, chain, from, segment, news);
+                } else if !news && self.gateway.is_none() {
+                    repair.overtook_relay(ctx);
                 }
             }
             Message::Propose { fragment, .. } => chain.insert(ctx, fragment.clone(), false),

@@ -23,7 +23,7 @@ pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
 const RELAY_WAIT: u64 = 70 * MS;
 /// After this much silence a node asks around, in case the relay has passed it by.
-const SILENCE: u64 = 200 * MS;
+const SILENCE: u64 = 230 * MS;
 /// How long a gap is given to close by itself: briefly when a handoff waits for it.
 pub(crate) const GAP_WAIT: u64 = 4 * MS;
 /// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
@@ -185,14 +185,22 @@ impl Repair {
         }
     }
 
+    /// Notes that the relay has brought only what the node had fetched already.
+    pub fn overtook_relay(&mut self, ctx: &Context) {
+        self.set_caution(ctx, self.caution(ctx) + RETRY / 2);
+    }
+
+    fn set_caution(&mut self, ctx: &Context, caution: u64) {
+        self.caution = (caution.min(MAX_CAUTION[usize::from(ctx.me.is_some())]), ctx.now);
+    }
+
     /// Learns from an answer how long to wait for the next, and says whether it was to the latest request.
     fn time_answer(&mut self, ctx: &Context, from: PublicKey, useful: bool) -> bool {
         let Some(at) = self.asked.iter().rposition(|(asked, _)| *asked == from) else { return false };
         let (took, caution) = (ctx.since(self.asked[at].1), self.caution(ctx));
         self.asked.drain(..=at);
-        let least = if useful { caution / 2 } else { caution * 3 / 2 + RETRY / 2 };
-        let caution = least.max((took * 3 / 2).saturating_sub(2 * RETRY));
-        self.caution = (caution.min(MAX_CAUTION[usize::from(ctx.me.is_some())]), ctx.now);
+        let least = if useful { caution * 7 / 8 } else { caution * 3 / 2 + RETRY / 2 };
+        self.set_caution(ctx, least.max((took * 3 / 2).saturating_sub(2 * RETRY)));
         self.asked.is_empty()
     }
 

@@ -10,10 +10,12 @@ use crate::wire::Message;
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
 /// A bundle up to this size goes whole, since shards would be under a datagram each.
 const MAX_WHOLE_BYTES: usize = 3_000;
+/// Up to this size it is cut in two, not in four: while the stream is thin, messages cost more than bytes.
+const MAX_HALVED_BYTES: usize = 96 << 10;
 
 /// The number of a shard, and of the tree that carries it.
 pub(crate) type Stripe = u8;
-/// Any this many shards make the bundle.
+/// Any this many shards make a large bundle.
 pub(crate) const DATA_SHARDS: usize = 4;
 /// The data shards and their exclusive or.
 pub(crate) const STRIPES: Stripe = DATA_SHARDS as Stripe + 1;
@@ -44,10 +46,19 @@ impl Manifest {
         self.length as usize <= MAX_WHOLE_BYTES
     }
 
+    /// How many shards it takes to read the bundle.
+    pub fn data_shards(&self) -> usize {
+        match self.length as usize {
+            ..=MAX_WHOLE_BYTES => 1,
+            length if length <= MAX_HALVED_BYTES => 2,
+            _ => DATA_SHARDS,
+        }
+    }
+
     /// How many shards there are, and the length of each.
     fn shape(&self) -> (usize, usize) {
-        let length = self.length as usize;
-        if self.is_whole() { (1, length) } else { (STRIPES.into(), length.div_ceil(DATA_SHARDS)) }
+        let data = self.data_shards();
+        (data + usize::from(!self.is_whole()), (self.length as usize).div_ceil(data))
     }
 
     /// Whether the manifest is within the limits and has a shard of this index and length.
@@ -94,9 +105,9 @@ impl Bundle {
         let size = manifest.shape().1;
         let mut parts: Vec<Bytes> = bytes.chunks(size).map(|part| bytes.slice_ref(part)).collect();
         if !manifest.is_whole() {
-            let mut last = parts[DATA_SHARDS - 1].to_vec();
+            let mut last = parts.pop().expect("a bundle is not empty").to_vec();
             last.resize(size, 0);
-            parts[DATA_SHARDS - 1] = last.into();
+            parts.push(last.into());
             parts.push(parity(size, parts.iter()).into());
         }
         manifest.leaves = parts.iter().map(|part| leaf(part)).collect();
@@ -106,12 +117,14 @@ impl Bundle {
         Bundle { id, manifest, shards, inconsistent: false }
     }
 
-    /// The shard that travels on `stripe`, if any. A whole bundle takes two stripes, drawn from its id.
+    /// The shard that travels on `stripe`, if any. A smaller bundle takes two or three, drawn from its id.
     pub fn index_on(&self, stripe: Stripe) -> Option<Stripe> {
-        if !self.manifest.is_whole() {
-            return Some(stripe);
+        let drawn = (stripe + self.id.0[0] % STRIPES) % STRIPES;
+        match self.manifest.data_shards() {
+            DATA_SHARDS => Some(stripe),
+            1 => (drawn < 2).then_some(0),
+            data => (usize::from(drawn) <= data).then_some(drawn),
         }
-        ((stripe + self.id.0[0] % STRIPES) % STRIPES < 2).then_some(0)
     }
 
     pub fn insert(&mut self, index: Stripe, shard: Shard) {
@@ -147,8 +160,9 @@ impl Bundle {
         if let [Some(whole)] = &self.shards[..] {
             return whole.data.clone();
         }
-        let mut bytes = Vec::with_capacity(self.manifest.shape().1 * DATA_SHARDS);
-        for shard in &self.shards[..DATA_SHARDS] {
+        let data = self.manifest.data_shards();
+        let mut bytes = Vec::with_capacity(self.manifest.shape().1 * data);
+        for shard in &self.shards[..data] {
             match shard {
                 Some(shard) => bytes.extend_from_slice(&shard.data),
                 None => bytes.append(&mut self.rebuild()),

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// How long shards are kept for repair. The protocol has fetched what is missing by then.
-const KEEP: u64 = 500 * MS;
+const KEEP: u64 = 1_000 * MS;
 const MAX_KEPT: usize = 512;
 const MAX_KEPT_BYTES: usize = 64 << 20;
 /// A leader sends about 40 bundles a second. One that lies to two halves sends twice that, and is still relayed.
@@ -20,11 +20,16 @@ const BUNDLE_COST: u64 = 5 * MS;
 const BYTES_PER_MICRO: u64 = 250;
 const BURST: u64 = 1_000 * MS;
 const MAX_PER_SLOT: usize = 8_192;
+/// When all parents are slow, the load is the cause, and asking for shards or changing parents would add to it. So the
+/// time limits grow by twice the usual wait, less the first of these and at most by the second.
+const CALM_WAIT: u64 = 20 * MS;
+const MAX_SLACK: u64 = 500 * MS;
 
 /// A bundle and what the node has done about it. The `u8` fields hold one bit for each stripe.
 pub(crate) struct Passing {
     pub bundle: Bundle,
     pub first_seen: u64,
+    slack: u64,
     pub delivered: bool,
     /// Sent on to the children.
     pub pushed: u8,
@@ -33,6 +38,8 @@ pub(crate) struct Passing {
     /// The parent sent its shard in time.
     pub punctual: u8,
     pub judged: bool,
+    /// The parent has sent its shard.
+    pub fed: u8,
     /// Peers that sent a shard, and so are alive and likely to have the rest soon.
     pub sources: Vec<PublicKey>,
     /// Peers that wait for a shard which this node lacks.
@@ -43,9 +50,9 @@ pub(crate) struct Passing {
 }
 
 impl Passing {
-    /// `base`, plus the time that the bundle takes at 200 Mbit/s.
+    /// `base`, plus the time that the bundle takes at 200 Mbit/s, plus what a slow network calls for.
     pub fn allow(&self, base: u64) -> u64 {
-        base + u64::from(self.bundle.manifest.length) / 25
+        base + u64::from(self.bundle.manifest.length) / 25 + self.slack
     }
 }
 
@@ -62,11 +69,23 @@ pub(crate) struct Bundles {
     pub passing: VecDeque<Passing>,
     bytes: usize,
     seen: BTreeMap<Slot, Seen>,
+    /// A moving average of the time from a bundle's first shard until the parents have sent enough.
+    usual_wait: u64,
 }
 
 impl Bundles {
     pub fn find(&self, id: &Hash) -> Option<usize> {
         self.passing.iter().rposition(|passing| passing.bundle.id == *id)
+    }
+
+    /// Notes that the parents in `stripes` have sent their shard of a bundle.
+    pub fn fed(&mut self, now: u64, at: usize, stripes: u8) {
+        let passing = &mut self.passing[at];
+        let (before, enough) = (passing.fed.count_ones(), passing.bundle.manifest.data_shards() as u32);
+        passing.fed |= stripes;
+        if before < enough && passing.fed.count_ones() >= enough {
+            self.usual_wait = (7 * self.usual_wait + now - passing.first_seen) / 8;
+        }
     }
 
     pub fn has_seen(&self, slot: Slot, id: &Hash) -> bool {
@@ -89,11 +108,13 @@ impl Bundles {
         self.passing.push_back(Passing {
             bundle,
             first_seen: io.now,
+            slack: (2 * self.usual_wait).saturating_sub(CALM_WAIT).min(MAX_SLACK),
             delivered: false,
             pushed: 0,
             spread: 0,
             punctual: 0,
             judged: false,
+            fed: 0,
             sources: Vec::new(),
             waiting: Vec::new(),
             ask_at: None,

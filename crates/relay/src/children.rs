@@ -12,8 +12,8 @@ use crate::{
     wire::{Contact, MAX_CONTACTS, Message},
 };
 
-/// A follower's children. Each costs a quarter of the stream, which leaves half a stream for repair.
-pub(crate) const FOLLOWER_FANOUT: usize = 10;
+/// A follower's children. Each costs up to 0.3 of the stream, which leaves half a stream for repair.
+pub(crate) const FOLLOWER_FANOUT: usize = 8;
 /// How long a child is fed after it last asked.
 pub(crate) const LEASE: u64 = 3_500 * MS;
 

@@ -122,9 +122,11 @@ impl Gateways {
         if free.len() < shards.len() {
             free.append(&mut busy);
         }
-        for (index, shard) in shards.iter().enumerate() {
+        // Three shards still take five paths, since a group that gets none cannot ask for the rest.
+        let paths = free.len().clamp(shards.len(), STRIPES.into());
+        for (index, shard) in shards.iter().cycle().take(paths).enumerate() {
             // Far enough apart that, among many, no gateway spreads two shards of a bundle.
-            let first = self.turn + index * free.len() / shards.len();
+            let first = self.turn + index * free.len() / paths;
             let order = free.iter().cycle().skip(first % free.len().max(1)).take(free.len());
             let order: Vec<_> = order.chain(&busy).copied().collect();
             self.delegate(io, shard, &order, if bundle.manifest.length > LARGE_BYTES { usize::MAX } else { MAX_GROUP });

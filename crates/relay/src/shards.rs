@@ -100,10 +100,13 @@ impl Relay {
             passing.spread |= 1 << index;
             self.gateways.spread(&mut self.io, &message, &group);
         }
+        let carried = (0..STRIPES).filter(|stripe| passing.bundle.index_on(*stripe) == Some(index));
+        let fed = parent_of & carried.map(|stripe| 1 << stripe).sum::<u8>();
         if self.io.now <= passing.first_seen + passing.allow(LATE) {
-            let carried = (0..STRIPES).filter(|stripe| passing.bundle.index_on(*stripe) == Some(index));
-            passing.punctual |= parent_of & carried.map(|stripe| 1 << stripe).sum::<u8>();
+            passing.punctual |= fed;
         }
+        self.bundles.fed(self.io.now, at, fed);
+        let passing = &mut self.bundles.passing[at];
         if passing.bundle.missing().any(|missing| missing == index) {
             passing.sources.push(from);
             passing.bundle.insert(index, Shard { message, data });

@@ -129,7 +129,7 @@ impl Bench {
 #[test]
 fn any_four_shards_give_the_bundle_once_and_the_child_its_shard() {
     let from = key(leader(SLOT)).public();
-    for (length, lost) in (3_001..3_006).chain([220_000]).flat_map(|length| (0..5).map(move |lost| (length, lost))) {
+    for (length, lost) in (98_305..98_310).chain([220_000]).flat_map(|length| (0..5).map(move |lost| (length, lost))) {
         let ((mut bench, child), bytes) = (Bench::gateway(), payload(1, length));
         let mut shards = cut(leader(SLOT), SLOT, &bytes);
         let late = shards.remove(lost);
@@ -142,10 +142,50 @@ fn any_four_shards_give_the_bundle_once_and_the_child_its_shard() {
 }
 
 #[test]
+fn any_two_of_three_shards_give_a_smaller_bundle_and_three_stripes_a_shard_each() {
+    let from = key(leader(SLOT)).public();
+    for (length, lost) in [3_001, 3_002, 98_304].into_iter().flat_map(|length| (0..3).map(move |lost| (length, lost))) {
+        let ((mut bench, child), bytes) = (Bench::gateway(), payload(1, length));
+        (1..STRIPES).for_each(|stripe| drop(bench.tell(child, Message::Subscribe { stripe })));
+        let mut shards = cut(leader(SLOT), SLOT, &bytes);
+        shards.remove(lost);
+        let seen = bench.give(from, &shards);
+        let mut passed: Vec<_> = seen.shards().into_iter().map(|(_, index)| index).collect();
+        passed.sort_unstable();
+        assert_eq!((shards.len(), passed, seen.delivered), (2, vec![0, 1, 2], vec![bytes]));
+    }
+}
+
+#[test]
+fn a_follower_whose_parents_are_all_slow_stops_asking_and_keeps_them() {
+    let ((mut bench, parents), mut asked) = (Bench::follower(), Vec::new());
+    for seed in 0..30 {
+        let shards = cut(leader(SLOT), SLOT, &payload(seed, 100_000));
+        bench.give(parents[0], [&shards[0]]);
+        let sent = [bench.wait(75).sent, bench.wait(75).sent].concat();
+        asked.push(sent.iter().any(|(_, sent)| matches!(sent, Message::Want { .. } | Message::Subscribe { .. })));
+        (1..5).for_each(|n| drop(bench.give(parents[n], [&shards[n]])));
+    }
+    assert!(asked[0] && !asked[15..].contains(&true), "{asked:?}");
+}
+
+#[test]
+fn a_renewal_is_answered_only_if_the_lease_is_unknown() {
+    let (mut bench, child) = Bench::gateway();
+    for _ in 0..5 {
+        bench.wait(1_000);
+        assert!(bench.tell(child, Message::Renew { stripe: 0 }).sent.iter().all(|(to, _)| *to != child));
+    }
+    assert_eq!(bench.relay.stats().children, 1);
+    let sent = bench.tell(child, Message::Renew { stripe: 1 }).sent;
+    assert_eq!(sent, [(child, Message::Accept { stripe: 1, path: Vec::new() })]);
+}
+
+#[test]
 fn publishing_costs_nothing_until_a_holder_has_followers() {
     let (mut bench, holders) = (Bench::new(leader(SLOT)), Vec::from_iter(0..8));
     let publish = |bench: &mut Bench, seed| {
-        bench.relay.publish(bench.now, SLOT, payload(seed, 12_000), &holders).unwrap();
+        bench.relay.publish(bench.now, SLOT, payload(seed, 120_000), &holders).unwrap();
         bench.seen()
     };
     assert_eq!(publish(&mut bench, 1), Seen::default());
@@ -160,7 +200,7 @@ fn publishing_costs_nothing_until_a_holder_has_followers() {
 fn a_gateway_that_does_not_lead_can_make_others_spread_only_a_little() {
     let [me, asker, third] = [1, 2, 3].map(|n| (leader(SLOT) + n) % 8);
     let spread = |from: u32, holders: &[u32], to: Vec<u32>| {
-        let mut bundle = Bundle::cut(&key(leader(SLOT)), schedule().chain(), SLOT, &payload(1, 12_000), holders);
+        let mut bundle = Bundle::cut(&key(leader(SLOT)), schedule().chain(), SLOT, &payload(1, 120_000), holders);
         let ask = |index| Message::Spread { to: to.clone() }.encode(&bundle.message(index).unwrap());
         Bench::new(me).give(key(from).public(), &Vec::from_iter((0..STRIPES).map(ask))).sent.len()
     };
@@ -183,7 +223,7 @@ fn publishing_is_refused_out_of_turn_and_out_of_bounds() {
 
 #[test]
 fn forged_old_and_future_shards_go_nowhere() {
-    let (bytes, other) = (payload(1, 12_000), (leader(SLOT) + 2) % 8);
+    let (bytes, other) = (payload(1, 120_000), (leader(SLOT) + 2) % 8);
     let mut altered = cut(leader(SLOT), SLOT, &bytes)[0].to_vec();
     *altered.last_mut().unwrap() ^= 1;
     let cases = [
@@ -202,7 +242,7 @@ fn forged_old_and_future_shards_go_nowhere() {
 
 #[test]
 fn a_bad_signature_on_a_known_bundle_is_not_relayed() {
-    let (mut bench, shards) = (Bench::gateway().0, cut(leader(SLOT), SLOT, &payload(1, 12_000)));
+    let (mut bench, shards) = (Bench::gateway().0, cut(leader(SLOT), SLOT, &payload(1, 120_000)));
     bench.give(key(leader(SLOT)).public(), &shards[1..2]);
     let Some((Message::Shard { mut manifest, index }, data)) = Message::decode(&shards[0]) else { panic!() };
     manifest.signature.0[0] ^= 1;
@@ -212,7 +252,7 @@ fn a_bad_signature_on_a_known_bundle_is_not_relayed() {
 
 #[test]
 fn wrong_parity_cannot_make_an_honest_node_send_junk() {
-    let shards = cut(leader(SLOT), SLOT, &payload(1, 12_000));
+    let shards = cut(leader(SLOT), SLOT, &payload(1, 120_000));
     let Some((Message::Shard { mut manifest, .. }, _)) = Message::decode(&shards[0]) else { panic!() };
     manifest.leaves[0] = Hash::ZERO;
     manifest.signature = key(leader(SLOT)).sign(Purpose::Relay, schedule().chain(), &manifest.id().0);
