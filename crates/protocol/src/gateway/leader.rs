@@ -20,11 +20,12 @@ use crate::{
 /// An idle leader signs an empty fragment this often, and any leader shows what is saved this often.
 const BEAT: u64 = 25 * MS;
 /// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
-const PUBLISH_EVERY: u64 = 90 * MS;
+const PUBLISH_EVERY: u64 = 115 * MS;
 const PUBLISH_BYTES: usize = 256 * 1024;
 const CHECKPOINT_EVERY: u64 = 1_000 * MS;
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
+const THIN_BYTES: usize = 4 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNSAVED_BYTES: usize = 6 << 20;
 /// While saving is slow, more than this in flight only queues on the links, and leaves a long tail for a takeover.
@@ -39,9 +40,11 @@ const SUCCESSOR_LEAD_MS: u64 = 120;
 const TAIL_BYTES: usize = 512 * 1024;
 
 /// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
-/// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance.
-fn cut_period(save_time: u64) -> u64 {
-    (save_time / 5).max((save_time / 2).min(3 * MS)).clamp(400, BEAT)
+/// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
+/// or where so little is ready that the fragment would be mostly cost.
+fn cut_period(save_time: u64, ready_bytes: usize) -> u64 {
+    let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
+    (save_time / 5).max(half).clamp(400, BEAT)
 }
 
 struct Unsaved {
@@ -156,7 +159,7 @@ impl Leader {
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes(self.slot) } else { 0 };
         let (busy, full) = (ready_bytes > 0, ready_bytes >= FULL_BYTES);
-        let period = if full { 0 } else { cut_period(self.save_time) };
+        let period = if full { 0 } else { cut_period(self.save_time, ready_bytes) };
         if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
             self.next_cut = self.cut_at + if busy { period } else { BEAT };
             return;
