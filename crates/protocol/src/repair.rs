@@ -31,6 +31,10 @@ pub(crate) const REORDER_WAIT: u64 = 60 * MS;
 const RETRY: u64 = 40 * MS;
 /// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
 const MAX_CAUTION: [u64; 2] = [1_500 * MS, 250 * MS];
+/// A follower that lacks this many entries, or a whole slot, expects a large answer, and gives it this long. A peer that is alive and will
+/// send none says so.
+const FAR_ENTRIES: u64 = 4_000;
+const PAGE_WAIT: u64 = 600 * MS;
 const CAUTION_HALF_LIFE: u64 = 1_000 * MS;
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
@@ -77,6 +81,8 @@ pub(crate) struct Repair {
     astray: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
     asked: VecDeque<(PublicKey, u64)>,
+    /// When the latest of them may be repeated.
+    ask_at: u64,
     /// What is added to the waits, and when that was set.
     caution: (u64, u64),
     /// When the end of the log will be overdue, if nothing arrives.
@@ -86,6 +92,7 @@ pub(crate) struct Repair {
     /// The end of the log, and since when it has stood there.
     held: (Position, u64),
     usual_lag: u64,
+    started: bool,
     /// When the bytes served so far will have been paid for.
     served_until: [u64; 2],
 }
@@ -123,14 +130,16 @@ impl Repair {
         if held != self.held.0 {
             self.held = (held, ctx.now);
         }
+        // A follower that has just started has heard nothing for a while already.
+        let is_new = ctx.me.is_none() && !std::mem::replace(&mut self.started, true);
+        let (caution, silent_at) = (self.caution(ctx), if is_new { 0 } else { chain.progress_at + SILENCE });
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
-        let (caution, silent_at) = (self.caution(ctx), chain.progress_at + SILENCE);
         let stuck_at = self.awaited.map_or(u64::MAX, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
         let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution);
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let catching_up = self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
         if ctx.now >= overdue_at || catching_up {
-            let next_at = self.asked.back().map_or(0, |(_, at)| at + 2 * RETRY + caution).max(ctx.now);
+            let next_at = if self.asked.is_empty() { ctx.now } else { self.ask_at };
             let want = Want { sources: Vec::new(), next_at, tries: 0, renewed_at: 0 };
             let want = self.wants.entry(None).or_insert(want);
             want.renewed_at = ctx.now;
@@ -138,6 +147,9 @@ impl Repair {
                 want.sources = sources(ctx);
             }
         }
+        let lacking = chain.best.header.end_index().saturating_sub(chain.held.header.end_index());
+        let is_old = ctx.schedule.genesis().slot_at(ctx.unix_ms) > held.slot + 1;
+        let far = ctx.me.is_none() && (is_old || lacking > FAR_ENTRIES);
         let is_open = |tip: &Option<Hash>| tip.is_none_or(|tip| chain.connected(&tip).is_none());
         self.wants.retain(|tip, want| {
             is_open(tip) && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { 1 }
@@ -147,7 +159,8 @@ impl Repair {
             want.tries += 1;
             let Some(source) = ctx.pick(&want.sources) else { continue };
             if tip.is_none() {
-                want.next_at += caution;
+                want.next_at += if far { caution.max(PAGE_WAIT) } else { caution };
+                self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
             }
@@ -157,25 +170,40 @@ impl Repair {
                 .or(ctx.pick(&gaps))
                 .or((best > held).then(|| chain.best.header.hash()))
                 .and_then(|tip| chain.missing(&tip));
-            let after = self.resume.take().unwrap_or(held).max(chain.root().position);
+            let after = self
+                .resume
+                .take()
+                .filter(|resume| self.astray || *resume > held)
+                .unwrap_or(held)
+                .max(chain.root().position);
             ctx.send_keys(vec![source], Delivery::Urgent, Message::Fetch { after, tip });
         }
     }
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
     pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
-        let Some(last) = answer.fragments.last() else { return };
+        let Some(last) = answer.fragments.last() else {
+            // The peer has declined, so nothing is on its way.
+            if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
+                self.ask_at = ctx.now + RETRY;
+                if let Some(want) = self.wants.get_mut(&None).filter(|_| chain.best.position() > chain.held.position())
+                {
+                    want.next_at = want.next_at.min(ctx.now + (RETRY << (want.tries / 3).min(4)));
+                }
+            }
+            return;
+        };
         // It was cut short, or came from a disk and ends where the peer's memory begins.
         let is_part = answer.size() >= SEGMENT_BYTES || answer.certificates.iter().any(|c| c.is_checkpoint());
         let (id, root) = (last.id(), chain.root().position);
         let fits = id.position <= root || chain.connected(&id.hash).is_some();
         // An answer that does not fit is from another branch, which can part from the log anywhere above the checkpoint.
-        self.astray = !fits || (self.astray && !news && id.position < chain.held.position());
         let in_log = id.position <= root || chain.in_log(&id);
+        self.astray = !fits || (self.astray && (!in_log || (!news && id.position < chain.held.position())));
         self.resume = match (fits, in_log) {
             (false, _) => Some(root),
             (true, false) => Some(id.position),
-            (true, true) => is_part.then(|| if self.astray { id.position } else { chain.held.position() }),
+            (true, true) => is_part.then_some(id.position),
         };
         let is_latest = self.time_answer(ctx, from, news || self.astray);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
@@ -206,7 +234,11 @@ impl Repair {
 
     pub fn serve(&mut self, ctx: &mut Context, chain: &Chain, to: PublicKey, after: Position, tip: Option<Hash>) {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
-        if self.served_until[class] > ctx.now + 250 * MS || (class == 0 && self.lag(ctx) > TOO_BUSY) {
+        let spent = self.served_until[class] > ctx.now + 250 * MS;
+        let lacks = after >= chain.held.position() && tip.is_none_or(|tip| chain.link(&tip).is_none());
+        if class == 0 && (spent || lacks || self.lag(ctx) > TOO_BUSY) {
+            return ctx.send_keys(vec![to], Delivery::Gossip, Message::Log(Segment::default()));
+        } else if spent {
             return;
         }
         let duty = ctx.duty(chain.running()).zip(ctx.me);
@@ -246,3 +278,6 @@ impl Repair {
         self.served_until[class] = self.served_until[class].max(ctx.now) + bytes as u64 / rate;
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -217,6 +217,7 @@ impl Relay {
         self.bundles.retain_slots(|slot| present.is_near(slot));
         self.children.expire(io.now);
         self.sample.tick(io, &self.gateways);
+        self.sample.announce(io, &self.gateways, self.parents.keys());
         if !self.gateways.seated() {
             self.parents.review(io);
         }

@@ -167,7 +167,6 @@ impl Sample {
         if io.now >= self.meet_at {
             self.meet(io, gateways);
         }
-        self.announce(io, gateways);
     }
 
     fn meet(&mut self, io: &mut Io, gateways: &Gateways) {
@@ -191,8 +190,9 @@ impl Sample {
         self.meet_at = io.in_about(if hurry { MEET_SOON } else { MEET });
     }
 
-    /// Gives out the sample when it has changed. A gateway fills it up from the gateways that it hears.
-    fn announce(&mut self, io: &mut Io, gateways: &Gateways) {
+    /// Gives out the sample when it has changed. A gateway fills it up from the gateways that it hears, and a new
+    /// follower from its parents, since the first peers that it meets may be as new as it is.
+    pub fn announce(&mut self, io: &mut Io, gateways: &Gateways, parents: impl Iterator<Item = PublicKey>) {
         let mut peers: Vec<PublicKey> = self.members.iter().map(|member| member.contact.key).collect();
         if gateways.seated() {
             if io.now < self.announce_at {
@@ -201,8 +201,11 @@ impl Sample {
             self.announce_at = io.now + CHECK;
             peers = self.followers().map(|contact| contact.key).sample(&mut io.rng, FEW);
             peers.extend(gateways.alive().map(|(_, key)| key).sample(&mut io.rng, SIZE - peers.len()));
+        } else if self.meetings < YOUNG_MEETINGS {
+            peers.extend(parents);
         }
         peers.sort_unstable();
+        peers.dedup();
         if peers != self.announced {
             self.announced.clone_from(&peers);
             io.outputs.push_back(Output::Peers(peers));

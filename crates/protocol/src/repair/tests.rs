@@ -1,0 +1,100 @@
+//! A follower that is far behind, and a peer that has the log.
+
+use tidewater_rules::{
+    Basis, Certificate, Genesis, Member, Opening, Replica, Schedule, SecretKey, Signature, Transaction, VoteKind,
+};
+
+use super::*;
+use crate::Now;
+
+fn key(n: GatewayId) -> SecretKey {
+    SecretKey::from_seed([n as u8; 32])
+}
+
+struct Follower {
+    ctx: Context,
+    chain: Chain,
+    repair: Repair,
+}
+
+impl Follower {
+    fn new(n: GatewayId) -> Follower {
+        let text = String::new;
+        let member =
+            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
+        let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
+        let schedule = Schedule::new(Genesis::new("repair", 0, ledger, (0..8).map(member).collect()));
+        let chain = Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0);
+        let ctx = Context::new(key(n), schedule, 0, Now { micros: 0, unix_ms: 0 });
+        Follower { ctx, chain, repair: Repair::default() }
+    }
+
+    /// One with a log of `fragments` times 128 KiB.
+    fn holding(fragments: usize) -> Follower {
+        let mut holder = Follower::new(100);
+        let Follower { ctx, chain, .. } = &mut holder;
+        let entries = [Transaction::sign(ctx.schedule.chain(), &key(50), 0, 9, &vec![0; 128 << 10]).unwrap()];
+        for _ in 0..fragments {
+            let parent = chain.held.header.header;
+            let opening = (parent.slot == 0).then(|| (1, Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+            let fragment =
+                Fragment::sign(ctx.schedule.chain(), &key(0), &parent, opening, entries.iter().collect(), false);
+            let (header, signatures) = (*fragment.header(), vec![(0, Signature([0; 64]))]);
+            chain.insert(ctx, Arc::new(fragment), false);
+            chain.certify(ctx, Arc::new(Certificate { kind: VoteKind::Receipt, header, signatures }));
+        }
+        holder
+    }
+
+    fn sent(&mut self) -> Vec<(PublicKey, Message)> {
+        let sent = |output| if let Output::Send { to, message, .. } = output { Some((to[0], message)) } else { None };
+        self.ctx.outputs.drain(..).filter_map(sent).collect()
+    }
+
+    fn take(&mut self, from: PublicKey, answer: &Segment) {
+        let Follower { ctx, chain, repair } = self;
+        let news = answer.fragments.iter().any(|fragment| chain.link(&fragment.id().hash).is_none());
+        answer.fragments.iter().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
+        answer.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
+        repair.answered(ctx, chain, from, answer, news);
+    }
+}
+
+/// The follower's link carries a MiB in 400 ms, which is longer than its first waits.
+#[test]
+fn a_slow_follower_is_sent_little_twice() {
+    let (mut holder, mut asker) = (Follower::holding(320), Follower::new(101));
+    let peers: Vec<_> = (110..122).map(|n| key(n).public()).collect();
+    let (mut on_the_way, mut free_at, mut served) = (VecDeque::new(), 0, 0);
+    asker.chain.certify(&mut asker.ctx, holder.chain.held.clone());
+    while asker.chain.held.position() < holder.chain.held.position() {
+        asker.ctx.now += 10 * MS;
+        holder.ctx.now = asker.ctx.now;
+        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| peers.clone());
+        for (peer, request) in asker.sent() {
+            let Message::Fetch { after, tip } = request else { continue };
+            Repair::default().serve(&mut holder.ctx, &holder.chain, key(101).public(), after, tip);
+            let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
+            served += answer.size();
+            free_at = asker.ctx.now.max(free_at) + 400 * MS * answer.size() as u64 / (1 << 20);
+            on_the_way.push_back((free_at, peer, answer.clone()));
+        }
+        while let Some((_, peer, answer)) = on_the_way.pop_front_if(|(at, ..)| *at <= asker.ctx.now) {
+            asker.take(peer, &answer);
+        }
+        assert!(served < 50 << 20 && asker.ctx.now < 22_000 * MS, "{served} bytes in {} ms", asker.ctx.now / MS);
+    }
+}
+
+#[test]
+fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
+    let (mut peer, mut asker, from) = (Follower::new(100), Follower::new(101), key(100).public());
+    asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held);
+    (asker.ctx.now, asker.repair.caution) = (2_000 * MS, (1_000 * MS, 2_000 * MS));
+    asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
+    let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
+    peer.repair.serve(&mut peer.ctx, &peer.chain, key(101).public(), after, tip);
+    let [(_, Message::Log(answer))] = &peer.sent()[..] else { panic!("one answer") };
+    asker.take(from, answer);
+    assert_eq!((answer.size(), asker.repair.deadline()), (0, asker.ctx.now + RETRY));
+}
