@@ -208,8 +208,8 @@ impl World<'_> {
                 }
                 _ => {}
             }
-            // A leader that lies may reorder.
-            if let Some(index) = place.filter(|_| !is_repeated && self.justice.lies.is_empty())
+            // A leader that lies may reorder, and what a sign-off loses is ordered again later.
+            if let Some(index) = place.filter(|_| !is_repeated && self.justice.lies.is_empty() && lost_in.is_empty())
                 && last_index.insert(*connection, index).is_some_and(|last| last > index)
             {
                 found.push(format!("submission {ticket} overtook an earlier one of its connection"));

@@ -10,6 +10,8 @@ pub enum Mix {
     Crashes,
     /// Lies and twins, among crashes.
     Liars,
+    /// More disks lost at once than the chain can bear by itself, and a sign-off.
+    Losses,
 }
 
 impl std::str::FromStr for Mix {
@@ -19,7 +21,8 @@ impl std::str::FromStr for Mix {
         match name {
             "crashes" => Ok(Mix::Crashes),
             "liars" => Ok(Mix::Liars),
-            _ => Err("the mix is crashes or liars"),
+            "losses" => Ok(Mix::Losses),
+            _ => Err("the mix is crashes, liars or losses"),
         }
     }
 }
@@ -136,6 +139,7 @@ impl Plan {
         match mix {
             Mix::Crashes => Plan::crashes(seed),
             Mix::Liars => crate::intrigue::plan(seed),
+            Mix::Losses => Plan::losses(seed),
         }
     }
 
@@ -165,6 +169,25 @@ impl Plan {
             }
         }
         plan
+    }
+
+    fn losses(seed: u64) -> Plan {
+        use {Action::*, Target::*};
+        let rng = &mut Rng::with_seed(seed ^ 0x6c6f_7373_0000_0000);
+        let cluster = Plan::random_cluster(seed, rng);
+        let (gateways, at_ms) = (rng.usize(14..=24), rng.u64(1_000..7_000));
+        let Plan { followers, zones, delay_us, jitter_us, loss, skew_ms, turn_us, .. } = cluster;
+        let mut plan =
+            Plan { followers, zones, delay_us, jitter_us, loss, skew_ms, turn_us, ..Plan::calm(seed, gateways) };
+        let (holders, anyone) = (rng.usize(4..=7), rng.usize(3..=8));
+        let target = pick(rng, [LeaderAndWitnesses(holders), Witnesses(holders), Gateways(anyone)]);
+        plan = plan.with(at_ms, target, Wipe, Some(rng.u64(20..3_000)));
+        for _ in 0..2 {
+            let near = (at_ms + rng.u64(..1_000)).saturating_sub(500);
+            let fault = random_fault(rng, near, gateways, &mut 0);
+            plan.faults.push(Fault { for_ms: fault.for_ms.map(|length| length.min(2_500)), ..fault });
+        }
+        plan.with(at_ms + 9_000, All, SignOffAsTold, None)
     }
 
     fn crashes(seed: u64) -> Plan {
