@@ -8,6 +8,8 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    thread,
+    time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +24,8 @@ use crate::frame;
 
 /// The most that a replica has in the disk's queue, and so what another program's sync can wait behind.
 const CHUNK_BYTES: usize = 256 << 10;
+/// Leaves a shared disk to the witnesses for most of the time, and still allows twenty times the peak rate.
+const CHUNK_PAUSE: Duration = Duration::from_millis(1);
 /// A folder holds the files of this many blocks or epochs.
 const NUMBERS_PER_FOLDER: u64 = 4096;
 /// A folder holds the pieces that start in this many slots.
@@ -149,6 +153,9 @@ impl Archive {
             for (chunk, offset) in blocks.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
                 let _turn = self.writing.lock();
                 file.write_at(offset, chunk)?;
+                if chunk.len() == CHUNK_BYTES {
+                    thread::sleep(CHUNK_PAUSE);
+                }
             }
             file.sync()?;
             self.disk.rename(&temporary, &path)?;

@@ -356,8 +356,8 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
-        // What is sent again is mostly in the log already, or has been copied once.
-        let copied = fresh && bytes >= self.direct_bytes && !ctx.leads(slot);
+        // What is sent again is mostly in the log already, or has been copied once. A witness has enough to do.
+        let copied = fresh && bytes >= self.direct_bytes && !ctx.leads(slot) && !ctx.witnesses(slot);
         let witnesses = ctx.duty(slot).filter(|_| copied).into_iter().flat_map(|duty| duty.witnesses);
         let entries = piece.into_iter().collect();
         ctx.send(
