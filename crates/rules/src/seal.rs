@@ -74,6 +74,22 @@ pub struct Seal {
 }
 
 impl Seal {
+    /// That of a gateway that has armed nothing, holds nothing above its floor, and has forgotten nothing.
+    pub fn blank(slot: Slot, signer: GatewayId, floor: Arc<Certificate>) -> Seal {
+        Seal {
+            slot,
+            signer,
+            covers_from: 0,
+            restarted_below: 0,
+            late_below: 0,
+            signed_off_below: 0,
+            floor,
+            armed: Vec::new(),
+            reports: Vec::new(),
+            passed_on: Vec::new(),
+        }
+    }
+
     pub fn sign(self, chain: &ChainId, key: &SecretKey) -> SignedSeal {
         SignedSeal { signature: key.sign(Purpose::Seal, chain, &Hash::tagged("seal", &self).0), seal: self }
     }

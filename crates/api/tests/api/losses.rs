@@ -17,20 +17,7 @@ fn lose(world: &World, change: impl Fn(Seal, bool) -> Option<Seal>) -> (LostProm
     let dropped = world.fragment(first.header(), 1, &victim);
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
     let seal = |signer| {
-        let (armed, reports, passed_on) = (vec![1], Vec::new(), Vec::new());
-        let (covers_from, restarted_below, late_below, signed_off_below, floor) = (0, 0, 2, 0, floor.clone());
-        let plain = Seal {
-            slot: 2,
-            signer,
-            covers_from,
-            restarted_below,
-            late_below,
-            signed_off_below,
-            floor,
-            armed,
-            reports,
-            passed_on,
-        };
+        let plain = Seal { late_below: 2, armed: vec![1], ..Seal::blank(2, signer, floor.clone()) };
         let held_it = certificate.votes().any(|vote| vote.signer == signer);
         Some(Arc::new(change(plain, held_it)?.sign(&world.chain, &gateway_key(signer))))
     };

@@ -48,18 +48,9 @@ impl Case {
     /// The seal of a witness that armed slots 2 and 4, holds `held`, and knows `main[1]` to be saved.
     fn seal(&self, held: &[Arc<Fragment>]) -> Seal {
         let report = |(tip, rest): (&Arc<Fragment>, _)| Report { ancestors: headers(rest), tip: *tip.header() };
-        Seal {
-            slot: 5,
-            signer: self.witness,
-            covers_from: 0,
-            restarted_below: 0,
-            late_below: 0,
-            signed_off_below: 0,
-            floor: self.world.certificate(Receipt, &self.main[1]),
-            armed: vec![2, 4],
-            reports: held.split_last().map(report).into_iter().collect(),
-            passed_on: Vec::new(),
-        }
+        let reports = held.split_last().map(report).into_iter().collect();
+        let floor = self.world.certificate(Receipt, &self.main[1]);
+        Seal { armed: vec![2, 4], reports, ..Seal::blank(5, self.witness, floor) }
     }
 
     fn denies(&self, seal: &Seal, denied: Statement, loss: Option<LostPromise>) -> bool {

@@ -35,20 +35,7 @@ fn saved(header: &SignedHeader) -> Arc<Certificate> {
 fn seal(held: &[SignedHeader]) -> Arc<SignedSeal> {
     let (tip, ancestors) = held.split_last().unwrap();
     let reports = vec![Report { ancestors: ancestors.iter().map(|signed| signed.header).collect(), tip: *tip }];
-    let [covers_from, restarted_below, late_below, signed_off_below] = [0; 4];
-    let (slot, signer, floor, armed, passed_on) = (9, 1, saved(&held[0]), vec![5], Vec::new());
-    let seal = Seal {
-        slot,
-        signer,
-        covers_from,
-        restarted_below,
-        late_below,
-        signed_off_below,
-        floor,
-        armed,
-        reports,
-        passed_on,
-    };
+    let seal = Seal { armed: vec![5], reports, ..Seal::blank(9, 1, saved(&held[0])) };
     Arc::new(SignedSeal { seal, signature: UNSIGNED })
 }
 

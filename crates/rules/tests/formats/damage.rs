@@ -53,9 +53,7 @@ fn sample() -> Sample {
 }
 
 fn seal(schedule: &Schedule, slot: u64, signer: u32) -> Seal {
-    let (covers_from, restarted_below, late_below, signed_off_below, armed, reports, passed_on) = Default::default();
-    let floor = Arc::new(Certificate::genesis(schedule.chain()));
-    Seal { slot, signer, covers_from, restarted_below, late_below, signed_off_below, floor, armed, reports, passed_on }
+    Seal::blank(slot, signer, Arc::new(Certificate::genesis(schedule.chain())))
 }
 
 /// Copies of `bytes` that are cut short, or have a few bytes replaced by none, by extremes or by noise.

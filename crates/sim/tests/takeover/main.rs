@@ -60,20 +60,7 @@ impl Cluster {
 
     /// The seal of a gateway that armed slot 1 and knows nothing more.
     fn seal(&self, signer: GatewayId) -> Seal {
-        let (covers_from, restarted_below, late_below, signed_off_below, reports, passed_on) = Default::default();
-        let (floor, armed) = (self.genesis(), vec![1]);
-        Seal {
-            slot: 2,
-            signer,
-            covers_from,
-            restarted_below,
-            late_below,
-            signed_off_below,
-            floor,
-            armed,
-            reports,
-            passed_on,
-        }
+        Seal { armed: vec![1], ..Seal::blank(2, signer, self.genesis()) }
     }
 
     /// The model uses only seals that a node would accept.

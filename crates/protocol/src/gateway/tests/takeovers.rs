@@ -44,20 +44,8 @@ fn a_late_takeover_among_256_gateways_fits_in_an_opening() {
     let witnesses = schedule.duty(1).unwrap().witnesses;
     let seal = |signer| {
         let reports = Vec::from_iter(witnesses.contains(&signer).then(|| report.clone()));
-        let (floor, armed, passed_on) = (floor.clone(), vec![1], vec![report.clone()]);
-        let (covers_from, restarted_below, late_below, signed_off_below) = (0, 0, 2, 0);
-        let seal = Seal {
-            slot: 2,
-            signer,
-            covers_from,
-            restarted_below,
-            late_below,
-            signed_off_below,
-            floor,
-            armed,
-            reports,
-            passed_on,
-        };
+        let (armed, passed_on) = (vec![1], vec![report.clone()]);
+        let seal = Seal { late_below: 2, armed, reports, passed_on, ..Seal::blank(2, signer, floor.clone()) };
         Arc::new(SignedSeal { seal, signature: Signature([0; 64]) })
     };
     let seals: Vec<_> = (0..256).filter(|id| !witnesses[3..].contains(id)).map(seal).collect();
