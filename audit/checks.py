@@ -363,7 +363,7 @@ def nodes_recover(h: History) -> Findings:
     left = {node for fault in h.faults if fault.action == "leave" for node in fault.nodes}
     members = {member["name"] for member in h.chain.epochs[-1]["members"]}
     gone = {node for fault in h.faults if fault.end is None for node in fault.nodes}
-    for name in sorted(_entitled(h) - members - left - gone - h.liars):
+    for name in sorted(_entitled(h) - members - left - gone - _proved(h)):
         yield f"{name} is not in the last epoch"
     for probed in h.record[r.Probed]:
         if probed.failure and probed.node not in gone | h.liars:

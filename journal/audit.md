@@ -67,11 +67,14 @@ a stake, that a convicted gateway leads no more, that a running node's final log
 a repeat gets its index after its expiry, that an ordered transaction is answered, and that saving does not wait for the ledger. Each now
 has a check and a doctored record. Proofs are dated from the lab's note of the lie. A second sign-off is no longer allowed.
 
-## Two open findings
+## Later findings
 
-On `0bade73`, seed 8, beside other work on the machine: 1,328,689 transactions, 393 faults and three violations, none a wrong answer.
+| Run | Finding | Outcome |
+| --- | --- | --- |
+| `lying-handoffs`, seed 8, `0bade73` | A gateway's process was gone after a pause, with no log line. | The cause is unknown; [four silent ways](handoff-faults.md) were found and three closed. |
+| `lost-disks`, seed 8, `0bade73` | No status named a slot to sign off. | [Fixed](sign-off.md). |
+| `hot-partitions`, seed 21, `204d17c` | Every node was up, and nothing was saved for 7.5 s, until the next fault. All had sealed for a slot that only seven could arm. | Fixed in `9273b3d`. No check had fired, so reports now give the longest stall with no fault. |
+| `lost-holders`, seed 31, `7546ca4` | With every holder of the last saved fragments wiped, the chain stayed dead after the sign-off. | [Fixed](sign-off.md). |
 
-- In `lying-handoffs` one gateway's process was gone at the end (`nodes_recover`, twice). It had been paused for 3 s, its log stops shortly
-  before that with no error or panic, and the kernel logged nothing. The cause is unknown.
-- In `lost-disks` no status named a slot to sign off while the chain waited. Gateways were still sealing every 2 s. A likely cause is that,
-  with a quorum heard, only an armed leader reports what it waits for. A sign-off of the running slot revived the chain.
+The audit cannot have ended the vanished gateway. Under the lab it signals only the lab, after the last probe. On a devnet it signals
+through process descriptors, which cannot reach a reused id. Traces of the devnet and the lab at shutdown showed no signal to a reaped child.
