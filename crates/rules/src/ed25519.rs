@@ -108,7 +108,6 @@ pub struct Zebra;
 impl Scheme for Commonware {
     fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
         const MIN_BATCH: usize = 5;
-        // The library puts the length before the namespace by itself.
         let mut parsed = Vec::with_capacity(checks.len());
         for check in checks {
             let key = signing::VerifyingKey::decode(Copying(&check.key.0[..]));
@@ -116,6 +115,7 @@ impl Scheme for Commonware {
             let (Ok(key), Ok(signature)) = (key, signature) else { return false };
             parsed.push((check.purpose.prefix(chain), key, signature));
         }
+        // The library adds the prefix's first byte, the length, by itself.
         if parsed.len() < MIN_BATCH {
             let mut each = parsed.iter().zip(checks);
             return each.all(|((prefix, key, signature), check)| key.verify(&prefix[1..], &check.message, signature));
