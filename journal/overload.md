@@ -38,3 +38,13 @@ gateway had a full queue, and 64 windows of 2 MiB drowned each new leader before
 8 MiB among them all (`dfa76ed`). Arming also overran the slot on a busy machine, and gateways that were only slow were skipped as
 dead (`ee8e41f`). With both, the same seed saved everything, with a longest gap of 305 ms.
 [many-machines.md](many-machines.md) has two more causes, which one machine never showed.
+
+## Two windows that made the backlog permanent
+
+`peak` at 30,000 tx/s on a busy machine saved 10,000 to 21,000 a second and never recovered, with the processor not even full. Two
+limits, each added to cure something on separate machines, both took effect at a delay of 100 ms: the leader kept only 768 KiB
+unsaved, and a stream's window stopped growing at 128 KiB. Peak traffic needs 830 KB in flight at that delay, and the busiest gateway
+115 KB. So past 100 ms the network could not carry the rate, and the delay could only rise.
+
+The leader's slow window is now 2 MiB, and a stream's is what leaders took from it in the last 250 ms (`28aaeb8`). The next run had a median
+of 42 ms for 5,063. A window that shrinks under delay has to be checked against rate times delay.

@@ -37,15 +37,10 @@ Where a fragment is saved within 4 ms the extra leg is nearly free, and the lead
 
 The baseline's successor waited for the closing's receipts: two legs of pause. It now opens when the closing arrives, one leg,
 and its witnesses wait for the receipts, which reach them no later than the opening does. The risk is that it loses its slot if
-the closing is never saved; it does not take it once it has sealed. Both changes landed in `70af85c`, and this one was not
-timed alone.
+the closing is never saved; it does not take it once it has sealed. Both changes landed in `70af85c`.
 
-## Bodies around the leader: not built
-
-Gateways could send transactions straight to the witnesses, and the leader order ids. That takes seven streams off the leader's
-link, which is the ceiling between machines at 1,200-byte packets. But it multiplies the forwards by eight, from about 20,000 to
-160,000 messages a second, on a design whose cost is in messages, and a witness can then lack a body that others have. Only this
-arithmetic stands behind the choice.
+Timed alone much later, at `791091d`, by making the successor wait again: in `peak` the p99 near a handoff was 59.0 ms with the
+wait and 53.5 without, in one run of 6 s each. That is the size of one leg, as expected, but also within the noise between runs.
 
 ## When to cut a fragment
 

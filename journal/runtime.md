@@ -64,3 +64,34 @@ A port that the kernel picks comes from the range that outgoing connections use,
 while its node restarts. Local clusters take ports from 16384 to 32767 instead, in random blocks of 64. Listening on a block's first port
 claims it: that needs no lock file, works across users, and ends with the process. A stopped devnet holds no claim, so another can
 take its block by chance, and resuming then fails with a message that says so.
+
+## Later: small messages stay on their thread after all
+
+A certificate now costs 13 µs, so the arithmetic against inline votes no longer holds for a node that is mostly idle. Since `21d2025`
+the receiving thread handles a message of up to 2 KiB itself if that lane is idle, and a caller sends to up to eight peers itself. Both draw on an
+allowance of half the thread's time, so a busy leader still hands over and gets batches. It was not timed alone: the three runs meant
+for that shared the machine with another cluster, and had medians of 8 to 12 ms in no order.
+
+## Short turns
+
+Linux lets a thread ask for a shorter turn, and one that wakes then goes ahead of threads with longer ones. `lan` on an idle machine
+without IFMA, six alternating pairs of 5 s, without and with 100 µs turns for all but the checking lanes (`3a150fc`):
+
+| | p50 | p99 | mean `sync` |
+| --- | --- | --- | --- |
+| without | 14.1, 13.3, 14.0, 13.6, 12.9, 12.7 | 32, 30, 32, 29, 26, 29 | 1.42 |
+| with | 12.5, 10.9, 12.1, 12.9, 12.1, 11.0 | 47, 21, 28, 28, 27, 27 | 1.20 |
+
+The median is lower in every pair, and the p99 is no clearer than its noise. In `peak` at 25,000 tx/s on a full machine it changed nothing.
+
+## Allocators
+
+A profile gave the allocator 9% of the busy time, most of it one cache miss on a free list: every thread wakes with cold caches. An
+allocator that reuses the block freed last should have avoided that. It did not show. Gateways' cores in `peak`, in turn:
+
+| tx/s | mimalloc | glibc | jemalloc |
+| --: | --- | --- | --- |
+| 25,000 | 22.1, 22.0 | 21.1, 22.0 | 22.5, 22.7 |
+| 40,000, later code | 20.4, 21.2 | 19.6, 20.7 | |
+
+glibc took a fifth less memory, and had the worse p99 in both later pairs. mimalloc stayed.
