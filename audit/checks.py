@@ -260,15 +260,13 @@ def valid_entries(h: History) -> Findings:
 
 def connection_order(h: History) -> Findings:
     last: dict[str, tuple[r.Sent, int, int]] = {}
-    moved = (
-        p for p in h.record[r.Promised] if p.level >= f.SAVED and h.entries.get(p.place) != p.id
-    )
-    destroyed = {p.id for p in moved if h.lost_disks(h.headers[p.fragment].slot)}
+    saved = (p for p in h.record[r.Promised] if p.level >= f.SAVED)
+    losers = {p.id for p in saved if h.entries.get(p.place) != p.id}
     for sent in h.record[r.Sent]:
         if sent.id not in h.places or len(h.submissions[sent.id]) > 1 or h.refusal(sent):
             continue
         place, slot = h.places[sent.id]
-        if sent.node in h.liars or h.leader(slot) in h.liars or sent.id in destroyed:
+        if sent.node in h.liars or h.leader(slot) in h.liars or sent.id in losers:
             continue
         before = last.get(sent.lane)
         if before and before[1] > place:

@@ -75,7 +75,7 @@ has a check and a doctored record. Proofs are dated from the lab's note of the l
 | `lost-disks`, seed 8, `0bade73` | No status named a slot to sign off. | [Fixed](sign-off.md). |
 | `hot-partitions`, seed 21, `204d17c` | Every node was up, and nothing was saved for 7.5 s, until the next fault. All had sealed for a slot that only seven could arm. | Fixed in `9273b3d`. No check had fired, so reports now give the longest stall with no fault. |
 | `lost-holders`, seed 31, `7546ca4` | With every holder of the last saved fragments wiped, the chain stayed dead after the sign-off. | [Fixed](sign-off.md). |
-| `lost-holders`, seed 31, `a1f0088` | Three transactions whose saved promises were lost with their disks were ordered again after later ones of their connections. | The promise was narrowed for that case, and the check with it. |
+| `lost-holders`, seed 31, `a1f0088` | Three transactions whose saved promises were lost with their disks were ordered again after later ones of their connections. | The promise was narrowed to leave out a transaction whose saved promise lost, and the check with it. |
 
 The audit cannot have ended the vanished gateway. Under the lab it signals only the lab, after the last probe. On a devnet it signals
 through process descriptors, which cannot reach a reused id. Traces of the devnet and the lab at shutdown showed no signal to a reaped child.
