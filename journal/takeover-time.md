@@ -48,6 +48,28 @@ Taken out of that path:
 
 These were not timed one by one.
 
+## At full size
+
+One run each, on a shared machine, with blocks of 1 to 4 s. "To saved" runs from the fault to the new slot's first saved
+fragment. The lab's gap is often shorter, since answers from the old slot's log still arrive in it.
+
+| Scenario | Code | Longest gap, ms | To saved, ms |
+| --- | --- | --: | --- |
+| `failover`, seed 1 | `9808612` | 237 | 245, 380, 159, 143, 253 |
+| `failover`, seed 2 | `520610b` | 343 | 147, 306, 163, 163, 397 |
+| Two leaders, then a zone with the leader and its successor; data in memory | `520610b` | 83 | 146, 181, 212 |
+| `zone-loss`, 26 s; no leader was in a lost zone | before `814df49` | 222, as the zone came back | |
+| `rolling-restart`, 8 of the 16 | `9273b3d` | 15 | |
+| `liars`, its first five faults, seed 13 | `9273b3d` | 159; proof in 41 | |
+
+**`failover` misses 200 ms, and the disk is why.** In each of the four slow takeovers in mid-slot, 100 to 220 ms passed between
+giving up and sealing, where there is one sync. Syncs had a p99 of 145 to 205 ms on the one disk of 67 nodes. With the data in
+memory that stage took 8 to 12 ms. A takeover needs two syncs from 34 gateways, where saving needs one from five.
+The second after a recovery had a p99 of 43 to 124 ms in seed 2, and calm seconds 39 to 156.
+
+In `backlog`, with a limit of 150 MB and the ledger paused for 20 s, gateways refused from 17 s on, and 640,000 entries
+settled within 2 s of its return: eight times the peak rate, or more.
+
 ## What went wrong
 
 - **The prefetch stalled a takeover for 860 ms.** A fetch kept the sources of whoever asked first, and that was one lying
