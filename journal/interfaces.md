@@ -44,9 +44,36 @@ These ran after the load had ended, on a log of about 760,000 entries.
 Catching up runs at 17 times the peak rate. Two earlier runs, at `af10b12`, read 522,000 and 615,000 entries a second by
 range and 429,000 and 544,000 by subscription; they ended before the catch-up through a mistake in the benchmark.
 
+## Again, with streams read in rounds
+
+`2cf0cb0` and `dabf6c7` in turn, three runs each, on an idle 32-thread AMD EPYC. Between them lie [the gatherer](gathering.md), a faster
+verifier and changes to the saving path, so the gain is not the API's alone. Cells give the range of the medians in ms, before → after.
+
+| load | payload | binary stream | WebSocket | HTTP | `tidewater send` |
+| --- | --- | --- | --- | --- | --- |
+| 10 tx/s | empty | 2.5-2.7 → 2.2-2.3 | 2.5-2.6 → 2.1-2.3 | 2.7-2.9 → 2.4-2.9 | 8.9-9.6 → 9.0-10.7 |
+| 10 tx/s | 128 KiB | 5.8-6.4 → 4.8-5.6 | 6.2-6.7 → 5.8-6.6 | 6.6-7.5 → 6.1-6.7 | 15.2-17.5 → 15.8-16.2 |
+| 40,000 tx/s | empty | 9.6-10.7 → 5.6 | 9.7-10.1 → 5.3-5.7 | 9.8-11.0 → 5.7-6.0 | 17.9-19.4 → 14.0-14.2 |
+| 40,000 tx/s | 128 KiB | 8.9-10.2 → 7.1-8.0 | 9.6-11.3 → 7.5-8.6 | 10.9-11.4 → 7.8-8.8 | 22.1-24.3 → 20.9-21.6 |
+| half from one sender on this gateway | empty | 9.4-10.7 → 5.4-6.3 | 10.3-11.5 → 4.9-5.5 | 10.5-11.0 → 5.3-6.1 | 18.6-19.1 → 13.7-14.9 |
+| 10,000 idle streams | empty | 9.2-10.5 → 5.7-6.3 | 9.4-10.9 → 5.4-6.3 | 9.9-10.7 → 6.0-6.8 | 22.2-23.2 → 17.7-19.6 |
+| half through 10,000 streams (new) | empty | 6.8-7.5 | 5.8-6.6 | 6.0-6.7 | 18.8-19.3 |
+
+| | before | after |
+| --- | --- | --- |
+| verified range reads, entries a second | 564,000 to 597,000 | 544,000 to 611,000 |
+| verified subscription, entries a second | 533,000 to 551,000 | 453,000 to 560,000 |
+| a wiped follower catches up, entries a second | 764,000 to 769,000 | 921,000 to 923,000, which is 23 times the peak rate |
+| a killed gateway is ready again | 0.86 to 1.21 s | 0.77 to 0.95 s |
+| a killed follower is ready again | 0.16 s | 0.11 to 0.16 s |
+
+The benchmark now times the background load too. 20,000 tx/s through one stream have a p50 of 6.0 to 6.8 ms and a p99 of 10.5 to 11.4. Through
+10,000 streams they have a p50 of 7.1 to 7.9, and a **p99 of 22, 55 and 24**. That is the worst gap now. Its cause was not found, and may be
+the benchmark's own client, which serves those streams on four threads.
+
 ## What is left
 
-No interface stood out enough to change. Two gaps remain:
+Two gaps remained after the first runs:
 
 - 64 gateways at 1 tx/s took 3.6 cores in all (`peak` with `--set rate=1 --set followers=0`, one run at `af10b12`), against
   a target of 2. That includes the lab's wrapping of each node for delay.

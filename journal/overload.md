@@ -48,3 +48,47 @@ unsaved, and a stream's window stopped growing at 128 KiB. Peak traffic needs 83
 
 The leader's slow window is now 2 MiB, and a stream's is what leaders took from it in the last 250 ms (`28aaeb8`). The next run had a median
 of 42 ms for 5,063. A window that shrinks under delay has to be checked against rate times delay.
+
+## After a flood
+
+With those loops gone, `overload` still had a p99 over 50 ms for ten seconds after its flood, and small senders waited up to 10 s.
+Ten seconds is how long a client tries. The flood had not ended: each refused transaction came back about once a second, had
+its signature checked again, and competed with new ones, three quarters of which come from the same ten senders.
+
+| Option | Why, or why not |
+| --- | --- |
+| A longer time to retry | It only moves the second wave, and a new kind of refusal would break clients that decode the stream |
+| Prefer the later expiry | It has a grain of 2 s, and the sender chooses it |
+| A fixed budget for retries | A bulk sender on an idle chain would crawl |
+| **Remember what was refused, and give it room that grows only while trips stay as short as usual** | Chosen (`96841cd`). Two Bloom filters of 4 MiB, allocated at the first refusal |
+
+The same commit asks the protocol for room before a signature is checked, for one connection's read at a time, so that forged
+transactions in a victim's name cannot use up the victim's share. Large senders get a threshold that moves with the free room, which
+shares it evenly however many they are.
+
+The first five runs below are a short form of the scenario: a flood from second 5 to 11, and no fault. The machine was shared, and
+other changes landed between runs, among them a faster verifier.
+
+| Run | Small senders saved | p99 in each second after the flood, ms | What it showed |
+| --- | --: | --- | --- |
+| first version | 97.5% | 602, 829, 762, 1,225, 1,569, 1,151, 413 | |
+| busy streams read at once | 98.7% | endless, 3,924, 5,620, 5,194, 4,186, 3,187, 2,187 | Almost nothing new was refused, so it waited elsewhere |
+| the same, beside builds | | 627, 301, 358, 301, 791, 500, 281 | Answers lay unread in the *lab's* sockets |
+| room for repeats shared by sender (`7eb8725`) | 95.2% | 537, 8,618, 9,011, 2,327, 2,335, 1,368, 924 | The lab stalled for 0.8 s in one pass over its retries |
+| the lab retries 512 at a time (`496271f`) | 100% | 124, 71, 57, 108, 138, 44, 59 | |
+| `overload` itself, cut to 42 s (`93dd8e3`) | 100%, p99 2 s | 222, 461, 348, 40, 60, 58, 41, 30 | |
+
+So much of what looked like a slow recovery was the lab's own, and **the share that the budget for retries has in the gain was not
+measured alone**. Wrong guesses on the way: the Bloom filter's false positives, the TCP window, BBR on loopback, and the lab's list of
+answers being moved as it grew. The last three were changed, and the stall stayed.
+
+In the last run the threefold burst had a p99 of 34 with nothing refused, 3% of the flood was refused for good, and the largest gateway took
+522 MB. The median is normal at once. The p99 is 348 ms in the first second in which it should be normal, and up to 60 for three more
+against 31 before, so **the target of one slot is missed**. The likely cause is that the room for repeats overshoots before the trips show
+it. Slowing its growth from a half to an eighth in each trip, between the last two runs, did not help visibly.
+
+## A backlog that reaches its limit
+
+`backlog`, cut to 48 s (`93dd8e3`), pauses the ledger from second 2 to 30. Large senders were refused from second 16, while small ones kept a p99 of 30 to 41 ms
+until second 20. Then all were refused. Saving came back for a second when the ledger did, and for good at second 40, presumably with the
+next block. The p99 was 45 ms in second 41. There was no violation, and no gateway passed 353 MB.
