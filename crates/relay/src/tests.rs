@@ -321,7 +321,7 @@ fn a_follower_leaves_a_parent_that_sends_junk_or_closes_a_loop() {
     let (above, other) = (parents[usize::from(home)], (home + 1) % STRIPES);
     let seen = bench.tell(above, Message::Accept { stripe: home, path: vec![me, above] });
     assert_eq!(seen.sent, [(above, Message::Leave { stripe: home })]);
-    let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x01\xff")]);
+    let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x02\xff")]);
     assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other })]);
     let asked = bench.wait(100).sent.into_iter().filter(|(_, message)| matches!(message, Message::Subscribe { .. }));
     assert_eq!(asked.filter(|(to, _)| !parents.contains(to)).count(), 2);
@@ -344,10 +344,10 @@ fn hearsay_moves_no_gateway_and_strangers_cause_no_dialling() {
 
 #[test]
 fn the_wire_format_is_pinned() {
-    assert_eq!(Message::Subscribe { stripe: 3 }.encode(&[]), [0x52, 1, 4, 3][..]);
+    assert_eq!(Message::Subscribe { stripe: 3 }.encode(&[]), [0x52, 2, 4, 3][..]);
     let shard = &cut(0, 1, &Bytes::from_static(b"tide"))[0];
     let leaf = blake3::hash(b"tide");
-    let head = [&[0x52, 1, 0][..], &1u64.to_le_bytes(), &[4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0], leaf.as_bytes()];
+    let head = [&[0x52, 2, 0][..], &1u64.to_le_bytes(), &[4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0], leaf.as_bytes()];
     assert_eq!((&shard[..55], &shard[55 + 64..]), (&head.concat()[..], &b"\0tide"[..]));
 }
 

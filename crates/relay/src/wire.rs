@@ -10,7 +10,7 @@ use crate::bundle::{Manifest, STRIPES, Stripe};
 
 /// The first byte of every relay message, by which a node tells them from the protocol's.
 pub const CHANNEL: u8 = 0x52;
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The most gateways in a group, one of which passes a shard to the rest.
 pub(crate) const MAX_GROUP: usize = 16;
