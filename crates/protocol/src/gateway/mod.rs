@@ -486,7 +486,7 @@ impl Gateway {
     fn highest_wish(&self, ctx: &Context) -> Slot {
         let (own, wishes) = match &self.standing {
             Standing::Voting(voter) => {
-                (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.highest_wish(*id)).collect())
+                (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
             }
             Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref().map_or(0, |v| v.wished), rejoin.wishes()),
         };

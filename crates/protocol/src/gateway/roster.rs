@@ -72,6 +72,11 @@ impl Roster {
         self.peers.get(&gateway).map_or(0, |peer| peer.highest_wish)
     }
 
+    /// The last slot in which a gateway may have signed. A restart can tell it of wishes that were never announced.
+    pub fn reach(&self, gateway: GatewayId) -> Slot {
+        self.peers.get(&gateway).map_or(0, |peer| peer.highest_wish.max(peer.presence.covers_from.saturating_sub(1)))
+    }
+
     pub fn heard_since(&self, since: u64) -> impl Iterator<Item = (GatewayId, &Presence)> {
         self.peers.iter().filter(move |(_, peer)| peer.heard_since(since)).map(|(id, peer)| (*id, &peer.presence))
     }
