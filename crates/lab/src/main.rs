@@ -51,7 +51,7 @@ enum Command {
     Run(Common),
     /// Run the nodes' logic under simulated time, network and disks, with random faults. Fails if a promise was broken.
     Sim {
-        /// The faults: `crashes`, or `liars` for every lie among crashes.
+        /// The faults: `crashes`, `liars` for every lie among crashes, or `losses` for many lost disks and a sign-off.
         #[arg(long, value_name = "MIX", default_value = "crashes")]
         mix: Mix,
         /// The first seed.

@@ -63,7 +63,11 @@ impl World<'_> {
                 self.oracle.signed_off_below = slot + 1;
                 hosts.iter().for_each(|host| self.at(self.time, Happening::Input(*host, Input::SignOff(slot).into())));
             }
-            Action::SignOffAsTold => hosts.iter().for_each(|host| self.sign_off_as_told(*host)),
+            Action::SignOffAsTold => hosts.iter().for_each(|host| self.sign_off(*host, self.named_slot(*host))),
+            Action::SignOffHighest => {
+                let highest = hosts.iter().filter_map(|host| self.named_slot(*host)).max();
+                hosts.iter().for_each(|host| self.sign_off(*host, highest));
+            }
             Action::Lie(_) | Action::Twin => {
                 self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
                 hosts.iter().for_each(|host| self.corrupt(*host, action));
@@ -75,11 +79,14 @@ impl World<'_> {
         }
     }
 
-    fn sign_off_as_told(&mut self, index: usize) {
+    fn named_slot(&self, index: usize) -> Option<Slot> {
         let host = &self.hosts[index];
         let told = host.process.as_ref().and_then(|process| process.machine.status(host.now(self.time)).waiting_for);
         self.trace(format_args!("node {index} waits for {told:?}"));
-        let slot = told.and_then(|text| text.split_once("slot ")?.1.split(' ').next()?.parse::<Slot>().ok());
+        told.and_then(|text| text.split_once("slot ")?.1.split(' ').next()?.parse().ok())
+    }
+
+    fn sign_off(&mut self, index: usize, slot: Option<Slot>) {
         if let Some(slot) = slot {
             self.oracle.signed_off_below = self.oracle.signed_off_below.max(slot + 1);
             self.at(self.time, Happening::Input(index, Input::SignOff(slot).into()));

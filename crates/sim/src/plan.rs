@@ -67,6 +67,8 @@ pub enum Action {
     SignOff,
     /// Each signs off the slot that its own gateway's status names, if it names one.
     SignOffAsTold,
+    /// Each signs off the highest slot that any of them names.
+    SignOffHighest,
     Lie(Lie),
     /// A second process runs with the same key and a copy of the disk.
     Twin,
@@ -187,7 +189,7 @@ impl Plan {
             let fault = random_fault(rng, near, gateways, &mut 0);
             plan.faults.push(Fault { for_ms: fault.for_ms.map(|length| length.min(2_500)), ..fault });
         }
-        plan.with(at_ms + 9_000, All, SignOffAsTold, None)
+        plan.with(at_ms + 9_000, All, SignOffHighest, None)
     }
 
     fn crashes(seed: u64) -> Plan {

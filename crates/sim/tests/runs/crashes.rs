@@ -162,3 +162,11 @@ fn seeds_that_once_failed_pass() {
     let outcomes = each_seed(4, |n| Plan::of([200_980, 203_302, 206_091, 222_844][n as usize], Mix::Crashes));
     assert_eq!(count(&outcomes, "stall of over 5 s with no fault"), 0);
 }
+
+/// In the named seeds, the gateways' statuses once named different slots.
+#[test]
+fn a_sign_off_restarts_the_chain_after_random_losses() {
+    let seeds: Vec<u64> = (0..12).chain([65, 77, 136, 300, 424, 687, 1_201, 1_294, 1_349, 1_446]).collect();
+    let outcomes = each_seed(seeds.len() as u64, |n| Plan::of(seeds[n as usize], Mix::Losses));
+    assert!(count(&outcomes, "saved fragment signed off") > 0);
+}
