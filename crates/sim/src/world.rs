@@ -337,6 +337,12 @@ impl<'a> World<'a> {
                 {
                     self.oracle.violation(format!("node {index} witnessed a forged, expired or repeated entry"));
                 }
+                // A liar that sends nothing can still complete a certificate with its own receipt.
+                if let Record::Certificate(certificate) = &record
+                    && host.lied
+                {
+                    certificate.votes().for_each(|vote| self.oracle.sent(self.time, &Message::Vote(vote)));
+                }
                 let before = host.disk.log.len();
                 if let Err(broken) = host.disk.append(self.time, record) {
                     self.oracle.violation(format!("node {index}: {broken}"));
