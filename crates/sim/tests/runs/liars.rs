@@ -81,8 +81,9 @@ fn a_twin_is_slashed_if_both_of_its_processes_lead() {
 fn no_witness_signs_for_contraband_and_false_copies_only_cost_time() {
     let outcomes = each_seed(24, |seed| short(seed, 9).with(2_100, Leader, Lie(L::Wild), Some(2_000)));
     assert!(count(&outcomes, "fragment rejected") >= 24);
+    // Witnesses copy nothing, so the liars must be among the others.
     let copier =
-        |seed| Plan { bursts_per_s: 400, ..busy(seed, 9) }.with(2_100, Witnesses(2), Lie(L::Wild), Some(4_000));
+        |seed| Plan { bursts_per_s: 400, ..busy(seed, 20) }.with(2_100, Gateways(2), Lie(L::Wild), Some(4_000));
     assert!(count(&each_seed(3, copier), "copy lacking") >= 10);
 }
 
