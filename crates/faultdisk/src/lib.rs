@@ -1,9 +1,11 @@
 //! A [`Disk`] that fails on request. Only the lab and tests use it.
 
+mod appends;
 mod corrupt;
 
 use std::{
     collections::BTreeMap,
+    fs::File,
     io,
     path::{Path, PathBuf},
     sync::{
@@ -15,8 +17,9 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tidewater_store::{Blocks, DirLock, Disk, DiskFile, Mode, OsDisk};
+use tidewater_store::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Mode, OsDisk};
 
+pub use appends::drop_unsynced_appends;
 pub use corrupt::{corrupt, data_files, flip_bit, tear};
 
 const SLOW_SYNC: Duration = Duration::from_millis(200);
@@ -31,6 +34,7 @@ struct Switches {
     /// One more than the number of changes left before the power goes; zero if it stays on.
     fuse: AtomicU64,
     dead: AtomicBool,
+    early_appends: bool,
 }
 
 impl Switches {
@@ -67,11 +71,18 @@ impl Held {
     }
 }
 
-/// Shared by all handles of one file. Oldest first.
-type Unsynced = Arc<Mutex<Vec<Held>>>;
+/// Shared by all handles of one file.
+#[derive(Default)]
+struct Unsynced {
+    /// Oldest first.
+    writes: Vec<Held>,
+    /// The file, if it has early appends, and its length before them.
+    appended: Option<(Arc<File>, u64)>,
+}
 
-fn write_out(held: &mut Vec<Held>) -> io::Result<()> {
-    held.drain(..).try_for_each(|write| write.file.write_at(write.offset, &write.bytes))
+fn write_out(held: &mut Unsynced) -> io::Result<()> {
+    held.writes.drain(..).try_for_each(|write| write.file.write_at(write.offset, &write.bytes))?;
+    held.appended.take().map_or(Ok(()), |(file, _)| appends::unmark(&file))
 }
 
 /// The real disk, with faults that can be switched on and off while it is in use.
@@ -80,12 +91,18 @@ fn write_out(held: &mut Vec<Held>) -> io::Result<()> {
 #[derive(Default)]
 pub struct FaultDisk {
     switches: Arc<Switches>,
-    files: Mutex<BTreeMap<PathBuf, Unsynced>>,
+    files: Mutex<BTreeMap<PathBuf, Arc<Mutex<Unsynced>>>>,
 }
 
 impl FaultDisk {
     pub fn new() -> Arc<FaultDisk> {
         Arc::default()
+    }
+
+    /// A disk whose power is cut only by killing the process. [`drop_unsynced_appends`] has to run before the next start.
+    pub fn with_early_appends() -> Arc<FaultDisk> {
+        let switches = Arc::new(Switches { early_appends: true, ..Switches::default() });
+        Arc::new(FaultDisk { switches, ..FaultDisk::default() })
     }
 
     /// Every sync takes 200 ms.
@@ -126,7 +143,7 @@ impl FaultDisk {
         let mut rng = StdRng::seed_from_u64(seed);
         let chance = [0.0, 0.5, 0.95, 1.0][rng.random_range(0..4)];
         for (path, held) in self.files.lock().iter() {
-            for write in held.lock().drain(..) {
+            for write in held.lock().writes.drain(..) {
                 let file = OsDisk.open(path, Mode::Write)?;
                 for (sector, offset) in write.bytes.chunks(SECTOR_BYTES).zip((write.offset..).step_by(SECTOR_BYTES)) {
                     if rng.random_bool(chance) {
@@ -148,7 +165,8 @@ impl Disk for FaultDisk {
         let mut files = self.files.lock();
         let file = OsDisk.open(path, mode)?;
         let held = files.entry(path.into()).or_default().clone();
-        Ok(Arc::new(FaultFile { file, held, switches: self.switches.clone() }))
+        let markable = (self.switches.early_appends && mode.writes()).then(|| File::open(path)).transpose()?;
+        Ok(Arc::new(FaultFile { file, held, markable: markable.map(Arc::new), switches: self.switches.clone() }))
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {
@@ -186,7 +204,9 @@ impl Disk for FaultDisk {
 
 struct FaultFile {
     file: Arc<dyn DiskFile>,
-    held: Unsynced,
+    held: Arc<Mutex<Unsynced>>,
+    /// The same file, if it may have early appends.
+    markable: Option<Arc<File>>,
     switches: Arc<Switches>,
 }
 
@@ -194,10 +214,10 @@ impl DiskFile for FaultFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let held = self.held.lock();
         let stored = self.file.read_at(offset, buffer)?;
-        let held_end = held.iter().map(Held::end).max().unwrap_or(0);
+        let held_end = held.writes.iter().map(Held::end).max().unwrap_or(0);
         let count = stored.max(held_end.saturating_sub(offset).min(buffer.len() as u64) as usize);
         buffer[stored..count].fill(0);
-        for write in held.iter() {
+        for write in held.writes.iter() {
             let (start, end) = (write.offset.max(offset), write.end().min(offset + count as u64));
             if start < end {
                 let bytes = &write.bytes[(start - write.offset) as usize..(end - write.offset) as usize];
@@ -207,7 +227,7 @@ impl DiskFile for FaultFile {
         Ok(count)
     }
 
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write_at(&self, offset: u64, mut bytes: &[u8]) -> io::Result<()> {
         self.switches.change()?;
         self.switches.need_space()?;
         let mut held = self.held.lock();
@@ -215,16 +235,31 @@ impl DiskFile for FaultFile {
             write_out(&mut held)?;
             return self.file.write_at(offset, bytes);
         }
+        if let Some(file) = &self.markable {
+            let length = held.appended.as_ref().map_or_else(|| self.file.size(), |(_, length)| Ok(*length))?;
+            let inside = length.next_multiple_of(BLOCK_BYTES as u64).saturating_sub(offset);
+            let beyond;
+            (bytes, beyond) = bytes.split_at(bytes.len().min(inside as usize));
+            if !beyond.is_empty() {
+                if held.appended.replace((file.clone(), length)).is_none() {
+                    appends::mark(file, length)?;
+                }
+                self.file.write_at(offset + inside, beyond)?;
+            }
+            if bytes.is_empty() {
+                return Ok(());
+            }
+        }
         let mut write = Held { file: self.file.clone(), offset, bytes: Blocks::default() };
         write.bytes.extend(bytes);
-        held.pop_if(|last| last.offset == offset && last.end() <= write.end());
-        held.push(write);
+        held.writes.pop_if(|last| last.offset == offset && last.end() <= write.end());
+        held.writes.push(write);
         Ok(())
     }
 
     fn size(&self) -> io::Result<u64> {
         let held = self.held.lock();
-        Ok(held.iter().map(Held::end).fold(self.file.size()?, u64::max))
+        Ok(held.writes.iter().map(Held::end).fold(self.file.size()?, u64::max))
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
@@ -241,7 +276,7 @@ impl DiskFile for FaultFile {
         let mut held = self.held.lock();
         // The power may have gone, and taken the writes along, while this waited for the lock.
         if self.switches.failing_syncs.load(SeqCst) || self.switches.dead.load(SeqCst) {
-            held.clear();
+            held.writes.clear();
             return Err(io::Error::other("the sync failed"));
         }
         write_out(&mut held)?;

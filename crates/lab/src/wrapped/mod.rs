@@ -18,7 +18,7 @@ use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 pub use tap::{Note, read_notes};
 use tidewater_client::unix_ms;
-use tidewater_faultdisk::FaultDisk;
+use tidewater_faultdisk::{FaultDisk, drop_unsynced_appends};
 use tidewater_ledger_client::{Direction, Gate};
 use tidewater_liars::Liar;
 use tidewater_net::{self as net, Socket};
@@ -77,12 +77,15 @@ pub fn run(config_file: &Path) -> Result<()> {
     let skew_ms = surroundings.network.clock_skew_ms;
     let skew_ms = seeded(surroundings.seed, &me.name, 1).random_range(-skew_ms..=skew_ms).round() as i64;
     let notes = surroundings.liars.then(|| tap::Notes::open(config_file)).transpose()?;
+    if config.data_dir.exists() {
+        drop_unsynced_appends(&config.data_dir)?;
+    }
     let (switches, for_clock) = watch::channel(Switches::default());
     let rig = Arc::new(Rig {
         surroundings,
         me,
         switches,
-        disk: FaultDisk::new(),
+        disk: FaultDisk::with_early_appends(),
         netem: Mutex::default(),
         network: OnceLock::new(),
     });
