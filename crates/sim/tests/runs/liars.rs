@@ -104,11 +104,12 @@ fn a_closing_that_no_witness_has_saved_cuts_off_nothing() {
 /// It was in nobody's sample, so only the ledger told it.
 #[test]
 fn a_gateway_that_has_just_left_the_set_gets_the_proof() {
-    let plan = |seed| {
-        let set = Plan { epoch_slots: 1, lookahead_slots: 2, followers: 1, heal_ms: 10_000, ..short(seed, 10) };
+    let plan = |seed, followers| {
+        let set = Plan { epoch_slots: 1, lookahead_slots: 2, followers, heal_ms: 10_000, ..short(seed, 10) };
         set.with(100, Gateways(1), Leave, None).with(9_000, Leader, Lie(L::EquivocateSaved), Some(500))
     };
-    assert_eq!(count(&each_seed(6, plan), "equivocator exposed"), 6);
+    assert_eq!(count(&each_seed(6, |seed| plan(seed, 1)), "equivocator exposed"), 6);
+    assert_eq!(count(&each_seed(12, |seed| plan(seed, 0)), "equivocator exposed"), 12);
 }
 
 #[test]
