@@ -150,6 +150,12 @@ impl World<'_> {
         late && with_liars && signers.iter().all(|signer| lies(signer) || away(signer))
     }
 
+    /// Whether a witness that gave a receipt for the fragment has been honest and free of faults ever since.
+    fn has_sound_holder(&self, id: &FragmentId) -> bool {
+        let (signers, signed_at) = &self.oracle.receipts[id];
+        signers.iter().any(|signer| self.hosts[self.host_of(*signer)].is_sound_in(*signed_at..self.time))
+    }
+
     /// Demands each fragment saved up to `due`, and gives the slots in which one was lost as the promises allow.
     fn judge_saved(&mut self, due: Position) -> BTreeSet<Slot> {
         let settled = &self.ledger.log[..self.ledger.settled];
@@ -158,7 +164,7 @@ impl World<'_> {
         let lost: Vec<_> = saved.map(|(id, _)| *id).filter(|id| at.get(&id.position) != Some(&id.hash)).collect();
         for id in &lost {
             let leader = self.ledger.schedule.duty(id.position.slot).map(|duty| duty.leader);
-            if id.position.slot < self.oracle.signed_off_below {
+            if id.position.slot < self.oracle.signed_off_below && !self.has_sound_holder(id) {
                 self.oracle.count("saved fragment signed off");
             } else if at.contains_key(&id.position) && leader.is_ok_and(|id| self.justice.suspects.contains(&id)) {
                 self.oracle.count("saved fragment lost to its signer's other one");
@@ -208,8 +214,9 @@ impl World<'_> {
                 }
                 _ => {}
             }
-            // A leader that lies may reorder, and what a sign-off loses is ordered again later.
-            if let Some(index) = place.filter(|_| !is_repeated && self.justice.lies.is_empty() && lost_in.is_empty())
+            // A leader that lies may reorder, and a transaction whose saved promise lost is ordered again later.
+            let moved = matches!(answer, Some(Answer::Saved(index, slot)) if place != Some(*index) && excused(*slot));
+            if let Some(index) = place.filter(|_| !is_repeated && self.justice.lies.is_empty() && !moved)
                 && last_index.insert(*connection, index).is_some_and(|last| last > index)
             {
                 found.push(format!("submission {ticket} overtook an earlier one of its connection"));

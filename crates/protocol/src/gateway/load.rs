@@ -219,7 +219,8 @@ mod tests {
     fn a_congested_queue_is_shared_evenly_and_keeps_room_for_small_senders() {
         let (heavy, mut load) = ([1, 2, 3].map(|sender| from(sender, 0)), Load::default());
         assert_eq!(fill(&mut load, heavy.each_ref(), LONG), [SLACK / 4; 3]);
-        assert!(load.has_room_for(&heavy[0], &Usage::default(), CONGESTED_WAIT));
+        let has_room_after = |wait| load.has_room_for(&heavy[0], &Usage::default(), load.usual + wait);
+        assert!(has_room_after(CONGESTED_WAIT) && !has_room_after(CONGESTED_WAIT + 1));
         let light = [4, 5, 6, 7, 8].map(|sender| fill(&mut load, [&from(sender, 0)], LONG)[0]);
         assert_eq!((light[0], light.iter().sum::<usize>()), (SLACK / 8, SLACK / 4));
         (0..SLACK / 4).for_each(|_| load.remove(&heavy[0], false));

@@ -88,13 +88,8 @@ fn with_five_witnesses_destroyed_the_chain_waits_for_a_sign_off() {
 fn a_sign_off_restarts_a_chain_whose_leader_and_all_witnesses_are_destroyed() {
     let destroyed =
         |seed| Plan { bursts_per_s: 100, ..short(seed, 24) }.with(3_000 + 25 * seed, LeaderAndWitnesses(7), Wipe, None);
-    for seed in 0..10 {
-        // That is a quorum of the 16 that are left, and often not all of them.
-        let mut violations = run(&destroyed(seed).with(8_000, Gateways(22), SignOffAsTold, None), false).violations;
-        // What only they held is ordered again, after its connection's later transactions.
-        violations.retain(|violation| !violation.contains("overtook"));
-        assert_eq!(violations, Vec::<String>::new(), "seed {seed}");
-    }
+    // That is a quorum of the 16 that are left, and often not all of them.
+    each_seed(10, |seed| destroyed(seed).with(8_000, Gateways(22), SignOffAsTold, None));
 }
 
 #[test]
