@@ -102,3 +102,44 @@ synced the folder's parent. They now take turns.
   make one that Noise accepts and the identity check refuses, and that dial is then lost until it expires. They could as well drop it.
 - A replica's floor can be an uncommitted entry that one other replica holds. If that one dies before sending it, the other two
   elect nobody until it returns. It costs time only.
+
+# A third reading: outlines, paced writes, sign-offs, admission, and tests that changed after a failure
+
+The code was read at `d3a7e2c`. A test that is changed after it fails may pass because it now asks less, so each such change
+was held against what it asked before.
+
+## What was wrong
+
+**One liar could stall the other gateways with outlines.** A gateway took an outline for any future slot that its sender
+leads, kept it until that slot had run, and looked up all of its references again on every turn. A unit test sent 512 tiny
+copies and 64 outlines of 5,000 references, the last of them to a missing piece. All passed the message checks, and each turn
+then took 240 to 320 ms of CPU. One header serves for all 64, so there is no proof against the sender. The simulator cannot see
+this, since its turns take a set time.
+
+**Promise 3 says less than the ledger does.** A `signed_off` proof also convicts a witness whose disk is whole and who was only
+out of reach. It asks only that the final opening lacks the witness's seal, and the next leader chooses the seals. What protects a
+witness that is up is that the others pass its report on.
+
+## Changed tests
+
+| Change | As strict? | What was done |
+| --- | --- | --- |
+| The oracle skipped the order of connections in any run that lost a saved fragment, and one test dropped those violations too | No: the promise exempts only the transactions that lost | Only those are exempt now |
+| The oracle excused every saved fragment lost in a signed-off slot | It was always looser than the promise | It no longer does if a holder stayed honest and free of faults. With both changes, 240 plans of lost disks pass; they lose 84 saved fragments. |
+| The congestion test allowed any threshold from 130 ms to 1 s | No: the old one held it to the microsecond | It does again |
+| The test of repeats went from 100-fold growth in 30 trips to 20-fold in 40, and from 3 trips to shrink to 20 | No, but it follows a growth that was slowed on purpose | Left |
+| False copiers are drawn from 20 gateways | Yes | The same plans give 21 lacking copies with liars and none without |
+| The oracle counts receipts that a liar keeps to itself | Yes: they are real signatures, and each fragment that they save must settle or be excused | Left |
+| The lab writes unsynced appends at once and cuts them off at the next start | Yes for a power loss and for a kill, by reading | Left |
+
+The lab's change has two side effects. A snapshot or a twin copies the unsynced appends without their mark, so a restored backup
+is up to a second newer. And damage done to a node that is down from a power loss can be cut off with the appends.
+
+## What held, by reading
+
+| Question | Why not |
+| --- | --- |
+| Can an outline get a receipt for an unchecked signature or a repeat? | Copies and the outline's own entries are checked with their messages, and the fragment is built from those bytes. Expiry and repeats are checked as for any other. |
+| Can a paced write report a sync early, or never? | The request and the journal's end are taken under one lock, a request always wakes the writer, and it is kept across a failed write. |
+| Can a transaction refused before its signature check be ordered? | It is taken out before the hand-over. One that is waiting is never refused. A repeat of one that is saved, but not yet in the gateway's own log, can be; the API allows that. |
+| Can the gatherer reorder a connection? | One thread reads, checks and submits each round in turn, into one queue. |
