@@ -49,3 +49,6 @@ and more of them go around. With eight gateways everyone is on duty, and the pat
   checked smaller batches after more wake-ups.
 - That it would rescue a 500 Mbit/s uplink. With 64 gateways most pieces are under one packet, and the leader also feeds the relay and,
   for the last 120 ms, eight more nodes. A leader at peak needs a gigabit.
+- That bounding the number of waiting outlines bounded their cost. A second reader showed that the leader of a slot minutes ahead could
+  leave 64 outlines of 5,000 references each at any gateway, and that every turn searched for them all: 240 to 320 ms a turn, with
+  nothing to slash. An outline now has at most 64 references and lives for 500 ms, and each turn looks for one piece only.

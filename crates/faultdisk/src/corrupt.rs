@@ -51,6 +51,7 @@ pub fn flip_bit(path: &Path, seed: u64) -> io::Result<()> {
 /// Tears the tail of the last `.log` file, or of the last file if there is none, and flips a bit in each of four
 /// files drawn at random.
 pub fn corrupt(dir: &Path, seed: u64) -> io::Result<()> {
+    crate::drop_unsynced_appends(dir)?;
     let (mut rng, files) = (StdRng::seed_from_u64(seed), data_files(dir)?);
     let log = files.iter().rfind(|path| path.extension().is_some_and(|extension| extension == "log"));
     let Some(last) = log.or(files.last()) else { return Ok(()) };

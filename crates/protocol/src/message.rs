@@ -9,7 +9,7 @@ use tidewater_rules::{
     Vote, VoteKind,
 };
 
-use crate::Outline;
+use crate::{Outline, outline::MAX_REFERENCES};
 
 /// More transactions than a fragment can have.
 const MAX_REFERENCED: usize = MAX_FRAGMENT_BYTES / 100;
@@ -188,6 +188,7 @@ impl Verify for Message {
                 let skipped: usize = references.iter().map(|reference| 1 + reference.skipped.len()).sum();
                 bounded(
                     origins.len() <= MAX_GATEWAYS
+                        && references.len() <= MAX_REFERENCES
                         && skipped <= MAX_REFERENCED
                         && rest.bytes().len() <= MAX_FRAGMENT_BYTES,
                 )?;

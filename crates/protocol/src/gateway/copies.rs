@@ -19,6 +19,8 @@ use crate::{
 
 /// A copy has had the leader's whole detour to arrive in, so one that is not here is lost or being checked.
 const PATIENCE: u64 = 10 * MS;
+/// By then the whole fragment has come, or the witness fetches it.
+const LIFE: u64 = 500 * MS;
 const MAX_OUTLINES: usize = 64;
 const MAX_PIECES: usize = 512;
 
@@ -40,16 +42,19 @@ impl Pieces {
     }
 }
 
-struct Waiting {
+pub(super) struct Waiting {
     outline: Arc<Outline>,
     /// When to tell the leader, unless that is done.
     complain_at: Option<u64>,
+    until: u64,
+    /// How many of its first references have been found, so that each poll looks for one only.
+    found: usize,
 }
 
 #[derive(Default)]
 pub(super) struct Copies {
     by_gateway: BTreeMap<GatewayId, Pieces>,
-    waiting: VecDeque<Waiting>,
+    pub(super) waiting: VecDeque<Waiting>,
 }
 
 impl Copies {
@@ -63,10 +68,13 @@ impl Copies {
     }
 
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
-        if self.waiting.len() == MAX_OUTLINES {
-            self.waiting.pop_front();
+        let (complain_at, until) = (Some(ctx.now + PATIENCE), ctx.now + LIFE);
+        self.waiting.push_back(Waiting { outline, complain_at, until, found: 0 });
+        if self.waiting.len() > MAX_OUTLINES {
+            // The leader of a slot to come must not crowd out the running one.
+            let furthest = (0..self.waiting.len()).max_by_key(|n| self.waiting[*n].outline.header.slot);
+            self.waiting.remove(furthest.unwrap_or(0));
         }
-        self.waiting.push_back(Waiting { outline, complain_at: Some(ctx.now + PATIENCE) });
     }
 
     pub fn forget_before(&mut self, slot: Slot) {
@@ -83,29 +91,35 @@ impl Copies {
         self.waiting.iter().filter_map(|waiting| waiting.complain_at).min().unwrap_or(u64::MAX)
     }
 
+    fn find(&self, reference: &Reference) -> Option<&Entries> {
+        let pieces = self.by_gateway.get(&reference.gateway)?;
+        pieces.place(reference).map(|place| &pieces.newest_last[place].1)
+    }
+
     /// The proposals that are complete now, each with its leader.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain) -> Vec<(GatewayId, Message)> {
         let mut complete = Vec::new();
         for mut waiting in std::mem::take(&mut self.waiting) {
-            let Outline { header, references, origins, .. } = &*waiting.outline;
+            let outline = waiting.outline.clone();
+            let Outline { header, references, origins, .. } = &*outline;
             let Some(leader) = ctx.leader(header.slot) else { continue };
-            let find = |reference: &Reference| {
-                let pieces = self.by_gateway.get(&reference.gateway).ok_or(reference.gateway)?;
-                pieces.place(reference).map(|place| &pieces.newest_last[place].1).ok_or(reference.gateway)
-            };
-            let found: Result<Vec<_>, _> = references.iter().map(find).collect();
-            let filled = found.as_ref().ok().and_then(|pieces| waiting.outline.fill(pieces)).map(Arc::new);
-            let (lacking, wrong) = (found.as_ref().err().copied(), found.is_ok() && filled.is_none());
-            filled.iter().for_each(|fragment| fragment.check_all_but_entry_signatures(&ctx.schedule));
-            if let Some(fragment) = filled.or_else(|| Some(chain.link(&header.hash())?.fragment.clone())) {
-                references.iter().for_each(|reference| self.discard(reference));
-                complete.push((leader, Message::Propose { fragment, origins: origins.clone() }));
-                continue;
+            waiting.found += references[waiting.found..].iter().take_while(|next| self.find(next).is_some()).count();
+            let lacking = references.get(waiting.found).map(|reference| reference.gateway);
+            let mut fragment = chain.link(&header.hash()).map(|link| link.fragment.clone());
+            if fragment.is_none() && lacking.is_none() {
+                let pieces: Option<Vec<_>> = references.iter().map(|reference| self.find(reference)).collect();
+                fragment = pieces.and_then(|pieces| outline.fill(&pieces)).map(Arc::new);
+                fragment.iter().for_each(|fragment| fragment.check_all_but_entry_signatures(&ctx.schedule));
             }
-            if waiting.complain_at.take_if(|at| wrong || ctx.now >= *at).is_some() {
+            // A piece serves one attempt, so that a short message cannot have it copied and hashed again.
+            let over = fragment.is_some() || lacking.is_none();
+            references.iter().filter(|_| over).for_each(|reference| self.discard(reference));
+            if let Some(fragment) = fragment {
+                complete.push((leader, Message::Propose { fragment, origins: origins.clone() }));
+            } else if waiting.complain_at.take_if(|at| over || ctx.now >= *at).is_some() {
                 ctx.send([leader], Delivery::Urgent, Message::Lacking { position: header.position(), from: lacking });
             }
-            self.waiting.extend((!wrong).then_some(waiting));
+            self.waiting.extend((!over && ctx.now < waiting.until).then_some(waiting));
         }
         complete
     }

@@ -14,6 +14,7 @@ use crate::{
     chain::Chain,
     context::{Context, Every, MS},
     node::Base,
+    outline::MAX_REFERENCES,
     repair::segment,
 };
 
@@ -202,7 +203,11 @@ impl Leader {
                         skipped.push(offset);
                     }
                 }
-                if piece.copied && chosen.len() > at && self.opening.is_none() && self.outliner.relies_on(share.origin)
+                if piece.copied
+                    && references.len() < MAX_REFERENCES
+                    && chosen.len() > at
+                    && self.opening.is_none()
+                    && self.outliner.relies_on(share.origin)
                 {
                     let (first, count) = (piece.entries.ids()[0], piece.entries.len() as u32);
                     references.push(Reference { gateway: share.origin, first, count, skipped, at: at as u32 });

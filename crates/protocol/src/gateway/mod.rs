@@ -228,7 +228,9 @@ impl Gateway {
             Message::Forward { slot, entries, copied: true, .. } if slot >= chain.running() && ctx.witnesses(slot) => {
                 self.copies.add(from, slot, entries);
             }
-            Message::Outline(outline) if ctx.leader(outline.header.slot) == Some(from) => {
+            Message::Outline(outline)
+                if ctx.leader(outline.header.slot) == Some(from) && ctx.witnesses(outline.header.slot) =>
+            {
                 self.copies.expect(ctx, outline)
             }
             Message::Lacking { position, from: gateway }

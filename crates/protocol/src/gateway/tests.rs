@@ -215,3 +215,33 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     rig.hear(rig.leader, Message::Outline(outline));
     assert!(matches!(outcome(&mut rig)[..], [Message::Lacking { from: None, .. }]));
 }
+
+/// Every turn of the protocol goes through the outlines that wait, so none may be large or stay for long.
+#[test]
+fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
+    let mut rig = Rig::voting();
+    let schedule = rig.base.ctx.schedule.clone();
+    let later = (60..150).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap();
+    let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let outline = |slot, references| {
+        let leader = schedule.duty(slot).unwrap().leader;
+        let header = Header { slot, sequence: 1, opening: None, ..opening.header().header };
+        let header = tidewater_rules::SignedHeader::sign(schedule.chain(), &key(leader), header);
+        let reference = crate::Reference { gateway: leader, first: header.hash(), count: 1, skipped: vec![], at: 0 };
+        let (references, rest, origins) = (vec![reference; references], Default::default(), Vec::new());
+        (leader, Message::Outline(Arc::new(crate::Outline { header, references, rest, origins })))
+    };
+    let passes = |references| tidewater_rules::Verify::verify(&outline(later, references).1, &schedule).is_ok();
+    assert!(passes(64) && !passes(65));
+
+    for slot in [1].into_iter().chain([later; 200]) {
+        let (leader, message) = outline(slot, 64);
+        rig.hear(leader, message);
+    }
+    rig.base.ctx.now += 1_000 * MS;
+    rig.gateway.fill_outlines(&mut rig.base);
+    let about = |sent| if let Message::Lacking { position, .. } = sent { Some(position.slot) } else { None };
+    let complaints: Vec<Slot> = rig.sent().filter_map(about).collect();
+    assert_eq!((complaints[0], complaints.len()), (1, 64));
+    assert!(rig.gateway.copies.waiting.is_empty());
+}
