@@ -114,7 +114,7 @@ was held against what it asked before.
 leads, kept it until that slot had run, and looked up all of its references again on every turn. A unit test sent 512 tiny
 copies and 64 outlines of 5,000 references, the last of them to a missing piece. All passed the message checks, and each turn
 then took 240 to 320 ms of CPU. One header serves for all 64, so there is no proof against the sender. The simulator cannot see
-this, since its turns take a set time.
+this, since its turns take a set time. It is fixed in `26a8e4d` ([bodies.md](bodies.md)).
 
 **Promise 3 says less than the ledger does.** A `signed_off` proof also convicts a witness whose disk is whole and who was only
 out of reach. It asks only that the final opening lacks the witness's seal, and the next leader chooses the seals. What protects a
