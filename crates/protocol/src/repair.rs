@@ -79,6 +79,8 @@ pub(crate) struct Repair {
     resume: Option<Position>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
     astray: bool,
+    /// A follower's last answer was one page of more, so the next is wanted without waiting for the relay.
+    paging: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
     asked: VecDeque<(PublicKey, u64)>,
     /// When the latest of them may be repeated.
@@ -137,7 +139,9 @@ impl Repair {
         let stuck_at = self.awaited.map_or(u64::MAX, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
         let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution);
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
-        let catching_up = self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
+        let is_old = ctx.schedule.genesis().slot_at(ctx.unix_ms) > held.slot + 1;
+        self.paging &= is_old || best > held;
+        let catching_up = self.paging || self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
         if ctx.now >= overdue_at || catching_up {
             let next_at = if self.asked.is_empty() { ctx.now } else { self.ask_at };
             let want = Want { sources: Vec::new(), next_at, tries: 0, renewed_at: 0 };
@@ -148,7 +152,6 @@ impl Repair {
             }
         }
         let lacking = chain.best.header.end_index().saturating_sub(chain.held.header.end_index());
-        let is_old = ctx.schedule.genesis().slot_at(ctx.unix_ms) > held.slot + 1;
         let far = ctx.me.is_none() && (is_old || lacking > FAR_ENTRIES);
         let is_open = |tip: &Option<Hash>| tip.is_none_or(|tip| chain.connected(&tip).is_none());
         self.wants.retain(|tip, want| {
@@ -205,6 +208,7 @@ impl Repair {
             (true, false) => Some(id.position),
             (true, true) => is_part.then_some(id.position),
         };
+        self.paging = ctx.me.is_none() && is_part && (news || self.paging);
         let is_latest = self.time_answer(ctx, from, news || self.astray);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
             if (news || self.astray || is_part) && (tip.is_some() || is_latest) {

@@ -98,3 +98,23 @@ fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
     asker.take(from, answer);
     assert_eq!((answer.size(), asker.repair.deadline()), (0, asker.ctx.now + RETRY));
 }
+
+#[test]
+fn a_follower_that_is_declined_between_pages_does_not_wait_for_the_relay() {
+    let (mut holder, mut asker, from) = (Follower::holding(20), Follower::new(101), key(100).public());
+    asker.chain.certify(&mut asker.ctx, holder.chain.held.clone());
+    let mut ask_after = |asker: &mut Follower, wait: u64| {
+        asker.ctx.now += wait;
+        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
+        let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
+        Repair::default().serve(&mut holder.ctx, &holder.chain, key(101).public(), after, tip);
+        let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
+        answer.clone()
+    };
+    let page = ask_after(&mut asker, 0);
+    asker.ctx.now += 400 * MS;
+    asker.take(from, &page);
+    ask_after(&mut asker, 0);
+    asker.take(from, &Segment::default());
+    ask_after(&mut asker, RETRY);
+}
