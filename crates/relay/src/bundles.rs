@@ -69,7 +69,8 @@ pub(crate) struct Bundles {
     pub passing: VecDeque<Passing>,
     bytes: usize,
     seen: BTreeMap<Slot, Seen>,
-    /// A moving average of the time from a bundle's first shard until the parents have sent enough.
+    /// A moving average of the time from a bundle's first shard until a second parent's. Waiting for more would let a
+    /// few slow parents pass for a slow network, and keep their places.
     usual_wait: u64,
 }
 
@@ -81,9 +82,9 @@ impl Bundles {
     /// Notes that the parents in `stripes` have sent their shard of a bundle.
     pub fn fed(&mut self, now: u64, at: usize, stripes: u8) {
         let passing = &mut self.passing[at];
-        let (before, enough) = (passing.fed.count_ones(), passing.bundle.manifest.data_shards() as u32);
+        let before = passing.fed.count_ones();
         passing.fed |= stripes;
-        if before < enough && passing.fed.count_ones() >= enough {
+        if before < 2 && passing.fed.count_ones() >= 2 {
             self.usual_wait = (7 * self.usual_wait + now - passing.first_seen) / 8;
         }
     }
