@@ -99,7 +99,7 @@ oldest MiB of the unsaved tail, and the one point to resume from was used up by 
 several MiB was never complete, and no takeover could succeed. Since 7da48ac an unsaved branch is served from the top
 down, which needs no such point. A unit test fails without that. Runs 6 and 7 recovered from every takeover.
 
-## What is still wrong
+## What was still wrong then
 
 - A leader near its link's limit is taken for dead, and the backlog then overloads its successors for 5 to 35 s. Run 4
   suggests the cure, a smaller limit on unsaved bytes. The limit of 6 MiB was kept, because a fixed 768 KiB would cap the
@@ -108,3 +108,19 @@ down, which needs no such point. A unit test fails without that. Runs 6 and 7 re
 - A follower that falls behind fetches from peers and from the ledger on top of the relay. Two followers filled half of
   a one-core machine while they kept up, and all of it from then on, 10 s behind. The ledger's replicas then sent up to
   4 Gbit/s each. In run 8 the p99 was about 50 ms for 45 s, until the crowded gateways' machines were saturated as well.
+
+## Since then: changes that no separate machines have seen
+
+Each of those three has been worked on: a leader that is slow but alive is given time, bodies can bypass the leader, a
+gateway among many feeds one follower in each stripe by default, and [fetching no longer feeds itself](follower-cost.md).
+
+None of it has run on separate machines. Clusters of 101, 69, 16, 8 and 8 machines were asked for over an hour, and none
+could be had. So the tables above are the only figures from separate machines, and they are of older code.
+
+| Claim | Best evidence | Not shown |
+| --- | --- | --- |
+| `fleet` on 1,000 machines | Runs 1 to 9 above, on 146, which missed its targets | Any run of the full scenario, and any rehearsal on the present code |
+| 2,000 followers keep up | The simulators, which have no CPU time; 500 real processes on one machine at 2,000 tx/s | That run 8's violations are gone |
+| Two followers fit a one-core machine at peak | 0.07 core each in `lossy`, on loopback, with 24 followers of which few relay | The cost of a real link, and of relaying to eight |
+| 64 gateways, 1,200-byte packets, p99 50 ms | One machine, where a packet costs little and no link fills | Any of it: calm, a leader killed, 20% loss, the highest rate |
+| Bypassing the leader relieves its link | Runs on one machine | That it shortens the wait, and the best `direct_bytes` |

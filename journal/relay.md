@@ -7,6 +7,8 @@ with no coordinator, with none sending over about three times the stream, and wi
 Messages cost more CPU than bytes do (about 90 µs for a small one to a sleeping process on the test machine), which
 rules out hundreds of packet-sized shards with a tree each.
 
+The figures here are of the first version. [Later](follower-cost.md) small bundles were cut in two, and the fanout became 8.
+
 ## Three shapes, all built
 
 Commit 4df275d has all three behind `Config::design`; the example takes `--design`. They share the signing, leases and
