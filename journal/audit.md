@@ -79,3 +79,22 @@ has a check and a doctored record. Proofs are dated from the lab's note of the l
 
 The audit cannot have ended the vanished gateway. Under the lab it signals only the lab, after the last probe. On a devnet it signals
 through process descriptors, which cannot reach a reused id. Traces of the devnet and the lab at shutdown showed no signal to a reaped child.
+
+## Whole runs
+
+| Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
+| --- | --: | --- | --: | --: | --: | --: |
+| `7990fd2` | 7 | 9 scenarios | 1,328,368 | 381 | 232 | 50, the client's |
+| `0bade73` | 8 | 9 scenarios | 1,328,689 | 393 | 217 | 3 |
+| `d3a7e2c` | 5117 | 13 machines | 1,136,828 | 7 | 0 | 0 |
+| `d3a7e2c` | 4117 | 18 scenarios | 3,032,943 | 599 | 461 | 0 |
+
+The three scenarios that had failed with seeds 7 and 8 were run with those seeds again on `9273b3d` and `d3a7e2c`, with no violation.
+The other scenarios were not.
+
+The 13 machines were 12 one-core gateways, with 3 replicas and 2 followers among them, and the audit's own. Round trips took 10 ms, and
+5,000 of the 6,500 transactions offered a second went to one gateway. The chain's name was chosen so that one turn had eight known machines
+as leader and witnesses. Their processes were frozen at the chosen moment, and then their power was cut: 700 ms before that slot's end, at
+its end, and inside a partition. All twelve were cut once, and there was a split in halves and a one-way split. No saved promise lost, and
+2,109 signed ones did. The longest stall after a fault was 3.5 s. Those machines keep direct writes through a cut, and the journal uses
+them, so the run says little about a missing sync there.
