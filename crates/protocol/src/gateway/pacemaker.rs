@@ -226,9 +226,15 @@ impl Pacemaker {
             let can_speak = |id: GatewayId| roster.is_fit(id, self.running, self.fresh_since(ctx));
             let prompt = ctx.duty(self.running)?.witnesses.into_iter().filter(|id| can_speak(*id)).count() >= RECEIPTS
                 && epoch.members.iter().filter(|member| can_speak(member.id)).count() >= quorum;
-            let grace = if prompt || chain.best.header.closing { 0 } else { ctx.schedule.genesis().grace_ms * MS };
+            let (usual, grace) = (ATTEMPT << self.backoff, ctx.schedule.genesis().grace_ms * MS);
+            let allowed = match (prompt || chain.best.header.closing, self.backoff) {
+                (false, _) => usual + grace,
+                // Some that look able to speak may be keeping their seals back.
+                (true, MAX_BACKOFF) => usual.max(grace + 4 * ATTEMPT),
+                (true, _) => usual,
+            };
             let working = ctx.since(self.worked_at(slot..Slot::MAX)) < self.patience();
-            if ctx.since(since) > (ATTEMPT << self.backoff) + grace + if working { FORBEARANCE } else { 0 } {
+            if ctx.since(since) > allowed + if working { FORBEARANCE } else { 0 } {
                 self.passed = slot;
             }
         }
