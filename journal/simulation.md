@@ -27,15 +27,38 @@ the attack grows to fit.
 | A gateway with any sample never compared headers with other gateways. One had only the equivocator to talk to, by its trace. | 1 of 5,000 seeds | 10cb0a1 | the random plans only |
 | A header's first index plus its count could overflow, and the promise reached a user. | a panic under `wild` | f72d1f2 | `a_header_whose_indexes_overflow_is_refused` |
 | Loose fragments were bounded in bytes only: room for 1.5 million empty ones, all gone through at each checkpoint. | from reading; the stall was not measured | 5fa1777 | `a_flood_of_empty_fragments_for_a_slot_to_come_is_not_kept` |
-| A few gateways sealed far ahead when their disks or links came back. The rest counted them as fit, and tried slot after slot that could not be armed, for 2 to 4 s each. | crash seeds 200980, 203302 and 206091 of 6,100 on 72b9243, and 222844 of 5,600 after a first fix | 9273b3d, 8a0c09a | `seeds_that_once_failed_pass` |
+| A few gateways sealed far ahead when their disks or links came back. The rest counted them as fit, and tried slot after slot that could not be armed, for 2 to 4 s each. | crash seeds 200980, 203302 and 206091 of 6,100 on 72b9243, and 222844 of 5,600 after a first fix | 9273b3d, 8a0c09a | `seeds_that_once_failed_pass`, whose runs have drifted with the code |
 
 No run lost a saved fragment outside the stated exceptions. On d24b55a, with overflow checks on, liar seeds 5000 to 6999
 and crash seeds 0 to 999 passed. The 2,000 liar runs had 15,032 faults, 6,449 takeovers, 4,373 slashings and 29,601 paid
 claims. In them 50 saved fragments lost to another that their own signer had signed. The other exception, all five
 holders failing at once, came 3 times in an early 1,000 runs and not in 10,000 later ones, so the plans barely reach it.
 
-Wrong guesses, all in the test bench:
+### Many lost disks
 
+The plans above lose two disks at most, so they never need a sign-off. The `losses` mix wipes three to eight at once.
+
+| Code and procedure | Runs | Never resumed |
+| --- | --- | --- |
+| before a sign-off could pass receipts that nobody holds (520610b) | 400 | about 20 |
+| with that; each operator signs the slot that their own gateway names | 800 | 5 |
+| gateways also name what restarted peers have learnt | 1,500 | 5 |
+| the same code and seeds; all sign the highest slot that any gateway names | 1,500 | 0 |
+
+The last step changes the operators' procedure and not the code. A gateway that cannot rejoin hears of wishes that were never
+announced, and those that can have no way to learn of them.
+
+One limit remains. With the leader and all witnesses of a set of 24 destroyed, 1 of 150 seeds did not resume in 40 s, and
+two took over 8 s. In that one a ninth gateway was unfit, because its operator had not signed, and none of the next 68 slots
+had a fit leader and five fit witnesses. An epoch repeats one duty for each member, so a small set near its quorum can have no
+slot that runs. The test of this case has ten seeds, and on one intermediate tree its seed 2 stalled for 13.7 s. That run was not
+traced.
+
+### Wrong guesses, all in the test bench
+
+- Liar seed 254334 on 9f7e467 reported a wrong index. A silent witness had completed a certificate with a receipt that it sent to
+  nobody, so the oracle counted four and did not see a saved fragment lose to its signer's other one. The claim was paid. The
+  oracle now reads liars' certificates, and the seed passes on that commit with only this change.
 - The first `wild` sent its copy just before the honest message, which then overwrote it. It passed some 4,000 seeds
   without finding the horizon flaw. It now replaces the message half of the time.
 - Forged votes were signed with the liar's own key under another number. Damage to the number once made one true, and
@@ -112,6 +135,10 @@ From `scripts/mutants`. The simulator's column is its fixed tests, which hold ab
 | no proofs for callers | does not apply | caught |
 
 All are caught, but a hundred random runs miss nine of the flaws in the rule. That is why the model check exists.
+
+On 9f7e467, after the work on cost, the script caught 18 of 19. Two are new, and both fail the simulator's tests: an outline's own
+entries unchecked, and a copy unchecked. The survivor was "no proofs for callers", whose test had come to pass without its fix.
+Without a follower in the plan, 6 of 30 seeds fail under that variant, and the test now has three of them.
 
 ## 64 gateways and 2,000 followers
 
