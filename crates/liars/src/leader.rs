@@ -80,6 +80,11 @@ impl Leader {
         }
     }
 
+    /// Says whether there was a plot to drop.
+    pub fn drop_plot(&mut self) -> bool {
+        self.plot.take().is_some()
+    }
+
     /// Sends what it wants the world to see in place of an honest output.
     pub fn rewrite(&mut self, stage: &mut Stage, mut output: Output) {
         match &mut output {

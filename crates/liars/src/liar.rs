@@ -43,6 +43,11 @@ impl Liar {
         self.has_lied |= !self.stage.lies.is_empty();
     }
 
+    /// Gives up a second branch, and with it the hiding of its seals. Says whether it had one.
+    pub fn repent(&mut self) -> bool {
+        self.leader.drop_plot()
+    }
+
     /// Adds followers to those that it has met by itself. The driver must be able to reach them.
     pub fn introduce(&mut self, followers: impl IntoIterator<Item = PublicKey>) {
         followers.into_iter().for_each(|key| self.stage.meet(key));

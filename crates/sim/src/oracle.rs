@@ -97,10 +97,14 @@ impl Oracle {
         }
     }
 
-    /// Ends a stretch with no fault in force and nothing saved.
+    /// How long no fault has been in force and nothing has been saved.
+    pub fn stall(&self, time: u64) -> u64 {
+        if self.in_force > 0 { 0 } else { time - self.disturbed_at.max(self.last_saved_at.unwrap_or(0)) }
+    }
+
     pub fn judge_stall(&mut self, time: u64) {
-        let stall = time - self.disturbed_at.max(self.last_saved_at.unwrap_or(0));
-        if self.in_force == 0 && stall > RESUME_WITHIN / 2 {
+        let stall = self.stall(time);
+        if stall > RESUME_WITHIN / 2 {
             self.count("stall of over 5 s with no fault");
             if stall > RESUME_WITHIN {
                 self.violation(format!("with no fault in force, saving stopped for {} ms", stall / 1_000));

@@ -122,3 +122,10 @@ fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
     let outcomes = each_seed(4, plan);
     assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (8, 4));
 }
+
+/// A liar's hidden seals were the last that a takeover needed, and the run's healing did not end the hiding.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let seeds = [254_334, 1_006_081, 1_007_794, 1_024_034, 1_026_077, 1_026_963];
+    each_seed(seeds.len() as u64, |n| Plan::of(seeds[n as usize], Mix::Liars));
+}
