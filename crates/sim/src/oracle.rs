@@ -46,6 +46,8 @@ pub struct Oracle {
     /// How many faults that have an end are in force, and when the last fault began or ended.
     pub in_force: usize,
     pub disturbed_at: u64,
+    /// How much of the present stall had no published slot whose leader was not slashed. The chain rightly waits then.
+    pub leaderless: u64,
     /// The highest fragment with five receipts.
     pub highest_saved: Position,
     /// Slots whose saved fragments the operators have given up.
@@ -103,7 +105,7 @@ impl Oracle {
     }
 
     pub fn judge_stall(&mut self, time: u64) {
-        let stall = self.stall(time);
+        let stall = self.stall(time).saturating_sub(self.leaderless);
         if stall > RESUME_WITHIN / 2 {
             self.count("stall of over 5 s with no fault");
             if stall > RESUME_WITHIN {

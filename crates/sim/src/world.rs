@@ -182,8 +182,13 @@ impl<'a> World<'a> {
         let healed = self.plan.heal_ms * 1_000;
         let first = self.oracle.submissions.len();
         let is_saved = |submission: &Submission| matches!(submission.answer, Some(Answer::Saved(..)));
-        if !self.run_until(healed + RESUME_WITHIN, |world| world.oracle.submissions[first..].iter().any(is_saved)) {
-            self.oracle.violation("saving has not resumed 10 s after the last fault".into());
+        let mut deadline = healed + RESUME_WITHIN;
+        while !self.run_until(deadline, |world| world.oracle.submissions[first..].iter().any(is_saved)) {
+            let excused = healed + RESUME_WITHIN + self.oracle.leaderless.min(SETTLE_WITHIN);
+            if std::mem::replace(&mut deadline, excused) >= excused {
+                self.oracle.violation("saving has not resumed 10 s after the last fault".into());
+                break;
+            }
         }
         let (due, by) = (self.oracle.highest_saved, self.time);
         if !self.run_until(by + SETTLE_WITHIN, |world| world.unfinished(due, by).is_none()) {

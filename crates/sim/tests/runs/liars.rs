@@ -123,9 +123,9 @@ fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
     assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (8, 4));
 }
 
-/// A liar's hidden seals were the last that a takeover needed, and the run's healing did not end the hiding.
+/// Each showed a fault of the oracle or of the liars. The journal has them.
 #[test]
 fn seeds_that_once_failed_pass() {
-    let seeds = [254_334, 1_006_081, 1_007_794, 1_024_034, 1_026_077, 1_026_963];
+    let seeds = [254_334, 1_006_081, 1_007_794, 1_024_034, 1_026_077, 1_026_963, 1_032_191];
     each_seed(seeds.len() as u64, |n| Plan::of(seeds[n as usize], Mix::Liars));
 }
