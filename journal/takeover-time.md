@@ -89,3 +89,14 @@ A message costs about 250 µs of CPU on the test machine, and 64 gateways sent e
 now half as frequent, and the round before each handoff is spread over 120 ms. A dead gateway then looks alive for 2.4 s, not
 1.2 s, but that round still finds it in time. A restarted one looked fit for as long, which raised horizons by a slot
 and broke a sign-off test. Its request for a horizon now marks it as down.
+
+## The disk was the lab's
+
+The syncs of 200 ms above came from the lab. In a scenario with a power cut it held every node's writes in memory until the next sync, so
+64 nodes each wrote a second of the log at once, whatever the store did to spread it. `d3a7e2c` lets appends through and cuts them off
+after the kill. The mean sync in `failover` fell from 12.5 ms to 2.5, and seeds 22 and 23 had gaps of 133 and 150 ms. That gain is in the
+measurement, not the product.
+
+Seed 21 had 2,928 ms. The three successors that it kills left the running slot short of witnesses. Its leader was alive and heard, so it got its
+600 ms, and then the takeover waited out the grace period. A leader that knows that it has lost three witnesses could give up at once, which would
+save the first part only.
