@@ -143,3 +143,25 @@ is up to a second newer. And damage done to a node that is down from a power los
 | Can a paced write report a sync early, or never? | The request and the journal's end are taken under one lock, a request always wakes the writer, and it is kept across a failed write. |
 | Can a transaction refused before its signature check be ordered? | It is taken out before the hand-over. One that is waiting is never refused. A repeat of one that is saved, but not yet in the gateway's own log, can be; the API allows that. |
 | Can the gatherer reorder a connection? | One thread reads, checks and submits each round in turn, into one queue. |
+
+## Six liar seeds that did not resume
+
+Traced on `92274c2`, with the test bench as it was before `9ce8723` and `9bfd685`.
+
+| Seed | Why the chain waited | Verdict |
+| --- | --- | --- |
+| 1006081, 1026077, 1026963 | Of 8 gateways, two had no record of the slot and its leader hid its seal: five seals, and a quorum is six. | Right to wait. The promises said that it goes on, and now list the case. |
+| 1024034 | Of slot 8's witnesses, 4 and 9 had no record, 2 hid its seal, and 3 and 6 had restarted: four heard, two of them steady. | The same |
+| 1032191 | Three of 8 were convicted, restarted gateways sat out to slot 10, and the lookahead was 4 slots. The chain took slot 19 once it was published. | Right to wait, and now listed. The leaders of slots 11 to 18 were not recomputed. |
+| 1007794 | Each attempt ended as late seals became possible. | A real flaw, fixed in `92274c2`. The gap is still 9.7 s, 5.7 s of it after the last fault. |
+
+**The changed bench asks less than the promises.** A liar stops hiding after 3 s of any stall, whether or not the honest seals
+would have been enough. So it forgives the flaw of seed 1007794: that seed passed with the bench's change alone, and no test
+guards the fix. The liar should give in only when the walk cannot succeed without it.
+
+**The fix is partial, by reading.** A wish is never below the clock's slot, so an attempt at that slot ends after 2 s whatever its
+timeout, and that is the grace period. Seed 1024034 shows it: slots 11 to 14 are sealed 2.0 s apart. While each armed slot needs late
+seals, such attempts can all fail. No run has been seen to stall for this reason alone.
+
+In `26a8e4d` a full queue drops the outline of the furthest slot, and one for a past slot is kept until the next tick. So a past leader
+can crowd out the running one's outlines, and the witness then sends no complaint. That costs time only.
