@@ -69,3 +69,13 @@ But the last header of the shorter branch always conflicts with a header of the 
 header too. So the sample is made of headers that have no known child.
 
 Not built: nodes do not assemble the proof against a restarted seal. It needs a lost promise, which only its holder has.
+
+## Two failed runs of `liars`
+
+At `92274c2`, seeds 21 to 23 ran beside three audits and a simulator campaign, at a load of up to 160 on 32 threads. Seed 21 passed.
+
+- **Seed 22: `proof_late`.** One follower held a proof after 2,012 ms, where 2,000 are allowed. The lab runs a crowd of followers at low
+  priority, and their lag had a p99 of 15 s, so starvation is the likely cause. Nothing was changed for it.
+- **Seed 23: `order_not_kept`, three times.** The clients were those of the censoring gateway, in the 70 ms after its slot. The lie held back
+  its own users' censored transactions and let their later ones pass, and the next leader got them in that order. So the liar reordered them,
+  which `censor` is not meant to do. It now holds everything behind the first censored one. The check is unchanged.

@@ -23,7 +23,8 @@ const MAX_HELD: usize = 100_000;
 pub struct Intake {
     /// Each with the time at which it is let through.
     dawdled: VecDeque<(u64, Input)>,
-    /// Its own users' submissions, which wait until it no longer leads.
+    /// Its own users' submissions from the first censored one on, which wait until it no longer leads. If later ones
+    /// overtook it, the next leader would get a connection's transactions out of order.
     censored: Vec<Input>,
     counts: BTreeMap<PublicKey, u64>,
     busiest: Vec<PublicKey>,
@@ -33,6 +34,10 @@ pub struct Intake {
 impl Intake {
     /// What is left of `input` for the honest node to have now.
     pub fn admit(&mut self, stage: &mut Stage, mut input: Input) -> Option<Input> {
+        if matches!(input, Input::Submit(_)) && !self.censored.is_empty() {
+            self.censored.push(input);
+            return None;
+        }
         if stage.is_on(Lie::Censor) {
             input = self.censor(stage, input)?;
         }
@@ -88,8 +93,9 @@ impl Intake {
 
     fn censor(&mut self, stage: &mut Stage, input: Input) -> Option<Input> {
         let checked = match input {
-            Input::Submit(submissions) if stage.leads(stage.running) => {
-                let (passed, held): (Vec<_>, Vec<_>) = submissions.into_iter().partition(|(_, t)| self.passes(t));
+            Input::Submit(mut passed) if stage.leads(stage.running) => {
+                let held =
+                    passed.split_off(passed.iter().take_while(|(_, transaction)| self.passes(transaction)).count());
                 if !held.is_empty() {
                     stage.report(Lie::Censor, stage.running, Vec::new());
                     self.censored.push(Input::Submit(held));

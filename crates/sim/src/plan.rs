@@ -106,6 +106,8 @@ pub struct Plan {
     pub bursts_per_s: u64,
     /// All faults that have an end are undone by this time.
     pub heal_ms: u64,
+    /// A lie that has ended may hold up the chain for this long. That counts against the time to resume.
+    pub repent_after_us: u64,
     pub faults: Vec<Fault>,
 }
 
@@ -128,6 +130,7 @@ impl Plan {
             claim_blocks: 5,
             bursts_per_s: 5,
             heal_ms: 10 * SLOT_MS,
+            repent_after_us: 3_000_000,
             faults: Vec::new(),
         }
     }

@@ -14,8 +14,6 @@ use crate::{
 pub const LONG_EXPIRY: u64 = 20;
 /// Nodes hear of a slashing from the ledger this many blocks later, so that it cannot stand in for their own gossip.
 const SLASHING_NEWS_BLOCKS: u64 = 4;
-/// A lie that has ended may hold up the chain for this long. That counts against the time to resume.
-const REPENT_AFTER: u64 = 3 * SECOND;
 
 impl World<'_> {
     /// A few transactions on one gateway's connection, now and then with a repeat of an earlier one.
@@ -58,7 +56,7 @@ impl World<'_> {
         }
         self.note_lack_of_leaders();
         // A liar hides its seals until its slot is over, which in a small set can be what keeps it from ending.
-        if self.oracle.stall(self.time) >= REPENT_AFTER {
+        if self.oracle.stall(self.time) >= self.plan.repent_after_us {
             let running = self.hosts.iter_mut().filter(|host| !host.faults.iter().any(|f| matches!(f, Action::Lie(_))));
             let repented = running.filter_map(|host| host.process.as_mut()?.machine.repent().then_some(())).count();
             self.oracle.add("liar stopped hiding its seals", repented as u64);

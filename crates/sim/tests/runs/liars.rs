@@ -129,3 +129,9 @@ fn seeds_that_once_failed_pass() {
     let seeds = [254_334, 1_006_081, 1_007_794, 1_024_034, 1_026_077, 1_026_963, 1_032_191];
     each_seed(seeds.len() as u64, |n| Plan::of(seeds[n as usize], Mix::Liars));
 }
+
+/// The honest seals are enough here, but only late ones, so an attempt has to outlast the grace period.
+#[test]
+fn a_takeover_completes_though_a_liar_never_seals() {
+    each_seed(1, |_| Plan { repent_after_us: u64::MAX, ..Plan::of(1_007_794, Mix::Liars) });
+}
