@@ -66,6 +66,9 @@ impl Intake {
         let leading = stage.leads(stage.running);
         let holds = leading && stage.is_on(Lie::Censor) && self.censored.len() < MAX_HELD;
         let mut due = if holds { Vec::new() } else { std::mem::take(&mut self.censored) };
+        if let Some(&(at, _)) = self.dawdled.back() {
+            self.dawdled.extend(due.drain(..).map(|input| (at, input)));
+        }
         let dawdles = stage.is_on(Lie::Dawdle) && (leading || stage.leads(stage.running + 1));
         while let Some((_, input)) = self.dawdled.pop_front_if(|(at, _)| !dawdles || *at <= stage.now.micros) {
             due.push(input);
