@@ -88,6 +88,9 @@ through process descriptors, which cannot reach a reused id. Traces of the devne
 | `0bade73` | 8 | 9 scenarios | 1,328,689 | 393 | 217 | 3 |
 | `d3a7e2c` | 5117 | 13 machines | 1,136,828 | 7 | 0 | 0 |
 | `d3a7e2c` | 4117 | 18 scenarios | 3,032,943 | 599 | 461 | 0 |
+| `92274c2` | 4118 | 18 scenarios | 2,571,939 | 593 | 392 | 0 |
+
+The last two ran beside other work, and their senders fell short of the rates asked for, by up to half in the floods.
 
 The three scenarios that had failed with seeds 7 and 8 were run with those seeds again on `9273b3d` and `d3a7e2c`, with no violation.
 The other scenarios were not.
