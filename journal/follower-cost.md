@@ -37,6 +37,8 @@ The middle four are shortened to 14 or 22 s, which makes the restart of 100 foll
 | b8357fb, while a soak test took 7 of the cores | 0.028, saturated | 5,030 / 7,881 | 3,181 |
 | a35e642, the whole scenario | 0.022 | 90 / 319 | 122 |
 
+[The latest run](../docs/performance.md) had a p99 of 514, so the target of 250 is still missed. The tail is the restarted followers.
+
 So the cost halved, where severalfold was the aim, and a machine that is short of cores still breaks `proof_late`. A proof
 has its own thread, but there that thread waits among 1,500 runnable ones. The gateways went on saving (p99 223 ms).
 
@@ -62,7 +64,7 @@ Four loops fed it, found by reading and by tracing one follower's requests.
   three spreaders of a group were dead. Among gateways they now take five paths. That costs the leader 12 times a thin
   stream, in place of 9.7.
 - **Patience measured by the fourth shard** let two slow parents pass for a slow network. With 220 KB bundles and a fifth of
-  2,000 followers slow, the simulated p99 was 301 ms. The second shard sets it now.
+  2,000 followers slow, the simulated p99 was 301 ms. The second shard sets it now, and the p99 is 129.
 
 ## Not built
 

@@ -2,6 +2,7 @@
 
 Nothing saved was lost in any run that was checked. But the full `fleet` was never run, its latency targets were missed
 in every run at its rate, and separate machines found faults that one machine had hidden.
+[The second round](#the-second-round-on-549-machines) has the newest figures.
 
 ## Set-up
 
@@ -109,18 +110,62 @@ down, which needs no such point. A unit test fails without that. Runs 6 and 7 re
   a one-core machine while they kept up, and all of it from then on, 10 s behind. The ledger's replicas then sent up to
   4 Gbit/s each. In run 8 the p99 was about 50 ms for 45 s, until the crowded gateways' machines were saturated as well.
 
-## Since then: changes that no separate machines have seen
+## The second round, on 549 machines
 
-Each of those three has been worked on: a leader that is slow but alive is given time, bodies can bypass the leader, a
-gateway among many feeds one follower in each stripe by default, and [fetching no longer feeds itself](follower-cost.md).
+Commit 92274c2, after a leader that is slow but alive was given time, bodies could bypass it, gateways fed fewer
+followers, and [fetching no longer fed itself](follower-cost.md). Machines came late and were held for 20 minutes, so each
+figure is from one short run, and nothing that they showed has been fixed.
 
-None of it has run on separate machines. Clusters of 101, 69, 16, 8 and 8 machines were asked for over an hour, and none
-could be had. So the tables above are the only figures from separate machines, and they are of older code.
+Gateways and replicas each had four cores (IFMA), and 480 machines had one. The four sites' delay was the network's, the
+loss the lab's, and the MTU 60,000. Hosts stole up to 40% of a gateway's CPU in its worst seconds. The runs of the first
+table were made while the other machines were being added, which may have disturbed them.
 
-| Claim | Best evidence | Not shown |
+### 64 gateways, one to a machine
+
+40,000 transactions a second for 10 s (14 with kills), in 1,200-byte datagrams. No run had a violation.
+
+| Faults | `direct_bytes` | p50 / p99, ms | Busiest host, Mbit/s out | Cores a gateway |
+| --- | --- | --- | --: | --: |
+| None | never | 39.6 / 71.9 | 774 | 0.30 |
+| None | 4,096, the default | 37.9 / 81.4 | 732 | 0.30 |
+| None | 0, always | 34.8 / 57.9 | 405 | 0.37 |
+| 20% loss | 4,096 | 606 / 7,881; overloaded from second 4, 21 refused | 1,390 | 0.33 |
+| 20% loss | 0 | 45.2 / 148 | 531 | 0.41 |
+| Two leaders killed | 4,096 | 40.7 / 8,946; gap 232; overloaded after the second kill, 1,493 refused | 1,304 | 0.29 |
+
+Every row misses 50 ms. The default hardly differs from never bypassing, since few of 64 gateways gather 4 KiB between two
+flushes. **Between machines, set `gateway.direct_bytes` to 0**: it halves the busiest link, and under loss it was the
+difference between slow and overloaded. A kill was not tried with it.
+
+With 59,000-byte datagrams, and 3 or 4 s at each rate, the p99 of the worst second was:
+
+| `direct_bytes` | 40,000 | 70,000 | 100,000 | 140,000 | 200,000 |
+| --- | --: | --: | --: | --: | --: |
+| 4,096 | 43 | 66 | 71 | 121 | 5,587 |
+| never | 54 | 149 | 57 | 9,503 | 8,487 |
+
+### The fleet
+
+Both runs had 64 gateways, 5 replicas, 16,000-byte datagrams, 20% loss, the three faults and shorter claim windows.
+
+| | 2,000 followers at 5,000 tx/s | 960 followers at 40,000 tx/s |
 | --- | --- | --- |
-| `fleet` on 1,000 machines | Runs 1 to 9 above, on 146, which missed its targets | Any run of the full scenario, and any rehearsal on the present code |
-| 2,000 followers keep up | The simulators, which have no CPU time; 500 real processes on one machine at 2,000 tx/s | That run 8's violations are gone |
-| Two followers fit a one-core machine at peak | 0.07 core each in `lossy`, on loopback, with 24 followers of which few relay | The cost of a real link, and of relaying to eight |
-| 64 gateways, 1,200-byte packets, p99 50 ms | One machine, where a packet costs little and no link fills | Any of it: calm, a leader killed, 20% loss, the highest rate |
-| Bypassing the leader relieves its link | Runs on one machine | That it shortens the wait, and the best `direct_bytes` |
+| Set-up | 36 s, default settings, four or five followers to a core | 120 s, `direct_bytes` 0, two followers to a core |
+| Verdict | **No violation**, with all 549 parts | **Overloaded from the first seconds, and not checked**: the gateways' hosts were stopped before they had finished |
+| Saved | p50 28.0, p99 89.1; gap 174. Of the 31 seconds away from the leaders' faults, 27 had a p99 of 34 to 44 and the rest up to 60 | Waits of about 10 s at the busiest gateway. Settlement ended 83 s after the traffic |
+| Lag | p50 79, p99 1,790. Under 200 in calm seconds, also with 400 followers dead | Not measured; some followers never caught up |
+| Proof | At every running node in 175 ms | Not measured |
+| Followers' machines | 38% busy | 100% busy, a quarter of it stolen; followers grew to 672 MB |
+
+The first is the case that broke `proof_late` and `saving_not_resumed` in run 8. Its lag tail is mostly the 400 restarted
+followers, half of which took about 2 s to catch up, and a few at least 8 s.
+
+In the second, one core did not carry two followers and their tunnel at this rate. Why the gateways were overloaded too is
+not known. The median gateway sent 331 Mbit/s, against 145 under the same loss with 8 followers and small datagrams. So
+feeding and serving followers is the suspect, and "followers never slow the voting path" is **not shown** at peak.
+
+### Not shown
+
+- 1,000 machines: adding the rest would have taken longer than the time that was left.
+- 2,000 followers at 40,000 tx/s, or any rate between 5,000 and that.
+- A rehearsal. One on 101 machines failed, because its script started it while the run before still held the ports.
