@@ -104,7 +104,8 @@ impl Accuser {
         if !self.compare.due(ctx.now, COMPARE_EVERY[usize::from(ctx.me.is_some())]) {
             return;
         }
-        self.watch.forget_before(final_slot.saturating_sub(4));
+        // A takeover can skip many slots at once, while the last one's headers are still under way.
+        self.watch.forget_before(final_slot.min(ctx.schedule.genesis().slot_at(ctx.unix_ms)).saturating_sub(4));
         self.convicted.retain(|gateway, _| ctx.schedule.member(*gateway).is_some());
         // A small sample may hold only liars, so a gateway turns to another gateway every other time.
         let gateway = ctx.pick(gateways);

@@ -130,6 +130,12 @@ fn seeds_that_once_failed_pass() {
     each_seed(seeds.len() as u64, |n| Plan::of(seeds[n as usize], Mix::Liars));
 }
 
+/// The takeover skipped four slots, and the nodes forgot the liar's slot before its conflicting headers had met.
+#[test]
+fn an_equivocator_is_proved_though_the_chain_has_jumped_ahead() {
+    assert_eq!(count(&each_seed(1, |_| Plan::of(1_068_631, Mix::Liars)), "equivocator exposed"), 1);
+}
+
 /// The honest seals are enough here, but only late ones, so an attempt has to outlast the grace period.
 #[test]
 fn a_takeover_completes_though_a_liar_never_seals() {
