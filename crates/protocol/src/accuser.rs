@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Verify};
+use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Schedule, Slot, Verify};
 
 use crate::{
     Delivery, Message, Output,
@@ -26,6 +26,13 @@ pub(crate) struct Accuser {
     compare: Every,
     /// Nodes that have sent headers since the last comparison.
     callers: Vec<PublicKey>,
+}
+
+/// Whether `slot` is known to lie before the gateway's first. The ledger refuses a proof about such a slot, so one must
+/// not take the place of a proof that it would accept.
+fn predates(schedule: &Schedule, slot: Slot, gateway: GatewayId) -> bool {
+    let mut begun = schedule.epochs().filter(|epoch| epoch.first_slot <= slot);
+    schedule.epoch(slot).is_ok() && begun.all(|epoch| epoch.member(gateway).is_none())
 }
 
 impl Accuser {
@@ -86,6 +93,7 @@ impl Accuser {
     fn convict(&mut self, ctx: &mut Context, offence: Arc<Offence>) {
         if let Ok(offender) = offence.offender(&ctx.schedule)
             && !self.is_convicted(offender)
+            && !predates(&ctx.schedule, offence.slot(), offender)
         {
             self.convicted.insert(offender, (offence.clone(), ctx.now));
             self.unsent.push(offence.clone());

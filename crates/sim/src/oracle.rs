@@ -150,7 +150,9 @@ impl World<'_> {
         let opened_at = self.oracle.receipts.get(&next.id()).map_or(self.time, |(_, at)| *at);
         let lies = |signer: &GatewayId| self.justice.false_witnesses.contains(signer);
         let away = |signer: &GatewayId| {
-            self.hosts[self.host_of(*signer)].trouble_in((*signed_at).min(opened_at.saturating_sub(schedule.genesis().grace_ms * 1_000))..opened_at) >= schedule.genesis().grace_ms * 750
+            self.hosts[self.host_of(*signer)]
+                .trouble_in((*signed_at).min(opened_at.saturating_sub(schedule.genesis().grace_ms * 1_000))..opened_at)
+                >= schedule.genesis().grace_ms * 750
         };
         let with_liars = !self.justice.lies.is_empty() && signers.iter().any(lies);
         late && with_liars && signers.iter().all(|signer| lies(signer) || away(signer))
