@@ -79,3 +79,5 @@ At `92274c2`, seeds 21 to 23 ran beside three audits and a simulator campaign, a
 - **Seed 23: `order_not_kept`, three times.** The clients were those of the censoring gateway, in the 70 ms after its slot. The lie held back
   its own users' censored transactions and let their later ones pass, and the next leader got them in that order. So the liar reordered them,
   which `censor` is not meant to do. It now holds everything behind the first censored one. The check is unchanged.
+
+After that change the same three seeds ran once more, beside the simulator only. None had a violation, and proofs took 109, 78 and 215 ms.
