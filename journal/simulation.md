@@ -172,8 +172,76 @@ Each target ran on one core of a busy machine, with debug assertions, and none c
 The first minute of `store` tested nothing: libFuzzer starts with short inputs, and at 22 a second it never reached the
 13 bytes of one edit. `fuzz/run` now turns that off. `gateway` and `store` are slow, and deserve hours.
 
-## The last campaign
+## An earlier campaign
 
 On `e7c3ad8`, from seed 100,000: 4,000 runs with crashes and 3,000 with liars. One failed, for lack of progress at one node. In crash
 seed 102,634 two gateways left the set while cut off together, and then fetched only from each other. A gateway that hears no quorum
-now asks any member. The aim of 100,000 seeds of each kind, about 25 core-hours, has not been reached.
+now asks any member.
+
+## 100,000 seeds of each mix
+
+| Commit | Seeds of each mix | `crashes` failed | `liars` failed |
+| --- | --- | --: | --: |
+| aef367c | 1,000,000 to 1,043,699 | 0 | 6 |
+| 9bfd685 | 1,043,700 to 1,099,999 | 0 | 5 |
+| ca70191 | the first 6,900 again | 0 | 0 |
+
+The first two rows took 10 thread-hours. All 11 seeds pass on ca70191, but the 200,000 have not all run on any one commit.
+
+| Seeds | Cause | What changed |
+| --- | --- | --- |
+| 1083061, 1086753 | Nodes keep one proof against each gateway. A newcomer's first was about a slot before it joined, which the ledger refuses, so its later equivocation went unpunished. | The product, ca70191. |
+| 1068631, 1081966 | A takeover skipped four slots or more, and nodes forgot the liar's headers before two conflicting ones had met. | The product, 8eecb3e. |
+| 1007794 | With a liar hiding its seals and a gateway restarted, each takeover needed the grace period and was given up just as it ended. | The product, 92274c2. |
+| 1006081, 1024034, 1026077, 1026963 | A liar went on hiding its seals after its lie had ended. In the first, the rest were no quorum; the others were not traced, and pass once it stops. | The liar stops after 3 s of a stall. The wait is now among the stated ones. |
+| 1032191 | For 8 s every published slot had a slashed leader. | The oracle does not count that time. The wait is now among the stated ones. |
+| 1080692 | A cut-off leader and five witnesses went on saving, two of them lied, and the rest were unheard through the grace period: a stated exception. The oracle allowed it only for fragments 1.5 s older than the opening. | The oracle measures back from the opening. |
+
+The last three changes make the checks looser, and mend nothing in the product. Each flaw about proofs showed in 2 runs of
+100,000, so others as rare are likely to remain.
+
+| Path | `crashes` | `liars` |
+| --- | --: | --: |
+| adopted tail | 98,572 | 134,638 |
+| answer from the log | 3,827,363 | 3,996,741 |
+| censor | 0 | 23,902 |
+| claim paid | 0 | 1,621,920 |
+| claim paid for a saved promise | 0 | 1,790 |
+| close-early | 0 | 17,298 |
+| copy lacking | 141,982 | 152,622 |
+| dawdle | 0 | 14,934 |
+| empty disk | 52,101 | 4,214 |
+| equivocate | 0 | 30,481 |
+| equivocate-saved | 0 | 30,324 |
+| equivocator exposed | 0 | 56,646 |
+| false seal | 0 | 222,585 |
+| false vote | 0 | 293,659 |
+| faults | 700,544 | 749,760 |
+| fetch from disk | 1,012,819 | 432,747 |
+| fork | 0 | 125,209 |
+| fragment rejected | 166 | 40,354,462 |
+| junk | 0 | 61,247 |
+| late seals | 47,475 | 18,497 |
+| liar stopped hiding its seals | 0 | 52 |
+| outline | 1,299,185 | 1,128,535 |
+| quarter second with only slashed leaders to come | 0 | 101 |
+| rewind | 0 | 2,229 |
+| runs with 64 gateways | 498 | 495 |
+| saved branch beat a longer one | 0 | 1,255 |
+| saved fragment lost to its signer's other one | 0 | 1,732 |
+| saved fragment lost with all five holders | 0 | 193 |
+| set change | 45,872 | 61,170 |
+| skipped slot | 106,088 | 177,913 |
+| slashing | 0 | 216,096 |
+| slots opened | 846,033 | 901,547 |
+| stale disk | 36,282 | 4,491 |
+| stall of over 5 s with no fault | 9 | 6 |
+| takeover | 189,000 | 311,222 |
+| transactions settled | 47,431,480 | 52,175,459 |
+| twin | 0 | 18,103 |
+| wild | 0 | 115,564 |
+| withhold | 0 | 49,277 |
+
+On 9bfd685 the run with 64 gateways and 2,000 followers had no violation, and took 30 to 50 s a case. The dead leader cost a gap
+of 86 ms. The equivocation cost 35 ms, with the slowest proof at 20 ms. With 20% of messages lost the longest gap was 213 ms and
+the slowest answer 1,669 ms.
