@@ -184,7 +184,7 @@ now asks any member.
 | --- | --- | --: | --: |
 | aef367c | 1,000,000 to 1,043,699 | 0 | 6 |
 | 9bfd685 | 1,043,700 to 1,099,999 | 0 | 5 |
-| ca70191 | the first 6,900 again | 0 | 0 |
+| ca70191 | 6,900 of those again | 0 | 0 |
 
 The first two rows took 10 thread-hours. All 11 seeds pass on ca70191, but the 200,000 have not all run on any one commit.
 
