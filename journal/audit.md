@@ -89,8 +89,14 @@ through process descriptors, which cannot reach a reused id. Traces of the devne
 | `d3a7e2c` | 5117 | 13 machines | 1,136,828 | 7 | 0 | 0 |
 | `d3a7e2c` | 4117 | 18 scenarios | 3,032,943 | 599 | 461 | 0 |
 | `92274c2` | 4118 | 18 scenarios | 2,571,939 | 593 | 392 | 0 |
+| `70a660a` | 4119 | 18 scenarios | 2,618,970 | 613 | 453 | 1 |
 
-The last two ran beside other work, and their senders fell short of the rates asked for, by up to half in the floods.
+That one violation is open. It is `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
+ordered again after a later one of its connection. Promise 7 makes an exception for a lost saved promise, but this client had been given only a
+signed one, and the checker is unchanged. The cure is for a gateway to send its saved transactions again, first, to a leader that follows a
+sign-off or a conviction.
+
+The runs with seeds 4117 to 4119 ran beside other work, and their senders fell short of the rates asked for, by up to half in the floods.
 
 The three scenarios that had failed with seeds 7 and 8 were run with those seeds again on `9273b3d` and `d3a7e2c`, with no violation.
 The other scenarios were not.
