@@ -30,7 +30,16 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
         0 => Message::Propose { fragment: Arc::new(Fragment::assemble(header, None, entries).ok()?), origins: vec![] },
         1 => outline(Vec::new(), entries),
         _ => {
-            let copy = Message::Forward { slot, stream: 0, from: 0, to: 1, entries, signed: false, copied: true };
+            let copy = Message::Forward {
+                slot,
+                stream: 0,
+                from: 0,
+                to: 1,
+                entries,
+                relies_on: Vec::new(),
+                signed: false,
+                copied: true,
+            };
             stage.send(to.to_vec(), copy);
             outline(vec![Reference { gateway: me, first, count, skipped: Vec::new(), at: 0 }], Entries::default())
         }

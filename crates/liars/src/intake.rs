@@ -112,13 +112,13 @@ impl Intake {
             Message::Log(segment) => {
                 self.count(stage, segment.fragments.iter().flat_map(|fragment| senders(fragment.entries())));
             }
-            &Message::Forward { slot, stream, from, to, ref entries, signed, copied } => {
+            &Message::Forward { slot, stream, from, to, ref entries, ref relies_on, signed, copied } => {
                 self.count(stage, senders(entries));
                 let passed: Vec<_> = entries.transactions().filter(|transaction| self.passes(transaction)).collect();
                 if passed.len() < entries.len() {
                     stage.report(Lie::Censor, slot, Vec::new());
-                    let message =
-                        Message::Forward { slot, stream, from, to, entries: passed.iter().collect(), signed, copied };
+                    let (entries, relies_on) = (passed.iter().collect(), relies_on.clone());
+                    let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
                     let checked = check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), message)]);
                     return checked.into_iter().flatten().next().map(Input::Message);
                 }

@@ -118,6 +118,7 @@ fn forged(stage: &mut Stage) -> Message {
             from: 0,
             to: 1,
             entries: fragment.entries().clone(),
+            relies_on: Vec::new(),
             signed: true,
             copied: true,
         },
@@ -148,6 +149,7 @@ fn oversized(stage: &mut Stage) -> Message {
             from: 0,
             to: u64::MAX,
             entries,
+            relies_on: Vec::new(),
             signed: true,
             copied: true,
         };

@@ -173,6 +173,12 @@ impl Chain {
         self.log.range(self.log.partition_point(|fragment| fragment.id().position <= after)..)
     }
 
+    /// The fragment of the log that has the entry at `index`, unless that is final.
+    pub fn unfinal_holder(&self, index: u64) -> Option<FragmentId> {
+        let holder = self.log.get(self.log.partition_point(|fragment| fragment.header().end_index() <= index))?;
+        (holder.header().first_index <= index).then(|| holder.id())
+    }
+
     /// Adds a fragment that its leader has signed. `stored` if it comes from the journal.
     pub fn insert(&mut self, ctx: &mut Context, fragment: Arc<Fragment>, stored: bool) {
         let (id, parent) = (fragment.id(), fragment.header().parent);

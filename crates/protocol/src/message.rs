@@ -68,6 +68,8 @@ pub enum Message {
         from: u64,
         to: u64,
         entries: Entries,
+        /// If it leaves out transactions as saved: the last fragment with any, for each earlier slot that is not final.
+        relies_on: Vec<FragmentId>,
         signed: bool,
         copied: bool,
     },

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_rules::{Entries, GatewayId, Slot};
+use tidewater_rules::{Entries, FragmentId, GatewayId, Slot};
 
-use super::outbox::WINDOW_BYTES;
+use super::{outbox::WINDOW_BYTES, seen::Seen};
 
 /// Charged for each piece, so that empty ones fill a queue too.
 const PIECE_OVERHEAD: usize = 64;
@@ -12,14 +12,18 @@ const MAX_GAPS: usize = 8;
 
 pub(super) struct Piece {
     pub entries: Entries,
+    /// Fragments that must be in the log before it.
+    pub relies_on: Vec<FragmentId>,
     /// Its gateway says that the witnesses have it too.
     pub copied: bool,
 }
 
 #[derive(Default)]
 struct Stream {
-    /// Changes when the gateway restarts.
+    /// Random when the gateway starts, and one more each time that it starts its streams again.
     id: u64,
+    /// It left out something that the log lacks, so what follows would overtake that.
+    broken: bool,
     wants_signed: bool,
     /// The offset up to which the stream is whole.
     received: u64,
@@ -31,7 +35,7 @@ struct Stream {
 }
 
 fn cost(piece: &Piece) -> usize {
-    piece.entries.bytes().len() + PIECE_OVERHEAD
+    piece.entries.bytes().len() + size_of_val(&piece.relies_on[..]) + PIECE_OVERHEAD
 }
 
 /// What one gateway contributes to a fragment.
@@ -58,6 +62,9 @@ impl Intake {
             self.streams.remove(&open[1]);
         }
         let stream = self.streams.entry((origin, slot)).or_default();
+        if (stream.broken && stream.id == id) || (stream.received > 0 && stream.id == id.wrapping_add(1)) {
+            return;
+        }
         if stream.id != id {
             *stream = Stream { id, ..Stream::default() };
         }
@@ -82,6 +89,9 @@ impl Intake {
     /// The first parts of a stream below `sent` that have not arrived.
     pub fn gaps(&self, origin: GatewayId, slot: Slot, id: u64, sent: u64) -> Vec<(u64, u64)> {
         let stream = self.streams.get(&(origin, slot)).filter(|stream| stream.id == id);
+        if stream.is_some_and(|stream| stream.broken) {
+            return Vec::new();
+        }
         let early = stream.into_iter().flat_map(|stream| &stream.early).map(|(from, (to, _))| (*from, *to));
         let mut whole = stream.map_or(0, |stream| stream.received);
         let mut gaps = Vec::new();
@@ -104,8 +114,8 @@ impl Intake {
         ready.map(|(_, stream)| stream.bytes).sum()
     }
 
-    /// Takes a piece from each stream in turn, while they fit in `budget` bytes.
-    pub fn take(&mut self, slot: Slot, mut budget: usize) -> Vec<Share> {
+    /// Takes a piece from each stream in turn, while they fit in `budget` bytes. `seen` is at the leader's tip.
+    pub fn take(&mut self, slot: Slot, mut budget: usize, seen: &Seen) -> Vec<Share> {
         let ready = self.streams.iter_mut().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());
         let share = |((origin, _), stream): (&(GatewayId, Slot), _)| {
             (Share { origin: *origin, pieces: Vec::new(), end: 0, wants_signed: false }, stream)
@@ -120,6 +130,10 @@ impl Intake {
                 if let Some((end, piece)) =
                     stream.queue.pop_front_if(|(_, piece)| piece.entries.bytes().len() <= budget)
                 {
+                    if !piece.relies_on.iter().all(|fragment| seen.includes(fragment)) {
+                        **stream = Stream { id: stream.id, broken: true, ..Stream::default() };
+                        continue;
+                    }
                     budget -= piece.entries.bytes().len();
                     stream.bytes -= cost(&piece);
                     share.pieces.push(piece);

@@ -190,7 +190,7 @@ impl Leader {
         let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
         let (mut origins, mut want_signed) = (Vec::new(), Vec::new());
         let (mut references, mut rest) = (Vec::new(), Vec::new());
-        for share in intake.map(|intake| intake.take(self.slot, MAX_FRAGMENT_BYTES / 2)).unwrap_or_default() {
+        for share in intake.map(|intake| intake.take(self.slot, MAX_FRAGMENT_BYTES / 2, seen)).unwrap_or_default() {
             let start = chosen.len();
             for piece in &share.pieces {
                 let (at, mut skipped) = (chosen.len(), Vec::new());

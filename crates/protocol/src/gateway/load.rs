@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use tidewater_rules::{Hash, PublicKey, Transaction};
 
-use crate::context::MS;
+use crate::context::{MS, Throughput};
 
 const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
@@ -102,9 +102,8 @@ impl Usage {
 
 pub(super) struct Load {
     pub usage: Usage,
-    /// How many left the queue in the last whole window, and so far in this one.
-    served: [usize; 2],
-    window_end: u64,
+    /// How many left the queue.
+    served: Throughput,
     /// The time from forwarded to saved, when nothing is being refused.
     usual: u64,
     ticked_at: u64,
@@ -119,7 +118,7 @@ pub(super) struct Load {
 impl Default for Load {
     fn default() -> Load {
         let (usage, served, refused) = Default::default();
-        Load { usage, served, window_end: 0, usual: 20 * MS, ticked_at: 0, calm: true, refused, repeats: REPEATS[0] }
+        Load { usage, served, usual: 20 * MS, ticked_at: 0, calm: true, refused, repeats: REPEATS[0] }
     }
 }
 
@@ -127,14 +126,14 @@ impl Load {
     pub fn remove(&mut self, transaction: &Transaction, repeat: bool) {
         let usage = &mut self.usage;
         if repeat {
-            let grows = 3 * usage.repeats >= self.repeats && self.served[1].is_multiple_of(4);
+            let grows = 3 * usage.repeats >= self.repeats && self.served.current.is_multiple_of(4);
             let repeats = if self.calm { self.repeats + usize::from(grows) } else { self.repeats - 1 };
             self.repeats = repeats.clamp(REPEATS[0], REPEATS[1]);
             usage.repeats -= 1;
         }
         usage.waiting -= 1;
         usage.bytes -= transaction.bytes().len();
-        self.served[1] += 1;
+        self.served.current += 1;
         if let Entry::Occupied(mut own) = usage.by_sender.entry(transaction.fields().sender()) {
             match *own.get() {
                 (1, _) => _ = own.remove(),
@@ -145,9 +144,7 @@ impl Load {
 
     /// Called when something is saved, so that a stall does not count as slow service. `trip` is a moving average.
     pub fn tick(&mut self, now: u64, trip: u64) {
-        if now >= self.window_end {
-            (self.served, self.window_end) = ([self.served[1], 0], now + WINDOW + self.usual);
-        }
+        self.served.turn(now, WINDOW + self.usual);
         self.refused.age(now);
         let weight = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now)).min(USUAL_OVER / 8);
         if self.refused.is_empty() {
@@ -173,7 +170,7 @@ impl Load {
     }
 
     pub fn has_room_for(&self, transaction: &Transaction, ahead: &Usage, oldest_wait: u64) -> bool {
-        let (served, congested) = (self.served[0].max(self.served[1]), oldest_wait > self.usual + CONGESTED_WAIT);
+        let (served, congested) = (self.served.lately(), oldest_wait > self.usual + CONGESTED_WAIT);
         let room = if congested { MAX_WAITING.min(served + SLACK) } else { MAX_WAITING };
         let (free, bytes) = (room.saturating_sub(self.usage.waiting + ahead.waiting), self.usage.bytes + ahead.bytes);
         let (own, own_repeats) = self.usage.of(ahead, transaction);

@@ -168,10 +168,7 @@ impl Gateway {
     pub fn handle(&mut self, base: &mut Base, input: Input) {
         match (input, &mut self.standing) {
             (Input::Submit(submissions), _) => self.admit(base, submissions),
-            (Input::Replay(fragment), _) => {
-                self.seen.add(&fragment);
-                self.seen.forget_before(fragment.header().slot);
-            }
+            (Input::Replay(fragment), _) => self.seen.finalize(&[fragment]),
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
@@ -214,11 +211,11 @@ impl Gateway {
             self.standby.hear_leader(ctx);
         }
         match message {
-            Message::Forward { slot, stream, from: start, to, entries, signed, copied }
+            Message::Forward { slot, stream, from: start, to, entries, relies_on, signed, copied }
                 if slot >= chain.running() && ctx.leads(slot) =>
             {
                 if start < to {
-                    self.intake.add(from, slot, stream, (start, to), Piece { entries, copied }, signed);
+                    self.intake.add(from, slot, stream, (start, to), Piece { entries, relies_on, copied }, signed);
                 } else {
                     for (start, to) in self.intake.gaps(from, slot, stream, to) {
                         ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
@@ -353,7 +350,7 @@ impl Gateway {
 
     /// Passes the log's changes on to the parts that depend on them.
     fn follow_chain(&mut self, Base { ctx, chain, .. }: &mut Base) {
-        let mut lost = Vec::new();
+        let mut finalized = false;
         for change in std::mem::take(&mut chain.changes) {
             match change {
                 Change::Saved(fragments, certificate) => self.outbox.logged(ctx, &fragments, &certificate),
@@ -362,7 +359,7 @@ impl Gateway {
                     self.witness.finalize(&fragments);
                     self.collector.forget_through(chain.root());
                     self.tally.forget_through(chain.root().position);
-                    lost.extend(self.outbox.finalize(ctx, &fragments));
+                    finalized = true;
                     if fragments.iter().any(|fragment| fragment.opening().is_some()) {
                         self.roster.follow_schedule(ctx, chain.root().position.slot);
                     }
@@ -370,11 +367,9 @@ impl Gateway {
             }
         }
         self.seen.include_log(chain);
-        for transaction in lost {
-            let in_log = self.seen.index_of(&transaction.id(), transaction.fields().expiry());
-            if in_log.is_none_or(|index| index >= chain.saved_len()) {
-                self.outbox.push_again(ctx, transaction);
-            }
+        self.outbox.recover(ctx, chain, &self.seen);
+        if finalized {
+            self.outbox.finalize(ctx, chain.root().position);
         }
     }
 

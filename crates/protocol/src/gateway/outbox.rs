@@ -2,6 +2,12 @@
 //!
 //! They wait in one queue, and each leader gets a stream of those not yet saved, in order. A leader orders a prefix of
 //! its stream and skips what the log already has, so the order survives any handoff.
+//!
+//! A saved fragment can still lose, to a lie or a sign-off. So a stream names the fragments that hold what it leaves
+//! out, and a leader whose log lacks one takes no more of it. The gateway then puts those transactions back in their
+//! places and starts a new stream.
+
+mod streams;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,24 +16,21 @@ use std::{
 
 use foldhash::HashMap;
 use tidewater_rules::{
-    Backing, Certificate, Fragment, FragmentId, Hash, MAX_GATEWAYS, Refusal, Slot, Transaction, merkle::Tree,
+    Backing, Certificate, Fragment, FragmentId, Hash, Position, Refusal, Slot, Transaction, merkle::Tree,
 };
 
-use super::load::{Load, Usage};
+use self::streams::Stream;
+pub(super) use self::streams::WINDOW_BYTES;
+use super::{
+    load::{Load, Usage},
+    seen::Seen,
+};
 use crate::{
-    Delivery, Message, Output, Ticket,
-    context::{Context, MS},
+    Message, Output, Ticket,
+    chain::Chain,
+    context::{Context, MS, Throughput},
 };
 
-/// What all gateways together may send a leader beyond what it has taken, whatever they sent before. After a stall each
-/// has a full queue, and much more than this drowns the seals and receipts that the leader needs.
-const FIRST_WINDOWS_BYTES: usize = 4 << 20;
-/// Each may add what leaders took from it in this time, so that a busy gateway keeps its pace across a handoff.
-const PACE: u64 = 250 * MS;
-/// The most that a gateway sends beyond what the leader has taken.
-pub(super) const WINDOW_BYTES: usize = 2 << 20;
-const MAX_PROBE_WAIT: u64 = 200 * MS;
-const PIECE_BYTES: usize = 32 * 1024;
 /// Submissions of one transaction that may wait at once.
 const MAX_TICKETS: usize = 64;
 
@@ -47,22 +50,6 @@ struct Item {
 }
 
 #[derive(Default)]
-struct Stream {
-    /// The offset up to which the queue has been sent, and up to which the leader has taken it.
-    sent: u64,
-    taken: u64,
-    /// The end and the size of each piece between the two.
-    in_flight: VecDeque<(u64, usize)>,
-    in_flight_bytes: usize,
-
-    progress_at: u64,
-    /// How often the leader has been asked for gaps since it last took anything.
-    probes: u32,
-    /// How much it may still ask to have sent again, in answer to the last probe.
-    resend_bytes: usize,
-}
-
-#[derive(Default)]
 pub(super) struct Outbox {
     stream_id: u64,
     direct_bytes: usize,
@@ -73,11 +60,12 @@ pub(super) struct Outbox {
     first_waiting: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
+    /// For each slot that is not all final, the last fragment that holds a saved item.
+    saved_in: BTreeMap<Slot, FragmentId>,
     pub load: Load,
     streams: BTreeMap<Slot, Stream>,
-    /// The bytes that leaders took in the last whole period of `PACE`, and so far in this one, which ends at `pace_end`.
-    pace: [usize; 2],
-    pace_end: u64,
+    /// The bytes that leaders took.
+    pace: Throughput,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: u64,
@@ -145,21 +133,26 @@ impl Outbox {
     }
 
     pub fn push(&mut self, ctx: &Context, ticket: Option<Ticket>, transaction: Transaction) {
+        let item = self.wait(ctx, self.end(), ticket, transaction);
+        self.queue.push_back(item);
+    }
+
+    /// Begins the wait of a transaction, and gives the item that belongs at `offset`.
+    fn wait(&mut self, ctx: &Context, offset: u64, ticket: Option<Ticket>, transaction: Transaction) -> Item {
         if self.waiting.is_empty() {
             self.progress_at = ctx.now;
         }
-        self.waiting.insert(transaction.id(), self.end());
+        self.waiting.insert(transaction.id(), offset);
+        self.first_waiting = self.first_waiting.min(offset);
         let repeat = self.load.is_repeat(&transaction);
         self.load.usage.add(&transaction, repeat);
         let state = State::Waiting { ticket, repeats: Vec::new() };
-        self.queue.push_back(Item { transaction, state, repeat, submitted_at: ctx.now, forwarded_at: 0 });
+        Item { transaction, state, repeat, submitted_at: ctx.now, forwarded_at: 0 }
     }
 
-    /// Queues a transaction whose fragment lost, unless a user has sent it again already.
-    pub fn push_again(&mut self, ctx: &Context, transaction: Transaction) {
-        if !self.holds(&transaction.id()) {
-            self.push(ctx, None, transaction);
-        }
+    fn rely_on(&mut self, fragment: FragmentId) {
+        let last = self.saved_in.entry(fragment.position.slot).or_insert(fragment);
+        *last = fragment.max(*last);
     }
 
     /// Ends the wait of a transaction, and gives its tickets.
@@ -191,6 +184,7 @@ impl Outbox {
                 ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.load.tick(ctx.now, self.save_time);
                 self.progress_at = ctx.now;
+                self.rely_on(fragment);
             }
             tickets.extend(self.resolve(id, State::Saved(fragment)).map(|ticket| (ticket, place)));
         }
@@ -222,14 +216,6 @@ impl Outbox {
         ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Signed { tickets, header: *header, tree }));
     }
 
-    /// The leader of `slot` has taken the stream up to this offset.
-    pub fn taken(&mut self, ctx: &Context, slot: Slot, taken: u64) {
-        if let Some(stream) = self.streams.get_mut(&slot).filter(|stream| taken > stream.taken && taken <= stream.sent)
-        {
-            (stream.taken, stream.progress_at, stream.probes) = (taken, ctx.now, 0);
-        }
-    }
-
     /// The sure way: the log itself, which also shows repeats sent elsewhere and tails adopted in a takeover.
     pub fn logged(&mut self, ctx: &mut Context, fragments: &[Arc<Fragment>], certificate: &Arc<Certificate>) {
         for (n, fragment) in fragments.iter().enumerate() {
@@ -251,20 +237,40 @@ impl Outbox {
         }
     }
 
-    /// Drops what has become final or can no longer be ordered, and returns what was saved in a fragment that lost.
-    pub fn finalize(&mut self, ctx: &mut Context, fragments: &[Arc<Fragment>]) -> Vec<Transaction> {
-        let Some(root) = fragments.last().map(|last| last.id().position) else { return Vec::new() };
-        let (mut lost, mut expired, mut last_final) = (Vec::new(), Vec::new(), None);
+    /// Makes what was saved in a fragment that lost wait again, in its old place. `seen` must include the log.
+    pub fn recover(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
+        let has_lost = |id: &FragmentId| id.position <= chain.held_id.position && !seen.includes(id);
+        if !self.saved_in.values().any(has_lost) {
+            return;
+        }
+        self.saved_in.clear();
+        self.streams.clear();
+        self.stream_id = self.stream_id.wrapping_add(1);
+        for offset in self.front..self.end() {
+            let State::Saved(fragment) = self.item(offset).state else { continue };
+            let transaction = self.item(offset).transaction.clone();
+            let index = seen.index_of(&transaction.id(), transaction.fields().expiry());
+            if !has_lost(&fragment) {
+                self.rely_on(fragment);
+            } else if let Some(index) = index.filter(|index| *index < chain.saved_len()) {
+                let holder = chain.unfinal_holder(index).inspect(|holder| self.rely_on(*holder));
+                self.item(offset).state = holder.map_or(State::Done, State::Saved);
+            } else if self.holds(&transaction.id()) {
+                // Its user has sent it again.
+                self.item(offset).state = State::Done;
+            } else {
+                *self.item(offset) = self.wait(ctx, offset, None, transaction);
+            }
+        }
+    }
+
+    /// Drops what has become final or can no longer be ordered. What lost must have been recovered.
+    pub fn finalize(&mut self, ctx: &mut Context, root: Position) {
+        self.saved_in.retain(|_, id| id.position > root);
+        let mut expired = Vec::new();
         for item in &mut self.queue {
             match item.state {
-                State::Saved(id) if id.position <= root => {
-                    if last_final == Some(id) || fragments.binary_search_by_key(&id, |fragment| fragment.id()).is_ok() {
-                        last_final = Some(id);
-                    } else {
-                        lost.push(item.transaction.clone());
-                    }
-                    item.state = State::Done;
-                }
+                State::Saved(id) if id.position <= root => item.state = State::Done,
                 State::Waiting { .. } if item.transaction.fields().expiry() < root.slot => {
                     expired.push(item.transaction.id())
                 }
@@ -278,96 +284,5 @@ impl Outbox {
         while self.queue.pop_front_if(|first| matches!(first.state, State::Done)).is_some() {
             self.front += 1;
         }
-
-        lost
-    }
-
-    /// Sends what is new to the leaders of `running` and of `next`, and asks the running one about what it has not taken.
-    pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>) {
-        self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
-        self.next_flush = None;
-        if self.waiting.is_empty() {
-            return;
-        }
-        let flush_at = self.flushed_at + self.flush_interval();
-        for slot in running.into_iter().chain(next) {
-            let mut stream = self.streams.remove(&slot).unwrap_or_default();
-            let done = stream.taken.max(self.first_waiting);
-            while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
-                stream.in_flight_bytes -= bytes;
-                if ctx.now >= self.pace_end {
-                    (self.pace, self.pace_end) = ([self.pace[1], 0], ctx.now + PACE);
-                }
-                self.pace[1] += bytes;
-            }
-            if stream.in_flight.is_empty() || Some(slot) == next {
-                stream.progress_at = ctx.now;
-            } else if ctx.since(stream.progress_at)
-                > ((2 * self.save_time + 20 * MS) << stream.probes.min(2)).min(MAX_PROBE_WAIT)
-            {
-                // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
-                self.send_piece(ctx, slot, stream.sent, stream.sent);
-                (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
-                stream.resend_bytes = 2 * WINDOW_BYTES;
-            }
-            let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
-            let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace[0].max(self.pace[1]));
-            while stream.sent < self.end() && stream.in_flight_bytes < window {
-                if ctx.now < flush_at {
-                    self.next_flush = Some(flush_at);
-                    break;
-                }
-                let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end());
-                stream.in_flight.push_back((end, bytes));
-                (stream.sent, stream.in_flight_bytes) = (end, stream.in_flight_bytes + bytes);
-                self.flushed_at = ctx.now;
-            }
-            self.streams.insert(slot, stream);
-        }
-    }
-
-    /// Sends a part of a stream again, if the leader was asked what it lacks.
-    pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, to: u64) {
-        let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
-        let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
-        while from < to && left > 0 {
-            let (end, bytes) = self.send_piece(ctx, slot, from, to);
-            (from, left) = (end, left.saturating_sub(bytes));
-        }
-        self.streams.entry(slot).and_modify(|stream| stream.resend_bytes = left);
-    }
-
-    /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
-    fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64) -> (u64, usize) {
-        let mut to = from.max(self.first_waiting).min(limit);
-        let (mut piece, mut bytes, mut oldest, mut fresh) = (Vec::new(), 0, None, true);
-        for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
-            if bytes >= PIECE_BYTES || to == limit {
-                break;
-            }
-            to += 1;
-            if matches!(item.state, State::Waiting { .. }) {
-                fresh &= item.forwarded_at == 0;
-                if item.forwarded_at == 0 {
-                    item.forwarded_at = ctx.now;
-                    oldest.get_or_insert(item.submitted_at);
-                }
-                bytes += item.transaction.bytes().len();
-                piece.push(&item.transaction);
-            }
-        }
-        // What is sent again is mostly in the log already, or has been copied once. A witness has enough to do.
-        let copied = fresh && bytes >= self.direct_bytes && !ctx.leads(slot) && !ctx.witnesses(slot);
-        let witnesses = ctx.duty(slot).filter(|_| copied).into_iter().flat_map(|duty| duty.witnesses);
-        let entries = piece.into_iter().collect();
-        ctx.send(
-            witnesses.chain(ctx.leader(slot)),
-            Delivery::Urgent,
-            Message::Forward { slot, stream: self.stream_id, from, to, entries, signed: self.wants_signed, copied },
-        );
-        if let Some(oldest) = oldest {
-            ctx.stage("queue", oldest);
-        }
-        (to, bytes)
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use foldhash::{HashMap, HashMapExt};
-use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Slot};
+use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Slot, VALIDITY_SLOTS};
 
 use crate::{chain::Chain, context::Context};
 
@@ -33,6 +33,8 @@ pub(super) struct Seen {
     tables: BTreeMap<Slot, HashMap<Key, u32>>,
     /// The branch above the checkpoint whose ids are in the tables.
     branch: VecDeque<Arc<Fragment>>,
+    /// The final fragments that may hold a transaction that has not expired.
+    finals: VecDeque<FragmentId>,
     /// The length of the log at the end of that branch.
     len: u64,
     /// A fragment that is known to be on the branch.
@@ -45,8 +47,15 @@ impl Seen {
         Some(self.len - u64::from((self.len as u32).wrapping_sub(low)))
     }
 
+    /// Whether a fragment is on the branch or final. One too old to tell counts, as nothing in it can be ordered again.
+    pub fn includes(&self, id: &FragmentId) -> bool {
+        self.place(id).is_some()
+            || self.finals.binary_search(id).is_ok()
+            || self.finals.front().is_some_and(|oldest| id.position.slot < oldest.position.slot)
+    }
+
     /// Files a fragment's ids, and says whether all were new.
-    pub fn add(&mut self, fragment: &Fragment) -> bool {
+    fn add(&mut self, fragment: &Fragment) -> bool {
         let mut all_new = true;
         for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
             let expiry = transaction.expiry();
@@ -124,14 +133,12 @@ impl Seen {
                 self.truncate(0);
                 self.add(fragment);
             }
+            self.finals.push_back(fragment.id());
         }
-        if let Some(last) = fragments.last() {
-            self.forget_before(last.header().slot);
+        if let Some(slot) = fragments.last().map(|last| last.header().slot) {
+            self.tables = self.tables.split_off(&slot);
+            while self.finals.pop_front_if(|oldest| oldest.position.slot + VALIDITY_SLOTS < slot).is_some() {}
         }
-    }
-
-    pub fn forget_before(&mut self, slot: Slot) {
-        self.tables = self.tables.split_off(&slot);
     }
 
     /// A witness's whole check of `tip` and of each ancestor that is not known to be valid.

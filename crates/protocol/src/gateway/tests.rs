@@ -4,6 +4,7 @@ use tidewater_rules::{
     Basis, Fragment, Genesis, Header, Member, Opening, Replica, Schedule, SecretKey, Signature, Transaction, VoteKind,
 };
 
+mod streams;
 mod takeovers;
 
 use super::*;
@@ -195,7 +196,16 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     let outline = Arc::new(crate::Outline { header, references: vec![reference], rest, origins: Vec::new() });
     let copy = |last: usize| {
         let entries = [&all[1], &all[2], &all[last]].into_iter().collect();
-        Message::Forward { slot: 1, stream: 0, from: 0, to: 3, entries, signed: false, copied: true }
+        Message::Forward {
+            slot: 1,
+            stream: 0,
+            from: 0,
+            to: 3,
+            entries,
+            relies_on: Vec::new(),
+            signed: false,
+            copied: true,
+        }
     };
     let outcome = |rig: &mut Rig| {
         let filled = rig.gateway.fill_outlines(&mut rig.base).into_iter().map(|(_, proposal)| proposal);

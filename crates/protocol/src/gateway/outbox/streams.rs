@@ -1,0 +1,136 @@
+//! Forwarding the queue to leaders: windows, probes for gaps, and pieces.
+
+use std::collections::VecDeque;
+
+use tidewater_rules::{MAX_GATEWAYS, Slot};
+
+use super::{Outbox, State};
+use crate::{
+    Delivery, Message,
+    context::{Context, MS},
+};
+
+/// What all gateways together may send a leader beyond what it has taken, whatever they sent before. After a stall each
+/// has a full queue, and much more than this drowns the seals and receipts that the leader needs.
+const FIRST_WINDOWS_BYTES: usize = 4 << 20;
+/// Each may add what leaders took from it in this time, so that a busy gateway keeps its pace across a handoff.
+const PACE: u64 = 250 * MS;
+/// The most that a gateway sends beyond what the leader has taken.
+pub(crate) const WINDOW_BYTES: usize = 2 << 20;
+const MAX_PROBE_WAIT: u64 = 200 * MS;
+const PIECE_BYTES: usize = 32 * 1024;
+
+#[derive(Default)]
+pub(super) struct Stream {
+    /// The offset up to which the queue has been sent, and up to which the leader has taken it.
+    sent: u64,
+    taken: u64,
+    /// The end and the size of each piece between the two.
+    in_flight: VecDeque<(u64, usize)>,
+    in_flight_bytes: usize,
+
+    progress_at: u64,
+    /// How often the leader has been asked for gaps since it last took anything.
+    probes: u32,
+    /// How much it may still ask to have sent again, in answer to the last probe.
+    resend_bytes: usize,
+}
+
+impl Outbox {
+    /// The leader of `slot` has taken the stream up to this offset.
+    pub fn taken(&mut self, ctx: &Context, slot: Slot, taken: u64) {
+        if let Some(stream) = self.streams.get_mut(&slot).filter(|stream| taken > stream.taken && taken <= stream.sent)
+        {
+            (stream.taken, stream.progress_at, stream.probes) = (taken, ctx.now, 0);
+        }
+    }
+
+    /// Sends what is new to the leaders of `running` and of `next`, and asks the running one about what it has not taken.
+    pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>) {
+        self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
+        self.next_flush = None;
+        if self.waiting.is_empty() {
+            return;
+        }
+        let flush_at = self.flushed_at + self.flush_interval();
+        for slot in running.into_iter().chain(next) {
+            let mut stream = self.streams.remove(&slot).unwrap_or_default();
+            let done = stream.taken.max(self.first_waiting);
+            while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
+                stream.in_flight_bytes -= bytes;
+                self.pace.turn(ctx.now, PACE);
+                self.pace.current += bytes;
+            }
+            if stream.in_flight.is_empty() || Some(slot) == next {
+                stream.progress_at = ctx.now;
+            } else if ctx.since(stream.progress_at)
+                > ((2 * self.save_time + 20 * MS) << stream.probes.min(2)).min(MAX_PROBE_WAIT)
+            {
+                // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
+                self.send_piece(ctx, slot, stream.sent, stream.sent);
+                (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
+                stream.resend_bytes = 2 * WINDOW_BYTES;
+            }
+            let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
+            let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace.lately());
+            while stream.sent < self.end() && stream.in_flight_bytes < window {
+                if ctx.now < flush_at {
+                    self.next_flush = Some(flush_at);
+                    break;
+                }
+                let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end());
+                stream.in_flight.push_back((end, bytes));
+                (stream.sent, stream.in_flight_bytes) = (end, stream.in_flight_bytes + bytes);
+                self.flushed_at = ctx.now;
+            }
+            self.streams.insert(slot, stream);
+        }
+    }
+
+    /// Sends a part of a stream again, if the leader was asked what it lacks.
+    pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, to: u64) {
+        let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
+        let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
+        while from < to && left > 0 {
+            let (end, bytes) = self.send_piece(ctx, slot, from, to);
+            (from, left) = (end, left.saturating_sub(bytes));
+        }
+        self.streams.entry(slot).and_modify(|stream| stream.resend_bytes = left);
+    }
+
+    /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
+    fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64) -> (u64, usize) {
+        let mut to = from.max(self.first_waiting).min(limit);
+        let (mut piece, mut bytes, mut oldest, mut fresh) = (Vec::new(), 0, None, true);
+        for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
+            if bytes >= PIECE_BYTES || to == limit {
+                break;
+            }
+            to += 1;
+            if matches!(item.state, State::Waiting { .. }) {
+                fresh &= item.forwarded_at == 0;
+                if item.forwarded_at == 0 {
+                    item.forwarded_at = ctx.now;
+                    oldest.get_or_insert(item.submitted_at);
+                }
+                bytes += item.transaction.bytes().len();
+                piece.push(&item.transaction);
+            }
+        }
+        // What is sent again is mostly in the log already, or has been copied once. A witness has enough to do.
+        let copied = fresh && bytes >= self.direct_bytes && !ctx.leads(slot) && !ctx.witnesses(slot);
+        let witnesses = ctx.duty(slot).filter(|_| copied).into_iter().flat_map(|duty| duty.witnesses);
+        let has_holes = (piece.len() as u64) < to.saturating_sub(from);
+        let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
+        let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
+        ctx.send(
+            witnesses.chain(ctx.leader(slot)),
+            Delivery::Urgent,
+            Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied },
+        );
+        if let Some(oldest) = oldest {
+            ctx.stage("queue", oldest);
+        }
+        (to, bytes)
+    }
+}

@@ -1,0 +1,68 @@
+//! The order of a gateway's transactions when a fragment that it took as saved loses.
+
+use super::*;
+
+/// Forwards to the leader of slot 2, and gives what that takes on top of the log of `leader`.
+fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
+    gateway.base.ctx.now += 20 * MS;
+    gateway.gateway.outbox.forward(&mut gateway.base.ctx, None, Some(2));
+    let to_itself: Vec<Message> = gateway.base.ctx.loopback.drain(..).collect();
+    for message in gateway.sent().chain(to_itself) {
+        if let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message {
+            leader.gateway.intake.add(0, 2, stream, (from, to), Piece { entries, relies_on, copied }, false);
+        }
+    }
+    let shares = leader.gateway.intake.take(2, usize::MAX, &leader.gateway.seen);
+    shares.iter().flat_map(|share| &share.pieces).flat_map(|piece| piece.entries.transactions()).collect()
+}
+
+/// Has a fragment saved, that opens `slot` on `parent`.
+fn open(rig: &mut Rig, slot: Slot, parent: &Header, entries: &[Transaction]) -> Header {
+    let Base { ctx, chain, .. } = &mut rig.base;
+    let opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
+    let (signer, entries) = (key(ctx.leader(slot).unwrap()), entries.iter().collect());
+    let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &signer, parent, opening, entries, false));
+    let header = *fragment.header();
+    chain.insert(ctx, fragment, false);
+    chain.certify(ctx, Arc::new(Certificate { kind: VoteKind::Receipt, header, signatures: Vec::new() }));
+    rig.gateway.follow_chain(&mut rig.base);
+    header.header
+}
+
+/// A gateway with three transactions, of which the first two are saved in slot 1.
+fn with_two_saved() -> (Rig, Header, Vec<Transaction>) {
+    let mut rig = Rig::voting();
+    let (genesis, all) = (rig.base.chain.held.header.header, rig.transactions(3, 0));
+    all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, None, transaction.clone()));
+    open(&mut rig, 1, &genesis, &all[..2]);
+    (rig, genesis, all)
+}
+
+#[test]
+fn a_leader_whose_log_has_the_saved_ones_takes_the_rest_at_once() {
+    for is_final in [false, true] {
+        let ((mut gateway, genesis, all), mut leader) = (with_two_saved(), Rig::voting());
+        open(&mut leader, 1, &genesis, &all[..2]);
+        if is_final {
+            let checkpoint = Certificate { kind: VoteKind::Checkpoint, ..(*leader.base.chain.held).clone() };
+            leader.base.chain.certify(&mut leader.base.ctx, Arc::new(checkpoint));
+            leader.gateway.follow_chain(&mut leader.base);
+        }
+        assert_eq!(taken(&mut gateway, &mut leader), all[2..]);
+    }
+}
+
+/// The branch that wins holds none of them, as after a sign-off, or some, as after a lie.
+#[test]
+fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
+    for kept in 0..2 {
+        let ((mut gateway, genesis, all), mut leader) = (with_two_saved(), Rig::voting());
+        let rival = open(&mut leader, 1, &genesis, &all[..kept]);
+        assert_eq!(taken(&mut gateway, &mut leader), []);
+        assert_eq!(leader.gateway.intake.ready_bytes(2), 0);
+
+        open(&mut gateway, 1, &genesis, &all[..kept]);
+        open(&mut gateway, 2, &rival, &[]);
+        assert_eq!(taken(&mut gateway, &mut leader), all[kept..]);
+    }
+}
