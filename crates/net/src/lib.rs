@@ -33,6 +33,7 @@ mod wire;
 
 pub use allowance::Allowance;
 pub use config::{Config, DATAGRAM_BYTES};
+pub use limits::Bucket;
 pub use message::{Class, MAX_MESSAGE_BYTES};
 pub use network::Network;
 pub use socket::{Socket, UdpSocket};

@@ -51,8 +51,7 @@ impl Accuser {
             Message::Propose { fragment, .. } => {
                 found.extend(watch.header(fragment.header()));
                 // Only a witness has had the opening's signatures checked.
-                let witnesses =
-                    ctx.duty(fragment.header().slot).zip(ctx.me).is_some_and(|(d, me)| d.witnesses.contains(&me));
+                let witnesses = ctx.witnesses(fragment.header().slot);
                 if let Some(opening) =
                     fragment.opening().filter(|_| witnesses && fragment.check_contents(&ctx.schedule).is_ok())
                 {
