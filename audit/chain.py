@@ -137,17 +137,22 @@ class Chain:
         if epoch is None:
             raise UnscheduledError(f"slot {slot} is not scheduled")
         members = {member["id"]: member for member in epoch["members"]}
-        turn = (slot - epoch["first_slot"]) % len(members)
+        size = len(members)
+        rounds, spacing = {1: (1, 0), 2: (16, min(4, (size - 8) // 4))}[self.genesis["version"]]
+        turn = (slot - epoch["first_slot"]) % (rounds * size)
 
         def drawn(tag: str, turn: int) -> list[int]:
             return sorted(members, key=lambda id: f.tagged(tag, DRAW, (epoch["seed"], turn, id)))
 
-        leader, order = drawn("leaders", 0)[turn], drawn("witnesses", turn)
+        leaders = drawn("leaders", 0)
+        leader = leaders[turn % size]
+        near = {leaders[(turn + d) % size] for d in range(-spacing, spacing + 1)}
+        order = sorted(drawn("witnesses", turn), key=lambda id: id in near)
         witnesses: list[int] = []
         for cap in range(2, 8):
             for id in order:
-                near = sum(members[w]["zone"] == members[id]["zone"] for w in witnesses)
-                if len(witnesses) < 7 and id != leader and id not in witnesses and near < cap:
+                alike = sum(members[w]["zone"] == members[id]["zone"] for w in witnesses)
+                if len(witnesses) < 7 and id != leader and id not in witnesses and alike < cap:
                     witnesses.append(id)
         return Duty(leader, witnesses, members)
 

@@ -3,18 +3,20 @@
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from itertools import accumulate, pairwise
+from itertools import pairwise
 from math import inf
 
 from . import formats as f
 from . import record as r
 from .borsh import Json
-from .history import LIES, RESUME_S, SIGN_OFF, History, needs_sign_off
+from .history import LIES, RESUME_S, History, promised
 
 Findings = Iterator[str]
 LAST_ANSWER_S = 90
 PROOF_S = f.SLOT_MS / 1000
-BUSY = {"overloaded", "unavailable", "backlog_full", "schedule_ended", "rate_limited"}
+EARLY_SLOTS = 16
+LEDGER_DOWN = {"backlog_full", "schedule_ended"}
+BUSY = {"overloaded", "unavailable", "rate_limited", *LEDGER_DOWN}
 
 
 def _disagreements(h: History, levels: tuple[int, ...]) -> Iterator[tuple[f.Header, str]]:
@@ -39,6 +41,20 @@ def saved_settles(h: History) -> Findings:
     for header, finding in _disagreements(h, (f.SAVED,)):
         if not h.payable(header):
             yield finding
+
+
+def saved_beats_rivals(h: History) -> Findings:
+    """Even a leader's lie cannot undo a saved fragment while all its witnesses are sound."""
+    seen = {p.fragment: p.time for p in h.record[r.Promised] if p.level == f.SAVED}
+    for hash, time in seen.items():
+        header = h.headers[hash]
+        if hash in h.settled or not h.forked_by(header):
+            continue
+        if not any(
+            not h.honest(name, header.slot) or h.disturbed(name, time - RESUME_S, time + RESUME_S)
+            for name in h.witnesses(header.slot)
+        ):
+            yield f"{header} was saved and lost to a rival, though no witness failed"
 
 
 def one_log(h: History) -> Findings:
@@ -81,20 +97,35 @@ def ledger_keeps_time(h: History) -> Findings:
     block_s, lookahead = h.began.genesis["block_ms"] / 1000, h.began.genesis["lookahead_slots"]
     published = (p.signed["value"] for p in h.record[r.Published] if p.kind == "block")
     blocks = sorted({(b["height"], b["time_ms"] / 1000, b["settled"]) for b in published})
-    promises = sorted(p for p in h.record[r.Promised] if p.level >= f.SAVED)
-    lengths = list(accumulate((p.place + 1 for p in promises), max))
     for before, (height, time, settled) in pairwise(blocks):
         if not h.began.time < before[1] < h.ended or not h.quiet(before[1], time):
             continue
         if time - before[1] > (height - before[0]) * block_s + 1:
             yield f"block {height} comes {time - before[1]:.1f} s after block {before[0]}"
-        due = bisect_left(promises, time - block_s, key=lambda p: p.time)
-        if due and settled < lengths[due - 1]:
-            yield f"block {height} settles {settled} of the {lengths[due - 1]} saved a block ago"
+        if settled < (due := h.saved_by(time - block_s)):
+            yield f"block {height} settles {settled} of the {due} saved a block ago"
     for polled in h.record[r.Polled]:
         ahead = polled.schedule_end - h.chain.clock_slot(polled.asked - 2 * block_s)
         if ahead < lookahead and h.quiet(polled.asked - block_s, polled.answered):
             yield f"the schedule is short: {polled}"
+
+
+def nodes_keep_up(h: History) -> Findings:
+    """With no fault, every node holds as final what was saved 10 s before."""
+    for polled in h.record[r.Polled]:
+        since = polled.asked - RESUME_S
+        if polled.final >= (due := h.saved_by(since)) or polled.node in h.liars:
+            continue
+        if h.quiet(since, polled.answered) and not h.disturbed(polled.node, since, polled.answered):
+            yield f"{due} entries were saved {RESUME_S} s before {polled}"
+
+
+def slots_keep_time(h: History) -> Findings:
+    first = {p.fragment: p.time for p in sorted(h.record[r.Promised], reverse=True)}
+    for hash, time in first.items():
+        # The gateways' clocks may differ from the audit's by less than a slot.
+        if h.headers[hash].slot > h.chain.clock_slot(time) + EARLY_SLOTS + 1:
+            yield f"{h.headers[hash]} was promised in the clock's slot {h.chain.clock_slot(time)}"
 
 
 def one_history(h: History) -> Findings:
@@ -107,7 +138,7 @@ def one_history(h: History) -> Findings:
         if not joined or before.conflicts(after) or parent not in (None, before):
             yield f"{after} is settled after {before}"
     for slot, pair in h.forks.items():
-        if h.leader(slot) not in h.liars:
+        if h.honest(h.leader(slot), slot):
             yield f"{h.leader(slot)}, which is honest, signed both of {pair}"
 
 
@@ -163,18 +194,21 @@ def liars_slashed(h: History) -> Findings:
             convicted.setdefault(name, polled.answered)
     for header, _ in h.log:
         time = convicted.get(h.leader(header.slot), inf) + PROOF_S
-        # By then it may have been armed already, up to 16 slots early.
-        if time < inf and header.slot > h.highest_slot(time) + 16:
+        # By then it may have been armed already.
+        if time < inf and header.slot > h.highest_slot(time) + EARLY_SLOTS:
             yield f"{h.leader(header.slot)} still led {header}, though convicted by {time}"
 
 
 def honest_unharmed(h: History) -> Findings:
     accused = _proved(h) | {slashing["name"] for slashing in h.holdings("slashing")}
-    losses = {fate.slot for fate in h.record[r.Fate] if fate.level >= f.SAVED}
-    careless = {name for slot in losses for name in h.lost_disks(slot)}
+    losses = (fate for fate in h.record[r.Fate] if h.lost_with_disks(promised(fate)))
+    careless = {name for fate in losses for name in h.receipts(fate)}
     for name in sorted(accused - h.liars - careless):
         proof = next((p.offence for p in h.record[r.Proved] if p.offender == name), None)
         yield f"{name} is honest, and convicted by {str(proof)[:1500]}"
+    for gateway in h.holdings("gateway"):
+        if gateway["member"]["name"] not in accused and gateway["stake"] < h.began.genesis["stake"]:
+            yield f"a gateway has lost stake with no proof against it: {gateway}"
 
 
 def losers_paid(h: History) -> Findings:
@@ -198,13 +232,14 @@ def losers_paid(h: History) -> Findings:
         elif fate.fate != "paid":
             if fate.level >= f.SAVED or slashing:
                 yield f"not paid: {told}; the slashing is {slashing}"
-        elif fate.amount < min(
-            (_share(s, saved=fate.level >= f.SAVED) for s in liable), default=inf
-        ):
-            yield f"paid too little: {told} from {liable}"
+        elif fate.amount not in (_share(s, saved=fate.level >= f.SAVED) for s in liable):
+            yield f"paid another amount than its share: {told} from {liable}"
     balances = {account["key"]: account["balance"] for account in h.holdings("account")}
+    unsure = {fate.sender for fate in fates.values() if fate.fate != "paid"}
     for sender, amount in owed.items():
-        if balances.get(sender, 0) < amount:
+        if balances.get(sender, 0) < amount or (
+            balances.get(sender, 0) > amount and sender not in unsure
+        ):
             yield f"{sender} was paid {amount} and has {balances.get(sender, 0)}"
 
 
@@ -251,6 +286,8 @@ def valid_entries(h: History) -> Findings:
         # A node judges an expiry by its own idea of the slot, and may do so before the signature.
         if cause and cause not in BUSY | {sent.flaw, "expired", "expiry_too_far"}:
             yield f"{sent} is refused as {cause}"
+        elif cause in LEDGER_DOWN and h.quiet(sent.time - RESUME_S, sent.time):
+            yield f"{sent} is refused as {cause}, with no fault in force"
         elif cause in ("expired", "expiry_too_far") and not sent.flaw and not h.hits[sent.node]:
             ended = h.declined[sent.lane, sent.number].time
             earliest, latest = h.chain.clock_slot(sent.time) - 1, h.highest_slot(ended + PROOF_S)
@@ -266,7 +303,7 @@ def connection_order(h: History) -> Findings:
         if sent.id not in h.places or len(h.submissions[sent.id]) > 1 or h.refusal(sent):
             continue
         place, slot = h.places[sent.id]
-        if sent.node in h.liars or h.leader(slot) in h.liars or sent.id in losers:
+        if not (h.honest(sent.node, slot) and h.honest(h.leader(slot), slot)) or sent.id in losers:
             continue
         before = last.get(sent.lane)
         if before and before[1] > place:
@@ -310,7 +347,7 @@ def no_censorship(h: History) -> Findings:
         and not h.disturbed(h.leader(slot), min(seen), min(seen) + PROOF_S)
     )
     for sent in h.record[r.Sent]:
-        if sent.flaw or not sent.lane.startswith("stream") or sent.node in h.liars:
+        if sent.flaw or not sent.lane.startswith(("stream", "socket")) or sent.node in h.liars:
             continue
         second = bisect_right(turns, (sent.time, 0)) + 1
         if second >= len(turns):
@@ -326,10 +363,9 @@ def no_censorship(h: History) -> Findings:
 
 
 def saving_resumes(h: History) -> Findings:
-    for fault in h.faults:
-        gateways = len(h.began.genesis["gateways"])
-        if fault.action == SIGN_OFF and not needs_sign_off(h.faults, fault.start, gateways):
-            yield f"the chain needed {fault}, though few disks were lost"
+    for sign_off in h.record[r.SignedOff]:
+        if not h.called_for(sign_off):
+            yield f"the chain needed {sign_off}, though enough gateways had their record"
     for before, after in calm_gaps(h):
         if after - before > RESUME_S:
             yield f"with no fault, nothing was saved from {before:.3f} to {after:.3f}"
@@ -337,21 +373,11 @@ def saving_resumes(h: History) -> Findings:
 
 def calm_gaps(h: History) -> Iterator[tuple[float, float]]:
     """The stretches with no fault in force and nothing saved."""
-    times = saved_times(h)
+    times = [time for time, _ in h.growth]
     for start, end in h.calm_periods():
         yield from pairwise(
             [start, *times[bisect_left(times, start) : bisect_right(times, end)], end]
         )
-
-
-def saved_times(h: History) -> list[float]:
-    """When senders saw the saved log grow. Answers to repeats show no progress."""
-    times, highest = [], -1
-    for p in sorted(h.record[r.Promised]):
-        if p.level >= f.SAVED and p.place > highest:
-            highest = p.place
-            times.append(p.time)
-    return times
 
 
 def _entitled(h: History) -> set[str]:
@@ -365,7 +391,8 @@ def nodes_recover(h: History) -> Findings:
     left = {node for fault in h.faults if fault.action == "leave" for node in fault.nodes}
     members = {member["name"] for member in h.chain.epochs[-1]["members"]}
     gone = {node for fault in h.faults if fault.end is None for node in fault.nodes}
-    for name in sorted(_entitled(h) - members - left - gone - _proved(h)):
+    slashed = {slashing["name"] for slashing in h.holdings("slashing")}
+    for name in sorted(_entitled(h) - members - left - gone - slashed):
         yield f"{name} is not in the last epoch"
     for probed in h.record[r.Probed]:
         if probed.failure and probed.node not in gone | h.liars:
@@ -373,14 +400,24 @@ def nodes_recover(h: History) -> Findings:
 
 
 def subscriptions(h: History) -> Findings:
+    forked = (x for x in h.headers.values() if x.slot in h.forks and x.hash not in h.settled)
+    rivals = [x for x in forked if x.sequence >= h.forks[x.slot][0].sequence]
     for rewound in h.record[r.Rewound]:
-        if rewound.level != f.SAVED or rewound.place < rewound.start or not h.forks:
+        replaced = any(x.first_index <= rewound.place < x.end for x in rivals)
+        if rewound.level != f.SAVED or rewound.place < rewound.start or not replaced:
             yield f"{rewound} has no cause"
+
+
+def guards_hold(h: History) -> Findings:
+    for tried in h.record[r.Tried]:
+        if tried.cause not in tried.allowed:
+            yield f"{tried.node} answered {tried.cause} to {tried.call}"
 
 
 CHECKS: list[Callable[[History], Findings]] = [
     evidence, saved_settles, one_log, one_ledger, one_history, proof_spreads, liars_slashed,
     honest_unharmed, losers_paid, money_adds_up, once_only, valid_entries, connection_order,
     refusal_is_final, no_censorship, saving_resumes, nodes_recover, subscriptions,
-    ledger_keeps_time, every_answer_comes,
+    ledger_keeps_time, every_answer_comes, saved_beats_rivals, nodes_keep_up, slots_keep_time,
+    guards_hold,
 ]  # fmt: skip

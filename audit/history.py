@@ -27,24 +27,14 @@ LIES = frozenset(
     )
 )
 DISK_LOSSES = ("wipe", "rollback", "corrupt")
-SIGN_OFF = "sign-off"
+RESTARTS = (*DISK_LOSSES, "kill", "terminate", "stop", "power-loss")
 RESUME_S = 10
-# A slot can be armed 16 slots early, and a lost disk has no record until that one ends.
-NO_RECORD_S = 17 * f.SLOT_MS / 1000
+RETURN_S = 1
 Submission = tuple[str, int]
 
 
-def needs_sign_off(faults: list[r.Fault], time: float, gateways: int) -> bool:
-    """Whether enough gateways may lack their record that the chain has to wait for operators."""
-    blank = {
-        node
-        for fault in faults
-        for node in fault.nodes
-        if fault.action in DISK_LOSSES
-        and node.startswith("gateway")
-        and time - NO_RECORD_S <= fault.start <= time
-    }
-    return len(blank) >= 5 or gateways - len(blank) < quorum(gateways)
+def promised(fate: r.Fate) -> Header:
+    return Header.of(fate.promise["fragment"]["header"])
 
 
 def _only(fault: r.Fault, *roles: str) -> bool:
@@ -85,14 +75,18 @@ class History:
         self.declined: dict[Submission, r.Declined] = {
             (event.lane, event.number): event for event in record[r.Declined]
         }
-        self.faults = record[r.Fault]
+        waits = (r.Fault(s.stalled, s.time, "sign-off", []) for s in record[r.SignedOff])
+        self.faults = [*record[r.Fault], *waits]
         self.hits: dict[str, list[r.Fault]] = defaultdict(list)
         for fault in self.faults:
             for node in fault.nodes:
                 self.hits[node].append(fault)
-        self.liars = {node for fault in self.faults if fault.action in LIES for node in fault.nodes}
+        lies = sorted((x for x in self.faults if x.action in LIES), key=lambda x: -x.start)
+        self._first_lies = {node: lie.start for lie in lies for node in lie.nodes}
+        self.liars = set(self._first_lies)
         polls = sorted((polled.answered, polled.slot) for polled in record[r.Polled])
         self._slots = list(accumulate(polls, lambda a, b: (b[0], max(a[1], b[1]))))
+        self.growth = list(self._growth())
         self.told = {told.fragment: told.time for told in record[r.Told]}
         self.forks = dict(self._forks())
         self.payable = cache(self._payable)
@@ -106,15 +100,38 @@ class History:
             if pair := next((p for p in pairwise(headers) if p[0].conflicts(p[1])), None):
                 yield slot, pair
 
-    def highest_slot(self, time: float) -> int:
-        """The highest slot that the clock or any node had shown by then."""
+    def _growth(self) -> Iterator[tuple[float, int]]:
+        """When senders saw the saved log grow, and to what length. Repeats show no progress."""
+        length = 0
+        for p in sorted(self.record[r.Promised]):
+            if p.level >= f.SAVED and p.place >= length:
+                length = p.place + 1
+                yield p.time, length
+
+    def saved_by(self, time: float) -> int:
+        at = bisect_right(self.growth, (time, inf))
+        return self.growth[at - 1][1] if at else 0
+
+    def running_slot(self, time: float) -> int:
+        """The highest slot that any node had shown by then."""
         at = bisect_right(self._slots, (time, inf))
-        return max(self.chain.clock_slot(time), self._slots[at - 1][1] if at else 0)
+        return self._slots[at - 1][1] if at else 0
+
+    def highest_slot(self, time: float) -> int:
+        return max(self.chain.clock_slot(time), self.running_slot(time))
+
+    def honest(self, node: str, slot: int) -> bool:
+        """Whether the slot was over before the node's first lie, if it told any."""
+        lie = self._first_lies.get(node)
+        return lie is None or slot < self.running_slot(lie)
+
+    def witnesses(self, slot: int) -> set[str]:
+        return set(map(self.chain.name, self.chain.duty(slot).witnesses))
 
     def leader(self, slot: int) -> str:
         return self.chain.name(self.chain.duty(slot).leader)
 
-    def _forked_by(self, header: Header) -> bool:
+    def forked_by(self, header: Header) -> bool:
         """Whether its leader signed another fragment for the position of this one, which lost."""
         pair = self.forks.get(header.slot)
         if pair is None or pair[0].sequence > header.sequence:
@@ -125,21 +142,53 @@ class History:
         # Pages leave out empty fragments, so the rival may be one that nobody showed.
         return after is not None and (after.slot == header.slot or after.parent not in self.headers)
 
-    def lost_disks(self, slot: int) -> set[str]:
-        """The witnesses that lost their disks in a slot, if five did and operators signed off."""
-        witnesses = map(self.chain.name, self.chain.duty(slot).witnesses)
-        lost = {
-            name
-            for name in witnesses
-            for fault in self.hits[name]
-            if fault.action in DISK_LOSSES and self.highest_slot(fault.start) == slot
-        }
-        signed_off = any(fault.action == SIGN_OFF for fault in self.faults)
-        return lost if signed_off and len(lost) >= 5 else set()
+    def _hit(self, actions: tuple[str, ...], until: float) -> set[str]:
+        """The nodes that met one of these faults, and may not have taken part in a slot since.
+
+        A node that returns sits out the running slot, and the one that is being armed.
+        """
+        hit = set()
+        for fault in self.faults:
+            back = (fault.end or inf) + RETURN_S
+            slots = {slot for time, slot in self._slots if back <= time <= until}
+            if fault.action in actions and fault.start <= until and len(slots) <= 2:
+                hit.update(fault.nodes)
+        return hit
+
+    def called_for(self, sign_off: r.SignedOff) -> bool:
+        """Whether a slot that may have been armed lacked a quorum, or its witnesses, for good."""
+        blank, restarted = (self._hit(kind, sign_off.stalled) for kind in (DISK_LOSSES, RESTARTS))
+        for slot in range(self.running_slot(sign_off.stalled), sign_off.slot + 1):
+            members, witnesses = self.chain.duty(slot).members, self.witnesses(slot)
+            if len(set(map(self.chain.name, members)) - blank) < quorum(len(members)):
+                return True
+            if len(witnesses - blank) < 5 and len(witnesses - restarted) < 3:
+                return True
+        return False
+
+    def receipts(self, fate: r.Fate) -> set[str]:
+        """The witnesses that signed for a promise."""
+        if fate.level != f.SAVED:
+            return set()
+        signatures = fate.promise["backing"]["certificate"]["certificate"]["signatures"]
+        return {self.chain.name(signer) for signer, _ in signatures}
+
+    def lost_with_disks(self, header: Header) -> bool:
+        """Whether operators signed a fragment off that none of them or of its witnesses held."""
+        sign_off = next((s for s in self.record[r.SignedOff] if s.slot >= header.slot), None)
+        if sign_off is None or self.running_slot(sign_off.stalled) > header.slot + 1:
+            return False
+        blank = self._hit(DISK_LOSSES, sign_off.stalled)
+        fates = (x for x in self.record[r.Fate] if promised(x) == header)
+        signers = {name for fate in fates for name in self.receipts(fate)}
+        served = {read.node for read in self.record[r.Read] if header.hash in read.fragments}
+        holders = (served | {self.leader(header.slot)}) - self._hit(RESTARTS, sign_off.stalled)
+        gone = signers <= blank and len(self.witnesses(header.slot) & blank) >= 5
+        return gone and holders.isdisjoint(sign_off.nodes)
 
     def _payable(self, header: Header) -> bool:
         """Whether a saved fragment may lose, at a stake's expense."""
-        return self._forked_by(header) or bool(self.lost_disks(header.slot))
+        return self.forked_by(header) or self.lost_with_disks(header)
 
     def holder(self, place: int) -> Header | None:
         """The settled fragment that has this index."""

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from .borsh import Json
 
-VERSION = 2
+VERSION = 3
 
 
 class Began(NamedTuple):
@@ -32,6 +32,15 @@ class Fault(NamedTuple):
     start: float
     end: float | None
     action: str
+    nodes: list[str]
+
+
+class SignedOff(NamedTuple):
+    """The chain stood still from `stalled` until these gateways' operators signed a slot off."""
+
+    stalled: float
+    time: float
+    slot: int
     nodes: list[str]
 
 
@@ -152,6 +161,15 @@ class Probed(NamedTuple):
     failure: str | None
 
 
+class Tried(NamedTuple):
+    """A call that must be turned down, and the cause that came back, if any."""
+
+    node: str
+    call: str
+    cause: str | None
+    allowed: list[str]
+
+
 class Exited(NamedTuple):
     """A node's process ended unasked, or failed when asked to stop."""
 
@@ -170,7 +188,8 @@ class Broken(NamedTuple):
 
 Event = (
     Began | Ended | Fault | Sent | Promised | Declined | Signed | Read | Settled | Rewound
-    | Published | Polled | Proved | Fate | Holdings | Probed | Told | Exited | Broken
+    | Published | Polled | Proved | Fate | Holdings | Probed | Told | Exited | Broken | SignedOff
+    | Tried
 )  # fmt: skip
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 E = TypeVar("E", bound=Event)

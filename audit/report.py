@@ -8,7 +8,7 @@ from pathlib import Path
 from . import formats as f
 from . import record as r
 from .borsh import Json
-from .checks import CHECKS, calm_gaps, saved_times
+from .checks import CHECKS, calm_gaps
 from .history import History
 
 EXAMPLES = 5
@@ -18,7 +18,7 @@ def summarize(record: r.Record) -> Json:
     h = History(record)
     found = {check.__name__: list(check(h)) for check in CHECKS}
     lost = (p for p in record[r.Promised] if h.entries.get(p.place) != p.id)
-    gaps = [b - a for a, b in pairwise(t for t in saved_times(h) if t <= h.ended)]
+    gaps = [b - a for a, b in pairwise(t for t, _ in h.growth if t <= h.ended)]
     return {
         "violations": {
             name: {"count": len(findings), "examples": findings[:EXAMPLES]}

@@ -11,12 +11,12 @@ from itertools import cycle
 from .borsh import Json
 from .chain import quorum
 from .devnet import Process
-from .history import SIGN_OFF, needs_sign_off
+from .history import DISK_LOSSES
 from .observer import Observer
-from .record import Broken, Fault
+from .record import Broken, Fault, SignedOff
 from .session import NoAnswerError, Session, wait_until
 
-ACTIONS = ("kill", "terminate", "pause", "wipe", "rollback")
+ACTIONS = ("kill", "terminate", "hangup", "pause", "wipe", "rollback")
 AIM_S = 0.5
 CALM_S = 11
 
@@ -67,18 +67,19 @@ class Rounds:
         return await wait_until(lambda: self.observer.highest("saved") > saved, CALM_S)
 
     async def _sign_off(self) -> bool:
-        """Acts as a bare quorum of operators, if the documents call for it. True if that helps."""
+        """Acts as a bare quorum of operators, if disks were lost. True if that helps."""
         session, stalled = self.session, max(fault.start for fault in self.faults)
         waits = " ".join(status["waiting_for"] or "" for status in self.observer.statuses.values())
         slots = [int(slot) for slot in re.findall(r"slot (\d+)", waits)]
-        if not needs_sign_off(self.faults, stalled, len(session.gateways)):
+        if not any(fault.action in DISK_LOSSES for fault in self.faults):
             return False
         if not slots:
             session.add(Broken(time.time(), "all", "no status names a slot to sign off", waits))
             slots = [self.observer.highest("slot")]
-        for node in session.random.sample(session.gateways, quorum(len(session.gateways))):
+        signers = session.random.sample(session.gateways, quorum(len(session.gateways)))
+        for node in signers:
             await self.processes[node.name].sign_off(max(slots))
-        session.add(Fault(stalled, time.time(), SIGN_OFF, []))
+        session.add(SignedOff(stalled, time.time(), max(slots), [node.name for node in signers]))
         return await self._resumes()
 
     async def _approach_handoff(self) -> int:
@@ -133,7 +134,9 @@ class Rounds:
         if process.gone():
             # A node that died by itself stays dead, and is reported at the end.
             return
-        if blow.action == "pause":
+        if blow.action == "hangup":
+            process.signal(signal.SIGHUP)
+        elif blow.action == "pause":
             process.signal(signal.SIGSTOP)
             await asyncio.sleep(length)
             process.signal(signal.SIGCONT)

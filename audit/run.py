@@ -10,6 +10,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from .claims import SETTLE_BLOCKS
+from .guards import try_guards
 from .observer import Observer
 from .reader import Reader
 from .record import VERSION, Began, Ended
@@ -92,6 +93,7 @@ async def audit(cluster: Cluster, load: Load, out: Path, faults: Faults) -> None
             raise RuntimeError("a client process failed")
         await _settle(observer, observer.highest("settled"), block_s)
         await observer.probe_readers()
+        await try_guards(session, observer.settled - 1)
         await observer.record_holdings()
 
 

@@ -68,6 +68,8 @@ class Sender:
         key = self.keys[int(len(self.keys) * random.random() ** 4)]
         (size,) = random.choices((0, 48, 400, 5000, MAX_PAYLOAD), weights=self.size_weights)
         flaw = random.choice(FLAWS) if random.random() < 0.02 else None
+        if size == MAX_PAYLOAD and random.random() < 0.3:
+            size, flaw = size + 1, "payload_too_large"
         # Some expire at the next handoff, where a refusal and an ordering can race.
         expiry = slot + (0 if random.random() < 0.04 else 20)
         expiry = {"expired": 0, "expiry_too_far": slot + 1000}.get(flaw or "", expiry)

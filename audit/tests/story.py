@@ -29,6 +29,8 @@ class Story:
         self.honest = chain.name(chain.duty(1).leader)
         self.events: list[r.Event] = [r.Began(r.VERSION, 2, genesis, 0), r.Ended(22)]
         self.events.append(r.Fault(6, 8, "equivocate", [self.liar]))
+        self.events.append(r.Fault(6, 8, "pause", self.witnesses(FORKED_SLOT)[-1:]))
+        self.values: dict[f.Header, Json] = {}
         self.headers: list[f.Header] = []
         self._sent = 0
         for slot in range(1, 11):
@@ -37,6 +39,11 @@ class Story:
                     self._lose_a_fragment()
                 self.settle(slot, sequence, [self.send(slot * 2 + sequence * 0.9) for _ in "ab"])
         self._close_the_books()
+
+    def witnesses(self, slot: int) -> list[str]:
+        """In an order that keeps the story's honest gateway from the last place."""
+        names = map(self.chain.name, self.chain.duty(slot).witnesses)
+        return sorted(names, key=lambda name: name != self.honest)
 
     def transaction(self, expiry: int = 20) -> bytes:
         self._sent += 1
@@ -48,6 +55,10 @@ class Story:
         self.events.append(r.Sent(time, lane, self._sent, self.honest, id, 20, None))
         return data
 
+    def refuse(self, cause: str) -> None:
+        self.send(21, "stream/1")
+        self.events.append(r.Declined(21, "stream/1", self._sent, "refused", cause))
+
     def sign(self, slot: int, sequence: int, transactions: list[bytes], **changes: Any) -> f.Header:
         """Records the next fragment's header, and a saved promise for each entry that was sent."""
         ids, last = list(map(f.transaction_id, transactions)), self.headers[-1:]
@@ -57,6 +68,7 @@ class Story:
             "entries_root": f.merkle_root(ids), "closing": False, "opening": None,
         } | changes  # fmt: skip
         header = f.Header.of(value)
+        self.values[header] = value
         self.events.append(r.Signed({"header": value, "signature": header.hash}))
         for place, id in enumerate(ids, header.first_index):
             for s in [sent for sent in self.all(r.Sent) if sent.id == id]:
@@ -70,12 +82,23 @@ class Story:
         self.events.append(r.Settled(header.hash, b"".join(transactions).hex()))
         self.events.append(r.Read(self.honest, f.SETTLED, [header.hash]))
 
+    def pay(self, loser: f.Header, data: bytes) -> None:
+        """Pays for the first entry of a fragment with receipts from the first five witnesses."""
+        ids = {self.chain.name(id): id for id in self.chain.duty(loser.slot).witnesses}
+        signatures = [(ids[name], "") for name in self.witnesses(loser.slot)[:5]]
+        promise = {
+            "index": loser.first_index,
+            "fragment": {"header": self.values[loser]},
+            "backing": {"certificate": {"certificate": {"signatures": signatures}}},
+        }
+        facts = f.transaction_id(data), loser.slot, f.SAVED, data[9:41].hex()
+        self.events.append(r.Fate(*facts, "paid", STAKE // 100, promise))
+
     def _lose_a_fragment(self) -> None:
-        data = self.send(6.9, "socket/0")
+        data = self.send(6.9, "batch/0")
         self.loser = self.sign(FORKED_SLOT, 1, [data])
-        facts = f.transaction_id(data), FORKED_SLOT, f.SAVED, data[9:41].hex()
+        self.pay(self.loser, data)
         self.events += [
-            r.Fate(*facts, "paid", STAKE // 100, {"index": self.loser.first_index}),
             r.Read(self.honest, f.SAVED, [self.loser.hash]),
             r.Read(self.honest, f.SAVED, [self.headers[-1].hash]),
             r.Rewound(self.honest, f.SAVED, 0, self.loser.first_index),

@@ -140,9 +140,7 @@ def an_entry_has_expired(story: Story) -> None:
 
 @breaks("valid_entries")
 def a_valid_transaction_is_called_forged(story: Story) -> None:
-    story.send(21, "stream/1")
-    number = story.all(r.Sent)[-1].number
-    story.events.append(r.Declined(21, "stream/1", number, "refused", "bad_signature"))
+    story.refuse("bad_signature")
 
 
 @breaks("connection_order")
@@ -164,12 +162,6 @@ def a_transaction_is_left_out(story: Story) -> None:
 @breaks("saving_resumes")
 def nothing_is_saved_after_the_fault(story: Story) -> None:
     story.change(r.Ended, 0, time=32)
-
-
-@breaks("saving_resumes")
-def two_lost_disks_need_operators(story: Story) -> None:
-    story.events.append(r.Fault(10, 11, "wipe", ["gateway-0", "gateway-1"]))
-    story.events.append(r.Fault(10, 21, "sign-off", []))
 
 
 @breaks("nodes_recover")
@@ -233,9 +225,13 @@ def a_repeat_is_told_that_it_expired(story: Story) -> None:
 
 @breaks("valid_entries")
 def a_fresh_transaction_is_called_expired(story: Story) -> None:
-    story.send(21, "stream/1")
-    number = story.all(r.Sent)[-1].number
-    story.events.append(r.Declined(21, "stream/1", number, "refused", "expired"))
+    story.refuse("expired")
+
+
+@breaks("valid_entries")
+def a_running_ledger_is_blamed(story: Story) -> None:
+    story.forget(r.Fault)
+    story.refuse("backlog_full")
 
 
 @breaks("every_answer_comes")
@@ -259,20 +255,112 @@ def a_gateway_that_joined_is_never_scheduled(story: Story) -> None:
     story.events.append(r.Fault(3, 3, "join", ["gateway-99"]))
 
 
-def _lose_the_tail_with_disks(story: Story, disks: int) -> None:
-    witnesses = map(story.chain.name, story.chain.duty(10).witnesses[:disks])
-    story.sign(10, 2, [story.send(21.9)])
-    story.events += [r.Fault(21.95, 22, "wipe", list(witnesses)), r.Fault(22, 33, "sign-off", [])]
+@breaks("saved_beats_rivals")
+def a_rival_wins_though_no_witness_failed(story: Story) -> None:
+    story.change(r.Fault, 1, nodes=["follower"])
+
+
+@breaks("nodes_keep_up")
+def a_follower_stays_behind(story: Story) -> None:
+    story.events.append(r.Polled(40, 40.1, "follower", [story.liar], 20, 38, 20, 182))
+
+
+@breaks("slots_keep_time")
+def a_slot_runs_too_early(story: Story) -> None:
+    story.settle(28, 0, [story.send(21)])
+
+
+@breaks("guards_hold")
+def a_stranger_signs_a_slot_off(story: Story) -> None:
+    story.events.append(r.Tried(story.honest, "a sign-off", None, ["unauthorized"]))
+
+
+@breaks("losers_paid")
+def a_claim_is_paid_twice(story: Story) -> None:
+    story.holdings[2]["account"]["balance"] *= 2
+
+
+@breaks("honest_unharmed")
+def a_stake_shrinks_with_no_proof(story: Story) -> None:
+    staked = (item["gateway"] for item in story.holdings[3:] if item["gateway"]["stake"])
+    next(staked)["stake"] -= 1
+
+
+@breaks("subscriptions")
+def a_rewind_goes_below_the_fork(story: Story) -> None:
+    story.change(r.Rewound, 0, place=story.loser.first_index - 1)
+
+
+@breaks("no_censorship")
+def a_lost_signed_promise_is_not_ordered_again(story: Story) -> None:
+    story.send(9, "socket/1")
+
+
+@breaks("connection_order")
+def a_later_lie_does_not_excuse_a_swap(story: Story) -> None:
+    story.settle(10, 2, [story.send(21.9), story.send(21.9)][::-1])
+    story.events.append(r.Polled(23, 23.1, story.honest, [story.liar], 11, 42, 20, 182))
+    story.events.append(r.Fault(24, 26, "censor", [story.chain.name(story.chain.duty(10).leader)]))
+
+
+def _sign_off(story: Story, wiped: list[str], time: float = 21.95) -> None:
+    """Slot 10 stalls after disks were lost, and its last two witnesses are among the signers."""
+    story.events.append(r.Polled(21, 21.1, story.honest, [story.liar], 10, 36, 20, 182))
+    story.events.append(r.Fault(time, time + 0.05, "wipe", wiped))
+    story.events.append(r.SignedOff(22, 33, 10, story.witnesses(10)[5:]))
+
+
+def _lose_the_tail(story: Story, wiped: slice) -> f.Header:
+    data = story.send(21.9)
+    tail = story.sign(10, 2, [data])
+    story.pay(tail, data)
+    totals, account = story.holdings[0]["totals"], story.holdings[2]["account"]
+    totals["burnt"] -= account["balance"]
+    totals["balances"] = account["balance"] = 2 * account["balance"]
+    _sign_off(story, story.witnesses(10)[wiped])
+    return tail
+
+
+@breaks("saving_resumes")
+def two_lost_disks_need_operators(story: Story) -> None:
+    _sign_off(story, story.witnesses(10)[:2])
+
+
+@breaks("saving_resumes")
+def disks_lost_three_slots_ago_need_operators(story: Story) -> None:
+    story.events += [
+        r.Polled(2 * n, 2 * n, "follower", [story.liar], n, 40, 0, 182) for n in (8, 9)
+    ]
+    _sign_off(story, story.witnesses(10)[:5], time=14)
 
 
 @breaks("saved_settles")
 def four_lost_disks_do_not_excuse_a_loss(story: Story) -> None:
-    _lose_the_tail_with_disks(story, 4)
+    _lose_the_tail(story, slice(4))
+
+
+@breaks("saved_settles")
+def five_lost_disks_do_not_excuse_what_another_signed_for(story: Story) -> None:
+    _lose_the_tail(story, slice(1, 6))
+
+
+@breaks("saved_settles")
+def a_sign_off_drops_what_a_signer_held(story: Story) -> None:
+    tail = _lose_the_tail(story, slice(5))
+    story.events.append(r.Read(story.witnesses(10)[6], f.SAVED, [tail.hash]))
 
 
 @breaks("losers_paid")
 def nobody_pays_for_what_five_disks_lost(story: Story) -> None:
-    _lose_the_tail_with_disks(story, 5)
+    _lose_the_tail(story, slice(5))
+    story.events.remove(story.all(r.Fate)[-1])
+
+
+@breaks("honest_unharmed")
+def a_lost_disk_that_signed_for_nothing_is_convicted(story: Story) -> None:
+    _lose_the_tail(story, slice(7))
+    innocent = next(name for name in story.witnesses(10)[5:] if name != story.liar)
+    story.events.append(r.Proved(story.honest, innocent, {}))
 
 
 @breaks("honest_unharmed")
@@ -289,6 +377,12 @@ def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
     report = summarize(r.Record.load(tmp_path))
     assert report["violations"] == {}
     assert (report["entries"], report["lost_promises"]) == (40, {"saved": 1})
+
+
+def test_a_paid_loss_of_all_five_disks_passes() -> None:
+    story = Story()
+    _lose_the_tail(story, slice(5))
+    assert summarize(r.Record(story.events))["violations"] == {}
 
 
 @pytest.mark.parametrize(("check", "doctor"), CASES, ids=[doctor.__name__ for _, doctor in CASES])
