@@ -296,19 +296,14 @@ def valid_entries(h: History) -> Findings:
 
 
 def connection_order(h: History) -> Findings:
-    last: dict[str, tuple[r.Sent, int, int]] = {}
-    saved = (p for p in h.record[r.Promised] if p.level >= f.SAVED)
-    losers = {p.id for p in saved if h.entries.get(p.place) != p.id}
+    highest: dict[str, tuple[int, int, r.Sent]] = {}
     for sent in h.record[r.Sent]:
         if sent.id not in h.places or len(h.submissions[sent.id]) > 1 or h.refusal(sent):
             continue
         place, slot = h.places[sent.id]
-        if not (h.honest(sent.node, slot) and h.honest(h.leader(slot), slot)) or sent.id in losers:
-            continue
-        before = last.get(sent.lane)
-        if before and before[1] > place:
-            yield f"{sent} is at {place} (slot {slot}), before {before}"
-        last[sent.lane] = sent, place, slot
+        last = highest[sent.lane] = max((place, slot, sent), highest.get(sent.lane, (0, 0, sent)))
+        if place < last[0] and h.honest(sent.node, slot) and h.honest(h.leader(slot), slot):
+            yield f"{sent} is at {place} (slot {slot}), before (index, slot, submission) {last}"
 
 
 def refusal_is_final(h: History) -> Findings:

@@ -149,6 +149,13 @@ def two_transactions_swap(story: Story) -> None:
     story.settle(10, 2, [second, first])
 
 
+@breaks("connection_order")
+def a_transaction_whose_saved_promise_lost_is_overtaken(story: Story) -> None:
+    first, second = story.send(21.9), story.send(21.9)
+    story.sign(10, 2, [first])
+    story.settle(12, 0, [second, first])
+
+
 @breaks("refusal_is_final")
 def a_refused_transaction_is_ordered(story: Story) -> None:
     story.events.append(r.Declined(2, "stream/0", 1, "refused", "overloaded"))
