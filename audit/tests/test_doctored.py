@@ -1,5 +1,6 @@
 """Each check finds a record that was doctored to break its promise."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from audit.report import summarize
 
 from .story import FORKED_SLOT, Story
 
+ROOT = Path(__file__).parents[2]
 Doctor = Callable[[Story], object]
 CASES: list[tuple[str, Doctor]] = []
 
@@ -402,5 +404,15 @@ def test_a_doctored_record_is_caught(check: str, doctor: Doctor) -> None:
 def test_every_check_has_a_doctored_record_and_a_listed_promise() -> None:
     names = {check.__name__ for check in CHECKS}
     assert {check for check, _ in CASES} == names
-    listed = (Path(__file__).parents[1] / "README.md").read_text()
-    assert [name for name in names if f"`{name}`" not in listed] == []
+    for page in ("audit/README.md", "docs/checking.md"):
+        assert [name for name in names if f"`{name}`" not in (ROOT / page).read_text()] == []
+
+
+def test_every_test_that_the_manual_maps_to_a_promise_exists() -> None:
+    def exists(crate: str, test: str) -> bool:
+        files = (ROOT / "crates" / crate).rglob("*.rs")
+        return any(f"fn {test}(" in file.read_text() for file in files)
+
+    named = re.findall(r"`([\w-]+)::(\w+)`", (ROOT / "docs/checking.md").read_text())
+    assert len(named) > 10
+    assert [name for name in named if not exists(*name)] == []
