@@ -25,6 +25,9 @@ pub struct Config {
     pub link_redundancy_bytes_per_s: u64,
     /// The cap on redundancy to all peers together.
     pub node_redundancy_bytes_per_s: u64,
+    /// Shields the peers with priority from the rest. Those share this rate for all but long `Gossip`, which is never
+    /// repaired and so is for the caller to limit. Their handshakes get a thread of low priority.
+    pub ration_bytes_per_s: Option<u64>,
 }
 
 impl Config {
@@ -38,6 +41,7 @@ impl Config {
             bulk_bytes_per_s: 100_000_000,
             link_redundancy_bytes_per_s: 64_000_000,
             node_redundancy_bytes_per_s: 500_000_000,
+            ration_bytes_per_s: None,
         }
     }
 

@@ -10,6 +10,7 @@ use std::{
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        mpsc::{self, Receiver, SyncSender},
     },
     thread::{self, JoinHandle, Thread},
     time::{Duration, Instant},
@@ -22,6 +23,7 @@ use tidewater_rules::PublicKey;
 use crate::{
     Allowance, Class, Config, Micros, NEVER, Socket,
     endpoint::Endpoint,
+    gate::Hello,
     message::{Outgoing, SMALL_BYTES},
     output::Output,
 };
@@ -35,6 +37,7 @@ const RECEIVER_BYTES: usize = 48 << 10;
 /// A worker that has fallen behind takes this much at once, and sends each peer its share in one batch.
 const ROUND_BYTES: usize = 128 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
+const MAX_WAITING_HELLOS: usize = 512;
 /// More often than missing datagrams are counted as lost.
 const OVERFLOW_CHECK_EVERY: Micros = 20_000;
 /// A quiet link finds out this much later that datagrams are missing.
@@ -104,8 +107,13 @@ impl Driver {
             worker.thread.get_or_init(|| handle.thread().clone());
             threads.push(handle);
         }
-        let driver = self.clone();
-        threads.push(thread::Builder::new().name("net-receive".into()).spawn(move || driver.receive(handler))?);
+        let (greeter, hellos) = mpsc::sync_channel(MAX_WAITING_HELLOS);
+        if self.endpoint.shared.config.ration_bytes_per_s.is_some() {
+            let driver = self.clone();
+            threads.push(thread::Builder::new().name("net-greet".into()).spawn(move || driver.greet(hellos))?);
+        }
+        let (driver, name) = (self.clone(), "net-receive".into());
+        threads.push(thread::Builder::new().name(name).spawn(move || driver.receive(handler, greeter))?);
         Ok(())
     }
 
@@ -231,7 +239,14 @@ impl Driver {
         }
     }
 
-    fn receive(&self, handler: impl Fn(PublicKey, Bytes)) {
+    /// Ends when the receiving thread does.
+    fn greet(&self, hellos: Receiver<Box<Hello>>) {
+        // SAFETY: the call touches no memory. On Linux it acts on this thread alone.
+        unsafe { libc::nice(10) };
+        hellos.into_iter().for_each(|hello| self.inline(|out| self.endpoint.greet(self.now(), &hello, out)));
+    }
+
+    fn receive(&self, handler: impl Fn(PublicKey, Bytes), greeter: SyncSender<Box<Hello>>) {
         let (mut out, mut overflows, mut look_at) = (Output::default(), 0, 0);
         while !self.stopping.load(Relaxed) {
             if self.now() >= look_at {
@@ -243,6 +258,8 @@ impl Driver {
             let result = self.socket.receive(&mut |from, batch, segment| {
                 self.endpoint.receive(self.now(), from, batch, segment, &mut out);
                 out.delivered.drain(..).for_each(|(sender, message)| handler(sender, message));
+                let refused = out.hellos.drain(..).filter(|hello| greeter.try_send(Box::new(*hello)).is_err());
+                self.endpoint.shared.counters.handshakes_refused.add(refused.count());
                 self.flush(&mut out);
             });
             if let Err(error) = result {

@@ -16,9 +16,9 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     Config, LinkStats, MS, Micros, NEVER, SECOND,
-    gate::Gate,
+    gate::{Gate, Hello},
     handshake::Keys,
-    limits::{Bucket, Pool},
+    limits::{Bucket, Pool, Ration},
     message::Outgoing,
     output::Output,
     peer::Peer,
@@ -37,6 +37,7 @@ pub struct Shared {
     /// The loss on all links to configured peers, for links with too little traffic to tell.
     pub prior: Mutex<Tally>,
     pub redundancy: Mutex<Bucket>,
+    pub ration: Ration,
     pub pool: Pool,
     /// Until then, missing datagrams are put down to this node's own full buffer. Redundancy would only fill it more.
     pub overflow_until: AtomicU64,
@@ -47,7 +48,15 @@ impl Shared {
         let rate = config.node_redundancy_bytes_per_s;
         let redundancy = Mutex::new(Bucket::new(rate, rate / 10));
         let (counters, prior, pool, overflow_until) = Default::default();
-        Self { config, counters, prior, redundancy, pool, overflow_until }
+        Self {
+            ration: Ration::new(config.ration_bytes_per_s),
+            config,
+            counters,
+            prior,
+            redundancy,
+            pool,
+            overflow_until,
+        }
     }
 
     /// Half of what the `redundancy` bucket holds.
@@ -111,7 +120,11 @@ impl Endpoint {
         if entry.removed {
             return false;
         }
+        let before = out.rationed_bytes();
         change(entry, out);
+        if !entry.peer.path.priority {
+            self.shared.ration.spend(now, out.rationed_bytes() - before);
+        }
         let (key, stranger) = (entry.peer.key, entry.peer.is_stranger());
         entry.removed |= stranger && entry.peer.heard_at().is_none();
         let live = !entry.removed;
@@ -224,8 +237,10 @@ impl Endpoint {
         match kind {
             Kind::Hello if slot.is_some() => {}
             Kind::Hello => {
+                let waits = shared.config.ration_bytes_per_s.is_some() && !self.gate.lock().is_reserved(from);
                 for hello in run.chunks(segment) {
-                    self.gate.lock().on_hello(now, shared, from, id, hello.try_into().ok()?, out);
+                    let hello = Hello { from, id, datagram: hello.try_into().ok()? };
+                    if waits { out.hellos.push(hello) } else { self.greet(now, &hello, out) }
                 }
             }
             Kind::Welcome => {
@@ -244,6 +259,18 @@ impl Endpoint {
             }
         }
         Some(())
+    }
+
+    /// Answers a hello. No lock is held during the key exchange.
+    pub fn greet(&self, now: Micros, hello: &Hello, out: &mut Output) {
+        if self.gate.lock().answer(now, hello, out) {
+            return;
+        }
+        let allowed = self.gate.lock().admit(now, hello.from);
+        match allowed.then(|| self.shared.config.identity.welcome(hello.id, &hello.datagram)).flatten() {
+            Some((keys, welcome)) => self.gate.lock().welcome(now, hello, keys, welcome, out),
+            None => self.shared.counters.handshakes_refused.add(1),
+        }
     }
 
     /// Opens a session that a peer has confirmed.

@@ -7,7 +7,6 @@ use std::{
 
 use crate::{
     Micros, SECOND,
-    endpoint::Shared,
     handshake::{Handshake, Keys},
     limits::Bucket,
     output::Output,
@@ -17,14 +16,20 @@ use crate::{
 
 /// With the rates below, this bounds the number of unconfirmed sessions.
 const CONFIRM_WITHIN: Micros = 3 * SECOND;
-/// A handshake costs about 0.3 ms on the receiving thread.
+/// A handshake costs about 0.3 ms.
 const STRANGER_HELLOS_PER_S: u64 = 300;
 const PRIORITY_HELLOS_PER_S: u64 = 10;
 const RESETS_PER_S: u64 = 5000;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Hello {
+    pub from: SocketAddr,
+    pub id: u32,
+    pub datagram: Handshake,
+}
+
 struct Unconfirmed {
-    from: SocketAddr,
-    hello: Handshake,
+    hello: Hello,
     welcome: Handshake,
     keys: Keys,
 }
@@ -57,30 +62,31 @@ impl Gate {
         }
     }
 
-    pub fn on_hello(
-        &mut self,
-        now: Micros,
-        shared: &Shared,
-        from: SocketAddr,
-        id: u32,
-        hello: &Handshake,
-        out: &mut Output,
-    ) {
+    pub fn is_reserved(&self, address: SocketAddr) -> bool {
+        self.reserved.contains_key(&address)
+    }
+
+    /// Repeats the welcome to a copy of a hello, and says whether its id is taken.
+    pub fn answer(&mut self, now: Micros, hello: &Hello, out: &mut Output) -> bool {
         while let Some((_, expired)) = self.by_age.pop_front_if(|(at, _)| now > *at + CONFIRM_WITHIN) {
             self.unconfirmed.remove(&expired);
         }
-        if !self.unconfirmed.contains_key(&id) {
-            let allowed =
-                self.reserved.get_mut(&from).is_some_and(|own| own.admit(now, 1)) || self.strangers.admit(now, 1);
-            let Some((keys, welcome)) = allowed.then(|| shared.config.identity.welcome(id, hello)).flatten() else {
-                return shared.counters.handshakes_refused.add(1);
-            };
-            self.unconfirmed.insert(id, Unconfirmed { from, hello: *hello, welcome, keys });
-            self.by_age.push_back((now, id));
+        let known = self.unconfirmed.get(&hello.id);
+        if let Some(known) = known.filter(|known| known.hello == *hello) {
+            out.datagram(hello.from, |wire| wire.extend_from_slice(&known.welcome));
         }
-        if let Some(known) = self.unconfirmed.get(&id).filter(|known| known.from == from && known.hello == *hello) {
-            out.datagram(from, |wire| wire.extend_from_slice(&known.welcome));
-        }
+        known.is_some()
+    }
+
+    /// Whether a new hello is worth a key exchange now.
+    pub fn admit(&mut self, now: Micros, from: SocketAddr) -> bool {
+        self.reserved.get_mut(&from).is_some_and(|own| own.admit(now, 1)) || self.strangers.admit(now, 1)
+    }
+
+    pub fn welcome(&mut self, now: Micros, hello: &Hello, keys: Keys, welcome: Handshake, out: &mut Output) {
+        self.unconfirmed.entry(hello.id).or_insert(Unconfirmed { hello: *hello, welcome, keys });
+        self.by_age.push_back((now, hello.id));
+        self.answer(now, hello, out);
     }
 
     /// Takes a sealed datagram that belongs to no session. If it proves that the initiator of a handshake has its keys
@@ -101,6 +107,6 @@ impl Gate {
             return None;
         };
         session::unseal(&known.keys, &mut datagram.to_vec())?;
-        self.unconfirmed.remove(&id).map(|known| (known.keys, known.from))
+        self.unconfirmed.remove(&id).map(|known| (known.keys, known.hello.from))
     }
 }

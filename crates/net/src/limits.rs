@@ -5,6 +5,8 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use parking_lot::Mutex;
+
 use crate::{Micros, SECOND};
 
 /// A token bucket that starts full and may go into debt.
@@ -42,6 +44,30 @@ impl Bucket {
     /// When the bucket will be half full.
     pub fn refilled_at(&self) -> Micros {
         self.at.saturating_add(((self.depth / 2.0 - self.tokens) / self.per_micro) as Micros)
+    }
+}
+
+const RATION_BURST_BYTES: usize = 5 << 18;
+/// Long messages and repairs leave this much to short ones. It is more than one block of theirs can take.
+const RATION_RESERVE_BYTES: usize = 5 << 17;
+
+/// What all peers without priority may be sent together, if that is limited.
+pub struct Ration(Option<Mutex<Bucket>>);
+
+impl Ration {
+    pub fn new(per_second: Option<u64>) -> Self {
+        Self(per_second.map(|rate| Mutex::new(Bucket::new(rate, RATION_BURST_BYTES as u64))))
+    }
+
+    pub fn allows(&self, now: Micros, long: bool) -> bool {
+        self.0.as_ref().is_none_or(|left| left.lock().available(now) > if long { RATION_RESERVE_BYTES } else { 0 })
+    }
+
+    pub fn spend(&self, now: Micros, bytes: usize) {
+        if let Some(mut left) = self.0.as_ref().filter(|_| bytes > 0).map(Mutex::lock) {
+            left.available(now);
+            left.spend(bytes);
+        }
     }
 }
 

@@ -5,6 +5,8 @@ use std::{net::SocketAddr, ops::Range};
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
 
+use crate::gate::Hello;
+
 struct Batch {
     to: SocketAddr,
     range: Range<usize>,
@@ -15,12 +17,20 @@ struct Batch {
 pub struct Output {
     wire: Vec<u8>,
     batches: Vec<Batch>,
+    /// How much of `wire` the ration does not cover.
+    pub unrationed_bytes: usize,
+    /// Strangers' hellos, for [`Endpoint::greet`](crate::endpoint::Endpoint::greet) when there is time.
+    pub hellos: Vec<Hello>,
     pub delivered: Vec<(PublicKey, Bytes)>,
     /// A timer was set that is earlier than the driver expects.
     pub wake: bool,
 }
 
 impl Output {
+    pub fn rationed_bytes(&self) -> usize {
+        self.wire.len() - self.unrationed_bytes
+    }
+
     /// Adds the datagram that `write` appends, to the last batch if it fits there.
     pub fn datagram(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.wire.len();
@@ -40,6 +50,7 @@ impl Output {
             send(batch.to, &self.wire[batch.range], batch.segment);
         }
         self.wire.clear();
+        self.unrationed_bytes = 0;
         self.wire.shrink_to(1 << 20);
     }
 }

@@ -84,6 +84,11 @@ impl Path {
         self.loss_delay() + report_delay(class)
     }
 
+    /// Whether the node's ration lets a short or a `long` transmission start.
+    pub fn may_send(&self, now: Micros, shared: &Shared, long: bool) -> bool {
+        self.priority || shared.ration.allows(now, long)
+    }
+
     pub fn window(&self, class: Class) -> usize {
         if class == Class::Bulk { self.bulk_window } else { URGENT_WINDOW_BYTES }
     }

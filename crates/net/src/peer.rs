@@ -29,6 +29,8 @@ const MAX_WELCOMES: u8 = 8;
 const STRANGER_DIAL_INTERVAL: Micros = SECOND;
 /// A peer that has been unreachable for this long is down, and little is kept for it.
 const DOWN_AFTER: Micros = SECOND;
+/// How soon a message that found the ration used up tries again.
+const RATION_WAIT: Micros = 20 * MS;
 
 struct Dial {
     id: u32,
@@ -53,6 +55,7 @@ pub struct Peer {
     dial_at: Micros,
     queues: [Queue; 3],
     unreachable_since: Micros,
+    rationed_until: Micros,
     /// Set whenever `ids` changes.
     pub ids_changed: bool,
 }
@@ -69,6 +72,7 @@ impl Peer {
             dial_at: 0,
             queues: Class::ALL.map(|class| Queue::new(class, &shared.pool)),
             unreachable_since: NEVER,
+            rationed_until: 0,
             ids_changed: false,
         }
     }
@@ -108,8 +112,11 @@ impl Peer {
 
     pub fn send(&mut self, now: Micros, shared: &Shared, message: &Arc<Outgoing>, out: &mut Output) {
         let (class, shape) = (message.class, message.shape);
-        if class != Class::Bulk
-            && shape.message_bytes <= SMALL_BYTES
+        let small = shape.message_bytes <= SMALL_BYTES;
+        if class == Class::Gossip && small && !self.path.may_send(now, shared, false) {
+            shared.counters.messages_dropped.add(1);
+        } else if class != Class::Bulk
+            && small
             && let Some(session) = self.usable(now).map(|at| &mut self.sessions[at])
             && session.has_room(class, usize::MAX)
         {
@@ -137,11 +144,19 @@ impl Peer {
         let (paced, mut step) = (class == Class::Bulk, Step { now, shared, path: &mut self.path, out });
         while session.has_room(class, step.path.window(class))
             && (!paced || step.path.pace.available(now) > 0)
-            && let Some(block) = queue.pop(now, session.id, session.next_sequence(class))
+            && !queue.is_empty()
         {
+            if paced && !step.path.may_send(now, shared, queue.is_next_long()) {
+                self.rationed_until = on_tick(now + RATION_WAIT);
+                return;
+            }
+            let Some(block) = queue.pop(now, session.id, session.next_sequence(class)) else { return };
+            let before = step.out.rationed_bytes();
             let bytes = session.send_block(&mut step, block);
-            if paced {
-                step.path.pace.spend(bytes);
+            match class {
+                Class::Bulk => step.path.pace.spend(bytes),
+                Class::Gossip => step.out.unrationed_bytes += step.out.rationed_bytes() - before,
+                Class::Urgent => {}
             }
         }
     }
@@ -297,7 +312,7 @@ impl Peer {
             }
             let bulk_waits = !self.queues[Class::Bulk as usize].is_empty();
             if bulk_waits && current.is_usable(now) && current.has_room(Class::Bulk, self.path.window(Class::Bulk)) {
-                consider(self.path.pace.refilled_at());
+                consider(self.path.pace.refilled_at().max(self.rationed_until));
             }
         }
         if self.queues.iter().any(|queue| !queue.is_empty()) {

@@ -13,6 +13,7 @@ use crate::{
 const ENTRY_BYTES: usize = 256;
 /// What is kept for a peer that is down, so that the newest messages greet it when it returns.
 const DOWN_BYTES: usize = 64 << 10;
+const LONG_BYTES: usize = 4 << 10;
 
 struct Waiting {
     message: Arc<Outgoing>,
@@ -42,6 +43,11 @@ impl Queue {
 
     pub fn is_empty(&self) -> bool {
         self.lines.iter().all(VecDeque::is_empty)
+    }
+
+    /// Whether the next message, if there is one, is long.
+    pub fn is_next_long(&self) -> bool {
+        self.lines[0].front().is_none_or(|next| next.message.shape.message_bytes > LONG_BYTES)
     }
 
     /// Returns false if the queue is full.

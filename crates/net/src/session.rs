@@ -10,6 +10,7 @@ use crate::{
     endpoint::Shared,
     handshake::Keys,
     inbound::{Inbound, report_delay},
+    message::SMALL_BYTES,
     on_tick,
     outbound::{Block, Burst, Departure, Outbound},
     output::Output,
@@ -372,7 +373,8 @@ impl Session {
         let departure = self.departure(step.now);
         let burst = self.outbound[lane].repair(hole, departure, |block, needed| {
             let bytes = block.message.shape.datagram_bytes();
-            let allowed = step.path.repair.admit(step.now, needed * bytes);
+            let allowed = step.path.may_send(step.now, step.shared, needed * bytes > SMALL_BYTES)
+                && step.path.repair.admit(step.now, needed * bytes);
             allowed.then(|| step.path.shards(step.now, step.shared, Class::Urgent, needed, bytes))
         });
         if let Some(burst) = burst {

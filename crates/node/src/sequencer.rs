@@ -40,6 +40,8 @@ use crate::{
 const RESOLVE_AGAIN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 /// How long the ledger is tried on a client's behalf.
 const CLIENT_LEDGER_WAIT: Duration = Duration::from_secs(4);
+/// All that a gateway sends to other nodes than gateways, beyond its share of the relay.
+const FOLLOWERS_BYTES_PER_S: u64 = 8_000_000;
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// Lets the last answers and messages leave after a handover.
 const LINGER: Duration = Duration::from_millis(100);
@@ -161,7 +163,9 @@ fn start_network(shared: &Arc<Shared>, config: &Config, key: &SecretKey, wrap: W
     let mut settings = tidewater_net::Config::new(key, *shared.schedule().chain());
     settings.datagram_bytes = config.network.datagram_bytes;
     settings.max_strangers = config.network.max_strangers;
-    if !shared.gateway {
+    if shared.gateway {
+        settings.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);
+    } else {
         settings.send_threads = 1;
     }
     let inbound = Inbound::new(shared);

@@ -4,7 +4,7 @@ use aws_lc_rs::aead::Aad;
 
 use super::{ONE_WAY, World, config};
 use crate::{
-    Class, MAX_MESSAGE_BYTES, MS, SECOND,
+    Class, Config, MAX_MESSAGE_BYTES, MS, SECOND,
     endpoint::Shared,
     inbound::Inbound,
     limits::{Account, Pool},
@@ -71,6 +71,31 @@ fn strangers_are_bounded_and_never_keep_a_gateway_out() {
     world.send_stamped(199, 0, Class::Urgent, 8);
     world.run(SECOND);
     assert_eq!(world.latencies(0), [3 * ONE_WAY], "a quiet stranger makes way");
+}
+
+#[test]
+fn peers_without_priority_share_one_ration_however_much_they_lose() {
+    const RATE: usize = 4_000_000;
+    let mut world = World::new([Config { ration_bytes_per_s: Some(RATE as u64), ..config(0) }]);
+    world.nodes.extend(World::new((1..22).map(config)).nodes);
+    (1..22).for_each(|peer| world.introduce(0, peer, peer == 1));
+    world.set_loss(0.45, 2.0);
+    for _ in 0..5 {
+        (2..22).for_each(|peer| world.send_stamped(0, peer, Class::Bulk, 1 << 20));
+        world.run(SECOND);
+    }
+    let sent = world.bytes[&0];
+    assert!((4 * RATE..5 * RATE + (3 << 19)).contains(&sent), "{sent}");
+
+    // While long messages still wait, a short one passes them, and so does anything to a peer with priority.
+    world.set_loss(0.0, 1.0);
+    (2..22).for_each(|peer| world.send_stamped(0, peer, Class::Bulk, 1 << 20));
+    world.run(100 * MS);
+    world.send_stamped(0, 1, Class::Bulk, 100_000);
+    world.send_stamped(0, 2, Class::Bulk, 100);
+    world.send_stamped(0, 3, Class::Gossip, 60_000);
+    world.run(ONE_WAY);
+    assert!((1..4).all(|peer| world.latencies(peer).contains(&ONE_WAY)));
 }
 
 #[test]

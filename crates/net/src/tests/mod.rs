@@ -95,6 +95,9 @@ impl World {
     fn step<T>(&mut self, node: usize, step: impl FnOnce(&Endpoint, Micros, &mut Output) -> T) -> T {
         let mut out = Output::default();
         let result = step(&self.nodes[node].endpoint, self.now, &mut out);
+        for hello in std::mem::take(&mut out.hellos) {
+            self.nodes[node].endpoint.greet(self.now, &hello, &mut out);
+        }
         self.nodes[node].inbox.extend(out.delivered.drain(..).map(|(from, message)| (self.now, from, message)));
         out.drain_batches(|to, batch, segment| {
             assert!(segment <= self.nodes[node].endpoint.shared.config.datagram_bytes);
