@@ -30,6 +30,8 @@ pub(crate) struct Passing {
     pub bundle: Bundle,
     pub first_seen: u64,
     slack: u64,
+    /// This node is the bundle's leader or a witness, and had its contents already.
+    pub held: bool,
     pub delivered: bool,
     /// Sent on to the children.
     pub pushed: u8,
@@ -68,6 +70,8 @@ pub(crate) struct Bundles {
     /// Oldest first.
     pub passing: VecDeque<Passing>,
     bytes: usize,
+    /// The stream's rate. It rises at once and halves in about 7 s, so that places at gateways do not come and go.
+    pub bytes_per_s: usize,
     seen: BTreeMap<Slot, Seen>,
     /// A moving average of the time from a bundle's first shard until a second parent's. Waiting for more would let a
     /// few slow parents pass for a slow network, and keep their places.
@@ -110,6 +114,7 @@ impl Bundles {
             bundle,
             first_seen: io.now,
             slack: (2 * self.usual_wait).saturating_sub(CALM_WAIT).min(MAX_SLACK),
+            held: false,
             delivered: false,
             pushed: 0,
             spread: 0,
@@ -132,6 +137,11 @@ impl Bundles {
             self.bytes -= oldest.bundle.manifest.length as usize;
             self.passing.pop_front();
         }
+    }
+
+    /// Call at each review. What is kept is the last second of the stream.
+    pub fn gauge(&mut self) {
+        self.bytes_per_s = self.bytes.max(self.bytes_per_s * 99 / 100);
     }
 
     /// Forgets the slots whose bundles would now be refused anyway.

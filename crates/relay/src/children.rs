@@ -105,6 +105,16 @@ impl Children {
         io.tell(key, Message::Refuse { stripe, leads });
     }
 
+    /// Ends the leases beyond `fanout`, those of leaves first.
+    pub fn shed(&mut self, io: &mut Io, stripe: Stripe, fanout: usize) {
+        while self.of(stripe).count() > fanout {
+            let children = self.0.iter().filter(|child| child.stripe == stripe);
+            let Some(key) = children.max_by_key(|child| !child.relays()).map(|child| child.contact.key) else { return };
+            self.leave(&key, stripe);
+            self.refuse(io, key, stripe);
+        }
+    }
+
     pub fn leave(&mut self, key: &PublicKey, stripe: Stripe) {
         if let Some(at) = self.find(key, stripe) {
             self.0.remove(at);

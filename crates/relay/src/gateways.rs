@@ -8,7 +8,7 @@ use tidewater_rules::{GatewayId, PublicKey, Schedule, Slot};
 
 use crate::{
     MS,
-    bundle::{Bundle, STRIPES},
+    bundle::{Bundle, DATA_SHARDS, STRIPES, Stripe},
     io::Io,
     wire::{MAX_GROUP, Message},
 };
@@ -17,8 +17,14 @@ use crate::{
 const REMIND_EACH: u64 = 125 * MS;
 /// The leader sends each shard of a larger bundle only once. That adds a leg, on which a gateway can fail.
 const LARGE_BYTES: u32 = 64 << 10;
-/// Beyond this many gateways, each feeds fewer followers, down to one in a stripe.
-const FEW_GATEWAYS: usize = 11;
+/// With this many gateways for every stripe, each feeds followers in only one.
+const FEEDERS: usize = 4;
+/// A gateway feeds a second follower in a stripe only while all its followers' shards come to less than this.
+const FEED_BYTES_PER_S: usize = 4_000_000;
+
+fn stripe_of(id: GatewayId) -> Stripe {
+    (id % GatewayId::from(STRIPES)) as Stripe
+}
 
 #[derive(Default)]
 pub(crate) struct Gateways {
@@ -29,6 +35,10 @@ pub(crate) struct Gateways {
     pub id: Option<GatewayId>,
     /// `others`, and those of the newest epoch for a follower that is far behind.
     entries: Vec<PublicKey>,
+    /// Those of `entries` that feed followers in each stripe.
+    feeders: [Vec<PublicKey>; STRIPES as usize],
+    /// There are enough to share the stripes out, and to spare the leader and the witnesses.
+    pub many: bool,
     /// Until the first word of it, all count as alive.
     alive: Option<BTreeSet<GatewayId>>,
     /// Until when each gateway is known to have followers.
@@ -43,10 +53,17 @@ impl Gateways {
         let epochs = [slot, slot.saturating_add(1)].map(|slot| schedule.epoch(slot).ok().or(newest));
         self.others = epochs.iter().flatten().flat_map(|epoch| &epoch.members).map(|m| (m.id, m.key)).collect();
         self.id = self.others.iter().rfind(|(_, key)| *key == me).map(|(id, _)| *id);
+        let feeders = |stripe| self.others.keys().filter(|id| stripe_of(**id) == stripe).count();
+        self.many = (0..STRIPES).all(|stripe| feeders(stripe) >= FEEDERS);
         self.others.retain(|_, key| key != me);
         self.keys = self.others.values().copied().collect();
-        let coming = newest.iter().flat_map(|epoch| &epoch.members).map(|member| member.key);
-        self.entries = coming.filter(|key| key != me && !self.keys.contains(key)).chain(self.keys.clone()).collect();
+        let coming = newest.iter().flat_map(|epoch| &epoch.members).map(|member| (member.key, member.id));
+        let all = coming.filter(|(key, _)| key != me).chain(self.others.iter().map(|(id, key)| (*key, *id)));
+        let all: BTreeMap<_, _> = all.collect();
+        self.entries = all.keys().copied().collect();
+        self.feeders = std::array::from_fn(|stripe| {
+            all.iter().filter(|(_, id)| self.feeds(**id, stripe as Stripe)).map(|(key, _)| *key).collect()
+        });
         self.feeding.retain(|key, _| self.keys.contains(key));
     }
 
@@ -55,9 +72,19 @@ impl Gateways {
         self.id.is_some()
     }
 
-    /// How many followers each gateway feeds in a stripe, at `most`. Any of them may be leading, with little to spare.
-    pub fn fanout(&self, most: usize) -> usize {
-        (most * FEW_GATEWAYS / (self.others.len() + 1)).max(1).min(most)
+    fn feeds(&self, id: GatewayId, stripe: Stripe) -> bool {
+        !self.many || stripe_of(id) == stripe
+    }
+
+    pub fn feeders(&self) -> &[Vec<PublicKey>] {
+        &self.feeders
+    }
+
+    /// How many followers this gateway feeds in a stripe, at `most`, while the stream has `bytes_per_s`.
+    pub fn fanout(&self, stripe: Stripe, most: usize, bytes_per_s: usize) -> usize {
+        let each = bytes_per_s / DATA_SHARDS * if self.many { 1 } else { STRIPES.into() };
+        let fanout = (FEED_BYTES_PER_S / each.max(1)).max(1).min(most);
+        if self.id.is_some_and(|id| self.feeds(id, stripe)) { fanout } else { 0 }
     }
 
     pub fn contains(&self, key: &PublicKey) -> bool {
@@ -128,7 +155,9 @@ impl Gateways {
             // Far enough apart that, among many, no gateway spreads two shards of a bundle.
             let first = self.turn + index * free.len() / paths;
             let order = free.iter().cycle().skip(first % free.len().max(1)).take(free.len());
-            let order: Vec<_> = order.chain(&busy).copied().collect();
+            // Of a large bundle, a holder gets only what its followers need.
+            let needs = |id: &&GatewayId| shards.len() < STRIPES.into() || self.feeds(**id, index as Stripe);
+            let order: Vec<_> = order.chain(busy.iter().filter(needs)).copied().collect();
             self.delegate(io, shard, &order, if bundle.manifest.length > LARGE_BYTES { usize::MAX } else { MAX_GROUP });
         }
         self.turn += 1;

@@ -77,7 +77,8 @@ impl Feed {
 
 /// Where a search can start.
 pub(crate) struct Entries<'a> {
-    pub gateways: &'a [PublicKey],
+    /// By stripe.
+    pub gateways: &'a [Vec<PublicKey>],
     pub followers: &'a [Contact],
 }
 
@@ -259,6 +260,6 @@ impl Parents {
         {
             return Some(io.dial(*known));
         }
-        entries.gateways.iter().copied().filter(fit).choose(&mut io.rng)
+        entries.gateways[usize::from(stripe)].iter().copied().filter(fit).choose(&mut io.rng)
     }
 }

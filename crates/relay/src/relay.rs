@@ -8,7 +8,7 @@ use tidewater_rules::{GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slo
 
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
-    bundle::{Bundle, Stripe, home_stripe},
+    bundle::{Bundle, STRIPES, Stripe, home_stripe},
     bundles::Bundles,
     children::{Children, FOLLOWER_FANOUT, Offer},
     gateways::Gateways,
@@ -180,7 +180,8 @@ impl Relay {
 
     fn offer(&self, stripe: Stripe) -> Offer {
         if self.gateways.seated() {
-            return Offer { fanout: self.gateways.fanout(self.config.gateway_fanout), path: Vec::new() };
+            let fanout = self.gateways.fanout(stripe, self.config.gateway_fanout, self.bundles.bytes_per_s);
+            return Offer { fanout, path: Vec::new() };
         }
         let above = self.parents.path(stripe).filter(|_| stripe == home_stripe(&self.io.me));
         let path = [above.unwrap_or_default(), &[self.io.me]].concat();
@@ -205,7 +206,7 @@ impl Relay {
         self.ask_for_missing();
         if self.parents.deadline().is_some_and(|due| due <= self.io.now) {
             let followers: Vec<Contact> = self.sample.followers().collect();
-            self.parents.search(&mut self.io, &Entries { gateways: self.gateways.entries(), followers: &followers });
+            self.parents.search(&mut self.io, &Entries { gateways: self.gateways.feeders(), followers: &followers });
         }
     }
 
@@ -214,11 +215,17 @@ impl Relay {
         let (io, present) = (&mut self.io, self.present);
         self.banned.expire(io.now);
         self.bundles.expire(io);
+        self.bundles.gauge();
         self.bundles.retain_slots(|slot| present.is_near(slot));
         self.children.expire(io.now);
         self.sample.tick(io, &self.gateways);
         self.sample.announce(io, &self.gateways, self.parents.keys());
-        if !self.gateways.seated() {
+        if self.gateways.seated() {
+            for stripe in 0..STRIPES {
+                let fanout = self.offer(stripe).fanout;
+                self.children.shed(&mut self.io, stripe, fanout);
+            }
+        } else {
             self.parents.review(io);
         }
     }

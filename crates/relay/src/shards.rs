@@ -23,6 +23,8 @@ const LATE: u64 = 100 * MS;
 /// What a follower may send, in streams, and what a gateway may send to repair other gateways.
 const FOLLOWER_STREAMS: u64 = 3;
 const GATEWAY_REPAIR_STREAMS: u64 = 8;
+/// What a gateway may send to repair followers, in quarters of the stream.
+const GATEWAY_SPARE_SHARDS: usize = 4;
 
 /// Bytes that may be sent. Each bundle earns some, pushes always spend, and repairs get what is left.
 #[derive(Default)]
@@ -92,10 +94,9 @@ impl Relay {
 
         let at = known.unwrap_or_else(|| self.admit(Bundle::empty(id, manifest)));
         let passing = &mut self.bundles.passing[at];
-        let held = self.gateways.id.is_some_and(|id| passing.bundle.manifest.holders.contains(&id));
         if let Some(group) = group
             && passing.spread & 1 << index == 0
-            && (from == leader || (!held && passing.spread.count_ones() < MAX_DELEGATED))
+            && (from == leader || (!passing.held && passing.spread.count_ones() < MAX_DELEGATED))
         {
             passing.spread |= 1 << index;
             self.gateways.spread(&mut self.io, &message, &group);
@@ -119,14 +120,20 @@ impl Relay {
     pub(crate) fn admit(&mut self, bundle: Bundle) -> usize {
         let length = u64::from(bundle.manifest.length);
         if !bundle.manifest.is_whole() {
-            let shards = (self.gateways.fanout(self.config.gateway_fanout) + 1) * usize::from(STRIPES);
-            let streams = if self.gateways.seated() { shards.div_ceil(DATA_SHARDS) as u64 } else { FOLLOWER_STREAMS };
-            self.for_followers.earn(streams * length);
+            let shards = (self.children.len() + GATEWAY_SPARE_SHARDS) as u64;
+            let seated = self.gateways.seated();
+            self.for_followers.earn(if seated {
+                shards * length / DATA_SHARDS as u64
+            } else {
+                FOLLOWER_STREAMS * length
+            });
             self.for_gateways.earn(GATEWAY_REPAIR_STREAMS * length);
         }
+        let held = self.gateways.id.is_some_and(|id| bundle.manifest.holders.contains(&id));
         let at = self.bundles.insert(&mut self.io, bundle);
         let passing = &mut self.bundles.passing[at];
-        passing.ask_at = Some(self.io.now + passing.allow(ASK_AFTER));
+        (passing.held, passing.delivered) = (held, held);
+        passing.ask_at = (!(held && self.gateways.many)).then(|| self.io.now + passing.allow(ASK_AFTER));
         at
     }
 
@@ -149,8 +156,7 @@ impl Relay {
         }
         if passing.bundle.needs() == 0 {
             passing.ask_at = None;
-            let held = self.gateways.id.is_some_and(|id| passing.bundle.manifest.holders.contains(&id));
-            if !std::mem::replace(&mut passing.delivered, true) && !held {
+            if !std::mem::replace(&mut passing.delivered, true) {
                 self.io.stats.delivered += 1;
                 self.io.outputs.push_back(Output::Deliver(passing.bundle.read()));
             }
@@ -168,6 +174,9 @@ impl Relay {
 
     fn serve(&mut self, at: usize, peer: PublicKey, index: Stripe) {
         let passing = &mut self.bundles.passing[at];
+        if passing.held && self.gateways.many && !self.gateways.contains(&peer) {
+            return;
+        }
         let Some(message) = passing.bundle.message(index) else {
             if passing.waiting.len() < MAX_WAITING && !passing.waiting.contains(&(peer, index)) {
                 passing.waiting.push((peer, index));

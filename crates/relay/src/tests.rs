@@ -33,11 +33,15 @@ fn payload(seed: u64, length: usize) -> Bytes {
 }
 
 fn schedule() -> Schedule {
+    schedule_of(8)
+}
+
+fn schedule_of(gateways: u32) -> Schedule {
     let member = |id: u32| {
         let (name, key, address) = (id.to_string(), key(id).public(), ADDRESS.to_string());
         Member { id, zone: name.clone(), name, key, address, api: String::new() }
     };
-    Schedule::new(Genesis::new("test", 0, Vec::new(), (0..8).map(member).collect()))
+    Schedule::new(Genesis::new("test", 0, Vec::new(), (0..gateways).map(member).collect()))
 }
 
 fn leader(slot: Slot) -> u32 {
@@ -70,8 +74,12 @@ struct Bench {
 
 impl Bench {
     fn new(n: u32) -> Bench {
+        Bench::within(n, schedule())
+    }
+
+    fn within(n: u32, schedule: Schedule) -> Bench {
         let now = Now { micros: 1, unix_ms: SLOT * SLOT_MS };
-        Bench { relay: Relay::new(Config::new(key(n), 7), schedule(), now), now }
+        Bench { relay: Relay::new(Config::new(key(n), 7), schedule, now), now }
     }
 
     /// A gateway that does not lead, with one child in stripe 0.
@@ -295,6 +303,54 @@ fn a_gateway_serves_a_bounded_number_and_prefers_relays() {
     assert_eq!(seen.sent, [(followers(2, false).nth(2).unwrap(), put_out), (relay, accepted)]);
     bench.wait(3_500);
     assert_eq!(bench.relay.stats().children, 0, "leases end");
+}
+
+/// What a gateway sends to 100 followers that ask for every place and every shard, in streams, once 9 MB/s have flowed
+/// for two seconds.
+fn streams_to_greedy_followers(gateways: u32, on_duty: bool) -> f64 {
+    let schedule = schedule_of(gateways);
+    let leader = schedule.duty(SLOT).unwrap().leader;
+    let (me, followers) = ((leader + 1) % gateways, Vec::from_iter((1_000..1_100).map(|n| key(n).public())));
+    let (mut bench, mut shards) = (Bench::within(me, schedule.clone()), 0);
+    for round in 0..30 {
+        let holders = Vec::from_iter(on_duty.then_some(me));
+        let mut bundle = Bundle::cut(&key(leader), schedule.chain(), SLOT, &payload(round, 900_000), &holders);
+        let all = Vec::from_iter((0..STRIPES).filter_map(|index| bundle.message(index)));
+        let mut sent = bench.give(key(leader).public(), &all).shards().len();
+        for (follower, stripe) in followers.iter().zip((0..STRIPES).cycle()) {
+            bench.tell(*follower, Message::Subscribe { stripe });
+            sent += bench.tell(*follower, Message::Want { bundle: bundle.id, index: stripe }).shards().len();
+        }
+        shards += if round < 20 { 0 } else { sent };
+        bench.wait(100);
+    }
+    shards as f64 / 40.0
+}
+
+#[test]
+fn followers_cost_a_gateway_a_fixed_share_of_a_fast_stream_and_least_on_duty() {
+    for (gateways, on_duty, most) in [(8, true, 2.25), (64, false, 1.25), (64, true, 0.25)] {
+        let streams = streams_to_greedy_followers(gateways, on_duty);
+        assert!((0.8 * most..=most).contains(&streams), "{streams} among {gateways}, on duty: {on_duty}");
+    }
+}
+
+#[test]
+fn among_many_a_witness_gets_only_the_shard_that_it_feeds_and_asks_for_no_more() {
+    let schedule = schedule_of(20);
+    let duty = *schedule.duty(SLOT).unwrap();
+    let (witness, from) = (duty.witnesses[0], key(duty.leader).public());
+    let (mut leader, holders) = (Bench::within(duty.leader, schedule.clone()), [witness, duty.leader]);
+    leader.tell(key(witness).public(), Message::Feeding);
+    leader.relay.publish(leader.now, SLOT, payload(1, 120_000), &holders).unwrap();
+    let names_it = |(_, sent): (_, Message)| matches!(sent, Message::Spread { to } if to.contains(&witness));
+    let named: Vec<_> = leader.seen().sent.into_iter().map(names_it).collect();
+    assert_eq!(named, Vec::from_iter((0..5).map(|stripe| stripe == witness % 5)));
+
+    let mut bundle = Bundle::cut(&key(duty.leader), schedule.chain(), SLOT, &payload(1, 120_000), &holders);
+    let mut bench = Bench::within(witness, schedule);
+    bench.give(from, &bundle.message((witness % 5) as Stripe));
+    assert!((0..12).all(|_| bench.wait(100).sent.is_empty()) && bench.relay.stats().incomplete == 0);
 }
 
 #[test]
