@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_net::Class;
-use tidewater_protocol::Message;
+use tidewater_protocol::{Message, SMALL_PAGE_BYTES};
 use tidewater_rules::{Position, PublicKey};
 
 use crate::{
@@ -47,7 +47,8 @@ impl Server {
 
 /// A peer that gets nothing asks another, or the ledger.
 fn serve(shared: &Shared, to: PublicKey, after: Position) {
-    let Ok(segment) = shared.log.read_after(after, PAGE_BYTES) else { return };
+    let bytes = if shared.gateway && !shared.peers.is_gateway(&to) { SMALL_PAGE_BYTES } else { PAGE_BYTES };
+    let Ok(segment) = shared.log.read_after(after, bytes) else { return };
     let message = wire::encode(&Message::Log(segment));
     shared.metrics.served_bytes.inc_by(message.len() as u64);
     shared.network().send(&[to], Class::Bulk, message);

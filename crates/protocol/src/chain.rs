@@ -17,6 +17,8 @@ use crate::{Event, context::Context};
 const MAX_LOOSE_BYTES: usize = 384 << 20;
 /// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
 const MAX_LOOSE_FRAGMENTS: usize = 32_768;
+/// A follower that cannot close a gap drops what lies above it at this size already, and fetches it later.
+const MAX_AHEAD_BYTES: usize = 128 << 20;
 /// Certificates kept for fragments that have not arrived.
 const MAX_WAITING_CERTIFICATES: usize = 1_024;
 
@@ -187,6 +189,9 @@ impl Chain {
         }
         if self.bytes - self.log_bytes > MAX_LOOSE_BYTES || self.links.len() - self.log.len() >= MAX_LOOSE_FRAGMENTS {
             self.rebuild(|link| link.stored);
+        } else if ctx.me.is_none() && self.bytes - self.log_bytes > MAX_AHEAD_BYTES && self.connected(&parent).is_none()
+        {
+            self.rebuild(|link| link.stored || link.connected);
         }
         self.bytes += fragment.size();
         self.links.insert(id.hash, Link { fragment, certificate: None, valid: false, connected: false, stored });

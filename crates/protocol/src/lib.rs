@@ -21,3 +21,4 @@ pub use io::{Config, Delivery, Event, Input, Machine, Now, Output, Status, Ticke
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Reference};
+pub use repair::SMALL_PAGE_BYTES;

@@ -20,6 +20,8 @@ use crate::{
 
 /// An answer stops after the fragment that takes it past this size.
 pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
+/// A gateway's answer to a follower stops at this size, so that it never holds the gateway's link for long.
+pub const SMALL_PAGE_BYTES: usize = 512 << 10;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
 const RELAY_WAIT: u64 = 70 * MS;
 /// After this much silence a node asks around, in case the relay has passed it by.
@@ -40,13 +42,19 @@ const CAUTION_HALF_LIFE: u64 = 1_000 * MS;
 const REMEMBERED: usize = 8;
 /// Bytes a microsecond that are served to followers, and to gateways.
 const SERVING_RATES: [u64; 2] = [24, 250];
-/// A leader or witness serves followers this many times more slowly.
-const ON_DUTY_SLOWDOWN: u64 = 8;
+/// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
+const SLOWDOWNS: [u64; 2] = [5, 8];
+/// Among this many gateways, a leader or witness leaves followers to the others.
+const ENOUGH_GATEWAYS: usize = 16;
 /// A node that has lacked a saved fragment for this long serves no follower.
 const TOO_BUSY: u64 = 300 * MS;
 
 /// The fragments with enough of their certificates to make each of them saved.
 pub(crate) fn segment<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fragment>>) -> Segment {
+    segment_within(chain, fragments, SEGMENT_BYTES)
+}
+
+fn segment_within<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fragment>>, page: usize) -> Segment {
     let (mut segment, mut bytes) = (Segment::default(), 0);
     for fragment in fragments {
         segment.fragments.push(fragment.clone());
@@ -57,11 +65,16 @@ pub(crate) fn segment<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc
             segment.certificates.push(certificate);
         }
         bytes += fragment.size();
-        if bytes >= SEGMENT_BYTES {
+        if bytes >= page {
             break;
         }
     }
     segment
+}
+
+/// Whether the log ends a whole slot or more behind the clock.
+fn is_old(ctx: &Context, chain: &Chain) -> bool {
+    ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held.position().slot + 1
 }
 
 struct Want {
@@ -139,7 +152,7 @@ impl Repair {
         let stuck_at = self.awaited.map_or(u64::MAX, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
         let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution);
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
-        let is_old = ctx.schedule.genesis().slot_at(ctx.unix_ms) > held.slot + 1;
+        let is_old = is_old(ctx, chain);
         self.paging &= is_old || best > held;
         let catching_up = self.paging || self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
         if ctx.now >= overdue_at || catching_up {
@@ -189,15 +202,16 @@ impl Repair {
             // The peer has declined, so nothing is on its way.
             if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
                 self.ask_at = ctx.now + RETRY;
-                if let Some(want) = self.wants.get_mut(&None).filter(|_| chain.best.position() > chain.held.position())
-                {
+                let lacks = chain.best.position() > chain.held.position() || is_old(ctx, chain);
+                if let Some(want) = self.wants.get_mut(&None).filter(|_| lacks) {
                     want.next_at = want.next_at.min(ctx.now + (RETRY << (want.tries / 3).min(4)));
                 }
             }
             return;
         };
         // It was cut short, or came from a disk and ends where the peer's memory begins.
-        let is_part = answer.size() >= SEGMENT_BYTES || answer.certificates.iter().any(|c| c.is_checkpoint());
+        let full = if ctx.me.is_none() { SMALL_PAGE_BYTES * 3 / 4 } else { SEGMENT_BYTES };
+        let is_part = answer.size() >= full || answer.certificates.iter().any(|c| c.is_checkpoint());
         let (id, root) = (last.id(), chain.root().position);
         let fits = id.position <= root || chain.connected(&id.hash).is_some();
         // An answer that does not fit is from another branch, which can part from the log anywhere above the checkpoint.
@@ -240,15 +254,18 @@ impl Repair {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
         let spent = self.served_until[class] > ctx.now + 250 * MS;
         let lacks = after >= chain.held.position() && tip.is_none_or(|tip| chain.link(&tip).is_none());
-        if class == 0 && (spent || lacks || self.lag(ctx) > TOO_BUSY) {
+        let on_duty = ctx.leads(chain.running()) || ctx.witnesses(chain.running());
+        let excused =
+            on_duty && ctx.schedule.epoch(chain.running()).is_ok_and(|epoch| epoch.members.len() >= ENOUGH_GATEWAYS);
+        if class == 0 && (spent || lacks || excused || self.lag(ctx) > TOO_BUSY) {
             return ctx.send_keys(vec![to], Delivery::Gossip, Message::Log(Segment::default()));
         } else if spent {
             return;
         }
-        let duty = ctx.duty(chain.running()).zip(ctx.me);
-        let on_duty = duty.is_some_and(|(duty, me)| duty.leader == me || duty.witnesses.contains(&me));
-        let rate = SERVING_RATES[class] / if class == 0 && on_duty { ON_DUTY_SLOWDOWN } else { 1 };
-        let mut bytes = SEGMENT_BYTES;
+        let sparing = class == 0 && ctx.me.is_some();
+        let rate = SERVING_RATES[class] / if sparing { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
+        let page = if sparing { SMALL_PAGE_BYTES } else { SEGMENT_BYTES };
+        let mut bytes = page;
         if after < chain.root().position {
             ctx.outputs.push(Output::Serve { to, after });
         } else {
@@ -265,13 +282,13 @@ impl Repair {
                         let mut bytes = 0;
                         let fits = |fragment: &&&Arc<Fragment>| {
                             bytes += fragment.size();
-                            bytes < SEGMENT_BYTES
+                            bytes < page
                         };
                         branch.truncate(branch.iter().take_while(fits).count().max(1));
                     }
-                    segment(chain, branch.into_iter().rev())
+                    segment_within(chain, branch.into_iter().rev(), page)
                 }
-                None => segment(chain, chain.log_after(after)),
+                None => segment_within(chain, chain.log_after(after), page),
             };
             bytes = answer.size();
             if bytes > 0 {

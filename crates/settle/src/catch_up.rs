@@ -45,12 +45,12 @@ impl Tasks<'_> {
     }
 
     async fn peers_help(&self, tip: Position) -> bool {
-        let before = self.log.checkpoint().position();
-        if self.shared.config.gateway || tip.slot > before.slot + NEAR_SLOTS {
+        if self.shared.config.gateway || tip.slot > self.log.checkpoint().position().slot + NEAR_SLOTS {
             return false;
         }
+        let before = self.log.lengths().saved;
         scatter(1_500..2_500).await;
-        self.log.checkpoint().position() > before
+        self.has(tip) || self.log.lengths().saved > before
     }
 
     /// Hands over one batch at a time, and stays at most two batches ahead of the store.

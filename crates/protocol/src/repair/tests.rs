@@ -11,6 +11,13 @@ fn key(n: GatewayId) -> SecretKey {
     SecretKey::from_seed([n as u8; 32])
 }
 
+fn schedule(gateways: GatewayId) -> Schedule {
+    let text = String::new;
+    let member = |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
+    let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
+    Schedule::new(Genesis::new("repair", 0, ledger, (0..gateways).map(member).collect()))
+}
+
 struct Follower {
     ctx: Context,
     chain: Chain,
@@ -19,11 +26,7 @@ struct Follower {
 
 impl Follower {
     fn new(n: GatewayId) -> Follower {
-        let text = String::new;
-        let member =
-            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
-        let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
-        let schedule = Schedule::new(Genesis::new("repair", 0, ledger, (0..8).map(member).collect()));
+        let schedule = schedule(8);
         let chain = Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0);
         let ctx = Context::new(key(n), schedule, 0, Now { micros: 0, unix_ms: 0 });
         Follower { ctx, chain, repair: Repair::default() }
@@ -117,4 +120,41 @@ fn a_follower_that_is_declined_between_pages_does_not_wait_for_the_relay() {
     ask_after(&mut asker, 0);
     asker.take(from, &Segment::default());
     ask_after(&mut asker, RETRY);
+}
+
+/// What a gateway serves in 10 s to followers that ask without pause, in MB/s.
+fn served_by_gateway(gateways: GatewayId, on_duty: bool) -> f64 {
+    let (mut holder, mut bytes) = (Follower::holding(20), 0);
+    holder.ctx.schedule = schedule(gateways);
+    let (slot, ctx) = (holder.chain.running(), &mut holder.ctx);
+    let duty = ctx.duty(slot).unwrap();
+    ctx.me = (0..gateways).find(|id| on_duty == (duty.leader == *id || duty.witnesses.contains(id)));
+    for _ in 0..10_000 {
+        holder.ctx.now += MS;
+        holder.repair.serve(&mut holder.ctx, &holder.chain, key(101).public(), Position::default(), None);
+        let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
+        assert!(answer.size() < SMALL_PAGE_BYTES + (129 << 10));
+        bytes += answer.size();
+    }
+    bytes as f64 / 1e7
+}
+
+#[test]
+fn a_gateway_serves_followers_little_and_on_duty_only_if_gateways_are_few() {
+    let served = [(16, false), (16, true), (8, true)].map(|(gateways, on_duty)| served_by_gateway(gateways, on_duty));
+    assert_eq!(served.map(f64::round), [4.0, 0.0, 3.0]);
+}
+
+#[test]
+fn a_follower_that_cannot_close_a_gap_keeps_a_bounded_amount_above_it() {
+    let (holder, mut starved) = (Follower::holding(1_200), Follower::new(101));
+    let log = Vec::from_iter(holder.chain.log_after(Position::default()).cloned());
+    log[1..].iter().for_each(|fragment| starved.chain.insert(&mut starved.ctx, fragment.clone(), false));
+    let kept = log.iter().filter(|fragment| starved.chain.link(&fragment.id().hash).is_some()).count();
+    assert!(kept <= 1_024, "{kept}");
+
+    // What does connect may be longer, as a batch from the ledger has its certificate last.
+    log.iter().for_each(|fragment| starved.chain.insert(&mut starved.ctx, fragment.clone(), false));
+    starved.chain.certify(&mut starved.ctx, holder.chain.held.clone());
+    assert_eq!(starved.chain.held_id, holder.chain.held_id);
 }
