@@ -43,11 +43,17 @@ function drawn({ seed, members }: Epoch, tag: string, turn: number): Member[] {
     .map(({ member }) => member);
 }
 
-export function drawDuty(epoch: Epoch, slot: number): Duty {
-  const turn = (slot - epoch.first_slot) % epoch.members.length;
-  const leader = drawn(epoch, "leaders", 0)[turn];
+export function drawDuty({ version }: Genesis, epoch: Epoch, slot: number): Duty {
+  const size = epoch.members.length;
+  const [rounds, spacing] = version === 1 ? [1, 0] : [16, Math.min(4, Math.floor((size - 8) / 4))];
+  const turn = (slot - epoch.first_slot) % (rounds * size);
+  const leaders = drawn(epoch, "leaders", 0);
+  const leader = leaders[turn % size];
   check(leader, "the slot is before its epoch");
-  const candidates = drawn(epoch, "witnesses", turn);
+  const near = Array.from({ length: 2 * spacing + 1 }, (_, step) => leaders[(turn + size - spacing + step) % size]);
+  const candidates = drawn(epoch, "witnesses", turn).sort(
+    (a, b) => Number(near.includes(a)) - Number(near.includes(b)),
+  );
   const witnesses: Member[] = [];
   for (let cap = 2; cap <= WITNESSES; cap++) {
     for (const member of candidates) {

@@ -32,7 +32,7 @@ export class Verifier {
   /** `genesis` is the text of the genesis file. */
   constructor(genesis: string) {
     this.genesis = Genesis.read(parseJson(genesis));
-    check(this.genesis.version === 1, `genesis version ${this.genesis.version} is not known`);
+    check([1, 2].includes(this.genesis.version), `genesis version ${this.genesis.version} is not known`);
     this.chain = tagged("genesis", Genesis, this.genesis);
     this.#first = firstEpoch(this.genesis, this.chain);
     checkEpoch(this.#first);
@@ -57,7 +57,7 @@ export class Verifier {
   }
 
   duty(slot: number): Duty {
-    const duty = this.#duties.get(slot) ?? drawDuty(this.epoch(slot), slot);
+    const duty = this.#duties.get(slot) ?? drawDuty(this.genesis, this.epoch(slot), slot);
     this.#duties.set(slot, duty);
     return duty;
   }

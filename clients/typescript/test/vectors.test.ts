@@ -118,6 +118,17 @@ test("the draw gives the same duties", () => {
   }
 });
 
+test("a genesis of version 2 gives the same duties", () => {
+  const duties = list(struct({ slot: u64, leader: u64, witnesses: list(u64) }));
+  for (const set of cases("draw", "sets", { genesis: json, duties })) {
+    const verifier = new Verifier(JSON.stringify(set.genesis));
+    for (const { slot, ...expected } of set.duties) {
+      const { leader, witnesses } = verifier.duty(slot);
+      assert.deepEqual({ leader: leader.id, witnesses: witnesses.map(({ id }) => id) }, expected);
+    }
+  }
+});
+
 test("preconfirmations get the same verdicts", () => {
   for (const { name, preconfirmation } of cases("promises", "valid", { name: text, preconfirmation: json })) {
     const proved = verifyPreconfirmation(fresh(), preconfirmation);

@@ -1,6 +1,8 @@
 //! Publishing the schedule: how long each epoch is, and who is in it.
 
-use tidewater_rules::{Epoch, GatewayId, Hash, MAX_GATEWAYS, MIN_GATEWAYS, SLOT_MS, Schedule, Slot, quorum};
+use tidewater_rules::{
+    Draw, Epoch, GatewayId, Hash, MAX_EARLY_SLOTS, MAX_GATEWAYS, MIN_GATEWAYS, SLOT_MS, Schedule, Slot, quorum,
+};
 
 use crate::{Gateway, Standing, registry::Registry};
 
@@ -8,6 +10,8 @@ use crate::{Gateway, Standing, registry::Registry};
 const EVIDENCE_SLOTS: Slot = 1_800;
 /// While nothing settles, an epoch lasts at least the backlog divided by this, so that they do not pile up.
 const BACKLOG_SHARE: Slot = 16;
+/// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart.
+const SEED_TRIES: usize = 64;
 
 /// Publishes epochs until the schedule reaches the lookahead from slot `now`. The log has settled up to slot `settled`.
 pub(crate) fn extend(
@@ -19,7 +23,7 @@ pub(crate) fn extend(
 ) -> Vec<Epoch> {
     let (usual, lookahead) = (schedule.genesis().epoch_slots, schedule.genesis().lookahead_slots);
     let mut published = Vec::new();
-    while schedule.end_slot() <= now + lookahead {
+    while schedule.end_slot() <= now + lookahead || is_dead_end(schedule, registry, now) {
         let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");
         let (number, first_slot) = (last.number + 1, last.end_slot);
         let (end_slot, ids) = if first_slot + usual <= now {
@@ -37,11 +41,51 @@ pub(crate) fn extend(
         }
         // No gateway supplies any of this, and the set was fixed before the entropy was drawn.
         let seed = Hash::tagged("seed", &(last.seed, entropy));
-        let epoch = Epoch { number, first_slot, end_slot, seed, members };
+        let mut epoch = Epoch { number, first_slot, end_slot, seed, members };
+        if schedule.genesis().version > 1 {
+            epoch.seed = best_seed(schedule, registry, &epoch);
+        }
         schedule.insert(epoch.clone());
         published.push(epoch);
     }
     published
+}
+
+/// Whether a slashed gateway leads the last slot published, so that a chain that gets there has nobody to turn to. Only a
+/// short lookahead lets it get there.
+fn is_dead_end(schedule: &Schedule, registry: &Registry, now: Slot) -> bool {
+    let last = schedule.end_slot() - 1;
+    schedule.genesis().version > 1
+        && last < now + MAX_EARLY_SLOTS
+        && schedule.duty(last).is_ok_and(|duty| is_slashed(registry, duty.leader))
+}
+
+fn is_slashed(registry: &Registry, id: GatewayId) -> bool {
+    registry.gateways.get(&id).is_some_and(|gateway| gateway.standing == Standing::Slashed)
+}
+
+/// Of a series of seeds that begins with `epoch`'s, the first that makes no dead end and no clash, or else the best. In a
+/// clash a slot's witness leads nearby on the other side of the epoch's start, which the draw by itself cannot see.
+fn best_seed(schedule: &Schedule, registry: &Registry, epoch: &Epoch) -> Hash {
+    let flaws = |seed: Hash| {
+        let draw = Draw::new(schedule.genesis(), Epoch { seed, ..epoch.clone() });
+        let (start, spacing) = (epoch.first_slot, draw.spacing());
+        let pairs = (start..epoch.end_slot.min(start + spacing))
+            .flat_map(|later| (later.saturating_sub(spacing)..start).map(move |earlier| (earlier, later)));
+        let duties = pairs.filter_map(|(earlier, later)| Some((schedule.duty(earlier).ok()?, draw.duty(later))));
+        let clashes =
+            duties.filter(|(earlier, later)| earlier.involves(later.leader) || later.involves(earlier.leader));
+        (is_slashed(registry, draw.duty(epoch.end_slot - 1).leader), clashes.count())
+    };
+    let (mut seed, mut best) = (epoch.seed, (flaws(epoch.seed), epoch.seed));
+    for _ in 1..SEED_TRIES {
+        if best.0 == (false, 0) {
+            break;
+        }
+        seed = Hash::tagged("seed", &seed);
+        best = best.min((flaws(seed), seed));
+    }
+    best.1
 }
 
 /// Forgets the epochs that no batch, proof or claim may refer to any more.

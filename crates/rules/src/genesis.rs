@@ -20,6 +20,7 @@ pub struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
+    /// 1 or 2. They differ only in how the schedule is drawn.
     pub version: u32,
     pub name: String,
     /// When slot 0 starts, in Unix milliseconds.
@@ -45,7 +46,7 @@ impl Genesis {
     /// A genesis with the default settings.
     pub fn new(name: &str, time_ms: u64, ledger: Vec<Replica>, gateways: Vec<Member>) -> Genesis {
         Genesis {
-            version: 1,
+            version: 2,
             name: name.into(),
             time_ms,
             block_ms: 12_000,
@@ -68,7 +69,7 @@ impl Genesis {
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
-        require(self.version == 1, "the genesis version is not 1")?;
+        require(matches!(self.version, 1 | 2), "the genesis version is not 1 or 2")?;
         require(!self.ledger.is_empty(), "the ledger has no replica")?;
         let replicas: BTreeSet<_> = self.ledger.iter().map(|replica| replica.key).collect();
         require(replicas.len() == self.ledger.len(), "two ledger replicas share a key")?;

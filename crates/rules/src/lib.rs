@@ -42,12 +42,14 @@ pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};
 pub use record::{Record, Recovered, Votes};
 pub use refusal::Refusal;
-pub use schedule::{Duty, Epoch, GatewayId, Member, Schedule, Slot, quorum};
+pub use schedule::{Draw, Duty, Epoch, GatewayId, Member, Schedule, Slot, quorum};
 pub use seal::{MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
 pub use transaction::{Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS};
 
 /// Length of a slot.
 pub const SLOT_MS: u64 = 2_000;
+/// After a failure, a slot may start this many slots before its time.
+pub const MAX_EARLY_SLOTS: Slot = 16;
 /// Witnesses of each slot.
 pub const WITNESSES: usize = 7;
 /// Receipts that save a fragment. Two such sets share three witnesses, so one is honest even if two lie.

@@ -14,6 +14,12 @@ pub type Slot = u64;
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
 pub type GatewayId = u32;
 
+/// A long epoch goes through its leaders this many times before their witnesses repeat. With the same witnesses each
+/// time, a small set near its quorum could be left with no slot that runs.
+const ROUNDS: usize = 16;
+/// A run of coming leaders is the obvious target, and losing it should not cost the running slot its witnesses too.
+const MAX_SPACING: usize = 4;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
@@ -75,24 +81,58 @@ impl Epoch {
         in_place.or_else(|| self.members.binary_search_by_key(&id, |member| member.id).ok().map(|at| &self.members[at]))
     }
 
-    /// The members in the order of a draw from the seed.
-    fn drawn(&self, tag: &str, turn: u32) -> Vec<&Member> {
-        let mut members: Vec<&Member> = self.members.iter().collect();
-        members.sort_by_cached_key(|member| Hash::tagged(tag, &(self.seed, turn, member.id)));
-        members
+    /// The members' places, in the order of a draw from the seed.
+    fn drawn(&self, tag: &str, turn: usize) -> Vec<usize> {
+        let mut places: Vec<usize> = (0..self.members.len()).collect();
+        places.sort_by_cached_key(|place| Hash::tagged(tag, &(self.seed, turn as u32, self.members[*place].id)));
+        places
+    }
+}
+
+/// How an epoch's duties follow from its seed. That depends on the genesis's version, so a chain keeps its draw for good.
+#[derive(Debug)]
+pub struct Draw {
+    epoch: Epoch,
+    /// The members' places, in the order in which they lead.
+    leaders: OnceLock<Vec<usize>>,
+    /// By turn. An epoch with more slots repeats them.
+    duties: Vec<OnceLock<Duty>>,
+    /// The leaders of this many slots before and after a slot are the last choice for its witnesses.
+    spacing: usize,
+}
+
+impl Draw {
+    pub fn new(genesis: &Genesis, epoch: Epoch) -> Draw {
+        let members = epoch.members.len();
+        let (rounds, spacing) = match genesis.version {
+            1 => (1, 0),
+            _ => (ROUNDS, (members.saturating_sub(MIN_GATEWAYS) / 4).min(MAX_SPACING)),
+        };
+        let turns = epoch.end_slot.saturating_sub(epoch.first_slot).min((rounds * members) as u64);
+        Draw { epoch, leaders: OnceLock::new(), duties: vec![OnceLock::new(); turns as usize], spacing }
     }
 
-    /// One duty for each member. An epoch with more slots than members repeats them.
-    fn duties(&self) -> Vec<Duty> {
-        let leaders = self.drawn("leaders", 0).into_iter().zip(0..);
-        leaders.map(|(leader, turn)| Duty { leader: leader.id, witnesses: self.witnesses(leader.id, turn) }).collect()
+    pub fn spacing(&self) -> Slot {
+        self.spacing as Slot
     }
 
-    /// Takes members in drawn order while their zone has under two, then under three if that gave too few, and so on.
-    fn witnesses(&self, leader: GatewayId, turn: u32) -> [GatewayId; WITNESSES] {
-        let drawn = self.drawn("witnesses", turn);
-        let mut chosen: Vec<&Member> = Vec::new();
-        for (cap, member) in (2..=WITNESSES).flat_map(|cap| drawn.iter().map(move |member| (cap, *member))) {
+    /// The duty of one of the epoch's slots.
+    pub fn duty(&self, slot: Slot) -> &Duty {
+        let turn = ((slot - self.epoch.first_slot) % self.duties.len() as u64) as usize;
+        self.duties[turn].get_or_init(|| self.draw(turn))
+    }
+
+    /// Takes witnesses in drawn order while their zone has under two, then under three if that gave too few, and so on.
+    fn draw(&self, turn: usize) -> Duty {
+        let (members, leaders) = (&self.epoch.members, self.leaders.get_or_init(|| self.epoch.drawn("leaders", 0)));
+        let leader_of = |turn: usize| leaders[turn % leaders.len()];
+        let is_near = |place: &usize| {
+            (1..=self.spacing).any(|by| [leader_of(turn + by), leader_of(turn + leaders.len() - by)].contains(place))
+        };
+        let mut drawn = self.epoch.drawn("witnesses", turn);
+        drawn.sort_by_cached_key(is_near);
+        let (leader, mut chosen) = (members[leader_of(turn)].id, Vec::<&Member>::new());
+        for (cap, member) in (2..=WITNESSES).flat_map(|cap| drawn.iter().map(move |place| (cap, &members[*place]))) {
             if chosen.len() == WITNESSES {
                 break;
             }
@@ -101,14 +141,8 @@ impl Epoch {
                 chosen.push(member);
             }
         }
-        std::array::from_fn(|n| chosen[n].id)
+        Duty { leader, witnesses: std::array::from_fn(|n| chosen[n].id) }
     }
-}
-
-#[derive(Debug)]
-struct Scheduled {
-    epoch: Epoch,
-    duties: OnceLock<Vec<Duty>>,
 }
 
 /// The epochs that a reader knows, which need not be adjacent. Cheap to clone.
@@ -116,7 +150,7 @@ struct Scheduled {
 pub struct Schedule {
     genesis: Arc<Genesis>,
     chain: ChainId,
-    epochs: BTreeMap<Slot, Arc<Scheduled>>,
+    epochs: BTreeMap<Slot, Arc<Draw>>,
     ids: Arc<BTreeMap<PublicKey, GatewayId>>,
     members: Arc<BTreeMap<GatewayId, Member>>,
 }
@@ -146,7 +180,7 @@ impl Schedule {
                 *id = member.id.max(*id);
             }
         }
-        self.epochs.insert(epoch.first_slot, Arc::new(Scheduled { epoch, duties: OnceLock::new() }));
+        self.epochs.insert(epoch.first_slot, Arc::new(Draw::new(&self.genesis, epoch)));
     }
 
     /// Forgets the epochs that end at or before `slot`, except the newest, and the gateways that only they had.
@@ -177,7 +211,7 @@ impl Schedule {
         self.epochs.values().map(|known| &known.epoch)
     }
 
-    fn scheduled(&self, slot: Slot) -> Result<&Scheduled, Invalid> {
+    fn scheduled(&self, slot: Slot) -> Result<&Draw, Invalid> {
         let last = self.epochs.range(..=slot).next_back();
         last.map(|(_, known)| &**known).filter(|known| slot < known.epoch.end_slot).ok_or(Invalid::UnknownSlot(slot))
     }
@@ -198,9 +232,7 @@ impl Schedule {
     }
 
     pub fn duty(&self, slot: Slot) -> Result<&Duty, Invalid> {
-        let known = self.scheduled(slot)?;
-        let duties = known.duties.get_or_init(|| known.epoch.duties());
-        Ok(&duties[((slot - known.epoch.first_slot) % duties.len() as u64) as usize])
+        Ok(self.scheduled(slot)?.duty(slot))
     }
 
     /// A member of any epoch kept, as the newest describes it.

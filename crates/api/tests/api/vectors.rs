@@ -38,6 +38,10 @@ fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
     value
 }
 
+fn duty(schedule: &Schedule, slot: Slot) -> Value {
+    schedule.duty(slot).map(|d| json!({ "slot": slot, "leader": d.leader, "witnesses": d.witnesses })).unwrap()
+}
+
 /// Entries 0 to 4 are settled in epoch 0. In slot 8, entries 5 to 11 are settled, 12 to 17 final, and 18 to 20 saved.
 /// Entries 21 and 22 are saved in slot 9.
 fn history() -> Arc<World> {
@@ -94,11 +98,8 @@ fn basics() {
         }),
     );
     let schedule = world.schedule();
-    let duty = |slot| {
-        schedule.duty(slot).map(|d| json!({ "slot": slot, "leader": d.leader, "witnesses": d.witnesses })).unwrap()
-    };
     let (epoch, quorum) = (world.signed_epoch(8).unwrap(), schedule.epoch(0).unwrap().quorum());
-    let duties: Vec<Value> = (0..epoch.value.end_slot).map(duty).collect();
+    let duties: Vec<Value> = (0..epoch.value.end_slot).map(|slot| duty(&schedule, slot)).collect();
     pin(
         "schedule.json",
         json!({ "epoch": epoch, "epoch_hash": epoch.value.hash(), "quorum": quorum, "duties": duties }),
@@ -320,6 +321,23 @@ async fn ledger() {
         "ledger.json",
         json!({ "fates": fates, "transaction": transaction, "valid": valid, "invalid": invalid, "conviction": conviction }),
     );
+}
+
+/// The last zone is so small that it has to give witnesses who lead nearby.
+#[test]
+fn draw() {
+    let case = |size: u32| {
+        let member = |id| {
+            let zone = format!("zone-{}", if id < 2 { 3 } else { id % 3 });
+            Member { id, name: format!("g{id}"), key: gateway_key(id).public(), zone, ..genesis().gateways[0].clone() }
+        };
+        let genesis =
+            Genesis { version: 2, lookahead_slots: 600, gateways: (0..size).map(member).collect(), ..genesis() };
+        let (schedule, size) = (Schedule::new(genesis.clone()), Slot::from(size));
+        let slots = (0..size + 2).chain(16 * size - 1..16 * size + 2);
+        json!({ "genesis": genesis, "duties": slots.map(|slot| duty(&schedule, slot)).collect::<Vec<_>>() })
+    };
+    pin("draw.json", json!({ "sets": ([9, 15, 30].map(case)) }));
 }
 
 #[test]

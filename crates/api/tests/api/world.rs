@@ -40,7 +40,7 @@ pub fn genesis() -> Genesis {
     let plain =
         Genesis::new("vectors", 1_700_000_000_000, (0..3).map(replica).collect(), (0..11).map(member).collect());
     let balances = vec![(user().public(), 5_000_000_000)];
-    Genesis { block_ms: 1_000, epoch_slots: 4, lookahead_slots: 4, claim_blocks: 2, balances, ..plain }
+    Genesis { version: 1, block_ms: 1_000, epoch_slots: 4, lookahead_slots: 4, claim_blocks: 2, balances, ..plain }
 }
 
 pub fn open_store(chain: &ChainId) -> (Writer, Log, TempDir) {

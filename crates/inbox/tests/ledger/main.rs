@@ -2,6 +2,7 @@
 
 mod batches;
 mod decoding;
+mod duties;
 mod membership;
 mod proofs;
 mod queries;

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tidewater_rules::{GatewayId, RECEIPTS, Slot};
+use tidewater_rules::{GatewayId, MAX_EARLY_SLOTS, RECEIPTS, Slot};
 
 use super::{
     roster::{ALIVE_FOR, PRESENCE_EVERY, Roster},
@@ -49,7 +49,7 @@ const MAX_BACKOFF: u32 = 4;
 const MAX_FALSE_ALARMS: u32 = 6;
 /// A slot may start this many slots early, after a clean handoff and after a failure. Its leader then keeps the log for
 /// that much longer, and a transaction must expire later than that to be ordered.
-pub(super) const EARLY_SLOTS: [Slot; 2] = [6, 16];
+const EARLY_SLOTS: [Slot; 2] = [6, MAX_EARLY_SLOTS];
 
 #[derive(Default)]
 pub(super) struct Pacemaker {

@@ -5,9 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{GatewayId, Genesis, Slot};
+use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, Slot};
 
-use super::pacemaker::EARLY_SLOTS;
 use crate::{
     Delivery, Message,
     context::{Context, Every, MS},
@@ -20,7 +19,7 @@ const WAIT_FOR_MORE: u64 = 300 * MS;
 
 /// The highest slot that a gateway whose clock shows `unix_ms` can wish for of its own accord.
 pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
-    genesis.slot_at(unix_ms) + 1 + EARLY_SLOTS[1]
+    genesis.slot_at(unix_ms) + 1 + MAX_EARLY_SLOTS
 }
 
 /// The highest wish that an honest peer can have made: by the clock, or on the word of more peers than can lie.
