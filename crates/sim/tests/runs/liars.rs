@@ -119,8 +119,11 @@ fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
             Plan { epoch_slots: 1, lookahead_slots: 2, followers: 1, loss: 0.05, heal_ms: 15_000, ..short(seed, 10) };
         set.with(100, Gateways(1), Leave, None).with(13_000, Leader, Lie(L::EquivocateSaved), Some(500))
     };
-    let outcomes = each_seed(4, plan);
-    assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (8, 4));
+    // Under such loss a leader is now and then replaced before its lie is ready.
+    let outcomes = each_seed(6, plan);
+    let lies = count(&outcomes, "equivocate-saved");
+    assert!(lies >= 4);
+    assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (6 + lies, lies));
 }
 
 /// Each showed a fault of the oracle or of the liars. The journal has them.
