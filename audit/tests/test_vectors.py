@@ -54,6 +54,13 @@ def test_schedule(chain: Chain) -> None:
         assert chain.duty(case["slot"])[:2] == (case["leader"], case["witnesses"])
 
 
+def test_the_draw_of_version_2() -> None:
+    for drawn in vectors("draw")["sets"]:
+        chain = Chain(drawn["genesis"])
+        for case in drawn["duties"]:
+            assert chain.duty(case["slot"])[:2] == (case["leader"], case["witnesses"])
+
+
 def test_transactions(chain: Chain) -> None:
     for case in vectors("transactions")["valid"]:
         key, payload = SigningKey(bytes.fromhex(case["seed"])), bytes.fromhex(case["payload"])
