@@ -80,9 +80,12 @@ impl Leader {
         }
     }
 
-    /// Says whether there was a plot to drop.
-    pub fn drop_plot(&mut self) -> bool {
-        self.plot.take().is_some()
+    pub fn hides_seals(&self) -> bool {
+        self.plot.as_ref().is_some_and(Plot::is_secret)
+    }
+
+    pub fn drop_plot(&mut self) {
+        self.plot = None;
     }
 
     /// Sends what it wants the world to see in place of an honest output.
@@ -259,11 +262,11 @@ impl Plot {
             }
             _ => return false,
         };
-        match self.scheme {
-            Scheme::Withholding { .. } => true,
-            Scheme::Bait { .. } | Scheme::Replaced { only: Some(_), .. } => tells_of_the_log,
-            _ => false,
-        }
+        self.is_secret() && (tells_of_the_log || matches!(self.scheme, Scheme::Withholding { .. }))
+    }
+
+    fn is_secret(&self) -> bool {
+        matches!(self.scheme, Scheme::Withholding { .. } | Scheme::Bait { .. } | Scheme::Replaced { only: Some(_), .. })
     }
 
     fn replace(&mut self, stage: &mut Stage, branch: Branch, only: Option<Vec<PublicKey>>) {

@@ -43,9 +43,13 @@ impl Liar {
         self.has_lied |= !self.stage.lies.is_empty();
     }
 
-    /// Gives up a second branch, and with it the hiding of its seals. Says whether it had one.
-    pub fn repent(&mut self) -> bool {
-        self.leader.drop_plot()
+    pub fn hides_seals(&self) -> bool {
+        self.leader.hides_seals()
+    }
+
+    /// Gives up a second branch, and with it the hiding of its seals.
+    pub fn repent(&mut self) {
+        self.leader.drop_plot();
     }
 
     /// Adds followers to those that it has met by itself. The driver must be able to reach them.

@@ -34,6 +34,11 @@ impl World<'_> {
             }
             Target::Witnesses(count) => self.rng.choose_multiple(witnesses, count),
             Target::LeaderAndWitnesses(count) => [self.rng.choose_multiple(witnesses, count), vec![leader]].concat(),
+            Target::Holders(count) => {
+                let holders = self.oracle.last_holders().iter().map(|id| self.host_of(*id));
+                let honest: Vec<usize> = holders.filter(|host| !self.hosts[*host].lied).collect();
+                self.rng.choose_multiple(honest, count)
+            }
             Target::Gateways(count) => self.rng.choose_multiple(0..gateways, count),
             Target::Followers(count) => self.rng.choose_multiple(hosts.skip(gateways + self.plan.spares), count),
             Target::Zone => hosts.filter(|host| self.hosts[*host].zone == self.hosts[leader].zone).collect(),
@@ -114,6 +119,7 @@ impl World<'_> {
             || matches!(action, Action::Lie(Lie::Equivocate | Lie::EquivocateSaved | Lie::CloseEarly | Lie::Fork));
         self.justice.suspects.extend(id.filter(|_| provable));
         self.justice.false_witnesses.extend(id.filter(|_| as_witness));
+        self.justice.garblers.extend(matches!(action, Action::Lie(Lie::Wild | Lie::Junk)).then_some(index));
         if action == Action::Twin && host.twin.is_none() {
             host.twin = Some(next);
             let (zone, disk) = (self.rng.usize(..self.plan.zones), host.disk.clone());
@@ -129,7 +135,10 @@ impl World<'_> {
     fn strike(&mut self, host: usize, action: Action, for_ms: Option<u64>) {
         let host = &mut self.hosts[host];
         host.faults.push(action);
-        host.troubles.push(self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000));
+        host.troubles.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
+        if action == Action::Wipe {
+            host.forgot_below = Slot::MAX;
+        }
         if action == Action::Rollback {
             self.justice.false_witnesses.extend(self.ledger.schedule.id_of(&host.key.public()));
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidewater_liars::Liar;
 use tidewater_protocol::{Config, Input, Machine, Node, Now};
 use tidewater_relay::Relay;
-use tidewater_rules::{PublicKey, Schedule, SecretKey};
+use tidewater_rules::{PublicKey, Schedule, SecretKey, Slot};
 
 use crate::{Action, disk::Disk, statements::Statements, world::Happening};
 
@@ -37,7 +37,10 @@ pub struct Host {
     /// The faults in force, each as often as it is.
     pub faults: Vec<Action>,
     /// When it was under a fault other than a lie. One still in force has no end.
-    pub troubles: Vec<Range<u64>>,
+    pub troubles: Vec<(Action, Range<u64>)>,
+    /// The first slot that nobody had wished for when it last came back, and when it last did so without its votes.
+    pub restarted_below: Slot,
+    pub forgot_below: Slot,
     /// What it has signed in all its lives.
     pub statements: Statements,
     /// The messages that it has got, if it is being taped.
@@ -65,6 +68,8 @@ impl Host {
             skew_ms,
             faults,
             troubles,
+            restarted_below: 0,
+            forgot_below: 0,
             statements,
             tape,
             lied,
@@ -74,14 +79,39 @@ impl Host {
         }
     }
 
-    /// How much of `span` it spent under faults, counting overlaps twice.
-    pub fn trouble_in(&self, span: Range<u64>) -> u64 {
-        self.troubles.iter().map(|bad| bad.end.min(span.end).saturating_sub(bad.start.max(span.start))).sum()
+    /// The faults other than lies that it was under at some time in `span`.
+    pub fn troubles_in(&self, span: Range<u64>) -> impl Iterator<Item = &(Action, Range<u64>)> {
+        self.troubles.iter().filter(move |(_, bad)| bad.start.max(span.start) < bad.end.min(span.end))
     }
 
     /// Whether it has never lied, and was under no fault in `span`.
     pub fn is_sound_in(&self, span: Range<u64>) -> bool {
-        !self.lied && self.trouble_in(span) == 0
+        !self.lied && self.troubles_in(span).next().is_none()
+    }
+
+    pub fn was_wiped_in(&self, span: Range<u64>) -> bool {
+        self.troubles_in(span).any(|(action, _)| *action == Action::Wipe)
+    }
+
+    /// The longest stretch of `span` in which both hosts could sign, send and receive.
+    pub fn longest_contact(&self, other: &Host, span: Range<u64>) -> u64 {
+        let troubles = self.troubles_in(span.clone()).chain(other.troubles_in(span.clone()));
+        let mut cuts: Vec<_> = troubles.filter(|(action, _)| action.silences()).map(|(_, cut)| cut.clone()).collect();
+        cuts.sort_by_key(|cut| cut.start);
+        let (mut since, mut longest) = (span.start, 0);
+        for cut in cuts {
+            (longest, since) = (longest.max(cut.start.saturating_sub(since)), since.max(cut.end));
+        }
+        longest.max(span.end.saturating_sub(since))
+    }
+
+    pub fn hides_seals(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.machine.hides_seals())
+    }
+
+    /// Whether a takeover can have its seal about `slot`.
+    pub fn can_speak_for(&self, slot: Slot) -> bool {
+        self.process.is_some() && !self.hides_seals() && self.forgot_below <= slot
     }
 
     /// Tells its process which lies are in force.

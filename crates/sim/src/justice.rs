@@ -31,6 +31,8 @@ pub struct Justice {
     pub suspects: BTreeSet<GatewayId>,
     /// The gateways whose receipts and seals are not to be relied on.
     pub false_witnesses: BTreeSet<GatewayId>,
+    /// The hosts that damage what they forward, and so can reorder their own users before any leader has a say.
+    pub garblers: BTreeSet<usize>,
     /// When each lie was on.
     pub lies: Vec<(Action, Range<u64>)>,
     sighted: HashSet<Signature>,
@@ -128,7 +130,7 @@ impl World<'_> {
         let is_alone = |at: u64| {
             let overlaps = |span: &Range<u64>| span.start < at + 3 * SECOND && at < span.end + 6 * SECOND;
             let others = self.justice.lies.iter().filter(|(_, span)| overlaps(span)).count() > 1;
-            !others && !self.hosts.iter().any(|host| host.troubles.iter().any(overlaps))
+            !others && !self.hosts.iter().any(|host| host.troubles.iter().any(|(_, span)| overlaps(span)))
         };
         let alone: Vec<_> = self.justice.baits.iter().filter(|(_, at)| is_alone(*at)).map(|(id, _)| *id).collect();
         let lost = alone.iter().filter(|id| self.ledger.log.binary_search_by_key(*id, |f| f.id()).is_err());

@@ -12,6 +12,7 @@ mod intrigue;
 mod justice;
 mod ledger;
 mod letter;
+mod limits;
 mod oracle;
 mod plan;
 mod rounds;

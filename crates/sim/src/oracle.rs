@@ -8,12 +8,12 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use tidewater_protocol::{Message, Ticket};
 use tidewater_rules::{
-    Basis, ChainId, Fragment, FragmentId, GatewayId, Hash, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind,
-    walk::walk,
+    ChainId, Fragment, FragmentId, GatewayId, Hash, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind,
 };
 
 use crate::{
     Outcome,
+    limits::Handoffs,
     world::{RESUME_WITHIN, World},
 };
 
@@ -46,8 +46,7 @@ pub struct Oracle {
     /// How many faults that have an end are in force, and when the last fault began or ended.
     pub in_force: usize,
     pub disturbed_at: u64,
-    /// How much of the present stall had no published slot whose leader was not slashed. The chain rightly waits then.
-    pub leaderless: u64,
+    pub handoffs: Handoffs,
     /// The highest fragment with five receipts.
     pub highest_saved: Position,
     /// Slots whose saved fragments the operators have given up.
@@ -82,7 +81,7 @@ impl Oracle {
             Message::Vote(vote) => vote,
             Message::Outline(_) => return self.count("outline"),
             Message::Lacking { .. } => return self.count("copy lacking"),
-            _ => return,
+            other => return self.handoffs.sent(time, other),
         };
         if vote.kind != VoteKind::Receipt {
             return;
@@ -99,13 +98,26 @@ impl Oracle {
         }
     }
 
+    /// Who has sent a receipt for the highest saved fragment.
+    pub fn last_holders(&self) -> &[GatewayId] {
+        self.receipts
+            .values()
+            .map(|(signers, _)| &signers[..])
+            .rfind(|signers| signers.len() >= RECEIPTS)
+            .unwrap_or(&[])
+    }
+
+    pub fn first_receipt_at(&self, id: &FragmentId) -> Option<u64> {
+        self.receipts.get(id).map(|(_, at)| *at)
+    }
+
     /// How long no fault has been in force and nothing has been saved.
     pub fn stall(&self, time: u64) -> u64 {
         if self.in_force > 0 { 0 } else { time - self.disturbed_at.max(self.last_saved_at.unwrap_or(0)) }
     }
 
     pub fn judge_stall(&mut self, time: u64) {
-        let stall = self.stall(time).saturating_sub(self.leaderless);
+        let stall = self.stall(time);
         if stall > RESUME_WITHIN / 2 {
             self.count("stall of over 5 s with no fault");
             if stall > RESUME_WITHIN {
@@ -137,27 +149,6 @@ impl Oracle {
 }
 
 impl World<'_> {
-    /// Whether the protocol's stated limit was passed: a liar was among a fragment's holders, the honest ones all stayed
-    /// out of reach through most of the grace period, and the takeover did without them.
-    fn all_holders_failed(&self, id: &FragmentId) -> bool {
-        let ((signers, signed_at), schedule) = (&self.oracle.receipts[id], &self.ledger.schedule);
-        let Some(next) = self.ledger.log.iter().find(|next| next.header().slot > id.position.slot) else {
-            return false;
-        };
-        let Some(Basis::Takeover { floor, seals }) = next.opening().map(|opening| &opening.basis) else { return false };
-        let seals: Vec<_> = seals.iter().map(|signed| &signed.seal).collect();
-        let late = walk(schedule, next.header().slot, &floor.header, &seals).is_ok_and(|outcome| outcome.late);
-        let opened_at = self.oracle.receipts.get(&next.id()).map_or(self.time, |(_, at)| *at);
-        let lies = |signer: &GatewayId| self.justice.false_witnesses.contains(signer);
-        let away = |signer: &GatewayId| {
-            self.hosts[self.host_of(*signer)]
-                .trouble_in((*signed_at).min(opened_at.saturating_sub(schedule.genesis().grace_ms * 1_000))..opened_at)
-                >= schedule.genesis().grace_ms * 750
-        };
-        let with_liars = !self.justice.lies.is_empty() && signers.iter().any(lies);
-        late && with_liars && signers.iter().all(|signer| lies(signer) || away(signer))
-    }
-
     /// Whether a witness that gave a receipt for the fragment has been honest and free of faults ever since.
     fn has_sound_holder(&self, id: &FragmentId) -> bool {
         let (signers, signed_at) = &self.oracle.receipts[id];
@@ -172,11 +163,12 @@ impl World<'_> {
         let lost: Vec<_> = saved.map(|(id, _)| *id).filter(|id| at.get(&id.position) != Some(&id.hash)).collect();
         for id in &lost {
             let leader = self.ledger.schedule.duty(id.position.slot).map(|duty| duty.leader);
+            let (holders, signed_at) = &self.oracle.receipts[id];
             if id.position.slot < self.oracle.signed_off_below && !self.has_sound_holder(id) {
                 self.oracle.count("saved fragment signed off");
             } else if at.contains_key(&id.position) && leader.is_ok_and(|id| self.justice.suspects.contains(&id)) {
                 self.oracle.count("saved fragment lost to its signer's other one");
-            } else if self.all_holders_failed(id) {
+            } else if self.all_holders_failed(id, holders, *signed_at) {
                 self.oracle.count("saved fragment lost with all five holders");
             } else {
                 self.oracle.violation(format!("saved fragment {id:?} did not settle"));
@@ -210,8 +202,14 @@ impl World<'_> {
         let repeated: HashSet<Hash> = ids.filter(|id| !sent.insert(*id)).collect();
         let end = settled.last().map_or(0, |last| last.header().end_index());
         let excused = |slot: Option<Slot>| slot.map_or(!lost_in.is_empty(), |slot| lost_in.contains(&slot));
-        let mut last_index: HashMap<(usize, u32), u64> = HashMap::default();
-        for (ticket, Submission { transaction, connection, answer, .. }) in oracle.submissions.iter().enumerate() {
+        let fragment_at = |index: u64| settled[settled.partition_point(|f| f.header().end_index() <= index)].header();
+        let is_by_a_liar = |index: u64| {
+            let slot = fragment_at(index).slot;
+            let leader = self.ledger.schedule.duty(slot).and_then(|duty| self.ledger.schedule.key(duty.leader));
+            leader.is_ok_and(|key| self.hosts[self.by_key[&key]].lied)
+        };
+        let mut highest_index: HashMap<(usize, u32), u64> = HashMap::default();
+        for (ticket, Submission { transaction, connection, answer, at, .. }) in oracle.submissions.iter().enumerate() {
             let (place, is_repeated) = (places.get(&transaction.id()).copied(), repeated.contains(&transaction.id()));
             match answer {
                 Some(Answer::Saved(index, slot)) if *index < end && place != Some(*index) && !excused(*slot) => {
@@ -222,12 +220,16 @@ impl World<'_> {
                 }
                 _ => {}
             }
-            // A leader that lies may reorder, and a transaction whose saved promise lost is ordered again later.
-            let moved = matches!(answer, Some(Answer::Saved(index, slot)) if place != Some(*index) && excused(*slot));
-            if let Some(index) = place.filter(|_| !is_repeated && self.justice.lies.is_empty() && !moved)
-                && last_index.insert(*connection, index).is_some_and(|last| last > index)
-            {
-                found.push(format!("submission {ticket} overtook an earlier one of its connection"));
+            if let Some(index) = place.filter(|_| !is_repeated && !self.justice.garblers.contains(&connection.0)) {
+                let highest = highest_index.entry(*connection).or_default();
+                if index < *highest && !is_by_a_liar(index) {
+                    let (gateway, at_ms) = (connection.0, at / 1_000);
+                    let [own, other] = [index, *highest].map(|index| fragment_at(index).position());
+                    found.push(format!(
+                        "submission {ticket} to node {gateway} at {at_ms} ms, in {own:?}, overtook one in {other:?}"
+                    ));
+                }
+                *highest = index.max(*highest);
             }
         }
         oracle.outcome.violations.extend(found);

@@ -35,6 +35,8 @@ pub enum Target {
     Witnesses(usize),
     /// The leader and this many of its witnesses.
     LeaderAndWitnesses(usize),
+    /// Honest witnesses that gave receipts for the highest saved fragment.
+    Holders(usize),
     Gateways(usize),
     Followers(usize),
     /// The leader's zone.
@@ -74,6 +76,14 @@ pub enum Action {
     Twin,
 }
 
+impl Action {
+    /// Whether it keeps a gateway from taking any part in a takeover.
+    pub(crate) fn silences(self) -> bool {
+        use Action::*;
+        matches!(self, PowerLoss | Wipe | Rollback | Pause | Isolate | Mute | Deafen | FullDisk)
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
     pub at_ms: u64,
@@ -106,8 +116,6 @@ pub struct Plan {
     pub bursts_per_s: u64,
     /// All faults that have an end are undone by this time.
     pub heal_ms: u64,
-    /// A lie that has ended may hold up the chain for this long. That counts against the time to resume.
-    pub repent_after_us: u64,
     pub faults: Vec<Fault>,
 }
 
@@ -130,7 +138,6 @@ impl Plan {
             claim_blocks: 5,
             bursts_per_s: 5,
             heal_ms: 10 * SLOT_MS,
-            repent_after_us: 3_000_000,
             faults: Vec::new(),
         }
     }

@@ -4,7 +4,6 @@ use tidewater_protocol::{Input, Message};
 use tidewater_rules::{Hash, Transaction};
 
 use crate::{
-    Action,
     letter::Letter,
     oracle::Submission,
     world::{Happening, ROUND, SECOND, World},
@@ -54,13 +53,7 @@ impl World<'_> {
             let time = self.time + self.rng.u64(..ROUND);
             self.at(time, Happening::Burst);
         }
-        self.note_lack_of_leaders();
-        // A liar hides its seals until its slot is over, which in a small set can be what keeps it from ending.
-        if self.oracle.stall(self.time) >= self.plan.repent_after_us {
-            let running = self.hosts.iter_mut().filter(|host| !host.faults.iter().any(|f| matches!(f, Action::Lie(_))));
-            let repented = running.filter_map(|host| host.process.as_mut()?.machine.repent().then_some(())).count();
-            self.oracle.add("liar stopped hiding its seals", repented as u64);
-        }
+        self.end_impasse();
         if self.ledger.outages > 0 {
             return;
         }
@@ -95,18 +88,6 @@ impl World<'_> {
                 self.happen(Happening::Input(index, Input::Schedule(schedule.clone()).into()));
             }
             self.tell_of_slashings(index);
-        }
-    }
-
-    fn note_lack_of_leaders(&mut self) {
-        let (schedule, state) = (&self.ledger.schedule, &self.ledger.state);
-        let is_slashed = |slot| schedule.duty(slot).is_ok_and(|duty| state.proof(duty.leader).is_some());
-        let coming = schedule.genesis().slot_at(self.unix_ms()) + 1..schedule.end_slot();
-        if self.oracle.stall(self.time) < ROUND {
-            self.oracle.leaderless = 0;
-        } else if !coming.is_empty() && coming.into_iter().all(is_slashed) {
-            self.oracle.leaderless += ROUND;
-            self.oracle.count("quarter second with only slashed leaders to come");
         }
     }
 

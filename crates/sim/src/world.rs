@@ -182,13 +182,12 @@ impl<'a> World<'a> {
         let healed = self.plan.heal_ms * 1_000;
         let first = self.oracle.submissions.len();
         let is_saved = |submission: &Submission| matches!(submission.answer, Some(Answer::Saved(..)));
-        let mut deadline = healed + RESUME_WITHIN;
-        while !self.run_until(deadline, |world| world.oracle.submissions[first..].iter().any(is_saved)) {
-            let excused = healed + RESUME_WITHIN + self.oracle.leaderless.min(SETTLE_WITHIN);
-            if std::mem::replace(&mut deadline, excused) >= excused {
-                self.oracle.violation("saving has not resumed 10 s after the last fault".into());
-                break;
-            }
+        // The last fault can be a liar's hiding of its seals, which outlasts the plan.
+        let deadline = |world: &World| healed.max(world.oracle.disturbed_at) + RESUME_WITHIN;
+        let has_resumed = |world: &World| world.oracle.submissions[first..].iter().any(is_saved);
+        self.run_until(u64::MAX, |world| has_resumed(world) || world.time >= deadline(world));
+        if !has_resumed(&self) {
+            self.oracle.violation("saving has not resumed 10 s after the last fault".into());
         }
         let (due, by) = (self.oracle.highest_saved, self.time);
         if !self.run_until(by + SETTLE_WITHIN, |world| world.unfinished(due, by).is_none()) {
@@ -348,6 +347,9 @@ impl<'a> World<'a> {
                 {
                     certificate.votes().for_each(|vote| self.oracle.sent(self.time, &Message::Vote(vote)));
                 }
+                if let Record::Votes(votes) = &record {
+                    self.oracle.handoffs.armed_by.extend(votes.armed.iter().map(|slot| (*slot, index)));
+                }
                 let before = host.disk.log.len();
                 if let Err(broken) = host.disk.append(self.time, record) {
                     self.oracle.violation(format!("node {index}: {broken}"));
@@ -405,7 +407,10 @@ impl<'a> World<'a> {
             Event::Handoff { skipped, leader, .. } => {
                 vec![(skipped > 0 && self.host_of(leader) == index, "skipped slot")]
             }
-            Event::Rejoined { blank, stale, .. } => vec![(stale, "stale disk"), (blank && !stale, "empty disk")],
+            Event::Rejoined { from, blank, stale } => {
+                self.note_rejoin(index, from, blank);
+                vec![(stale, "stale disk"), (blank && !stale, "empty disk")]
+            }
             Event::Rejected { .. } => vec![(true, "fragment rejected")],
             Event::Rewound { .. } => vec![(true, "rewind")],
             Event::Diverged { position } => {

@@ -149,5 +149,34 @@ fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
 /// The honest seals are enough here, but only late ones, so an attempt has to outlast the grace period.
 #[test]
 fn a_takeover_completes_though_a_liar_never_seals() {
-    each_seed(1, |_| Plan { repent_after_us: u64::MAX, ..Plan::of(1_007_794, Mix::Liars) });
+    each_seed(1, |_| Plan::of(1_007_794, Mix::Liars));
+}
+
+/// A leader and five witnesses save fragments that nobody else hears of. Then two of them lie and three go away.
+#[test]
+fn a_fragment_is_lost_with_its_five_holders_only_if_the_honest_ones_miss_the_grace_period() {
+    let lost = |away_ms| {
+        let plan = |seed| {
+            let plan = busy(seed, 16).with(3_000, LeaderAndWitnesses(5), Isolate, Some(150));
+            let plan = plan.with(3_140, Holders(2), Lie(L::Lie), Some(3_000)).with(3_140, Leader, PowerLoss, None);
+            plan.with(3_140, Holders(3), [PowerLoss, Isolate][seed as usize % 2], Some(away_ms))
+        };
+        count(&each_seed(6, plan), "saved fragment lost with all five holders")
+    };
+    assert_eq!(lost(1_500), 0);
+    assert!(lost(3_000) > 0);
+}
+
+/// Two of eight have no record of the slot, and its leader hides its seals. With one disk more, the liar is not needed.
+#[test]
+fn a_liar_that_never_seals_stops_the_chain_only_if_the_rest_are_no_quorum() {
+    let impasses = |lost_disks| {
+        let plan = |seed| {
+            let plan = busy(seed, 8).with(3_000, Leader, Lie(L::EquivocateSaved), Some(500));
+            plan.with(3_030, Witnesses(lost_disks), Wipe, Some(100))
+        };
+        count(&each_seed(4, plan), "takeover needed a liar's seal")
+    };
+    assert_eq!(impasses(1), 0);
+    assert!(impasses(2) > 0);
 }
