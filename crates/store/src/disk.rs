@@ -102,7 +102,13 @@ impl Disk for OsDisk {
         let direct = matches!(mode, Mode::ReadDirect | Mode::WriteDirect);
         let mut options = OpenOptions::new();
         options.read(true).write(mode.writes()).create(mode.writes()).custom_flags(if direct { DIRECT } else { 0 });
-        Ok(Arc::new(OsFile { file: options.open(path)?, direct }))
+        let file = options.open(path)?;
+        // Readers choose how much they read. The kernel would queue megabytes more, ahead of every sync on that disk.
+        #[cfg(target_os = "linux")]
+        if mode == Mode::Read {
+            _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        }
+        Ok(Arc::new(OsFile { file, direct }))
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {
