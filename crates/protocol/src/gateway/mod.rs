@@ -24,7 +24,7 @@ mod witness;
 
 use std::sync::Arc;
 
-use tidewater_rules::{Certificate, FragmentId, GatewayId, Position, PublicKey, RECEIPTS, Refusal, Slot, Votes};
+use tidewater_rules::{Certificate, FragmentId, GatewayId, PublicKey, RECEIPTS, Refusal, Slot, Votes};
 
 pub use self::rejoin::furthest_wish;
 use self::{
@@ -36,7 +36,7 @@ use self::{
     outbox::Outbox,
     pacemaker::{Health, Pacemaker},
     pulse::Pulse,
-    rejoin::Rejoin,
+    rejoin::{Chase, Rejoin},
     roster::{ALIVE_FOR, Roster},
     seen::Seen,
     standby::Standby,
@@ -86,8 +86,8 @@ pub(crate) struct Gateway {
     backlog_bytes: u64,
     draining_since: Option<u64>,
     hears_quorum: bool,
-    /// The highest saved fragment when it began to vote. It takes no duty before it has the log up to there.
-    rejoined_at: Position,
+    /// It takes no duty and no transaction until this is over.
+    chase: Option<Chase>,
     ticked_at: u64,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
     pub stirred: bool,
@@ -120,7 +120,7 @@ impl Gateway {
             backlog_bytes: 0,
             draining_since: None,
             hears_quorum: false,
-            rejoined_at: Position::default(),
+            chase: None,
             ticked_at: 0,
             stirred: false,
         };
@@ -158,6 +158,14 @@ impl Gateway {
         let witnesses = ctx.duty(chain.running()).map(|duty| duty.witnesses).into_iter().flatten();
         let alive = || self.roster.alive(ctx.now);
         let ahead = alive().filter(|(_, presence)| presence.held > chain.held.position()).map(|(id, _)| id);
+        if self.chase.is_some() && chain.held.header.slot + 1 < chain.running() {
+            // Many have what it lacks, and users wait for those on duty.
+            let on_duty = |id: &GatewayId| ctx.duty(chain.running()).is_some_and(|duty| duty.involves(*id));
+            let spare = ctx.keys(ahead.clone().filter(|id| !on_duty(id)));
+            if spare.len() >= RECEIPTS {
+                return spare;
+            }
+        }
         ctx.keys(ahead.chain(witnesses.filter(|witness| alive().any(|(id, _)| id == *witness))))
     }
 
@@ -182,7 +190,7 @@ impl Gateway {
 
     /// Whether its log is near enough to the others' to answer from.
     fn is_current(&self, base: &Base) -> bool {
-        self.hears_quorum && base.repair.lag(&base.ctx) < BEHIND
+        self.hears_quorum && self.chase.is_none() && base.repair.lag(&base.ctx) < BEHIND
     }
 
     /// Why no new transaction is taken now.
@@ -383,7 +391,7 @@ impl Gateway {
         let blank = votes.is_none();
         let voter = Voter::new(ctx, me, votes, horizon, *signed_off_below);
         ctx.event(Event::Rejoined { from: voter.fit_from, blank, stale });
-        (self.standing, self.rejoined_at) = (Standing::Voting(Box::new(voter)), chain.best.position());
+        (self.standing, self.chase) = (Standing::Voting(Box::new(voter)), Some(Chase::new(ctx, chain)));
     }
 
     /// The outlines that have become whole, as the proposals that their leaders would have sent.
@@ -398,6 +406,7 @@ impl Gateway {
         if ticked {
             self.ticked_at = base.ctx.now;
             self.rejoin(base);
+            self.chase.take_if(|chase| chase.is_over(&base.ctx, &base.chain));
             self.intake.forget_before(base.chain.running());
             self.copies.forget_before(base.chain.running());
             let epoch = base.ctx.schedule.epoch(base.chain.running());
@@ -407,8 +416,8 @@ impl Gateway {
         if std::mem::take(&mut self.stirred) || ticked {
             let Base { ctx, chain, repair, .. } = &*base;
             // After a sign-off, what it lacks may be gone for good.
-            let caught_up = (repair.lag(ctx) < BEHIND && chain.held.position() >= self.rejoined_at)
-                || chain.running() < voter.votes.signed_off_below;
+            let caught_up =
+                (repair.lag(ctx) < BEHIND && self.chase.is_none()) || chain.running() < voter.votes.signed_off_below;
             let fit = self.draining_since.is_none() && caught_up && !ctx.disk_is_stuck();
             let health = Health { starved_for: self.outbox.starved_for(ctx), fit };
             self.pacemaker.poll(base, &mut self.roster, voter, health);

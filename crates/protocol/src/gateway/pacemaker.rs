@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tidewater_rules::{GatewayId, MAX_EARLY_SLOTS, RECEIPTS, Slot};
+use tidewater_rules::{GatewayId, MAX_EARLY_SLOTS, RECEIPTS, Slot, walk::LATE_WITNESSES};
 
 use super::{
     roster::{ALIVE_FOR, PRESENCE_EVERY, Roster},
@@ -250,7 +250,9 @@ impl Pacemaker {
         // Nor can a slot that too many have passed, or sit out after a restart.
         let armable =
             roster.ranked(ctx, epoch, |said| said.arms_from.max(said.bound)).into_iter().nth_back(quorum - 1)?;
-        let first = [self.running + 1, due, self.passed + 1, bound, joined, armable].into_iter().max()?;
+        let first = [self.running + 1, self.passed + 1, bound, joined, armable].into_iter().max()?;
+        // An attempt gets its whole time, though the clock moves on: a slot is no longer than the grace period.
+        let attempted = self.attempt.map(|(slot, _)| slot).filter(|slot| (first..due).contains(slot));
         // Every live gateway speaks up in a round of wishes, so once they have had the time, silence means death.
         let had_time =
             self.quorum_since.is_some_and(|since| ctx.since(since) > 20 * MS + self.patience() / 8 + self.slack());
@@ -260,7 +262,14 @@ impl Pacemaker {
         let settled_in = ctx.since(started_at) > ALIVE_FOR / 2;
         let early = if settled_in { EARLY_SLOTS[usize::from(self.failed)] } else { 2 };
         let last = (due + early).max(bound).max(joined);
-        let Some(wish) = (first..=last).find(|slot| honest(*slot) && roster.can_run(ctx, *slot, since)) else {
+        // No leader gets past a slot with so few witnesses. Trying each in turn would use up the slots that can run.
+        let witnesses = ctx.duty(self.running)?.witnesses;
+        let blocked = self.failed
+            && !chain.best.header.closing
+            && self.running >= voter.votes.signed_off_below
+            && roster.heard_since(since).filter(|(id, _)| witnesses.contains(id)).count() < LATE_WITNESSES;
+        let mut slots = attempted.into_iter().chain(first.max(due)..=last).filter(|_| !blocked);
+        let Some(wish) = slots.find(|slot| honest(*slot) && roster.can_run(ctx, *slot, since)) else {
             // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.
             let next = (self.running + 1).max(bound).max(joined);
             return Some(if self.failed && next < ctx.schedule.end_slot() { (next, next) } else { (bound, sealed) });

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, Slot};
+use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, Position, Slot};
 
 use crate::{
     Delivery, Message,
+    chain::Chain,
     context::{Context, Every, MS},
 };
 
@@ -16,6 +17,8 @@ use crate::{
 const LIARS: usize = 2;
 /// How long it waits for enough answers to outvote liars that overstate.
 const WAIT_FOR_MORE: u64 = 300 * MS;
+/// The relay takes about this long, so a log that trails the others' by no more has caught up.
+const SHORT_LAP: u64 = 200 * MS;
 
 /// The highest slot that a gateway whose clock shows `unix_ms` can wish for of its own accord.
 pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
@@ -90,5 +93,30 @@ impl Rejoin {
             }
             lowest = epoch.end_slot;
         }
+    }
+}
+
+/// Catching up after a start. The others save more while a gateway fetches what it has missed, so that takes several laps.
+pub(super) struct Chase {
+    /// The highest saved fragment when this lap began, and when that was.
+    goal: Position,
+    since: u64,
+    last_lap: u64,
+}
+
+impl Chase {
+    pub fn new(ctx: &Context, chain: &Chain) -> Chase {
+        Chase { goal: chain.best.position(), since: ctx.now, last_lap: u64::MAX }
+    }
+
+    /// Whether it is as near to the others as it will get.
+    pub fn is_over(&mut self, ctx: &Context, chain: &Chain) -> bool {
+        if chain.held.position() < self.goal {
+            return false;
+        }
+        let lap = ctx.since(self.since);
+        let gaining = lap < self.last_lap / 4 * 3;
+        *self = Chase { last_lap: lap, ..Chase::new(ctx, chain) };
+        lap <= SHORT_LAP || !gaining || chain.held.position() >= self.goal
     }
 }

@@ -77,11 +77,11 @@ impl Roster {
         self.peers.get(&gateway).map_or(0, |peer| peer.highest_wish.max(peer.presence.covers_from.saturating_sub(1)))
     }
 
-    pub fn heard_since(&self, since: u64) -> impl Iterator<Item = (GatewayId, &Presence)> {
+    pub fn heard_since(&self, since: u64) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
         self.peers.iter().filter(move |(_, peer)| peer.heard_since(since)).map(|(id, peer)| (*id, &peer.presence))
     }
 
-    pub fn alive(&self, now: u64) -> impl Iterator<Item = (GatewayId, &Presence)> {
+    pub fn alive(&self, now: u64) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
         self.heard_since(now.saturating_sub(ALIVE_FOR))
     }
 

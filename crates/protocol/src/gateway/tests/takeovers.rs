@@ -105,3 +105,82 @@ fn without_the_ledger_a_gateway_refuses_past_its_backlog_limit_and_the_end_of_th
     rig.base.ctx.unix_ms = schedule.genesis().slot_start_ms(schedule.end_slot());
     assert_eq!(rig.gateway.closed(&rig.base), Some(Refusal::ScheduleEnded));
 }
+
+impl Rig {
+    /// Among 24 gateways, when slot 1 has saved a fragment and stopped.
+    fn stopped() -> Rig {
+        let mut rig = Rig::among(24);
+        let voter = Voter::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), 0, 0);
+        rig.gateway.standing = Standing::Voting(Box::new(voter));
+        let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+        let Base { ctx, chain, .. } = &mut rig.base;
+        chain.insert(ctx, fragment, false);
+        chain.certify(ctx, receipts);
+        rig
+    }
+
+    /// Its wish after a time in which its peers wish whatever it does. `fit_from` gives nothing for those that are down.
+    fn wish_after(&mut self, ms: std::ops::Range<u64>, fit_from: impl Fn(GatewayId) -> Option<Slot>) -> Slot {
+        for unix_ms in ms.step_by(10) {
+            self.base.ctx.set_time(Now { micros: unix_ms * MS, unix_ms });
+            let said = Presence { serial: unix_ms, unix_ms, ..self.gateway.pacemaker.said() };
+            for (peer, fit_from) in (0..24).filter_map(|peer| Some((peer, fit_from(peer)?))) {
+                self.hear(peer, Message::Presence(Presence { fit_from, ..said }));
+            }
+            self.gateway.poll(&mut self.base);
+            self.base.ctx.synced(u64::MAX);
+        }
+        self.gateway.pacemaker.said().wish
+    }
+}
+
+#[test]
+fn an_attempt_that_needs_the_grace_period_is_not_cut_short_by_the_clock() {
+    let mut rig = Rig::stopped();
+    let restarted = rig.base.ctx.duty(1).unwrap().witnesses[4..].to_vec();
+    let fit_from = |id| Some(if restarted.contains(&id) { 2 } else { 0 });
+    // Slot 3 is due from 5,550 ms on.
+    assert_eq!(rig.wish_after(3_900..6_100, fit_from), 2);
+    assert_eq!(rig.wish_after(6_100..6_500, fit_from), 3);
+}
+
+#[test]
+fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
+    for signed_off in [false, true] {
+        let mut rig = Rig::stopped();
+        let down = rig.base.ctx.duty(1).unwrap().witnesses[2..].to_vec();
+        assert_eq!(rig.wish_after(3_000..20_000, |id| (!down.contains(&id)).then_some(0)), 2);
+        if signed_off {
+            rig.gateway.handle(&mut rig.base, Input::SignOff(1));
+        }
+        let up = |id| !down.contains(&id) || (!signed_off && id == down[0]);
+        let runs = |slot: &Slot| {
+            let duty = rig.base.ctx.duty(*slot).unwrap();
+            up(duty.leader) && duty.witnesses.into_iter().filter(|id| up(*id)).count() >= RECEIPTS
+        };
+        let first = (10..).find(runs).unwrap();
+        assert_eq!(rig.wish_after(20_000..20_100, |id| up(id).then_some(0)), first);
+    }
+}
+
+#[test]
+fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log() {
+    let mut rig = Rig::voting();
+    let mut log = vec![rig.saved(&rig.base.chain.held.header, &[])];
+    (0..3).for_each(|last| log.push(rig.saved(log[last].0.header(), &[])));
+    rig.base.chain.certify(&mut rig.base.ctx, log[0].1.clone());
+    let mut chase = Chase::new(&rig.base.ctx, &rig.base.chain);
+    let mut over = Vec::new();
+    for (lap, ms) in [2_000, 500, 120].into_iter().enumerate() {
+        let Base { ctx, chain, .. } = &mut rig.base;
+        assert!(!chase.is_over(ctx, chain));
+        ctx.now += ms * MS;
+        chain.insert(ctx, log[lap].0.clone(), false);
+        log[lap..lap + 2].iter().for_each(|(_, receipts)| chain.certify(ctx, receipts.clone()));
+        over.push(chase.is_over(ctx, chain));
+    }
+    assert_eq!(over, [false, false, true]);
+    assert_eq!(rig.gateway.closed(&rig.base), None);
+    rig.gateway.chase = Some(chase);
+    assert_eq!(rig.gateway.closed(&rig.base), Some(Refusal::Unavailable));
+}
