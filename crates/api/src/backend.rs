@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{Status, Ticket};
-use tidewater_rules::{Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{ArmVote, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_store::Log;
 
 use crate::Ledger;
@@ -32,6 +32,8 @@ pub trait Backend: Send + Sync + 'static {
     fn report_header(&self, header: SignedHeader);
     /// A verified proof.
     fn report_offence(&self, offence: Arc<Offence>);
+    /// See [`tidewater_protocol::Machine::dropped_arms`].
+    fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote>;
     fn sign_off(&self, slot: Slot);
     /// The node's metrics as Prometheus text, without an end marker.
     fn metrics(&self) -> String;

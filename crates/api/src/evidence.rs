@@ -126,20 +126,21 @@ impl Peer {
             // A block has settled the index since the latest one was read.
             Err(Rejection::NotLost) if unsettled => Err(rejected(Rejection::NotSettled)),
             Err(Rejection::NobodySlashed) => {
-                self.accuse_witnesses(loss).await?;
+                self.accuse(loss).await?;
                 Err(rejected(Rejection::NobodySlashed))
             }
             Err(rejection) => Err(rejected(rejection)),
         }
     }
 
-    /// Reports the witnesses whose old disks or whose absence lost a saved promise, so that its claim finds a stake.
-    async fn accuse_witnesses(&self, loss: Option<LostPromise>) -> Result<(), RpcError> {
+    /// Reports the gateways whose old disks or whose absence lost a saved promise, so that its claim finds a stake.
+    async fn accuse(&self, loss: Option<LostPromise>) -> Result<(), RpcError> {
         let Some(loss) = loss.filter(|loss| loss.saved.level() == Level::Saved) else { return Ok(()) };
         let Some(takeover) = self.backend.ledger().opening_after(loss.saved.fragment.slot).await? else {
             return Ok(());
         };
-        let proofs = self.checked(move |schedule| loss.proofs(schedule, &takeover)).await?;
+        let arms = self.backend.dropped_arms(loss.saved.fragment.slot);
+        let proofs = self.checked(move |schedule| loss.proofs(schedule, &takeover, &arms)).await?;
         proofs.into_iter().for_each(|proof| self.backend.report_offence(Arc::new(proof)));
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use tidewater_protocol::{Config, Input, Machine, Message, Node, Now, Output, Status};
-use tidewater_rules::{GatewayId, Offence, PublicKey, Schedule};
+use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{Deed, Lie, intake::Intake, junk::Junk, leader::Leader, stage::Stage, wild, witness::Witness};
 
@@ -134,5 +134,17 @@ impl Machine for Liar {
 
     fn alive(&self, now: Now) -> Vec<GatewayId> {
         self.node.alive(now)
+    }
+
+    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.node.screen(now, transactions)
+    }
+
+    fn gather_micros(&self) -> u64 {
+        self.node.gather_micros()
+    }
+
+    fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
+        self.node.dropped_arms(slot)
     }
 }

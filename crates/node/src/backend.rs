@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
 use tidewater_protocol::{Input, Message, Status, Ticket};
-use tidewater_rules::{Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
@@ -65,6 +65,10 @@ impl Backend for NodeBackend {
     fn report_offence(&self, offence: Arc<Offence>) {
         let bytes = borsh::object_length(&offence).unwrap_or(0);
         self.shared.admit_own(Message::Offence(offence), bytes);
+    }
+
+    fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
+        self.shared.protocol.inspect(|driver| driver.machine().dropped_arms(slot)).unwrap_or_default()
     }
 
     fn sign_off(&self, slot: Slot) {

@@ -9,7 +9,9 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tidewater_rules::{Basis, Certificate, Fragment, FragmentId, Hash, Header, Position, Record, Slot, VoteKind};
+use tidewater_rules::{
+    ArmVote, Basis, Certificate, Fragment, FragmentId, Hash, Header, Position, Record, Slot, VoteKind,
+};
 
 use crate::{Event, context::Context};
 
@@ -21,6 +23,8 @@ const MAX_LOOSE_FRAGMENTS: usize = 32_768;
 const MAX_AHEAD_BYTES: usize = 128 << 20;
 /// Certificates kept for fragments that have not arrived.
 const MAX_WAITING_CERTIFICATES: usize = 1_024;
+/// Slots whose arming votes are kept after the final log has passed their openings over.
+const MAX_DROPPED_SLOTS: usize = 64;
 
 pub(crate) struct Link {
     pub fragment: Arc<Fragment>,
@@ -67,7 +71,8 @@ pub(crate) struct Chain {
     log: VecDeque<Arc<Fragment>>,
     /// How many fragments at the start of `log` have evidence of being saved.
     covered: usize,
-
+    /// A saved promise may have been lost there, and a proof against a seal that denied its vote needs the vote.
+    dropped_arms: BTreeMap<Slot, Vec<ArmVote>>,
     bytes: usize,
     log_bytes: usize,
 }
@@ -87,7 +92,7 @@ impl Chain {
             waiting: BTreeMap::new(),
             log: VecDeque::new(),
             covered: 0,
-
+            dropped_arms: BTreeMap::new(),
             bytes: 0,
             log_bytes: 0,
         }
@@ -343,9 +348,30 @@ impl Chain {
         self.log_bytes -= fragments.iter().map(|fragment| fragment.size()).sum::<usize>();
         (self.root, self.checkpoint) = (checkpoint.header.id(), checkpoint);
         let root = self.root.position;
+        self.keep_dropped_arms(&fragments);
         self.rebuild(|link| link.fragment.id().position > root);
         self.waiting.retain(|(id, _), _| id.position > root);
 
         self.changes.push(Change::Final(fragments));
+    }
+
+    fn keep_dropped_arms(&mut self, finalized: &[Arc<Fragment>]) {
+        for link in self.links.values().filter(|link| link.valid) {
+            let (Some(opening), id) = (link.fragment.opening(), link.fragment.id()) else { continue };
+            if id.position <= self.root.position && finalized.binary_search_by_key(&id, |kept| kept.id()).is_err() {
+                let arms = self.dropped_arms.entry(id.position.slot).or_default();
+                arms.extend(&opening.votes);
+                arms.sort_unstable_by_key(|vote| (vote.signer, vote.previous, vote.signature));
+                arms.dedup_by_key(|vote| vote.signer);
+            }
+        }
+        while self.dropped_arms.len() > MAX_DROPPED_SLOTS {
+            self.dropped_arms.pop_first();
+        }
+    }
+
+    /// See [`crate::Machine::dropped_arms`].
+    pub fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
+        self.dropped_arms.get(&slot).cloned().unwrap_or_default()
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    Backing, Fragment, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
+    ArmVote, Backing, Fragment, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
     SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
@@ -210,11 +210,9 @@ pub trait Machine: Send {
     fn alive(&self, now: Now) -> Vec<GatewayId>;
     /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
     /// The others must still be checked and submitted, and may be refused then.
-    fn screen(&mut self, _now: Now, _transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
-        Vec::new()
-    }
+    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
     /// The least time between two forwardings. Submitting more often than that gains nothing.
-    fn gather_micros(&self) -> u64 {
-        0
-    }
+    fn gather_micros(&self) -> u64;
+    /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.
+    fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote>;
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewater_rules::{Fragment, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Transaction};
+use tidewater_rules::{
+    ArmVote, Fragment, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Slot, Transaction,
+};
 
 use crate::{
     Config, Input, Machine, Message, Now, Output, Status,
@@ -181,6 +183,10 @@ impl Machine for Node {
 
     fn gather_micros(&self) -> u64 {
         self.gateway.as_ref().map_or(0, Gateway::gather_micros)
+    }
+
+    fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
+        self.base.chain.dropped_arms(slot)
     }
 
     fn alive(&self, now: Now) -> Vec<GatewayId> {

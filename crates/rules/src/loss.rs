@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Backing, Basis, Batch, Certificate, GatewayId, Invalid, Level, Offence, Opening, Promise, Schedule, SignedHeader,
-    SignedSeal, Statement, Verify, Vote, VoteKind, error::require,
+    ArmVote, Backing, Basis, Batch, Certificate, GatewayId, Invalid, Level, Offence, Opening, Promise, Schedule,
+    SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require,
 };
 
 /// A saved promise, and the final or settled entry that has its index instead.
@@ -63,25 +63,38 @@ impl LostPromise {
         takeover.backing.collect(&takeover.header, schedule, batch)
     }
 
-    /// The proofs against the promise's witnesses that follow from the first opening after its slot: against those whose
-    /// seals denied it, and those that a sign-off did without.
-    pub fn proofs(&self, schedule: &Schedule, takeover: &FinalOpening) -> Result<Vec<Offence>, Invalid> {
+    /// The proofs that follow from the first opening after the promise's slot: against the witnesses whose seals denied
+    /// it, those that a sign-off did without, and the signers of `arms` whose seals made the slot pass for empty.
+    pub fn proofs(
+        &self,
+        schedule: &Schedule,
+        takeover: &FinalOpening,
+        arms: &[ArmVote],
+    ) -> Result<Vec<Offence>, Invalid> {
         // An epoch that is missing must not pass for a witness's innocence.
         [self.saved.fragment.slot, self.winner.fragment.slot, takeover.header.slot]
             .into_iter()
             .try_for_each(|slot| schedule.epoch(slot).map(drop))?;
-        let receipts = self.certificate().into_iter().flat_map(Certificate::votes);
-        let accuse = move |vote: Vote| {
-            let loss = Box::new(self.clone());
-            let speaks =
-                |seal: &&Arc<SignedSeal>| seal.signer == vote.signer && seal.covers_from <= vote.fragment.position.slot;
-            match takeover.opening.seals().find(speaks) {
-                Some(seal) => {
-                    Offence::FalseSeal { seal: seal.clone(), denied: Statement::Vote(vote), loss: Some(loss) }
-                }
-                None => Offence::SignedOff { witness: vote.signer, loss, takeover: Box::new(takeover.clone()) },
-            }
+        let (slot, loss) = (self.saved.fragment.slot, || Box::new(self.clone()));
+        let speaking = || takeover.opening.seals().filter(|seal| seal.covers_from <= slot);
+        let denial = |signer: GatewayId, denied: Statement| {
+            let seal = speaking().find(|seal| seal.signer == signer)?.clone();
+            Some(Offence::FalseSeal { seal, denied, loss: Some(loss()) })
         };
-        Ok(receipts.map(accuse).filter(|offence| offence.verify(schedule).is_ok()).collect())
+        let accuse = |vote: Vote| {
+            let unheard =
+                || Offence::SignedOff { witness: vote.signer, loss: loss(), takeover: takeover.clone().into() };
+            denial(vote.signer, Statement::Vote(vote)).unwrap_or_else(unheard)
+        };
+        let mut proofs: Vec<Offence> =
+            self.certificate().into_iter().flat_map(Certificate::votes).map(accuse).collect();
+        // Fewer denials than a quorum changed nothing, so they lost no promise.
+        let epoch = schedule.epoch(slot)?;
+        let denies = |seal: &&Arc<SignedSeal>| epoch.member(seal.signer).is_some() && !seal.armed.contains(&slot);
+        if speaking().filter(denies).count() >= epoch.quorum() {
+            proofs.extend(arms.iter().filter_map(|vote| denial(vote.signer, Statement::Arm(*vote))));
+        }
+        proofs.retain(|offence| offence.verify(schedule).is_ok());
+        Ok(proofs)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tidewater_client::wire::Hex;
 use tidewater_inbox::Fate;
 use tidewater_rules::*;
 
@@ -10,16 +11,20 @@ use crate::{
     world::{World, gateway_key, user},
 };
 
-/// Slot 1 saves a transaction, and slot 2 takes over below it on seals that `change` has shaped. Returns the loss, the
-/// takeover and the transaction.
-fn lose(world: &World, change: impl Fn(Seal, bool) -> Option<Seal>) -> (LostPromise, FinalOpening, Transaction) {
+/// Slot 1 saves a transaction, and slot 2 takes over below it on seals that `change` has shaped, given what
+/// their signers held. Returns the loss, the takeover and the transaction.
+fn lose(
+    world: &World,
+    change: impl Fn(Seal, Option<Report>) -> Option<Seal>,
+) -> (LostPromise, FinalOpening, Transaction) {
     let ((first, floor), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
     let dropped = world.fragment(first.header(), 1, &victim);
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
     let seal = |signer| {
         let plain = Seal { late_below: 2, armed: vec![1], ..Seal::blank(2, signer, floor.clone()) };
         let held_it = certificate.votes().any(|vote| vote.signer == signer);
-        Some(Arc::new(change(plain, held_it)?.sign(&world.chain, &gateway_key(signer))))
+        let held = held_it.then(|| Report { ancestors: Vec::new(), tip: *dropped.header() });
+        Some(Arc::new(change(plain, held)?.sign(&world.chain, &gateway_key(signer))))
     };
     let schedule = world.schedule();
     let seals = schedule.epoch(1).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
@@ -36,12 +41,12 @@ fn lose(world: &World, change: impl Fn(Seal, bool) -> Option<Seal>) -> (LostProm
     (LostPromise { saved, winner }, takeover, victim[0].clone())
 }
 
-fn wiped_and_signed_off(seal: Seal, held_it: bool) -> Option<Seal> {
-    Some(Seal { covers_from: if held_it { 2 } else { 0 }, signed_off_below: 2, ..seal })
+fn wiped_and_signed_off(seal: Seal, held: Option<Report>) -> Option<Seal> {
+    Some(Seal { covers_from: if held.is_some() { 2 } else { 0 }, signed_off_below: 2, ..seal })
 }
 
-fn on_backups(seal: Seal, held_it: bool) -> Option<Seal> {
-    Some(Seal { restarted_below: if held_it { 2 } else { 0 }, ..seal })
+fn on_backups(seal: Seal, held: Option<Report>) -> Option<Seal> {
+    Some(Seal { restarted_below: if held.is_some() { 2 } else { 0 }, ..seal })
 }
 
 #[tokio::test]
@@ -72,6 +77,25 @@ async fn one_claim_convicts_the_witnesses_that_lost_a_saved_promise_and_is_paid(
 }
 
 #[tokio::test]
+async fn a_claim_convicts_restarted_gateways_whose_seals_made_an_armed_slot_pass_for_empty() {
+    // Of eleven gateways, eight are a quorum.
+    for (denying, convicted) in [(8, 4), (7, 0)] {
+        let world = World::new();
+        let node = Node::start(&world);
+        let (loss, _, transaction) = lose(&world, |seal, held| {
+            let armed = if seal.signer < denying { Vec::new() } else { vec![1] };
+            Some(Seal { restarted_below: 2, armed, reports: Vec::from_iter(held), ..seal })
+        });
+        let claim = serde_json::json!({ "promise": loss.saved, "transaction": Hex(transaction.bytes().clone()) });
+        let refusal = node.rpc().call::<bool>("tw_claim", claim).await.unwrap_err().to_string();
+        assert!(refusal.contains("has been slashed"), "{refusal}");
+        world.settle();
+        let convictions = client(&[&node]).offences().await.unwrap();
+        assert_eq!(Vec::from_iter(convictions.iter().map(|c| c.offence.kind())), vec!["denied_arm"; convicted]);
+    }
+}
+
+#[tokio::test]
 async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
     let world = World::new();
     let ((loss, takeover, _), schedule) = (lose(&world, wiped_and_signed_off), world.schedule());
@@ -91,6 +115,6 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
 
     // Witnesses that a late takeover merely did not hear have done nothing, whoever else has lied.
     let world = World::new();
-    let (loss, takeover, _) = lose(&world, |seal, held_it| (!held_it).then_some(seal));
-    assert_eq!(loss.proofs(&world.schedule(), &takeover), Ok(Vec::new()));
+    let (loss, takeover, _) = lose(&world, |seal, held| held.is_none().then_some(seal));
+    assert_eq!(loss.proofs(&world.schedule(), &takeover, &[]), Ok(Vec::new()));
 }

@@ -8,7 +8,7 @@ use tidewater_liars::{Deed, Liar, Lie};
 use tidewater_net::Class;
 use tidewater_node::Role;
 use tidewater_protocol::{Input, Machine, Message, Now, Output, Status};
-use tidewater_rules::{GatewayId, Offence, Signature, SignedHeader};
+use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHeader, Slot, Transaction};
 use tokio::sync::watch;
 
 use super::{Rig, Switches};
@@ -141,5 +141,17 @@ impl Machine for Tap {
 
     fn alive(&self, now: Now) -> Vec<GatewayId> {
         self.node.alive(now)
+    }
+
+    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.node.screen(now, transactions)
+    }
+
+    fn gather_micros(&self) -> u64 {
+        self.node.gather_micros()
+    }
+
+    fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
+        self.node.dropped_arms(slot)
     }
 }

@@ -255,3 +255,19 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     assert_eq!((complaints[0], complaints.len()), (1, 64));
     assert!(rig.gateway.copies.waiting.is_empty());
 }
+
+#[test]
+fn the_arming_votes_of_a_saved_slot_that_the_final_log_passes_over_are_kept() {
+    let mut rig = Rig::voting();
+    let Base { ctx, chain, .. } = &mut rig.base;
+    let (genesis, id) = (chain.held.header.header, *ctx.schedule.chain());
+    let arm = |slot| tidewater_rules::ArmVote::sign(&id, &key(0), 0, slot, 0);
+    for (slot, kind) in [(1, VoteKind::Receipt), (2, VoteKind::Checkpoint)] {
+        let opening = Some((slot, Opening { votes: vec![arm(slot)], basis: Basis::Closing(genesis) }));
+        let fragment = Fragment::sign(&id, &key(rig.leader), &genesis, opening, [].iter().collect(), false);
+        let certificate = Certificate { kind, header: *fragment.header(), signatures: Vec::new() };
+        chain.insert(ctx, Arc::new(fragment), false);
+        chain.certify(ctx, Arc::new(certificate));
+    }
+    assert_eq!([1, 2].map(|slot| chain.dropped_arms(slot)), [vec![arm(1)], Vec::new()]);
+}
