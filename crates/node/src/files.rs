@@ -1,9 +1,10 @@
 //! Small text files: reading what people have edited, and writing what others watch for.
 
-use std::{fs, io::Write, path::Path};
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::{Serialize, de::DeserializeOwned};
+use tidewater_store::{Disk, OsDisk};
 
 /// Reads UTF-8 text, without its byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -25,12 +26,5 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 
 /// A reader finds the old file or the whole new one, also after a power cut.
 pub fn write_atomically(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let partial = path.with_added_extension("partial");
-        let mut file = fs::File::create(&partial)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(partial, path)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    OsDisk.replace(path, text.as_bytes()).with_context(|| format!("cannot write {}", path.display()))
 }
