@@ -33,13 +33,6 @@ impl Client {
         Ok(status)
     }
 
-    /// The place in the genesis file of the replica that leads.
-    pub async fn leader(&self) -> Result<usize, Error> {
-        let mut attempts = self.attempts(Route::Leader);
-        attempts.ask(&Request::Latest, &[]).await?;
-        Ok(attempts.replica)
-    }
-
     async fn head(&self, route: Route, request: Request, fits: impl Fn(&Block) -> bool) -> Result<Option<Head>, Error> {
         let accept = |response| match response {
             Response::Block(head) if fits(&head.block.value) => {
@@ -102,20 +95,6 @@ impl Client {
     pub async fn epoch_at(&self, slot: Slot) -> Result<Option<Arc<SignedEpoch>>, Error> {
         let holds = |epoch: &SignedEpoch| (epoch.value.first_slot..epoch.value.end_slot).contains(&slot);
         self.find_epoch(Request::EpochAt(slot), holds).await
-    }
-
-    /// Waits, for as long as the ledger is up, until the epoch with this number (1 or more) is published.
-    pub async fn wait_epoch(&self, number: u64) -> Result<Arc<SignedEpoch>, Error> {
-        let mut height = 0;
-        loop {
-            let head = self.wait_above(height).await?;
-            if head.epoch >= number
-                && let Some(epoch) = self.epoch(number).await?
-            {
-                return Ok(epoch);
-            }
-            height = head.block.value.height;
-        }
     }
 
     /// Part of the state after the latest block, proved against that block. `None` before the first block.

@@ -19,7 +19,7 @@ pub const MAX_REQUEST: Lengths = Lengths { head: 32 << 10, body: 8 << 20 };
 /// The longest response. Its body is a piece that once came in a request.
 pub const MAX_RESPONSE: Lengths = Lengths { head: 8 << 20, body: MAX_REQUEST.body };
 /// How often a replica shows that it is still working on an answer.
-pub const KEEP_ALIVE: Duration = Duration::from_millis(300);
+const KEEP_ALIVE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {

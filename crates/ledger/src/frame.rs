@@ -47,17 +47,9 @@ pub fn payload(bytes: &[u8]) -> Result<Range<usize>, Unreadable> {
     }
 }
 
-/// Whether `bytes`, which start with a damaged frame, go on with a later one. If not, they are a torn last write.
-///
-/// Users choose some bytes of a payload, such as the key that they pay, and these can form a frame. So a frame inside
-/// the length that the damaged one claims counts only if the checksum shows that it is this length that is wrong.
-pub fn has_successor(bytes: &[u8]) -> bool {
-    let mut later = (HEADER_BYTES..bytes.len()).filter(|at| payload(&bytes[*at..]).is_ok());
-    if claimed_end(bytes).is_some_and(|end| end >= bytes.len()) {
-        later.any(|at| header(&bytes[HEADER_BYTES..at])[..12] == bytes[..12])
-    } else {
-        later.next().is_some()
-    }
+/// The payloads of the whole frames that start anywhere in `bytes`, even inside one another.
+pub fn search(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    (0..bytes.len()).filter_map(|at| Some(&bytes[at..][payload(&bytes[at..]).ok()?]))
 }
 
 #[cfg(test)]
@@ -65,17 +57,6 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
-
-    #[test]
-    fn a_frame_inside_a_torn_payload_is_no_successor() {
-        let outer = wrap(&[&[7; 20][..], &wrap(b"a user's"), &[7; 20]].concat());
-        assert!((0..outer.len()).all(|length| !has_successor(&outer[..length])));
-        for bit in 0..outer.len() * 8 {
-            let mut both = [outer.clone(), wrap(b"next")].concat();
-            both[bit / 8] ^= 1 << (bit % 8);
-            assert!(has_successor(&both), "bit {bit}");
-        }
-    }
 
     #[test]
     fn any_flip_or_cut_is_noticed() {

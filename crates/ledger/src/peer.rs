@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::{
     archive::{Key, PieceId},
-    raft::{Snapshot, SnapshotMeta, Types, Vote, rejoin::Standing},
+    raft::{Snapshot, SnapshotMeta, Types, Vote},
     replica::Shared,
     secure::{Handshake, SecureLink},
 };
@@ -32,7 +32,7 @@ const MAX_IDLE_LINKS: usize = 24;
 pub enum Message {
     /// [`Pulse`].
     Ping,
-    /// [`Standing`], once it is on disk.
+    /// [`Standing`](crate::raft::rejoin::Standing).
     Stand,
     /// Raft's.
     Append(AppendEntriesRequest<Types>),
@@ -48,6 +48,8 @@ pub enum Message {
     Fetch(Key),
     /// The signatures on a committed block and its epochs.
     Endorse(u64),
+    /// Nothing, with the journal's [`Image`](crate::raft::image::Image) as body.
+    Image,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -136,20 +138,16 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
     let raft = || shared.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"));
     match message {
         Message::Ping => reply(shared.pulse()),
-        Message::Stand => {
-            let standing: Standing = shared.standing();
-            // A floor that only ever existed in this replica's memory could never be reached.
-            shared.journal.write(|_| None).await?;
-            reply(standing)
+        Message::Stand => reply(shared.standing()),
+        Message::Image => {
+            let image = shared.journal.image().clone();
+            Ok((reply(())?.0, postcard::to_stdvec(&image).map_err(invalid)?.into()))
         }
         Message::Append(request) => {
             reply(raft()?.append_entries(request).await.map_err(io::Error::other)?.map_err(StreamAppendError::from))
         }
         Message::Vote { request, trial } => {
             let raft = raft()?;
-            if request.last_log_id < shared.journal.image().floor {
-                return Err(io::Error::other("the candidate's log ends below the floor"));
-            }
             let answer = if trial { raft.pre_vote(request).await } else { raft.vote(request).await };
             reply(answer.map_err(io::Error::other)?)
         }

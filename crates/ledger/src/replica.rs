@@ -5,24 +5,20 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
 use borsh::BorshDeserialize;
-use futures_util::StreamExt;
 use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Clock, Gate, Status, link::invalid, wire::Response};
-use tidewater_rules::{Genesis, Hash, Schedule, SecretKey, encode};
+use tidewater_rules::{Genesis, Hash, Schedule, SecretKey, Slot, encode};
 use tidewater_store::Disk;
 use tokio::{
     net::TcpSocket,
-    sync::{oneshot, watch},
+    sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -37,9 +33,8 @@ use crate::{
     raft::{
         self, Encoded, Raft,
         journal::Journal,
-        machine::{Machine, Views},
+        machine::{Alive, Machine, Views},
         network::Network,
-        rejoin::{self, Standing},
     },
     serve::{self, Limits},
     state::{Command, State},
@@ -47,8 +42,6 @@ use crate::{
 };
 
 const PING_EVERY: Duration = Duration::from_millis(250);
-/// How long a replica that has started waits for all the others, before it makes do with a majority.
-const REJOIN_GRACE: Duration = Duration::from_secs(2);
 /// A replica is not ready after this long without its leader, or as leader without a majority.
 const CONTACT: Duration = Duration::from_millis(1_500);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -62,11 +55,31 @@ pub struct Settings {
     pub snapshot_entries: u64,
     /// How fast the archive is read back to find damage, after each start and then weekly.
     pub scrub_bytes_per_s: u64,
+    /// How fast all clients that are not gateways may read the log together.
+    pub public_read_bytes_per_s: u64,
+}
+
+impl Settings {
+    pub fn validate(&self) -> io::Result<()> {
+        let values = [
+            ("max_clients", self.max_clients as u64),
+            ("snapshot_entries", self.snapshot_entries),
+            ("scrub_bytes_per_s", self.scrub_bytes_per_s),
+            ("public_read_bytes_per_s", self.public_read_bytes_per_s),
+        ];
+        let zero = values.iter().find(|(_, value)| *value == 0);
+        zero.map_or(Ok(()), |(key, _)| Err(invalid(format!("ledger.{key} is 0, but must be at least 1"))))
+    }
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { max_clients: 8_192, snapshot_entries: 256, scrub_bytes_per_s: 32 << 20 }
+        Settings {
+            max_clients: 8_192,
+            snapshot_entries: 256,
+            scrub_bytes_per_s: 32 << 20,
+            public_read_bytes_per_s: 64 << 20,
+        }
     }
 }
 
@@ -109,9 +122,11 @@ pub(crate) struct Shared {
     clock: Mutex<LedgerClock>,
     /// The Raft node, or why there is none.
     raft: Mutex<Result<Raft, String>>,
-    forgetful: AtomicBool,
+    /// What its journal is marked with.
+    pub owner: Hash,
+    pub forgetful: AtomicBool,
     /// The highest block that had a file at the start.
-    found_height: u64,
+    pub found_height: u64,
     stop: CancellationToken,
     tasks: TaskTracker,
 }
@@ -141,6 +156,13 @@ impl Replica {
         self.shared.status()
     }
 
+    /// The last slot that the ledger has seen extend the log, and the schedule that it keeps.
+    pub fn slot(&self) -> (Slot, Schedule) {
+        let settled = self.shared.head().map_or(0, |head| head.block().tip.position.slot);
+        let inbox = &self.shared.views.state.borrow().inbox;
+        (inbox.tip().slot.max(settled), inbox.schedule().clone())
+    }
+
     /// Stops, and waits until the port and the data folder are free.
     pub async fn stop(mut self) {
         let (tasks, released) = (self.shared.tasks.clone(), self.released.take());
@@ -163,9 +185,7 @@ impl Shared {
     fn open(config: Config, disk: Arc<dyn Disk>, release: oneshot::Sender<()>) -> io::Result<Shared> {
         let Config { genesis, key, dir, clock: wall, gate, settings, .. } = config;
         genesis.validate()?;
-        if settings.max_clients == 0 || settings.snapshot_entries == 0 || settings.scrub_bytes_per_s == 0 {
-            return Err(invalid("max_clients, snapshot_entries and scrub_bytes_per_s must be above zero"));
-        }
+        settings.validate()?;
         let me = genesis.ledger.iter().position(|replica| replica.key == key.public());
         let me = me.ok_or_else(|| invalid("the key belongs to no ledger replica of the genesis file"))?;
         let (replicas, base) = (genesis.ledger.len(), Schedule::new(genesis.clone()));
@@ -174,8 +194,9 @@ impl Shared {
             disk.lock(&dir).map_err(|e| io::Error::new(e.kind(), format!("cannot lock {}: {e}", dir.display())))?;
         let claim = Arc::new((lock, release));
         let journal = Journal::open(disk.clone(), dir.join("raft"), (me, replicas), claim.clone())?;
-        let owner = journal.image().owner;
-        if owner.is_some_and(|owner| owner != Self::owner(&base, &key)) {
+        let owner = Hash::tagged("replica", &(base.chain().hash, key.public()));
+        let forgetful = journal.image().has_forgotten();
+        if journal.image().owner.is_some_and(|found| found != owner) {
             return Err(invalid(format!("{} belongs to another chain or another replica", dir.display())));
         }
         let archive = Archive::open(disk, &dir, claim)?;
@@ -190,7 +211,7 @@ impl Shared {
             healing: Healing::new(archive.decode(Key::Whole).unwrap_or(0)),
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now())),
             raft: Mutex::new(Err("it has just started".into())),
-            forgetful: AtomicBool::new(owner.is_none()),
+            forgetful: forgetful.into(),
             stop: CancellationToken::new(),
             tasks: TaskTracker::new(),
             base,
@@ -201,12 +222,9 @@ impl Shared {
             journal,
             archive,
             wall,
+            owner,
             found_height,
         })
-    }
-
-    fn owner(base: &Schedule, key: &SecretKey) -> Hash {
-        Hash::tagged("replica", &(base.chain().hash, key.public()))
     }
 
     /// Runs a task until the replica stops.
@@ -230,12 +248,6 @@ impl Shared {
 
     pub fn pulse(&self) -> Pulse {
         Pulse { wall_ms: (self.wall)(), ledger_ms: self.now(), mark: self.journal.marks()[self.me] }
-    }
-
-    pub fn standing(&self) -> Standing {
-        let (marks, height) = (self.journal.marks().clone(), self.height().max(self.found_height));
-        let image = self.journal.image();
-        Standing { vote: image.vote, reach: image.reach(), marks, forgetful: self.forgetful.load(Relaxed), height }
     }
 
     pub fn status(&self) -> Status {
@@ -293,7 +305,11 @@ impl Shared {
     /// Raft stops for good on a disk error, so it is started anew until the disk works again.
     async fn supervise(self: Arc<Self>) {
         while let Some(rejoined) = self.stop.run_until_cancelled(self.rejoin()).await {
-            let Err(error) = async { self.run_raft(rejoined?).await }.await else { return };
+            let (alive, mut machine) = mpsc::channel(1);
+            let outcome = async { self.run_raft(rejoined?, alive).await }.await;
+            // Raft's shutdown does not wait for its state machine, which would apply what it has queued to the next one's state.
+            machine.recv().await;
+            let Err(error) = outcome else { return };
             if self.wait_for(format!("Raft has stopped: {error}")) {
                 tracing::error!(%error, "Raft has stopped and will be started again");
             }
@@ -302,39 +318,14 @@ impl Shared {
     }
 
     /// Notes why there is no Raft node, and says whether that is news.
-    fn wait_for(&self, why: String) -> bool {
+    pub fn wait_for(&self, why: String) -> bool {
         std::mem::replace(&mut *self.raft.lock(), Err(why.clone())).err() != Some(why)
     }
 
-    /// Says whether the chain has yet to begin.
-    async fn rejoin(&self) -> io::Result<bool> {
-        let started = Instant::now();
-        loop {
-            let others: Vec<Standing> = self.peers.ask_all(&Message::Stand).map(|(_, other)| other).collect().await;
-            let mark = others.iter().filter_map(|other| other.marks.get(self.me).copied()).max().unwrap_or(0);
-            if mark > self.journal.marks()[self.me] && !self.forgetful.swap(true, Relaxed) {
-                tracing::warn!("the Raft journal is older than what other replicas have seen of it");
-            }
-            match rejoin::decide(&self.standing(), &others, started.elapsed() >= REJOIN_GRACE) {
-                Ok(rejoin::Rejoin { vote, floor }) => {
-                    let owner = Some(Self::owner(&self.base, &self.key));
-                    let own = self.journal.marks()[self.me];
-                    self.journal.marks()[self.me] = own.max(mark);
-                    self.journal.rewrite(|image| (image.owner, image.vote, image.floor) = (owner, vote, floor)).await?;
-                    self.forgetful.store(false, Relaxed);
-                    return Ok(floor.is_none() && vote.is_none());
-                }
-                Err(why) if self.wait_for(why.into()) => tracing::info!(why, "waiting to rejoin"),
-                Err(_) => {}
-            }
-            sleep(Duration::from_millis(50)).await;
-        }
-    }
-
     /// Returns `Ok` when the replica stops.
-    async fn run_raft(self: &Arc<Self>, first_boot: bool) -> io::Result<()> {
+    async fn run_raft(self: &Arc<Self>, first_boot: bool, alive: Alive) -> io::Result<()> {
         let machine =
-            Machine::new(self.base.genesis(), self.views.clone(), self.journal.clone(), self.archive.clone())?;
+            Machine::new(self.base.genesis(), self.views.clone(), self.journal.clone(), self.archive.clone(), alive)?;
         let config = Arc::new(raft::config(self.settings.snapshot_entries));
         let raft = Raft::new(self.me as u64, config, Network(self.clone()), self.journal.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;

@@ -5,16 +5,17 @@ use std::{io, sync::Arc, time::Duration};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use openraft::ReadPolicy;
+use parking_lot::Mutex;
 use tidewater_inbox::{Outcome, Query, Rejection};
 use tidewater_ledger_client::{
     link::{Lengths, Link, MAX_REQUEST, invalid},
     wire::{Hello, Request, Response, VERSION},
 };
-use tidewater_rules::encode;
+use tidewater_rules::{PublicKey, encode};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{archive::blocking, peer, replica::Shared, secure::Handshake, state::Command, upload};
@@ -38,9 +39,13 @@ pub struct Limits {
     clients: Semaphore,
     /// Pages and answers to queries, which are large, from being made until they are sent.
     large_answers: Semaphore,
+    /// The same for the pages of clients that are not gateways.
+    public_pages: Semaphore,
+    /// When the next of those may go.
+    next_public_page: Mutex<Instant>,
     submitted_bytes: Semaphore,
     /// Submissions whose signatures are being checked.
-    checks: Semaphore,
+    checks: Arc<Semaphore>,
 }
 
 impl Limits {
@@ -49,9 +54,19 @@ impl Limits {
             strangers: Arc::new(Semaphore::new(1_024)),
             clients: Semaphore::new(clients.min(Semaphore::MAX_PERMITS)),
             large_answers: Semaphore::new(64),
+            public_pages: Semaphore::new(32),
+            next_public_page: Mutex::new(Instant::now()),
             submitted_bytes: Semaphore::new(64 << 20),
-            checks: Semaphore::new(2),
+            checks: Arc::new(Semaphore::new(2)),
         }
+    }
+
+    /// Books the time that a public page takes, and gives when it starts.
+    fn book(&self, time: Duration) -> Instant {
+        let mut next = self.next_public_page.lock();
+        let start = Instant::now().max(*next);
+        *next = start + time;
+        start
     }
 }
 
@@ -119,7 +134,7 @@ async fn greet(shared: Arc<Shared>, stream: TcpStream, stranger: OwnedSemaphoreP
         let Ok(request) = Request::try_from_slice(&timeout(TRANSFER_TIMEOUT, link.read(lengths.head)).await??) else {
             return refuse(link, "the request is malformed").await;
         };
-        shared.respond(&mut link, request, lengths.body).await?;
+        shared.respond(&mut link, hello.from, request, lengths.body).await?;
     }
 }
 
@@ -151,10 +166,23 @@ impl Shared {
         confirmed.ok().and_then(Result::ok).map(drop).ok_or_else(|| unavailable("it has lost its majority"))
     }
 
-    async fn respond(self: &Arc<Self>, link: &mut Link, request: Request, body: usize) -> io::Result<()> {
+    fn is_gateway(&self, key: &PublicKey) -> bool {
+        self.views.state.borrow().inbox.schedule().id_of(key).is_some()
+    }
+
+    async fn respond(
+        self: &Arc<Self>,
+        link: &mut Link,
+        from: Option<PublicKey>,
+        request: Request,
+        body: usize,
+    ) -> io::Result<()> {
+        // A crowd of followers that has fallen behind must leave room on the replica's link for settlement.
+        let public_page = matches!(request, Request::Read(_)) && !from.is_some_and(|key| self.is_gateway(&key));
         let (limit, weight) = match request {
             Request::Submit => (&self.limits.submitted_bytes, body.max(LEAST_SUBMISSION_BYTES)),
             _ if body > 0 => return Err(invalid("the request takes no body")),
+            _ if public_page => (&self.limits.public_pages, 1),
             Request::Read(_) | Request::Query(_) => (&self.limits.large_answers, 1),
             _ => (&self.limits.large_answers, 0),
         };
@@ -177,6 +205,10 @@ impl Shared {
             Failure::Rejected(rejection) => plain(Response::Rejected(rejection)),
             Failure::Unavailable(why) => plain(Response::Unavailable { leader: self.status().leader, why }),
         });
+        if public_page && !body.is_empty() {
+            let time = Duration::from_secs_f64(body.len() as f64 / self.settings.public_read_bytes_per_s as f64);
+            link.busy(sleep_until(self.limits.book(time))).await?;
+        }
         timeout(TRANSFER_TIMEOUT, link.send(&encode(&response), &body)).await?
     }
 
@@ -258,13 +290,15 @@ impl Shared {
         use tidewater_inbox::Command::{Claims, Order, Slash};
         self.leading()?;
         let schedule = self.views.state.borrow().inbox.schedule().clone();
-        let turn = timeout(QUEUE_TIMEOUT, self.limits.checks.acquire()).await.map_err(|_| unavailable("it is busy"))?;
-        let check = move || match tidewater_inbox::Request::try_from_slice(&body) {
-            Ok(request) => request.check(&schedule),
-            Err(error) => Err(Rejection::Invalid(format!("the request is malformed: {error}"))),
+        let turn = timeout(QUEUE_TIMEOUT, self.limits.checks.clone().acquire_owned()).await;
+        let turn = turn.map_err(|_| unavailable("it is busy"))?;
+        let check = move || {
+            // The check goes on if the client hangs up, so it is the check that holds the turn.
+            let _turn = turn;
+            let malformed = |error| Rejection::Invalid(format!("the request is malformed: {error}"));
+            tidewater_inbox::Request::try_from_slice(&body).map_err(malformed)?.check(&schedule)
         };
         let command = blocking(check).await?;
-        drop(turn);
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
             (Slash { offender, .. }, state) if state.proof(*offender).is_some() => {

@@ -175,19 +175,17 @@ impl Config {
         within("gateway.drain_timeout_ms", self.gateway.drain_timeout_ms, 0..=600_000)?;
         within("storage.segment_bytes", self.storage.segment_bytes, 1 << 16..=1 << 30)?;
         within("storage.max_unsynced_bytes", self.storage.max_unsynced_bytes as u64, 32 << 20..=MOST)?;
-        let (limits, ledger) = (&self.api.limits, &self.ledger);
+        let limits = &self.api.limits;
         for (key, value) in [
             ("api.limits.connections", limits.connections),
             ("api.limits.in_flight", limits.in_flight),
             ("api.limits.in_flight_bytes", limits.in_flight_bytes),
             ("api.limits.buffer_bytes", limits.buffer_bytes),
             ("gateway.max_backlog_bytes", self.gateway.max_backlog_bytes),
-            ("ledger.max_clients", ledger.max_clients as u64),
-            ("ledger.snapshot_entries", ledger.snapshot_entries),
-            ("ledger.scrub_bytes_per_s", ledger.scrub_bytes_per_s),
         ] {
             ensure!(value > 0, "{key} is 0, but must be at least 1");
         }
+        self.ledger.validate()?;
         self.log.targets()?;
         Ok(())
     }

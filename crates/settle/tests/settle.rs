@@ -103,7 +103,8 @@ async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger
     let short = |genesis: &mut Genesis| (genesis.epoch_slots, genesis.lookahead_slots) = (4, 8);
     let mut cluster = Cluster::plan(1, 120, short).started().await;
     for number in 1..=3 {
-        cluster.chain.schedule.insert(within(cluster.client.wait_epoch(number)).await.unwrap().value.clone());
+        let epoch = cluster.epoch(number).await;
+        cluster.chain.schedule.insert(epoch.value.clone());
     }
     for slot in (5..=120).step_by(5) {
         let batch = cluster.chain.small(slot);

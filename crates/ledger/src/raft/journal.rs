@@ -2,9 +2,11 @@
 //!
 //! The file starts with a whole [`Image`] and goes on with changes, one frame for each sync. Any prefix of it is thus a
 //! state that the replica was once in, and a crash can tear only the last frame. A purge writes the file anew.
+//!
+//! A bad frame is a torn one unless a good one follows. Users choose some bytes of an entry, such as the key that they
+//! pay, and these can form a frame. So each payload ends in a random salt, which never leaves the disk.
 
 use std::{
-    collections::BTreeMap,
     fmt::Debug,
     io,
     ops::RangeBounds,
@@ -13,77 +15,29 @@ use std::{
     thread,
 };
 
-use bytes::Bytes;
 use openraft::{
     LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::link::invalid;
-use tidewater_rules::Hash;
 use tidewater_store::{Disk, DiskFile, Mode};
 use tokio::sync::oneshot;
 
-use super::{Entry, LogId, SnapshotMeta, Types, Vote};
+use super::{
+    Entry, LogId, Types, Vote,
+    image::{Change, Image},
+};
 use crate::frame::{self, Unreadable};
 
 /// About how many bytes of entries go to a peer in one message.
 const MESSAGE_BYTES: usize = 2 << 20;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Image {
-    /// Names the chain and the replica that this journal belongs to. `None` in a blank one.
-    pub owner: Option<Hash>,
-    pub vote: Option<Vote>,
-    /// The replica helps to elect nobody, itself included, whose log ends below this.
-    pub floor: Option<LogId>,
-    pub snapshot: Option<(SnapshotMeta, Bytes)>,
-    purged: Option<LogId>,
-    entries: BTreeMap<u64, Entry>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Change {
-    Image(Box<Image>),
-    Vote(Vote),
-    Append(Vec<Entry>),
-    TruncateAfter(Option<LogId>),
-    Snapshot(SnapshotMeta, Bytes),
-}
-
-impl Image {
-    fn apply(&mut self, change: Change) {
-        match change {
-            Change::Image(image) => *self = *image,
-            Change::Vote(vote) => self.vote = Some(vote),
-            Change::Append(entries) => self.entries.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
-            Change::TruncateAfter(last) => drop(self.entries.split_off(&last.map_or(0, |last| last.index + 1))),
-            // A snapshot that was being built can finish after a newer one was installed.
-            Change::Snapshot(meta, _) if self.snapshot_id() > meta.last_log_id => {}
-            Change::Snapshot(meta, bytes) => self.snapshot = Some((meta, bytes)),
-        }
-    }
-
-    fn last_log_id(&self) -> Option<LogId> {
-        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
-    }
-
-    fn snapshot_id(&self) -> Option<LogId> {
-        self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id)
-    }
-
-    /// The highest entry that this replica holds or may once have acknowledged.
-    pub fn reach(&self) -> Option<LogId> {
-        self.last_log_id().max(self.snapshot_id()).max(self.floor)
-    }
-}
-
 /// For each replica, the most frames that it is known to have synced. They expose a disk that has gone back in time.
 pub type Marks = Vec<u64>;
 
 struct Job {
-    change: Option<Change>,
+    change: Change,
     done: Box<dyn FnOnce(io::Result<()>) + Send>,
 }
 
@@ -102,18 +56,20 @@ fn read(disk: &dyn Disk, path: &Path) -> io::Result<(Image, Marks)> {
         bytes => bytes?,
     };
     let (mut image, mut marks, mut rest) = (Image::default(), Marks::new(), &bytes[..]);
+    // Version 0.1.0 wrote none.
+    let mut salt: &[u8] = &[];
     loop {
         match frame::payload(rest) {
             Ok(payload) => {
                 let changes: Vec<Change>;
-                (marks, changes) = postcard::from_bytes(&rest[payload.clone()]).map_err(invalid)?;
+                ((marks, changes), salt) = postcard::take_from_bytes(&rest[payload.clone()]).map_err(invalid)?;
                 changes.into_iter().for_each(|change| image.apply(change));
                 rest = &rest[payload.end..];
             }
             Err(Unreadable::Version(version)) => {
                 return Err(invalid(format!("{} has the unknown format version {version}", path.display())));
             }
-            Err(Unreadable::Damaged) if frame::has_successor(rest) => {
+            Err(Unreadable::Damaged) if frame::search(rest).any(|later| later.ends_with(salt)) => {
                 tracing::warn!(path = %path.display(), "the Raft journal is damaged, so the replica starts blank");
                 return Ok(Default::default());
             }
@@ -135,7 +91,7 @@ impl Journal {
         let (image, mut marks) = read(&*disk, &path)?;
         marks.resize(replicas, 0);
         let (marks, (jobs, queue)) = (Arc::new(Mutex::new(marks)), mpsc::channel());
-        let writer = Writer { disk, path, me, marks: marks.clone(), file: None };
+        let writer = Writer { disk, path, me, marks: marks.clone(), salt: rand::random(), file: None };
         thread::Builder::new().name("ledger-journal".into()).spawn(move || {
             writer.run(queue);
             drop(keep);
@@ -151,18 +107,16 @@ impl Journal {
         self.marks.lock()
     }
 
-    fn queue(&self, change: impl FnOnce(&Image) -> Option<Change>, done: impl FnOnce(io::Result<()>) + Send + 'static) {
+    fn queue(&self, change: impl FnOnce(&Image) -> Change, done: impl FnOnce(io::Result<()>) + Send + 'static) {
         // Queued under the lock, so that memory and file see changes in one order.
         let mut image = self.image();
         let change = change(&image);
-        if let Some(change) = &change {
-            image.apply(change.clone());
-        }
+        image.apply(change.clone());
         self.jobs.send(Job { change, done: Box::new(done) }).expect("the writer outlives every handle");
     }
 
-    /// Makes a change, if any, and waits until it and all before it are on disk.
-    pub async fn write(&self, change: impl FnOnce(&Image) -> Option<Change>) -> io::Result<()> {
+    /// Makes a change, and waits until it and all before it are on disk.
+    pub async fn write(&self, change: impl FnOnce(&Image) -> Change) -> io::Result<()> {
         let (done, result) = oneshot::channel();
         self.queue(change, |result| drop(done.send(result)));
         result.await.map_err(io::Error::other)?
@@ -170,12 +124,7 @@ impl Journal {
 
     /// Edits the image and writes the file anew, which also ends an earlier failure.
     pub async fn rewrite(&self, edit: impl FnOnce(&mut Image)) -> io::Result<()> {
-        self.write(|image| {
-            let mut image = Box::new(image.clone());
-            edit(&mut image);
-            Some(Change::Image(image))
-        })
-        .await
+        self.write(|image| image.edited(edit)).await
     }
 }
 
@@ -184,6 +133,7 @@ struct Writer {
     path: PathBuf,
     me: usize,
     marks: Arc<Mutex<Marks>>,
+    salt: [u8; 16],
     /// The file and its length. `None` before the first image and after a failure.
     file: Option<(Arc<dyn DiskFile>, u64)>,
 }
@@ -191,11 +141,11 @@ struct Writer {
 impl Writer {
     fn run(mut self, queue: mpsc::Receiver<Job>) {
         while let Ok(first) = queue.recv() {
-            let mut jobs: Vec<Job> = [first].into_iter().chain(queue.try_iter()).collect();
-            let changes: Vec<Change> = jobs.iter_mut().filter_map(|job| job.change.take()).collect();
-            let result = if changes.is_empty() { Ok(()) } else { self.write(&changes) };
-            for job in jobs {
-                (job.done)(result.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));
+            let jobs = [first].into_iter().chain(queue.try_iter());
+            let (changes, waiting): (Vec<Change>, Vec<_>) = jobs.map(|job| (job.change, job.done)).unzip();
+            let result = self.write(&changes);
+            for done in waiting {
+                done(result.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));
             }
         }
     }
@@ -205,7 +155,8 @@ impl Writer {
         let image = changes.iter().rposition(|change| matches!(change, Change::Image(_)));
         let mut marks = self.marks.lock().clone();
         marks[self.me] += 1;
-        let frame = frame::wrap(&postcard::to_stdvec(&(&marks, &changes[image.unwrap_or(0)..])).map_err(invalid)?);
+        let payload = (&marks, &changes[image.unwrap_or(0)..], self.salt);
+        let frame = frame::wrap(&postcard::to_stdvec(&payload).map_err(invalid)?);
         let (file, length) = if image.is_some() {
             self.disk.replace(&self.path, &frame)?;
             (self.disk.open(&self.path, Mode::Write)?, 0)
@@ -259,7 +210,7 @@ impl RaftLogStorage<Types> for Journal {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write(|_| Some(Change::Vote(*vote))).await
+        self.write(|_| Change::Vote(*vote)).await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
@@ -267,31 +218,67 @@ impl RaftLogStorage<Types> for Journal {
         I: IntoIterator<Item = Entry> + Send,
         I::IntoIter: Send,
     {
-        self.queue(|_| Some(Change::Append(entries.into_iter().collect())), |result| callback.io_completed(result));
+        self.queue(|_| Change::Append(entries.into_iter().collect()), |result| callback.io_completed(result));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.write(|_| Some(Change::TruncateAfter(last))).await
+        self.write(|_| Change::TruncateAfter(last)).await
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        let purged = |image: &Image| {
-            let mut image = Box::new(image.clone());
-            (image.entries, image.purged) = (image.entries.split_off(&(last.index + 1)), Some(last));
-            Some(Change::Image(image))
-        };
         // Nothing depends on a purge being durable. If it fails, the next write fails too.
-        self.queue(purged, drop);
+        self.queue(|image| image.edited(|image| image.purge(Some(last))), drop);
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_rules::Hash;
     use tidewater_store::OsDisk;
 
     use super::*;
+    use crate::raft::SnapshotMeta;
+
+    /// A journal with two votes and then one more frame: its bytes, and where the second and third frames start.
+    async fn written(path: &Path, last: Change) -> (Vec<u8>, usize, usize) {
+        let mut journal = Journal::open(Arc::new(OsDisk), path.into(), (0, 3), ()).unwrap();
+        journal.rewrite(|image| image.vote = Some(Vote::new(1, 0))).await.unwrap();
+        let second = std::fs::read(path).unwrap().len();
+        journal.save_vote(&Vote::new(2, 0)).await.unwrap();
+        let third = std::fs::read(path).unwrap().len();
+        journal.write(|_| last).await.unwrap();
+        (std::fs::read(path).unwrap(), second, third)
+    }
+
+    fn vote_in(path: &Path, bytes: &[u8]) -> Option<Vote> {
+        std::fs::write(path, bytes).unwrap();
+        read(&OsDisk, path).unwrap().0.vote
+    }
+
+    #[tokio::test]
+    async fn a_users_bytes_do_not_turn_a_torn_header_into_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("raft");
+        let chosen = [&[7; 600][..], &frame::wrap(b"a user's"), &[7; 20]].concat();
+        let (whole, _, third) = written(&path, Change::Snapshot(SnapshotMeta::default(), chosen.into())).await;
+        for lost in 1..=512 {
+            let mut torn = whole.clone();
+            torn[third..third + lost].fill(0);
+            assert_eq!(vote_in(&path, &torn), Some(Vote::new(2, 0)), "{lost} bytes lost");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_damaged_header_does_not_pass_for_a_torn_tail() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("raft");
+        let (mut bytes, second, _) = written(&path, Change::Vote(Vote::new(3, 0))).await;
+        // All but the magic, so that the frame claims the rest of the file.
+        bytes[second + 4..second + frame::HEADER_BYTES].fill(0x7f);
+        assert_eq!(vote_in(&path, &bytes), None);
+    }
 
     #[tokio::test]
     async fn a_torn_tail_keeps_the_rest_and_other_damage_keeps_nothing() {

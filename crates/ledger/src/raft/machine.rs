@@ -11,12 +11,9 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use tidewater_rules::{Genesis, encode};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
-use super::{
-    Encoded, LogId, Snapshot, SnapshotMeta, Types,
-    journal::{Change, Journal},
-};
+use super::{Encoded, LogId, Snapshot, SnapshotMeta, Types, image::Change, journal::Journal};
 use crate::{
     archive::{Archive, Key, Record, blocking},
     state::{Command, Published, State},
@@ -44,13 +41,23 @@ pub struct Machine {
     journal: Journal,
     archive: Archive,
     applied: SnapshotMeta,
+    alive: Alive,
 }
+
+/// Its channel closes once a machine and its snapshot builders are gone.
+pub type Alive = mpsc::Sender<()>;
 
 impl Machine {
     /// Sets the state to the journal's snapshot, or to the genesis.
-    pub fn new(genesis: &Genesis, views: Views, journal: Journal, archive: Archive) -> io::Result<Machine> {
+    pub fn new(
+        genesis: &Genesis,
+        views: Views,
+        journal: Journal,
+        archive: Archive,
+        alive: Alive,
+    ) -> io::Result<Machine> {
         let snapshot = journal.image().snapshot.clone();
-        let mut machine = Machine { views, journal, archive, applied: SnapshotMeta::default() };
+        let mut machine = Machine { views, journal, archive, applied: SnapshotMeta::default(), alive };
         match snapshot {
             Some((meta, bytes)) => machine.restore(meta, State::try_from_slice(&bytes)?),
             None => machine.restore(SnapshotMeta::default(), State::new(genesis.clone())),
@@ -119,12 +126,12 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         let bytes = encode(&*self.views.state.borrow()).into();
-        Builder { journal: self.journal.clone(), meta: self.applied.clone(), bytes }
+        Builder { journal: self.journal.clone(), meta: self.applied.clone(), bytes, _alive: self.alive.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
         let state = State::try_from_slice(&bytes)?;
-        self.journal.write(|_| Some(Change::Snapshot(meta.clone(), bytes))).await?;
+        self.journal.write(|_| Change::Snapshot(meta.clone(), bytes)).await?;
         self.restore(meta.clone(), state);
         Ok(())
     }
@@ -138,13 +145,14 @@ pub struct Builder {
     journal: Journal,
     meta: SnapshotMeta,
     bytes: Bytes,
+    _alive: Alive,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.journal.write(|_| Some(Change::Snapshot(self.meta.clone(), self.bytes.clone()))).await?;
+        self.journal.write(|_| Change::Snapshot(self.meta.clone(), self.bytes.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot: self.bytes.clone() })
     }
 }
@@ -175,7 +183,7 @@ mod tests {
             journal.rewrite(|_| {}).await.unwrap();
             let views = Views { state: watch::Sender::new(State::new(genesis.clone())), head: Default::default() };
             let archive = Archive::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();
-            Ok((dir, journal.clone(), Machine::new(&genesis, views, journal, archive).unwrap()))
+            Ok((dir, journal.clone(), Machine::new(&genesis, views, journal, archive, mpsc::channel(1).0).unwrap()))
         }
     }
 

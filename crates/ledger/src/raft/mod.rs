@@ -1,5 +1,6 @@
 //! What openraft needs: types, a log, a state machine and a network.
 
+pub mod image;
 pub mod journal;
 pub mod machine;
 pub mod network;
@@ -39,6 +40,10 @@ pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
+fn higher(a: Option<Vote>, b: Option<Vote>) -> Option<Vote> {
+    if b > a { b } else { a }
+}
+
 pub fn config(snapshot_entries: u64) -> openraft::Config {
     openraft::Config {
         cluster_name: "ledger".into(),
@@ -48,9 +53,9 @@ pub fn config(snapshot_entries: u64) -> openraft::Config {
         install_snapshot_timeout: 30_000,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_entries),
         max_in_snapshot_log_to_keep: snapshot_entries / 2,
-        // A replica that is cut off, or may not lead yet, must not unseat the leader.
+        // A replica that is cut off must not unseat the leader.
         enable_pre_vote: Some(true),
-        // Safe only because of the floor that `rejoin` sets.
+        // Safe only because `rejoin` gives a replica the highest log before it votes.
         allow_log_reversion: Some(true),
         enable_leader_restore: Some(false),
         ..Default::default()

@@ -1,6 +1,6 @@
 //! Raft's messages, carried over the links between replicas.
 
-use std::{future::Future, io, sync::Arc};
+use std::{future::Future, sync::Arc};
 
 use bytes::Bytes;
 use openraft::{
@@ -34,13 +34,6 @@ impl Target {
         let reply = self.shared.peers.call(self.replica, &message, body).await;
         reply.map(|(reply, _)| reply).map_err(|error| Unreachable::new(&error))
     }
-
-    async fn canvass(&self, request: VoteRequest<Types>, trial: bool) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        if request.last_log_id < self.shared.journal.image().floor {
-            return Err(Unreachable::new(&io::Error::other("this replica has to catch up before it can lead")).into());
-        }
-        Ok(self.call(Message::Vote { request, trial }, &[]).await?)
-    }
 }
 
 impl RaftNetworkV2<Types> for Target {
@@ -60,7 +53,7 @@ impl RaftNetworkV2<Types> for Target {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(request, false).await
+        Ok(self.call(Message::Vote { request, trial: false }, &[]).await?)
     }
 
     async fn pre_vote(
@@ -68,7 +61,7 @@ impl RaftNetworkV2<Types> for Target {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(request, true).await
+        Ok(self.call(Message::Vote { request, trial: true }, &[]).await?)
     }
 
     async fn full_snapshot(

@@ -22,7 +22,7 @@ use tempfile::TempDir;
 use tidewater_faultdisk::FaultDisk;
 use tidewater_ledger::{Config, Replica, Settings, Status};
 use tidewater_ledger_client::{Client, Cursor, Direction, Gate, system_clock};
-use tidewater_rules::{Genesis, LedgerStatement, Member, PublicKey, SLOT_MS, Segment, SignedBlock};
+use tidewater_rules::{Genesis, LedgerStatement, Member, PublicKey, SLOT_MS, Segment, SignedBlock, SignedEpoch};
 use tokio::sync::watch;
 
 /// Fails a test that hangs. It is no limit on speed.
@@ -181,6 +181,19 @@ impl Cluster {
                     Ok(head) if head.block.value.tip == self.chain.tip.id() => return,
                     Ok(head) => height = head.block.value.height,
                     Err(_) => pause().await,
+                }
+            }
+        })
+        .await
+    }
+
+    /// Waits until the epoch with this number is published.
+    pub async fn epoch(&self, number: u64) -> Arc<SignedEpoch> {
+        within(async {
+            loop {
+                match self.client.epoch(number).await.unwrap() {
+                    Some(epoch) => return epoch,
+                    None => pause().await,
                 }
             }
         })

@@ -1,9 +1,19 @@
 //! Replicas that die, are cut off, or lose their disks. After each fault every block and page is read again.
 
-use std::{fs, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    fs, io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tidewater_faultdisk::{FaultDisk, corrupt};
+use tidewater_ledger::Replica;
 use tidewater_ledger_client::system_clock;
+use tidewater_store::{DirLock, Disk, DiskFile, Mode};
 use tokio::time::sleep;
 
 use crate::common::*;
@@ -127,14 +137,15 @@ async fn a_forgetful_replica_waits(rolled_back: bool) {
     assert!(cluster.status(forgetful).waiting_for.unwrap().contains("empty, damaged or old"));
     assert!(!cluster.status(ignorant).ready);
 
-    // With a full disk the third replica says where it stands and does nothing else, so only the floor prevents a fork.
+    // With a full disk the third replica says where it stands and does nothing else, so only its log prevents a fork.
     cluster.cut(knowing, true);
     cluster.start(knowing).await;
     cluster.nodes[knowing].disk.set_full(true);
     cluster.cut(knowing, false);
-    until(|| cluster.status(forgetful).waiting_for.is_none_or(|why| why.contains("no leader"))).await;
-    sleep(Duration::from_secs(3)).await;
-    assert!(!cluster.status(forgetful).ready && !cluster.status(ignorant).ready);
+    until(|| cluster.status(forgetful).ready && cluster.status(ignorant).ready).await;
+    assert!(!cluster.status(knowing).ready);
+    cluster.settle().await;
+    cluster.check().await;
 
     cluster.nodes[knowing].disk.set_full(false);
     cluster.settle().await;
@@ -145,6 +156,26 @@ async fn a_forgetful_replica_waits(rolled_back: bool) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_or_rolled_back_replica_does_not_help_to_fork() {
     tokio::join!(a_forgetful_replica_waits(false), a_forgetful_replica_waits(true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_dies_with_its_only_holder_stalls_no_election() {
+    let mut cluster = Cluster::running(3).await;
+    let [holder, first, second] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(first).await;
+    cluster.stop(second).await;
+    // Meanwhile it proposes a block.
+    until(|| !cluster.status(holder).ready).await;
+    cluster.stop(holder).await;
+    // With a full disk it says where it stands, and cannot lead.
+    cluster.start(holder).await;
+    cluster.nodes[holder].disk.set_full(true);
+    cluster.start(first).await;
+    until(|| cluster.status(first).waiting_for.is_some_and(|why| why.contains("no leader"))).await;
+    cluster.stop(holder).await;
+    cluster.start(second).await;
+    cluster.settle().await;
+    cluster.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -184,6 +215,78 @@ async fn a_full_disk_takes_out_one_replica_until_there_is_room() {
     cluster.stop(slow).await;
     cluster.settle().await;
     cluster.check().await;
+}
+
+/// Once `armed`, the next block's file takes until `released`.
+struct Stalling {
+    disk: Arc<FaultDisk>,
+    armed: AtomicBool,
+    released: AtomicBool,
+}
+
+impl Disk for Stalling {
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        if to.iter().any(|part| part == "blocks") && self.armed.swap(false, Relaxed) {
+            while !self.released.load(Relaxed) {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+        self.disk.rename(from, to)
+    }
+
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
+        self.disk.open(path, mode)
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        self.disk.create_dir(dir)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        self.disk.list(dir)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.disk.remove(path)
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.disk.sync_dir(dir)
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<DirLock> {
+        self.disk.lock(dir)
+    }
+}
+
+/// A disk error stops Raft while committed entries still wait to be applied. They must not reach the next run's state.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_outlasts_a_restart_of_raft_applies_nothing_twice() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, stalled, _] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(stalled).await;
+    let node = &mut cluster.nodes[stalled];
+    let disk = Arc::new(Stalling { disk: node.disk.clone(), armed: false.into(), released: false.into() });
+    node.replica = Some(Replica::start(node.config.clone(), disk.clone()).await.unwrap());
+    mended(&cluster, stalled).await;
+    let more_blocks = async |count| {
+        let height = cluster.status(leader).height + count;
+        until(|| (0..3).any(|n| cluster.status(n).height >= height)).await;
+        height
+    };
+    disk.armed.store(true, Relaxed);
+    more_blocks(4).await;
+    disk.disk.set_full(true);
+    until(|| cluster.status(stalled).waiting_for.is_some_and(|why| why.starts_with("Raft"))).await;
+    disk.disk.set_full(false);
+    more_blocks(20).await;
+    disk.released.store(true, Relaxed);
+    let height = more_blocks(10).await;
+    until(|| [leader, stalled].iter().all(|&n| cluster.status(n).whole_height >= height)).await;
+    for height in 1..=height {
+        let file = |n| fs::read(cluster.data(n).join(format!("blocks/0/{height}"))).unwrap();
+        assert!(file(stalled) == file(leader), "block {height} differs");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

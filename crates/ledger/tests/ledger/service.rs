@@ -45,6 +45,22 @@ async fn a_reader_rebuilds_the_log_and_proves_any_entry() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn only_gateways_read_beyond_the_public_rate() {
+    let mut cluster = Cluster::plan(1, 1, |_| {});
+    cluster.nodes[0].config.settings.public_read_bytes_per_s = 1;
+    let mut cluster = cluster.started().await;
+    cluster.settle().await;
+    let client = |n: u32| Client::new(cluster.genesis.clone()).with_gate(key(n).public(), None);
+    let read = async |client: Client| client.read(Cursor::Index(0)).await.unwrap().unwrap();
+    within(read(client(20))).await;
+    // That page has used up minutes.
+    let others = futures_util::future::select(Box::pin(read(client(21))), Box::pin(read(cluster.client.clone())));
+    assert!(tokio::time::timeout(Duration::from_secs(1), others).await.is_err());
+    within(read(client(0))).await;
+    assert!(client(21).latest().await.unwrap().is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn epochs_orders_and_proofs_are_served_signed() {
     let edit = |genesis: &mut tidewater_rules::Genesis| {
         (genesis.epoch_slots, genesis.lookahead_slots) = (2, 9);
@@ -52,7 +68,7 @@ async fn epochs_orders_and_proofs_are_served_signed() {
     };
     let cluster = Cluster::plan(1, 12, edit).started().await;
     let client = &cluster.client;
-    let third = within(client.wait_epoch(3)).await.unwrap();
+    let third = cluster.epoch(3).await;
     for slot in third.value.first_slot..third.value.end_slot {
         assert_eq!(client.epoch_at(slot).await.unwrap().as_ref(), Some(&third));
     }
