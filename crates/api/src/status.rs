@@ -17,12 +17,6 @@ fn name(schedule: &Schedule, id: GatewayId) -> String {
     schedule.member(id).map_or_else(|| id.to_string(), |member| member.name.clone())
 }
 
-fn duty(schedule: &Schedule, slot: Slot) -> Option<SlotDuty> {
-    let (duty, start_ms) = (schedule.duty(slot).ok()?, schedule.genesis().slot_start_ms(slot));
-    let witnesses = duty.witnesses.iter().map(|id| name(schedule, *id)).collect();
-    Some(SlotDuty { slot, start_ms, leader: name(schedule, duty.leader), witnesses })
-}
-
 fn next_duty(schedule: &Schedule, id: GatewayId, from: Slot, unix_ms: u64) -> Option<NextDuty> {
     (from.max(1)..from.saturating_add(DUTY_HORIZON)).find_map(|slot| {
         let duty = schedule.duty(slot).ok().filter(|duty| duty.involves(id))?;
@@ -34,7 +28,7 @@ fn next_duty(schedule: &Schedule, id: GatewayId, from: Slot, unix_ms: u64) -> Op
 impl Server {
     pub fn status(&self) -> Status {
         let (node, schedule, now) = (self.backend.status(), self.backend.schedule(), self.backend.unix_ms());
-        let (leader, witnesses) = duty(&schedule, node.slot).map(|duty| (duty.leader, duty.witnesses)).unzip();
+        let (leader, witnesses) = SlotDuty::of(&schedule, node.slot).map(|duty| (duty.leader, duty.witnesses)).unzip();
         let (events, offences) = {
             let history = self.answers.history.lock().unwrap();
             (history.events.clone(), history.offences.clone())
@@ -126,7 +120,7 @@ impl Server {
         let (mut schedule, mut duties) = (self.backend.schedule(), Vec::new());
         for slot in first..first.saturating_add(count).min(schedule.end_slot()) {
             self.learn_slot(&mut schedule, slot).await?;
-            duties.extend(duty(&schedule, slot));
+            duties.extend(SlotDuty::of(&schedule, slot));
         }
         Ok(duties)
     }

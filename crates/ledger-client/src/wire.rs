@@ -126,7 +126,8 @@ pub struct Status {
     /// It votes, is in touch with a leader, and has applied the log.
     pub ready: bool,
     pub is_leader: bool,
-    /// The leader's place in the genesis file.
+    /// The Raft leader's place in the genesis file.
+    #[serde(rename = "leader_place")]
     pub leader: Option<u32>,
     pub term: u64,
     /// Of the latest signed block.

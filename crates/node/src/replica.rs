@@ -12,9 +12,9 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tidewater_client::wire::{Cause, RpcError};
+use tidewater_client::wire::{Cause, RpcError, SlotDuty};
 use tidewater_ledger::{Replica, Status};
-use tidewater_rules::{Genesis, SecretKey};
+use tidewater_rules::{Genesis, SecretKey, Slot};
 
 use crate::{
     Config, Environment, Role,
@@ -35,6 +35,12 @@ struct Service {
 struct Report {
     name: String,
     role: Role,
+    /// The last slot that the ledger has seen extend the log, with the names of its leader and witnesses.
+    slot: Slot,
+    leader: Option<String>,
+    witnesses: Vec<String>,
+    /// The entries that it knows to be saved, which are those that have been posted.
+    saved: u64,
     /// The Raft leader's name.
     leader_name: Option<String>,
     #[serde(flatten)]
@@ -45,7 +51,10 @@ impl Service {
     fn report(&self) -> Report {
         let status = self.replica.status();
         let leader_name = status.leader.and_then(|leader| self.names.get(leader as usize)).cloned();
-        Report { name: self.name.clone(), role: Role::Ledger, leader_name, status }
+        let (slot, schedule) = self.replica.slot();
+        let (leader, witnesses) = SlotDuty::of(&schedule, slot).map(|duty| (duty.leader, duty.witnesses)).unzip();
+        let (name, witnesses, saved) = (self.name.clone(), witnesses.unwrap_or_default(), status.posted);
+        Report { name, role: Role::Ledger, slot, leader, witnesses, saved, leader_name, status }
     }
 }
 

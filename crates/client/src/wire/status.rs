@@ -1,7 +1,7 @@
 //! What a node says about itself and the schedule. None of it is signed.
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{GatewayId, Hash, Lengths, PublicKey, Slot};
+use tidewater_rules::{GatewayId, Hash, Lengths, PublicKey, Schedule, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -67,4 +67,14 @@ pub struct SlotDuty {
     pub start_ms: u64,
     pub leader: String,
     pub witnesses: Vec<String>,
+}
+
+impl SlotDuty {
+    /// `None` if the schedule lacks the slot.
+    pub fn of(schedule: &Schedule, slot: Slot) -> Option<SlotDuty> {
+        let (duty, epoch) = (schedule.duty(slot).ok()?, schedule.epoch(slot).ok()?);
+        let name = |id: &GatewayId| epoch.member(*id).map(|member| member.name.clone());
+        let (leader, witnesses) = (name(&duty.leader)?, duty.witnesses.iter().map(name).collect::<Option<_>>()?);
+        Some(SlotDuty { slot, start_ms: schedule.genesis().slot_start_ms(slot), leader, witnesses })
+    }
 }

@@ -57,7 +57,14 @@ async fn nodes_come_back_from_empty_disks() {
     let replica = Rpc::new(&bench.node("ledger-1").api).unwrap();
     let healed =
         |status: &Value| status["ready"] == true && status["settled"] == 2 && status["leader_name"].is_string();
-    eventually("the replica is back", async || replica.call("tw_status", json!({})).await.ok().filter(healed)).await;
+    let status =
+        eventually("the replica is back", async || replica.call("tw_status", json!({})).await.ok().filter(healed))
+            .await;
+    let slot = status["slot"].as_u64().unwrap();
+    let gateway = Rpc::new(&bench.node("gateway-3").api).unwrap();
+    let duties: Value = gateway.call("tw_schedule", json!({ "slot": slot, "count": 1 })).await.unwrap();
+    assert!(slot >= promises[1].fragment.slot && status["saved"] == 2, "{status}");
+    assert_eq!((&status["leader"], &status["witnesses"]), (&duties[0]["leader"], &duties[0]["witnesses"]));
 }
 
 #[tokio::test]
