@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The largest batch, by [`Segment::size`].
-pub const MAX_BATCH_BYTES: u64 = 512 * 1024 * 1024;
+const MAX_BATCH_BYTES: u64 = 512 * 1024 * 1024;
 /// How many slots a poster's clock may run ahead of the ledger's.
 const EARLY_SLOTS: Slot = 1;
 /// How many slots after its own a small batch may arrive.
@@ -133,13 +133,8 @@ impl BatchCheck {
         Ok(())
     }
 
-    /// Whether the pieces have reached the checkpoint.
-    pub fn is_complete(&self) -> bool {
-        self.last == Some(self.summary.tip)
-    }
-
     pub fn finish(self) -> Result<BatchSummary, Rejection> {
-        valid(self.is_complete(), "the batch does not end on its checkpoint")?;
+        valid(self.last == Some(self.summary.tip), "the batch does not end on its checkpoint")?;
         Ok(self.summary)
     }
 }

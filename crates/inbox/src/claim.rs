@@ -13,7 +13,7 @@ use crate::{
     rejection::{ensure, valid},
 };
 
-pub const MAX_CLAIMS_PER_REQUEST: usize = 4096;
+const MAX_CLAIMS_PER_REQUEST: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Claim {

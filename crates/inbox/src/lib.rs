@@ -17,8 +17,8 @@ mod slashing;
 mod state;
 
 pub use accounts::Account;
-pub use batch::{BatchCheck, BatchSummary, MAX_BATCH_BYTES, Posting, check_batch};
-pub use claim::{Claim, Fate, Loss, MAX_CLAIMS_PER_REQUEST};
+pub use batch::{BatchCheck, BatchSummary, Posting, check_batch};
+pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};
 pub use query::{Answer, Item, Key, MAX_ANSWER_ITEMS, Page, Query, Totals};
 pub use registry::{Gateway, Standing};

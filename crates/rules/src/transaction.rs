@@ -48,7 +48,7 @@ impl<'a> TransactionRef<'a> {
         self.0
     }
 
-    pub fn is_for(&self, chain: &ChainId) -> bool {
+    fn is_for(&self, chain: &ChainId) -> bool {
         &self.0[1..9] == chain.tag()
     }
 

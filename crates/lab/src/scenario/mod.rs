@@ -248,7 +248,7 @@ impl Scenario {
         fault::spare_the_ledger(self)
     }
 
-    pub fn mean_payload_bytes(&self) -> f64 {
+    fn mean_payload_bytes(&self) -> f64 {
         let sizes = &self.traffic.payload_bytes;
         sizes.iter().map(|(bytes, share)| *bytes as f64 * share).sum::<f64>() / sizes.iter().map(|s| s.1).sum::<f64>()
     }
