@@ -31,12 +31,24 @@ The evidence is a count of synced journal frames, which replicas gossip and stor
 truncation lowers it legitimately. A replica waits 2 s for everyone even when its disk looks fine, which covers an old disk
 that nobody can expose whenever all are up.
 
-What a replica learns becomes a floor on the candidates that it supports. Refusing all votes until it has caught up would
-be simpler, and deadlocks when all restart at once. With the floor, the longest log can still be elected.
+At first, the highest log end that a replica heard of became a floor on the candidates that it supported (up to 72cd3ce).
+Refusing all votes until it has caught up would be simpler, and deadlocks when all restart at once. But a floor can be an
+uncommitted entry that one other replica holds. If that one died before sending it, the other two elected nobody, for good.
 
-`a_wiped_or_rolled_back_replica_does_not_help_to_fork` builds the FAQ's case for both kinds of disk. It fails with the
-floor removed, and it fails with the counts ignored. To isolate the floor, the replica that knows the entry has a full
-disk: it answers the question and cannot replicate.
+| option | verdict |
+| --- | --- |
+| drop a floor once its holder has been silent for 2 s | Trusts a disk that went back by less than the 250 ms between counts, which the floor covered. |
+| a floor only for a replica known to have forgotten | The same gap, and that replica can still be stuck. |
+| copy the highest log before taking part (chosen) | Nothing is promised that the replica does not hold, and the checks on votes go. It costs one transfer of a snapshot and up to a few hundred entries at each start, and a message that 0.1.0 lacks. |
+
+Copying from a replica that does not lead is safe for the reason that elections are: a log with a higher last id has every
+committed entry of a lower one. The replica's own last id never falls. It keeps its own entries where they reach the other's
+snapshot, since applying them makes the blocks' files, which otherwise only the other might hold.
+
+`a_wiped_or_rolled_back_replica_does_not_help_to_fork` builds the FAQ's case for both kinds of disk. The replica that knows
+the entry has a full disk: it answers questions and cannot replicate. With the floor, the test demanded that the other two
+wait. Now it demands that they go on, with every block and page as before.
+`an_entry_that_dies_with_its_only_holder_stalls_no_election` timed out after 60 s with the floor.
 
 The price: a first boot looks like three wiped disks, so it needs every replica.
 
@@ -53,6 +65,20 @@ files, so there is no index to rebuild or hold in memory.
 The first scrubber started from the highest readable block. With that block's file and the progress file both damaged it
 checked nothing, and the corruption test hung. It now starts from the highest file name. The same test then showed that a
 stopped replica released its folder while an archive write was still running.
+
+## Telling a torn frame from damage
+
+A bad frame with a good one after it is damage, and the replica starts blank. The rule for "after" first trusted the bad
+frame's own length. That failed both ways: with the header's sector lost, a frame among a user's bytes counted, and with
+both checksum and length damaged, later frames did not. A salt was thought to need a new format. It does not: postcard
+ignores trailing bytes, so each payload now ends in 16 random ones, and 0.1.0 can still read the file. In a journal of
+0.1.0, which is read once, any later frame counts as damage.
+
+## Pacing followers
+
+In one run on many machines, 960 followers that had fallen behind drew 4 Gbit/s from each replica, and held settlement up
+for 83 s. Their pages now have 32 places of their own and share 64 MiB/s, eight times the peak. That run was not repeated
+for this change alone.
 
 ## Writing beside the gateways
 

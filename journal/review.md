@@ -165,3 +165,63 @@ seals, such attempts can all fail. No run has been seen to stall for this reason
 
 In `26a8e4d` a full queue drops the outline of the furthest slot, and one for a past slot is kept until the next tick. So a past leader
 can crowd out the running one's outlines, and the witness then sends no complaint. That costs time only.
+
+# A fourth reading: task lifetimes, the clients, and the build lists
+
+This one read the rest of `inbox`, `ledger-client` and `client`, the commands, and the lab's faults and checks, and read
+`ledger` again for what happens to work whose caller has gone. Of `api` it read only the `select!` loops and the claims, and
+of `sigcheck` only the hashing and the key tables.
+
+## What was wrong
+
+| Wrong assumption | Effect | Fix |
+| --- | --- | --- |
+| `Raft::shutdown` stops the state machine. In openraft 0.10.2 it joins only the core task, and the worker drains its queue. | After a disk error, a worker that was held up in a write applied its entries again, to the state of the next Raft node. An old seal is then due again, so the replica's blocks parted from its peers'. `a_write_that_outlasts_a_restart_of_raft_applies_nothing_twice` showed it at block 27. | Raft starts again only once the machine and its snapshot builders are gone |
+| Dropping the future of `spawn_blocking` ends the work. | A client that hung up gave back its turn while its check ran on, so checks of 8 MiB could queue without limit, ahead of the archive's writes. Found by reading; no test. | The check holds the turn |
+| A rename is durable once the file is synced. | A power cut could undo the note that stops a second `init` of a wiped node. No test: the fault disk does not lose renames. | `Disk::replace`, which syncs the folder |
+| A wrapper inherits what it does not override. | In runs with liars, the lab's gateways took the defaults of `Machine`: they did not screen, and gathered for 0 µs. | The trait has no defaults |
+
+The floor and the torn header that the second reading left are mended too ([ledger.md](ledger.md)).
+
+## Assumptions that held
+
+| Library | Assumption | How it was confirmed |
+| --- | --- | --- |
+| tokio | No `select!` in `api`, `settle` or `node` drops half a message | Each branch is a channel, a join, a timer, a signal or a WebSocket read, or it ends the task. A ledger link whose read times out is never used again. |
+| aws-lc-rs | No AES-GCM nonce repeats | One function seals, and it counts before it writes |
+| commonware-cryptography | Hashing many messages at once keeps their order | Tested against the definition, on the processor that runs the test only |
+| postcard | `from_bytes` ignores trailing bytes, and `take_from_bytes` returns them | Its source; the folders of 0.1.0 open |
+| hyper-util | A connection error means that the gateway never saw the transaction | It retries only a request that it had not begun to write |
+| systemd 252 | The unit is valid, and its filter allows what a node does | `systemd-analyze verify` passes. All 84 system calls of a traced `demo` are in `@system-service`. It has still not run under systemd. |
+
+## Left as it is
+
+- If the folder's sync fails after an archive file's rename, a later write of the same bytes is skipped. A power cut could
+  then lose the file, and the scan after the start fetches it again.
+- `describe` and the ledger each check `HOST:PORT`, and the first allows more characters. Making them one would refuse
+  descriptors that work today.
+- The Raft journal and the messages between replicas have seeded damage tests and no fuzz target.
+
+## Faults of other systems, and their tests here
+
+| Fault | Test |
+| --- | --- |
+| The last fragments miss the sealed block | `sim::a_calm_cluster_hands_over_cleanly_and_every_promise_across_a_slot_end_settles` |
+| A new leader is too far behind to start | `sim::a_successor_takes_over_whether_it_has_missed_one_fragment_or_the_whole_slot` |
+| A leader is up but useless | `sim::a_leader_that_is_up_but_cannot_be_heard_or_cannot_write_is_passed` |
+| Leadership circles among dead nodes | `sim::several_leaders_known_to_be_dead_cost_no_gap` |
+| A stalled write's retry is refused as a duplicate | `sim::a_stalled_disk_delays_receipts_and_nothing_else` |
+| A node stops just before its turn | `tidewater::a_rolling_restart_under_load_loses_nothing` |
+| A restart at a handoff, with no peers | `sim::a_leader_that_restarts_at_its_handoff_with_no_peer_in_reach_rejoins_later` |
+| Late blocks change the schedule | `sim::the_set_changes_at_a_boundary_while_the_ledger_stalls` |
+| A missing block gives a zero seed | `inbox::epochs_are_contiguous_and_one_covers_a_stall`, `inbox::the_seed_depends_on_the_ledgers_entropy_and_on_nothing_that_gateways_do` |
+| A bad forced transaction | There are none. The nearest is `sim::no_witness_signs_for_contraband_and_false_copies_only_cost_time`. |
+| Ledger timeouts and refused batches | `ledger::bad_batches_are_refused_and_leave_nothing_behind`, `settle::a_proof_outlasts_a_stopped_ledger_and_reaches_every_node` |
+| A gap or a replay on switching sources | `api::a_subscription_follows_the_log_through_crashes_and_forks` |
+| A slot arrives before its parent; a stale node looks healthy | `protocol::a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows` |
+| The answer passes before its sender listens | `protocol::a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_lags` |
+| Self-reports and repeated slashing | `inbox::a_gateway_is_punished_once_whatever_is_replayed` |
+| Leaving to escape | `inbox::leaving_at_once_is_no_escape` |
+| Two processes with one key | `sim::a_twin_is_slashed_if_both_of_its_processes_lead` |
+| Oversized and repeated messages | `sim::junk_from_every_node_changes_nothing`, `net::unfinished_messages_are_bounded_and_freed` |
+| Posting falls behind | `protocol::without_the_ledger_a_gateway_refuses_past_its_backlog_limit_and_the_end_of_the_schedule`, `settle::leaders_post_what_is_final_and_drain_a_backlog` |

@@ -68,7 +68,14 @@ Sending peers the newest headers misses a fork once the log has moved on, and ra
 But the last header of the shorter branch always conflicts with a header of the longer one, and a lone stray is such a last
 header too. So the sample is made of headers that have no known child.
 
-Not built: nodes do not assemble the proof against a restarted seal. It needs a lost promise, which only its holder has.
+The proof against a restarted seal needs a lost promise, which only its holder has, so a claim starts it. One kind was long
+missing: a quorum of late seals, at least four of them false, can say that a saved slot was never armed, while its witnesses
+stay unheard or report truthfully. Four liars could mark their seals restarted and lose nothing. The arming votes are in the
+lost opening, which no settled log has. Putting them in each promise would cost 3 KB a promise, and in the store a new record.
+So a node keeps them in memory, for 64 such slots. It accuses only if the denials were a quorum, since fewer changed nothing.
+
+Two things remain. The ledger's own rule for this proof is looser: any lost saved promise of the slot will do, whatever lost
+it. And a claim is paid from a denier's stake only if that gateway also led the slot or signed the promise.
 
 ## Two failed runs of `liars`
 
