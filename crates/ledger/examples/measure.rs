@@ -87,7 +87,6 @@ async fn lateness_ms(cluster: &Cluster, clients: &[Client]) -> u64 {
 #[tokio::main]
 async fn main() {
     let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 2_000);
-    cluster.nodes.iter_mut().for_each(|node| node.config.settings.public_read_bytes_per_s = u64::MAX);
     for n in 0..3 {
         cluster.nodes[n].config.settings = Default::default();
         cluster.start(n).await;

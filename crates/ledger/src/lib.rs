@@ -3,6 +3,7 @@
 //! Raft orders small commands for the deterministic state in `tidewater-inbox`. Everything that grows with the chain
 //! (blocks, epochs, batch data) lies in an archive of immutable files, which replicas copy from each other as needed.
 
+mod answer;
 mod archive;
 mod clock;
 mod frame;

@@ -55,8 +55,8 @@ pub struct Settings {
     pub snapshot_entries: u64,
     /// How fast the archive is read back to find damage, after each start and then weekly.
     pub scrub_bytes_per_s: u64,
-    /// How fast all clients that are not gateways may read the log together.
-    pub public_read_bytes_per_s: u64,
+    /// How fast all followers may read the log together.
+    pub follower_read_bytes_per_s: u64,
 }
 
 impl Settings {
@@ -65,7 +65,7 @@ impl Settings {
             ("max_clients", self.max_clients as u64),
             ("snapshot_entries", self.snapshot_entries),
             ("scrub_bytes_per_s", self.scrub_bytes_per_s),
-            ("public_read_bytes_per_s", self.public_read_bytes_per_s),
+            ("follower_read_bytes_per_s", self.follower_read_bytes_per_s),
         ];
         let zero = values.iter().find(|(_, value)| *value == 0);
         zero.map_or(Ok(()), |(key, _)| Err(invalid(format!("ledger.{key} is 0, but must be at least 1"))))
@@ -78,7 +78,7 @@ impl Default for Settings {
             max_clients: 8_192,
             snapshot_entries: 256,
             scrub_bytes_per_s: 32 << 20,
-            public_read_bytes_per_s: 64 << 20,
+            follower_read_bytes_per_s: 64 << 20,
         }
     }
 }

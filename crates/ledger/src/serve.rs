@@ -1,12 +1,10 @@
-//! The TCP port: tells replicas from clients, and answers the clients.
+//! The TCP port: tells replicas from clients, and bounds what the clients can use.
 
 use std::{io, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use tidewater_inbox::{Outcome, Query, Rejection};
 use tidewater_ledger_client::{
     link::{Lengths, Link, MAX_REQUEST, invalid},
     wire::{Hello, Request, Response, VERSION},
@@ -18,7 +16,13 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{archive::blocking, peer, replica::Shared, secure::Handshake, state::Command, upload};
+use crate::{
+    answer::{Failure, QUEUE_TIMEOUT, unavailable},
+    peer,
+    replica::Shared,
+    secure::Handshake,
+    upload,
+};
 
 const HELLO: Lengths = Lengths { head: 256, body: 0 };
 /// How long a connection has to say who it is.
@@ -26,10 +30,6 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a client has to send one request, or to take one response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A long poll ends after this many seconds.
-const POLL_SECONDS: u32 = 30;
-/// How long a request waits for its turn, or for the leader to confirm its majority.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// What a submission takes of [`Limits::submitted_bytes`] at the least, so that 256 run at once at most.
 const LEAST_SUBMISSION_BYTES: usize = 256 << 10;
 
@@ -39,13 +39,13 @@ pub struct Limits {
     clients: Semaphore,
     /// Pages and answers to queries, which are large, from being made until they are sent.
     large_answers: Semaphore,
-    /// The same for the pages of clients that are not gateways.
-    public_pages: Semaphore,
+    /// The same for followers' pages.
+    follower_pages: Semaphore,
     /// When the next of those may go.
-    next_public_page: Mutex<Instant>,
+    next_follower_page: Mutex<Instant>,
     submitted_bytes: Semaphore,
     /// Submissions whose signatures are being checked.
-    checks: Arc<Semaphore>,
+    pub checks: Arc<Semaphore>,
 }
 
 impl Limits {
@@ -54,45 +54,21 @@ impl Limits {
             strangers: Arc::new(Semaphore::new(1_024)),
             clients: Semaphore::new(clients.min(Semaphore::MAX_PERMITS)),
             large_answers: Semaphore::new(64),
-            public_pages: Semaphore::new(32),
-            next_public_page: Mutex::new(Instant::now()),
+            follower_pages: Semaphore::new(32),
+            next_follower_page: Mutex::new(Instant::now()),
             submitted_bytes: Semaphore::new(64 << 20),
             checks: Arc::new(Semaphore::new(2)),
         }
     }
 
-    /// Books the time that a public page takes, and gives when it starts.
+    /// Books the time that a follower's page takes, and gives when it starts.
     fn book(&self, time: Duration) -> Instant {
-        let mut next = self.next_public_page.lock();
+        let mut next = self.next_follower_page.lock();
         let start = Instant::now().max(*next);
         *next = start + time;
         start
     }
 }
-
-pub enum Failure {
-    Rejected(Rejection),
-    /// This replica cannot answer, and another may.
-    Unavailable(String),
-}
-
-impl From<Rejection> for Failure {
-    fn from(rejection: Rejection) -> Failure {
-        Failure::Rejected(rejection)
-    }
-}
-
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Failure {
-        Failure::Unavailable(error.to_string())
-    }
-}
-
-fn unavailable(why: &str) -> Failure {
-    Failure::Unavailable(why.into())
-}
-
-type Reply = (Response, Bytes);
 
 pub async fn accept(shared: Arc<Shared>, listener: TcpListener) {
     while let Ok(permit) = shared.limits.strangers.clone().acquire_owned().await {
@@ -148,24 +124,6 @@ async fn refuse(mut link: Link, why: &str) -> io::Result<()> {
 }
 
 impl Shared {
-    /// Ledger time, if this replica leads.
-    pub fn leading(&self) -> Result<u64, Failure> {
-        let status = self.status();
-        match status.waiting_for {
-            Some(why) => Err(Failure::Unavailable(why)),
-            None if status.is_leader => self.now().ok_or_else(|| unavailable("it does not know the time yet")),
-            None => Err(unavailable("it does not lead")),
-        }
-    }
-
-    /// Makes sure that this replica leads and has applied everything committed so far.
-    async fn confirm(&self) -> Result<(), Failure> {
-        self.leading()?;
-        let raft = self.raft().ok_or_else(|| unavailable("it does not lead"))?;
-        let confirmed = timeout(QUEUE_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
-        confirmed.ok().and_then(Result::ok).map(drop).ok_or_else(|| unavailable("it has lost its majority"))
-    }
-
     fn is_gateway(&self, key: &PublicKey) -> bool {
         self.views.state.borrow().inbox.schedule().id_of(key).is_some()
     }
@@ -178,11 +136,11 @@ impl Shared {
         body: usize,
     ) -> io::Result<()> {
         // A crowd of followers that has fallen behind must leave room on the replica's link for settlement.
-        let public_page = matches!(request, Request::Read(_)) && !from.is_some_and(|key| self.is_gateway(&key));
+        let follower_page = matches!(request, Request::Read(_)) && from.is_some_and(|key| !self.is_gateway(&key));
         let (limit, weight) = match request {
             Request::Submit => (&self.limits.submitted_bytes, body.max(LEAST_SUBMISSION_BYTES)),
             _ if body > 0 => return Err(invalid("the request takes no body")),
-            _ if public_page => (&self.limits.public_pages, 1),
+            _ if follower_page => (&self.limits.follower_pages, 1),
             Request::Read(_) | Request::Query(_) => (&self.limits.large_answers, 1),
             _ => (&self.limits.large_answers, 0),
         };
@@ -205,114 +163,10 @@ impl Shared {
             Failure::Rejected(rejection) => plain(Response::Rejected(rejection)),
             Failure::Unavailable(why) => plain(Response::Unavailable { leader: self.status().leader, why }),
         });
-        if public_page && !body.is_empty() {
-            let time = Duration::from_secs_f64(body.len() as f64 / self.settings.public_read_bytes_per_s as f64);
+        if follower_page && !body.is_empty() {
+            let time = Duration::from_secs_f64(body.len() as f64 / self.settings.follower_read_bytes_per_s as f64);
             link.busy(sleep_until(self.limits.book(time))).await?;
         }
         timeout(TRANSFER_TIMEOUT, link.send(&encode(&response), &body)).await?
-    }
-
-    async fn answer(&self, request: &Request) -> Result<Reply, Failure> {
-        let response = match *request {
-            Request::Status => Some(Response::Status(self.status())),
-            Request::BlockAbove(height) => self.block_above(height).await?,
-            Request::Proof(gateway) => {
-                self.status().waiting_for.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;
-                self.views.state.borrow().inbox.proof(gateway).cloned().map(Response::Proof)
-            }
-            Request::Latest => {
-                self.confirm().await?;
-                self.head().map(|record| Response::Block(record.head.clone()))
-            }
-            Request::Nonce(key) => {
-                self.confirm().await?;
-                Some(Response::Nonce(self.views.state.borrow().inbox.account(&key).ok_or(Rejection::NoAccount)?.nonce))
-            }
-            Request::Tip => {
-                self.leading()?;
-                self.uploads.quiet().await;
-                Some(Response::Tip(*self.views.state.borrow().inbox.tip()))
-            }
-            Request::Query(query) => self.query(&query).await?,
-            _ => {
-                if let Some(reply) = self.archived(request).await? {
-                    return Ok(reply);
-                }
-                self.confirm().await?;
-                return Ok(self.archived(request).await?.unwrap_or((Response::Missing, Bytes::new())));
-            }
-        };
-        Ok((response.unwrap_or(Response::Missing), Bytes::new()))
-    }
-
-    async fn archived(&self, request: &Request) -> io::Result<Option<Reply>> {
-        let response = match *request {
-            Request::Block(height) => self.block(height).await?.map(|record| Response::Block(record.head.clone())),
-            Request::BlockFor(cursor) => {
-                self.block_for(cursor).await?.map(|record| Response::Block(record.head.clone()))
-            }
-            Request::Epoch(number) => self.epoch(number).await?.map(Response::Epoch),
-            Request::EpochAt(slot) => self.epoch_at(slot).await?.map(Response::Epoch),
-            Request::Read(cursor) => {
-                return Ok(self.page(cursor).await?.map(|(head, body)| (Response::Page(head), body)));
-            }
-            _ => None,
-        };
-        Ok(response.map(|response| (response, Bytes::new())))
-    }
-
-    /// A replica that falls out of touch sends its waiting clients elsewhere.
-    async fn block_above(&self, height: u64) -> Result<Option<Response>, Failure> {
-        let mut heads = self.views.head.subscribe();
-        for _ in 0..POLL_SECONDS {
-            if let Some(head) = heads.borrow_and_update().as_ref().filter(|head| head.block().height > height) {
-                return Ok(Some(Response::Block(head.head.clone())));
-            }
-            if let Some(why) = self.status().waiting_for {
-                return Err(Failure::Unavailable(why));
-            }
-            timeout(Duration::from_secs(1), heads.changed()).await.ok();
-        }
-        Ok(None)
-    }
-
-    async fn query(&self, query: &Query) -> Result<Option<Response>, Failure> {
-        self.confirm().await?;
-        let mut state = self.views.state.subscribe();
-        let signed = timeout(QUEUE_TIMEOUT, state.wait_for(|state| state.unsigned.is_empty())).await;
-        let state =
-            signed.ok().and_then(Result::ok).ok_or_else(|| unavailable("the latest block is not signed yet"))?;
-        let block = state.latest.as_ref().map(|record| record.head.block.clone());
-        Ok(block.zip(state.inbox.answer(query)).map(|(block, answer)| Response::Answer(block, answer)))
-    }
-
-    async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
-        use tidewater_inbox::Command::{Claims, Order, Slash};
-        self.leading()?;
-        let schedule = self.views.state.borrow().inbox.schedule().clone();
-        let turn = timeout(QUEUE_TIMEOUT, self.limits.checks.clone().acquire_owned()).await;
-        let turn = turn.map_err(|_| unavailable("it is busy"))?;
-        let check = move || {
-            // The check goes on if the client hangs up, so it is the check that holds the turn.
-            let _turn = turn;
-            let malformed = |error| Rejection::Invalid(format!("the request is malformed: {error}"));
-            tidewater_inbox::Request::try_from_slice(&body).map_err(malformed)?.check(&schedule)
-        };
-        let command = blocking(check).await?;
-        // What anyone can send for free, and is bound to fail, stays out of the Raft log.
-        let failed = match (&command, &self.views.state.borrow().inbox) {
-            (Slash { offender, .. }, state) if state.proof(*offender).is_some() => {
-                return Err(Rejection::Slashed.into());
-            }
-            (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
-            (Claims(losses), _) => losses.iter().map(|loss| loss.clone().err().map(Err)).collect::<Option<Vec<_>>>(),
-            _ => None,
-        };
-        match failed {
-            Some(verdicts) => Ok(Response::Outcome(Outcome::Claims(verdicts))),
-            None => Ok(self
-                .propose(&Command::Inbox { command: command.into(), time_ms: self.leading()?, pieces: Vec::new() })
-                .await?),
-        }
     }
 }

@@ -17,10 +17,10 @@ use tokio::{
 };
 
 use crate::{
+    answer::Failure,
     archive::{Key, Piece, PieceId, blocking},
     peer::Message,
     replica::Shared,
-    serve::Failure,
     state::Command,
 };
 

@@ -45,18 +45,18 @@ async fn a_reader_rebuilds_the_log_and_proves_any_entry() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_gateways_read_beyond_the_public_rate() {
+async fn followers_share_one_rate_of_reading_and_hold_up_nobody_else() {
     let mut cluster = Cluster::plan(1, 1, |_| {});
-    cluster.nodes[0].config.settings.public_read_bytes_per_s = 1;
+    cluster.nodes[0].config.settings.follower_read_bytes_per_s = 1;
     let mut cluster = cluster.started().await;
     cluster.settle().await;
     let client = |n: u32| Client::new(cluster.genesis.clone()).with_gate(key(n).public(), None);
     let read = async |client: Client| client.read(Cursor::Index(0)).await.unwrap().unwrap();
     within(read(client(20))).await;
     // That page has used up minutes.
-    let others = futures_util::future::select(Box::pin(read(client(21))), Box::pin(read(cluster.client.clone())));
-    assert!(tokio::time::timeout(Duration::from_secs(1), others).await.is_err());
+    assert!(tokio::time::timeout(Duration::from_secs(1), read(client(21))).await.is_err());
     within(read(client(0))).await;
+    within(read(cluster.client.clone())).await;
     assert!(client(21).latest().await.unwrap().is_some());
 }
 
