@@ -3,7 +3,7 @@
 use std::{os::unix::process::CommandExt, process::Command};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{self, Resource, Rlimit, Signal};
+use rustix::process::{self, Signal};
 
 /// Makes the calling thread wake on time, and, if the user may, run ahead of the nodes that it is measuring.
 pub fn make_thread_punctual() {
@@ -11,11 +11,6 @@ pub fn make_thread_punctual() {
     let lowest = libc::sched_param { sched_priority: 1 };
     // SAFETY: the pointer is to a live value, and 0 names the calling thread.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &lowest) };
-}
-
-pub fn allow_many_files() -> Result<()> {
-    let maximum = process::getrlimit(Resource::Nofile).maximum;
-    process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise the file limit")
 }
 
 /// Becomes `command`, which dies when the thread of `parent` that started it does.

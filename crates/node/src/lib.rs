@@ -29,4 +29,4 @@ pub use config::{Config, Role};
 pub use environment::{Environment, WrapMachine, WrapSocket};
 pub use files::{read_json, read_text, read_toml, write_atomically, write_json};
 pub use first_boot::init;
-pub use process::run;
+pub use process::{allow_many_files, run};

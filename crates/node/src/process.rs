@@ -29,9 +29,7 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
         report(panic);
         std::process::abort();
     }));
-    let files = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })
-        .context("cannot raise the limit on files")?;
+    allow_many_files()?;
 
     let (name, role, version) = (&config.name, config.role.name(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, role, version, key = %key.public(), chain = %genesis.chain().hash, "starting");
@@ -51,6 +49,12 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
     });
     runtime.shutdown_background();
     outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+/// Lets this process open as many files as its hard limit allows.
+pub fn allow_many_files() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise the limit on files")
 }
 
 pub fn cores() -> usize {

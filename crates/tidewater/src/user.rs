@@ -6,7 +6,6 @@ mod promise;
 mod status;
 
 use std::{
-    fs,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -141,8 +140,10 @@ fn level_name(level: Level) -> String {
 
 /// Reads a file, or standard input for `-`.
 fn read_text(path: &Path) -> Result<String> {
-    let text = if path == Path::new("-") { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
-    text.with_context(|| format!("cannot read {}", path.display()))
+    if path == Path::new("-") {
+        return io::read_to_string(io::stdin()).context("cannot read standard input");
+    }
+    tidewater_node::read_text(path)
 }
 
 fn read_preconfirmation(path: &Path, verifier: &Verifier) -> Result<Preconfirmation> {

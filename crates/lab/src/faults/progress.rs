@@ -2,13 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{GatewayId, RECEIPTS, Schedule, Slot};
+use tidewater_rules::{GatewayId, RECEIPTS, Schedule, Slot, walk::LATE_WITNESSES};
 
 use super::History;
 use crate::scenario::Action;
-
-/// A takeover makes do with this many of a slot's witnesses if they have run all along, and otherwise needs five.
-const WITNESSES_HEARD: usize = 3;
 
 /// Why the faults that have no end leave too few nodes for progress after `slot`, if they do.
 ///
@@ -46,7 +43,7 @@ fn shortage(history: &History, schedule: &Schedule, slot: Slot) -> Option<String
         let Ok(duty) = schedule.duty(armed) else { break };
         let witnesses: Vec<&GatewayId> = duty.witnesses.iter().filter(|id| up.contains(id)).collect();
         let steady = witnesses.iter().filter(|id| !restarted(id)).count();
-        if witnesses.len() < RECEIPTS && steady < WITNESSES_HEARD {
+        if witnesses.len() < RECEIPTS && steady < LATE_WITNESSES {
             return Some(format!("only {steady} witnesses of slot {armed} can speak for it"));
         }
     }

@@ -82,7 +82,7 @@ impl Run {
         host: Option<Host>,
         Options { with_traffic, keep_data }: Options,
     ) -> Result<Run> {
-        crate::system::allow_many_files()?;
+        tidewater_node::allow_many_files()?;
         let gateways = placements.iter().filter(|node| node.role == Role::Gateway && !node.spare);
         let is_local = |node: &Placement| with_traffic && host.as_ref().is_none_or(|host| host.name == node.host);
         let local: Vec<bool> = gateways.map(is_local).collect();

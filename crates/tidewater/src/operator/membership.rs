@@ -2,19 +2,20 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Gateway, Outcome, Query};
 use tidewater_ledger_client::Client;
-use tidewater_node::{Config, Role};
 use tidewater_rules::PublicKey;
+
+use super::NodeArgs;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Stake from the node key's balance, and join the gateways of a later epoch.
     Register {
         #[command(flatten)]
-        node: Node,
+        node: NodeArgs,
         /// The gateway's failure domain.
         #[arg(long)]
         zone: String,
@@ -27,25 +28,18 @@ pub enum Command {
     /// Change the gateway's addresses, from the next epoch to be published.
     Update {
         #[command(flatten)]
-        node: Node,
+        node: NodeArgs,
         #[command(flatten)]
         addresses: Addresses,
     },
     /// Ask to be left out of new epochs. Keep the node running until its last duty.
-    Leave(Node),
+    Leave(NodeArgs),
     /// Undo leaving, or being dropped as absent.
-    Rejoin(Node),
+    Rejoin(NodeArgs),
     /// Move an unlocked stake back to the node key's balance.
-    Withdraw(Node),
+    Withdraw(NodeArgs),
     /// Show the gateway's entry in the registry, as the latest block proves it.
-    Show(Node),
-}
-
-#[derive(clap::Args)]
-pub struct Node {
-    /// The gateway's configuration.
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    Show(NodeArgs),
 }
 
 #[derive(clap::Args)]
@@ -89,8 +83,7 @@ pub async fn run(command: Command) -> Result<()> {
     use Command::*;
     let (Register { node, .. } | Update { node, .. } | Leave(node) | Rejoin(node) | Withdraw(node) | Show(node)) =
         &command;
-    let config = Config::load(&node.config)?;
-    ensure!(config.role == Role::Gateway, "the role in {} is not gateway", node.config.display());
+    let config = node.gateway()?;
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
     let (action, effect) = match command {
         Register { zone, addresses: Addresses { address, api }, stake, .. } => {

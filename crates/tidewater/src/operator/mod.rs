@@ -61,6 +61,14 @@ pub struct NodeArgs {
     config: PathBuf,
 }
 
+impl NodeArgs {
+    fn gateway(&self) -> Result<Config> {
+        let config = Config::load(&self.config)?;
+        ensure!(config.role == Role::Gateway, "the role in {} is not gateway", self.config.display());
+        Ok(config)
+    }
+}
+
 #[derive(clap::Subcommand)]
 pub enum ConfigCommand {
     /// Print every setting with its default.
@@ -86,7 +94,7 @@ impl Command {
             Command::Cluster(command) => block_on(hosts::run(command)),
             Command::Gateway(command) => block_on(membership::run(command)),
             Command::Transfer(args) => block_on(membership::transfer(args)),
-            Command::SignOff { node, slot } => block_on(sign_off(&node.config, slot)),
+            Command::SignOff { node, slot } => block_on(sign_off(node.gateway()?, slot)),
         }
     }
 }
@@ -115,9 +123,7 @@ async fn init(path: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn sign_off(path: &Path, slot: Slot) -> Result<()> {
-    let config = Config::load(path)?;
-    ensure!(config.role == Role::Gateway, "the role in {} is not gateway", path.display());
+async fn sign_off(config: Config, slot: Slot) -> Result<()> {
     let mut api = config.api.listen;
     if api.ip().is_unspecified() {
         api.set_ip(if api.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
