@@ -26,6 +26,7 @@ use crate::{
     gate::Hello,
     message::{Outgoing, SMALL_BYTES},
     output::Output,
+    spacer::Spacer,
 };
 
 /// A small message to this many peers or fewer is sent by its caller, which costs no more than waking a worker.
@@ -36,6 +37,8 @@ const PORTION_BYTES: usize = 256 << 10;
 const RECEIVER_BYTES: usize = 48 << 10;
 /// A worker that has fallen behind takes this much at once, and sends each peer its share in one batch.
 const ROUND_BYTES: usize = 128 << 10;
+/// A longer message that is not `Urgent` waits its turn for each peer, where such sends are spaced.
+const UNSPACED_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_WAITING_HELLOS: usize = 512;
 /// More often than missing datagrams are counted as lost.
@@ -59,6 +62,7 @@ impl Job {
 #[derive(Default)]
 struct Worker {
     jobs: Mutex<VecDeque<Job>>,
+    spaced: Mutex<Spacer<Job>>,
     /// The weight of the jobs that are not finished.
     backlog: AtomicUsize,
     thread: OnceLock<Thread>,
@@ -187,9 +191,17 @@ impl Driver {
         if to.is_empty() || worker.backlog.load(Relaxed) > MAX_BACKLOG_BYTES {
             return self.endpoint.shared.counters.messages_dropped.add(to.len());
         }
-        let job = Job { message: message.clone(), to };
-        worker.backlog.fetch_add(job.weight(), Relaxed);
-        worker.jobs.lock().push_back(job);
+        let job = |to| {
+            let job = Job { message: message.clone(), to };
+            worker.backlog.fetch_add(job.weight(), Relaxed);
+            job
+        };
+        let is_large = message.class != Class::Urgent && message.shape.message_bytes > UNSPACED_BYTES;
+        if is_large && self.endpoint.shared.config.spaced {
+            to.into_iter().for_each(|key| worker.spaced.lock().push(self.now(), job(vec![key])));
+        } else {
+            worker.jobs.lock().push_back(job(to));
+        }
         worker.wake();
     }
 
@@ -197,7 +209,7 @@ impl Driver {
     fn send_round(&self, worker: &Worker, out: &mut Output) -> bool {
         let (mut round, mut weight, mut jobs) = (Vec::new(), 0, worker.jobs.lock());
         while weight < ROUND_BYTES
-            && let Some(job) = jobs.pop_front()
+            && let Some(job) = jobs.pop_front().or_else(|| worker.spaced.lock().pop(self.now()))
         {
             weight += job.weight();
             round.push(job);
@@ -228,10 +240,12 @@ impl Driver {
     }
 
     fn work(&self, index: usize) {
-        let mut out = Output::default();
+        let (worker, mut out) = (&self.workers[index], Output::default());
         while !self.stopping.load(Relaxed) {
-            let busy = self.send_round(&self.workers[index], &mut out);
-            match if index == BACKGROUND { self.run_timers(&mut out) } else { NEVER } {
+            let busy = self.send_round(worker, &mut out);
+            let timer = if index == BACKGROUND { self.run_timers(&mut out) } else { NEVER };
+            let next = timer.min(worker.spaced.lock().deadline());
+            match next {
                 _ if busy => {}
                 NEVER => thread::park(),
                 next => thread::park_timeout(Duration::from_micros(next.saturating_sub(self.now()))),

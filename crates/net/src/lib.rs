@@ -26,6 +26,7 @@ mod queue;
 mod redundancy;
 mod session;
 mod socket;
+mod spacer;
 mod stats;
 #[cfg(test)]
 mod tests;
