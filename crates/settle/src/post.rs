@@ -1,4 +1,5 @@
-//! Posting batches. A gateway does it all through each slot that the schedule gives it by the wall clock.
+//! Posting batches. A gateway does it all through the slot after each that the schedule gives it, by the wall clock.
+//! Its link has no room for them while it leads.
 
 use std::time::Duration;
 
@@ -15,8 +16,9 @@ const RETRY: Duration = Duration::from_millis(100);
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 impl Tasks<'_> {
+    /// The slot whose leader posts now.
     fn slot(&self) -> Slot {
-        self.shared.client.genesis().slot_at((self.shared.config.clock)())
+        self.shared.client.genesis().slot_at((self.shared.config.clock)()).saturating_sub(1)
     }
 
     fn leads(&self, slot: Slot) -> bool {
@@ -29,7 +31,7 @@ impl Tasks<'_> {
         loop {
             let slot = self.slot();
             if !self.leads(slot) {
-                let next = self.shared.client.genesis().slot_start_ms(slot + 1);
+                let next = self.shared.client.genesis().slot_start_ms(slot + 2);
                 sleep(Duration::from_millis(next.saturating_sub((self.shared.config.clock)()).min(SLOT_MS))).await;
             } else if let Err(error) = self.post_during(slot).await {
                 self.shared.status.lock().failed_posts += 1;
