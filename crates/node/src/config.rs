@@ -82,7 +82,7 @@ pub struct ApiConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct GatewayConfig {
     pub max_backlog_bytes: u64,
-    pub direct_bytes: usize,
+    pub direct_bytes: Option<usize>,
     pub drain_timeout_ms: u64,
 }
 
@@ -139,7 +139,7 @@ impl Default for ApiConfig {
 
 impl Default for GatewayConfig {
     fn default() -> GatewayConfig {
-        GatewayConfig { max_backlog_bytes: 4 << 30, direct_bytes: 4 << 10, drain_timeout_ms: 10_000 }
+        GatewayConfig { max_backlog_bytes: 4 << 30, direct_bytes: None, drain_timeout_ms: 10_000 }
     }
 }
 

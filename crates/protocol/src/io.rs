@@ -31,7 +31,8 @@ pub struct Config {
     /// Submissions are refused while more than this many bytes are saved but not settled.
     pub max_backlog_bytes: u64,
     /// A piece of this size or more goes straight to the witnesses too, and the leader only refers to it.
-    pub direct_bytes: usize,
+    /// `None` chooses for each slot, by whether its leader and witnesses share a machine.
+    pub direct_bytes: Option<usize>,
 }
 
 #[derive(Debug)]

@@ -5,8 +5,8 @@ use tidewater_rules::{Entries, Fragment, GatewayId, Hash, SignedHeader, Transact
 
 use crate::Origin;
 
-/// The most references in an outline. A fragment that a leader cuts has no room for more pieces of the usual size.
-pub(crate) const MAX_REFERENCES: usize = 64;
+/// The most references in an outline. At peak it has about 40, and more when the leader is behind.
+pub(crate) const MAX_REFERENCES: usize = 256;
 
 /// A piece of a gateway's stream that it has copied to the witnesses.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

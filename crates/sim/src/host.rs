@@ -139,7 +139,7 @@ impl Host {
 
     pub fn start(&mut self, time: u64, seed: u64) {
         let now = self.now(time);
-        let direct_bytes = [0, 400, usize::MAX][seed as usize % 3];
+        let direct_bytes = [Some(0), None, Some(usize::MAX)][seed as usize % 3];
         let config =
             Config { key: self.key.clone(), gateway: self.gateway, seed, max_backlog_bytes: u64::MAX, direct_bytes };
         let node = Node::new(config.clone(), self.schedule.clone(), self.disk.recover(), now);

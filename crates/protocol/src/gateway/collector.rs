@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Vote, VoteKind};
+use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Slot, Vote, VoteKind};
 
 use crate::{
     Delivery, Message, Origin,
@@ -23,11 +23,13 @@ pub(super) struct Routes {
     leader: GatewayId,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, u64)>,
+    spans_machines: bool,
 }
 
 impl Routes {
-    pub fn new(ctx: &Context, duty: Duty) -> Routes {
-        Routes { leader: duty.leader, witnesses: duty.witnesses.map(|id| (id, ctx.now)).to_vec() }
+    pub fn new(ctx: &Context, slot: Slot, duty: Duty) -> Routes {
+        let witnesses = duty.witnesses.map(|id| (id, ctx.now)).to_vec();
+        Routes { leader: duty.leader, witnesses, spans_machines: ctx.spans_machines(slot) }
     }
 
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
@@ -42,9 +44,21 @@ impl Routes {
         if save_time < NEARBY || gateway == self.leader {
             return self.leader;
         }
-        let near = working().find(|id| *id == gateway).or_else(|| working().find(|id| zone(*id) == zone(gateway)));
-        near.unwrap_or(self.leader)
+        let near = || working().filter(|id| zone(*id) == zone(gateway));
+        // Between machines the answers are much of a collector's packets, so all witnesses share them. On one, each
+        // further collector only costs more receipts.
+        let other = || match self.spans_machines {
+            true => pick_for(gateway, near()).or_else(|| pick_for(gateway, working())),
+            false => near().next(),
+        };
+        working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
     }
+}
+
+/// By a hash, since the ids in a zone can be at even steps.
+fn pick_for(gateway: GatewayId, mut among: impl Iterator<Item = GatewayId> + Clone) -> Option<GatewayId> {
+    let hash = gateway.wrapping_mul(0x9e37_79b9) >> 16;
+    among.nth((hash as usize).checked_rem(among.clone().count())?)
 }
 
 /// The fragments for whose origins this node collects.

@@ -31,9 +31,10 @@ struct Pieces {
 }
 
 impl Pieces {
-    fn place(&self, reference: &Reference) -> Option<usize> {
-        self.newest_last.iter().position(|(_, piece)| {
-            piece.ids().first() == Some(&reference.first) && piece.len() == reference.count as usize
+    /// An outline uses up the pieces that it names, so it can name only those of its own slot.
+    fn place(&self, slot: Slot, reference: &Reference) -> Option<usize> {
+        self.newest_last.iter().position(|(of, piece)| {
+            *of == slot && piece.ids().first() == Some(&reference.first) && piece.len() == reference.count as usize
         })
     }
 
@@ -67,12 +68,16 @@ impl Copies {
         }
     }
 
-    pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
+    pub fn expect(&mut self, ctx: &Context, running: Slot, outline: Arc<Outline>) {
+        if outline.header.slot < running {
+            return;
+        }
         let (complain_at, until) = (Some(ctx.now + PATIENCE), ctx.now + LIFE);
         self.waiting.push_back(Waiting { outline, complain_at, until, found: 0 });
         if self.waiting.len() > MAX_OUTLINES {
-            // The leader of a slot to come must not crowd out the running one.
-            let furthest = (0..self.waiting.len()).max_by_key(|n| self.waiting[*n].outline.header.slot);
+            // Neither the leader of a slot to come nor one whose slot has just ended may crowd out the running one.
+            let distance = |n: &usize| self.waiting[*n].outline.header.slot.checked_sub(running).unwrap_or(Slot::MAX);
+            let furthest = (0..self.waiting.len()).max_by_key(distance);
             self.waiting.remove(furthest.unwrap_or(0));
         }
     }
@@ -91,9 +96,9 @@ impl Copies {
         self.waiting.iter().filter_map(|waiting| waiting.complain_at).min().unwrap_or(u64::MAX)
     }
 
-    fn find(&self, reference: &Reference) -> Option<&Entries> {
+    fn find(&self, slot: Slot, reference: &Reference) -> Option<&Entries> {
         let pieces = self.by_gateway.get(&reference.gateway)?;
-        pieces.place(reference).map(|place| &pieces.newest_last[place].1)
+        pieces.place(slot, reference).map(|place| &pieces.newest_last[place].1)
     }
 
     /// The proposals that are complete now, each with its leader.
@@ -103,17 +108,18 @@ impl Copies {
             let outline = waiting.outline.clone();
             let Outline { header, references, origins, .. } = &*outline;
             let Some(leader) = ctx.leader(header.slot) else { continue };
-            waiting.found += references[waiting.found..].iter().take_while(|next| self.find(next).is_some()).count();
+            let find = |reference| self.find(header.slot, reference);
+            waiting.found += references[waiting.found..].iter().map_while(find).count();
             let lacking = references.get(waiting.found).map(|reference| reference.gateway);
             let mut fragment = chain.link(&header.hash()).map(|link| link.fragment.clone());
             if fragment.is_none() && lacking.is_none() {
-                let pieces: Option<Vec<_>> = references.iter().map(|reference| self.find(reference)).collect();
+                let pieces: Option<Vec<_>> = references.iter().map(find).collect();
                 fragment = pieces.and_then(|pieces| outline.fill(&pieces)).map(Arc::new);
                 fragment.iter().for_each(|fragment| fragment.check_all_but_entry_signatures(&ctx.schedule));
             }
             // A piece serves one attempt, so that a short message cannot have it copied and hashed again.
             let over = fragment.is_some() || lacking.is_none();
-            references.iter().filter(|_| over).for_each(|reference| self.discard(reference));
+            references.iter().filter(|_| over).for_each(|reference| self.discard(header.slot, reference));
             if let Some(fragment) = fragment {
                 complete.push((leader, Message::Propose { fragment, origins: origins.clone() }));
             } else if waiting.complain_at.take_if(|at| over || ctx.now >= *at).is_some() {
@@ -124,9 +130,9 @@ impl Copies {
         complete
     }
 
-    fn discard(&mut self, reference: &Reference) {
+    fn discard(&mut self, slot: Slot, reference: &Reference) {
         if let Some(pieces) = self.by_gateway.get_mut(&reference.gateway)
-            && let Some(place) = pieces.place(reference)
+            && let Some(place) = pieces.place(slot, reference)
         {
             pieces.remove(place);
         }

@@ -114,6 +114,10 @@ impl Intake {
         ready.map(|(_, stream)| stream.bytes).sum()
     }
 
+    pub fn has_copies(&self, slot: Slot) -> bool {
+        self.streams.iter().any(|((_, of), stream)| *of == slot && stream.queue.iter().any(|(_, piece)| piece.copied))
+    }
+
     /// Takes a piece from each stream in turn, while they fit in `budget` bytes. `seen` is at the leader's tip.
     pub fn take(&mut self, slot: Slot, mut budget: usize, seen: &Seen) -> Vec<Share> {
         let ready = self.streams.iter_mut().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());

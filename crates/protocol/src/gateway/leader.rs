@@ -35,10 +35,11 @@ const CONGESTED_UNSAVED_BYTES: usize = 2 << 20;
 const UNCONGESTED: u64 = 100 * MS;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
-/// For this long before the end, the next leader and its witnesses get each fragment directly.
-const SUCCESSOR_LEAD_MS: u64 = 120;
-/// How much of the log before a takeover is sent on, since the failed leader may not have relayed it.
-const TAIL_BYTES: usize = 512 * 1024;
+/// For this long before the end, the next leader and its witnesses get each fragment without waiting for the relay.
+pub(super) const SUCCESSOR_LEAD_MS: u64 = 120;
+/// How much of the log before a takeover is sent on. The witnesses have mostly fetched it by then, and seven
+/// copies of more would overflow the link.
+const TAIL_BYTES: usize = 64 * 1024;
 
 /// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
 /// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
@@ -103,7 +104,7 @@ impl Leader {
         Leader {
             slot,
             duty,
-            routes: Routes::new(ctx, duty),
+            routes: Routes::new(ctx, slot, duty),
             outliner: Outliner::default(),
             tip: parent,
             opening: Some(opening),
@@ -171,7 +172,13 @@ impl Leader {
         }
         if let Some(next) = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| left_ms <= SUCCESSOR_LEAD_MS)
         {
-            to.extend(next.witnesses.into_iter().chain([next.leader]).filter(|id| *id != self.duty.leader));
+            // Its own witnesses pass the other fragments on to these.
+            let witnesses = next.witnesses.into_iter().filter(|_| closing);
+            to.extend(witnesses.chain([next.leader]).filter(|id| *id != self.duty.leader));
+        }
+        if self.opening.is_some() && intake.has_copies(self.slot) {
+            // An opening goes whole, so the pieces that the witnesses have follow it in an outline.
+            self.cut(base, seen, None, false, to.clone());
         }
         self.cut(base, seen, takes_more.then_some(intake), closing, to);
         self.next_cut = self.cut_at + period;

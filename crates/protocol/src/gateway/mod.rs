@@ -236,7 +236,7 @@ impl Gateway {
             Message::Outline(outline)
                 if ctx.leader(outline.header.slot) == Some(from) && ctx.witnesses(outline.header.slot) =>
             {
-                self.copies.expect(ctx, outline)
+                self.copies.expect(ctx, chain.running(), outline)
             }
             Message::Lacking { position, from: gateway }
                 if ctx.duty(position.slot).is_some_and(|duty| duty.involves(from)) =>
@@ -436,13 +436,14 @@ impl Gateway {
             }
         }
         voter.vote_checkpoint(base);
-        self.witness.poll(base, &mut self.seen, voter, &self.roster.audience);
+        self.witness.poll(base, &mut self.seen, voter, &self.roster);
 
         let (running, clock_ms) = (base.chain.running(), self.roster.clock_ms(&base.ctx));
         let closed = base.chain.best.header.closing || voter.votes.sealed > running;
-        let ending = clock_ms + DOUBLE_FORWARD_MS >= base.ctx.schedule.genesis().slot_start_ms(running + 1);
+        let left_ms = base.ctx.schedule.genesis().slot_start_ms(running + 1).saturating_sub(clock_ms);
+        let (ending, leaving) = (left_ms <= DOUBLE_FORWARD_MS, closed || left_ms <= DOUBLE_FORWARD_MS / 2);
         let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending));
-        self.outbox.forward(&mut base.ctx, (!base.chain.best.header.closing).then_some(running), next);
+        self.outbox.forward(&mut base.ctx, (!base.chain.best.header.closing).then_some(running), next, leaving);
 
         if let Some(leader) = &mut self.leader {
             let over = running > leader.slot || !voter.may_sign_in(leader.slot);

@@ -52,7 +52,7 @@ struct Item {
 #[derive(Default)]
 pub(super) struct Outbox {
     stream_id: u64,
-    direct_bytes: usize,
+    direct_bytes: Option<usize>,
     pub wants_signed: bool,
     queue: VecDeque<Item>,
     /// The offsets of the first item, and of the first one that is waiting.
@@ -77,7 +77,7 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(stream_id: u64, direct_bytes: usize) -> Outbox {
+    pub fn new(stream_id: u64, direct_bytes: Option<usize>) -> Outbox {
         Outbox { stream_id, direct_bytes, save_time: 16 * MS, ..Outbox::default() }
     }
 
@@ -93,9 +93,11 @@ impl Outbox {
         self.next_flush.unwrap_or(u64::MAX)
     }
 
-    /// Waiting an eighth of the whole trip lets a busy gateway send far fewer packets.
+    /// Waiting an eighth of the whole trip lets a busy gateway send far fewer packets. Between machines each goes
+    /// to eight gateways, and several times under loss, so there it waits a sixth.
     pub fn flush_interval(&self) -> u64 {
-        (self.save_time / 8).min(10 * MS)
+        let share = if self.streams.values().any(|stream| stream.spans_machines) { 6 } else { 8 };
+        (self.save_time / share).min(10 * MS)
     }
 
     fn end(&self) -> u64 {

@@ -4,6 +4,7 @@ use tidewater_rules::{
     Basis, Fragment, Genesis, Header, Member, Opening, Replica, Schedule, SecretKey, Signature, Transaction, VoteKind,
 };
 
+mod links;
 mod streams;
 mod takeovers;
 
@@ -28,15 +29,19 @@ impl Rig {
     }
 
     fn among(gateways: GatewayId) -> Rig {
+        Rig::at(gateways, |_| String::new())
+    }
+
+    fn at(gateways: GatewayId, address: impl Fn(GatewayId) -> String) -> Rig {
         let text = String::new;
         let member =
-            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
+            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: address(id), api: text() };
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
         let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..gateways).map(member).collect()));
         let duty = *schedule.duty(1).unwrap();
         let (me, chain) = (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0));
         let mut ctx = Context::new(key(me), schedule, 0, Now { micros: 1_000 * MS, unix_ms: 1_000 });
-        let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX, direct_bytes: 1_000 };
+        let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX, direct_bytes: None };
         let gateway = Gateway::new(&mut ctx, &chain, &config, Some(Votes::default()), Vec::new());
         let base = Base { ctx, chain, repair: Default::default(), accuser: Default::default() };
         Rig { base, gateway, me, leader: duty.leader }
@@ -106,7 +111,7 @@ fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
     }
     for _probe in 0..2 {
         for _ in 0..2 {
-            rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None);
+            rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None, false);
             rig.base.ctx.now += 1_000 * MS;
         }
         rig.base.ctx.outputs.clear();
@@ -242,7 +247,7 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
         (leader, Message::Outline(Arc::new(crate::Outline { header, references, rest, origins })))
     };
     let passes = |references| tidewater_rules::Verify::verify(&outline(later, references).1, &schedule).is_ok();
-    assert!(passes(64) && !passes(65));
+    assert!(passes(256) && !passes(257));
 
     for slot in [1].into_iter().chain([later; 200]) {
         let (leader, message) = outline(slot, 64);

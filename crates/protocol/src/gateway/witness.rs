@@ -11,11 +11,13 @@ use tidewater_rules::{
 };
 
 use super::{
+    leader::SUCCESSOR_LEAD_MS,
+    roster::{ALIVE_FOR, Roster},
     seen::{Seen, Validity},
     voter::Voter,
 };
 use crate::{
-    Event, Message, Origin,
+    Delivery, Event, Message, Origin,
     chain::Chain,
     context::{Context, Deferred},
     node::Base,
@@ -67,7 +69,7 @@ impl Witness {
         self.lost = self.lost.split_off(&root.slot);
     }
 
-    pub fn poll(&mut self, base: &mut Base, seen: &mut Seen, voter: &Voter, audience: &[GatewayId]) {
+    pub fn poll(&mut self, base: &mut Base, seen: &mut Seen, voter: &Voter, roster: &Roster) {
         for (slot, mut proposals) in std::mem::take(&mut self.proposals) {
             if !voter.may_sign_in(slot) || slot < base.chain.running() || self.lost.contains(&slot) {
                 continue;
@@ -75,7 +77,12 @@ impl Witness {
             while let Some(first) = proposals.first_entry() {
                 let id = first.get().0;
                 match self.judge(base, seen, &id) {
-                    Validity::Valid => self.give_receipt(base, id, first.remove().1, audience),
+                    Validity::Valid => {
+                        if self.receipts.get(&slot).is_none_or(|last| last.position < id.position) {
+                            pass_on(base, roster, &id, voter.bound());
+                        }
+                        self.give_receipt(base, id, first.remove().1, &roster.audience);
+                    }
                     Validity::Invalid(reason) => {
                         first.remove();
                         if !reason.is_empty() {
@@ -148,6 +155,22 @@ impl Witness {
         let vote = Vote::sign(ctx.schedule.chain(), &ctx.key, me, VoteKind::Receipt, id);
         ctx.after_sync(Deferred::Send(to, Message::Vote(vote)));
     }
+}
+
+/// Sends one of a slot's last fragments to this witness's share of the witnesses of `next`, since seven more copies would
+/// overflow the leader's link. The leader sends them only the closing, and they fetch what does not come.
+pub(super) fn pass_on(Base { ctx, chain, .. }: &mut Base, roster: &Roster, id: &FragmentId, next: Slot) {
+    let slot = id.position.slot;
+    if next <= slot || roster.clock_ms(ctx) + SUCCESSOR_LEAD_MS < ctx.schedule.genesis().slot_start_ms(slot + 1) {
+        return;
+    }
+    let link = chain.link(&id.hash).filter(|link| !link.fragment.header().closing);
+    let (Some(duty), Some(next), Some(link)) = (ctx.duty(slot), ctx.duty(next), link) else { return };
+    let since = ctx.now.saturating_sub(ALIVE_FOR);
+    let senders = duty.witnesses.into_iter().filter(|witness| roster.is_fit(*witness, slot, since));
+    let pairs = next.witnesses.into_iter().filter(|witness| !duty.involves(*witness)).zip(senders.cycle());
+    let to: Vec<GatewayId> = pairs.filter(|(_, sender)| Some(*sender) == ctx.me).map(|(to, _)| to).collect();
+    ctx.send(to, Delivery::Urgent, Message::Propose { fragment: link.fragment.clone(), origins: Vec::new() });
 }
 
 /// Whether the opening below `tip` is a takeover that would have come out otherwise with the receipts known here.

@@ -19,9 +19,12 @@ const PACE: u64 = 250 * MS;
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
 const MAX_PROBE_WAIT: u64 = 200 * MS;
 const PIECE_BYTES: usize = 32 * 1024;
+/// The least piece that is worth seven more messages: between machines, and on one.
+const DIRECT_BYTES: [usize; 2] = [400, 4 * 1024];
 
 #[derive(Default)]
 pub(super) struct Stream {
+    pub spans_machines: bool,
     /// The offset up to which the queue has been sent, and up to which the leader has taken it.
     sent: u64,
     taken: u64,
@@ -36,6 +39,15 @@ pub(super) struct Stream {
     resend_bytes: usize,
 }
 
+/// Which pieces go to the witnesses too.
+enum Copying {
+    None,
+    /// Those of this size or more.
+    From(usize),
+    /// The same, if no leader has been sent any part of them.
+    FreshFrom(usize),
+}
+
 impl Outbox {
     /// The leader of `slot` has taken the stream up to this offset.
     pub fn taken(&mut self, ctx: &Context, slot: Slot, taken: u64) {
@@ -46,7 +58,8 @@ impl Outbox {
     }
 
     /// Sends what is new to the leaders of `running` and of `next`, and asks the running one about what it has not taken.
-    pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>) {
+    /// Unless that one is `leaving`, it will order most of what goes to both, so the next one's witnesses need no copy.
+    pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>, leaving: bool) {
         self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
         self.next_flush = None;
         if self.waiting.is_empty() {
@@ -54,7 +67,8 @@ impl Outbox {
         }
         let flush_at = self.flushed_at + self.flush_interval();
         for slot in running.into_iter().chain(next) {
-            let mut stream = self.streams.remove(&slot).unwrap_or_default();
+            let new = || Stream { spans_machines: ctx.spans_machines(slot), ..Stream::default() };
+            let mut stream = self.streams.remove(&slot).unwrap_or_else(new);
             let done = stream.taken.max(self.first_waiting);
             while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
                 stream.in_flight_bytes -= bytes;
@@ -67,7 +81,7 @@ impl Outbox {
                 > ((2 * self.save_time + 20 * MS) << stream.probes.min(2)).min(MAX_PROBE_WAIT)
             {
                 // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
-                self.send_piece(ctx, slot, stream.sent, stream.sent);
+                self.send_piece(ctx, slot, stream.sent, stream.sent, Copying::None);
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
@@ -78,7 +92,9 @@ impl Outbox {
                     self.next_flush = Some(flush_at);
                     break;
                 }
-                let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end());
+                let spare = Some(slot) == next && !leaving;
+                let copying = if spare { Copying::None } else { self.copying(ctx, slot, &stream) };
+                let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end(), copying);
                 stream.in_flight.push_back((end, bytes));
                 (stream.sent, stream.in_flight_bytes) = (end, stream.in_flight_bytes + bytes);
                 self.flushed_at = ctx.now;
@@ -92,14 +108,25 @@ impl Outbox {
         let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
         let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
         while from < to && left > 0 {
-            let (end, bytes) = self.send_piece(ctx, slot, from, to);
+            let (end, bytes) = self.send_piece(ctx, slot, from, to, Copying::None);
             (from, left) = (end, left.saturating_sub(bytes));
         }
         self.streams.entry(slot).and_modify(|stream| stream.resend_bytes = left);
     }
 
+    /// Between machines, nearly all goes around the leader's link. On one, a witness has enough to do, and so have the
+    /// others without checking what the log may hold already.
+    fn copying(&self, ctx: &Context, slot: Slot, stream: &Stream) -> Copying {
+        match stream.spans_machines {
+            _ if ctx.leads(slot) => Copying::None,
+            true => Copying::From(self.direct_bytes.unwrap_or(DIRECT_BYTES[0])),
+            false if ctx.witnesses(slot) => Copying::None,
+            false => Copying::FreshFrom(self.direct_bytes.unwrap_or(DIRECT_BYTES[1])),
+        }
+    }
+
     /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
-    fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64) -> (u64, usize) {
+    fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64, copying: Copying) -> (u64, usize) {
         let mut to = from.max(self.first_waiting).min(limit);
         let (mut piece, mut bytes, mut oldest, mut fresh) = (Vec::new(), 0, None, true);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
@@ -117,8 +144,11 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
-        // What is sent again is mostly in the log already, or has been copied once. A witness has enough to do.
-        let copied = fresh && bytes >= self.direct_bytes && !ctx.leads(slot) && !ctx.witnesses(slot);
+        let copied = match copying {
+            Copying::None => false,
+            Copying::From(least) => bytes >= least,
+            Copying::FreshFrom(least) => fresh && bytes >= least,
+        };
         let witnesses = ctx.duty(slot).filter(|_| copied).into_iter().flat_map(|duty| duty.witnesses);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();

@@ -5,7 +5,7 @@ use super::*;
 /// Forwards to the leader of slot 2, and gives what that takes on top of the log of `leader`.
 fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
     gateway.base.ctx.now += 20 * MS;
-    gateway.gateway.outbox.forward(&mut gateway.base.ctx, None, Some(2));
+    gateway.gateway.outbox.forward(&mut gateway.base.ctx, None, Some(2), false);
     let to_itself: Vec<Message> = gateway.base.ctx.loopback.drain(..).collect();
     for message in gateway.sent().chain(to_itself) {
         if let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message {
