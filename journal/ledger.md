@@ -47,7 +47,7 @@ snapshot, since applying them makes the blocks' files, which otherwise only the 
 
 `a_wiped_or_rolled_back_replica_does_not_help_to_fork` builds the FAQ's case for both kinds of disk. The replica that knows
 the entry has a full disk: it answers questions and cannot replicate. With the floor, the test demanded that the other two
-wait. Now it demands that they go on, with every block and page as before.
+wait. Now it demands that they go on, with every block and page as before. With the copy disabled it fails, on a lost batch.
 `an_entry_that_dies_with_its_only_holder_stalls_no_election` timed out after 60 s with the floor.
 
 The price: a first boot looks like three wiped disks, so it needs every replica.
