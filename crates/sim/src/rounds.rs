@@ -1,6 +1,6 @@
 //! What goes on around the cluster: the users' traffic, and the dealings with the ledger.
 
-use tidewater_protocol::{Input, Message};
+use tidewater_protocol::{Input, Machine, Message};
 use tidewater_rules::{Hash, Transaction};
 
 use crate::{
@@ -54,6 +54,7 @@ impl World<'_> {
             self.at(time, Happening::Burst);
         }
         self.end_impasse();
+        self.trace_stall();
         if self.ledger.outages > 0 {
             return;
         }
@@ -88,6 +89,21 @@ impl World<'_> {
                 self.happen(Happening::Input(index, Input::Schedule(schedule.clone()).into()));
             }
             self.tell_of_slashings(index);
+        }
+    }
+
+    /// Once a second while saving has stopped for no reason, the slots that could end that and what each node waits for.
+    fn trace_stall(&self) {
+        if !self.trace || self.oracle.stall(self.time) < SECOND || !self.time.is_multiple_of(SECOND) {
+            return;
+        }
+        let running = self.oracle.highest_saved.slot;
+        for slot in running..=self.oracle.handoffs.highest_wish.max(running) + 2 {
+            self.trace(format_args!("slot {slot}: {:?}", self.ledger.schedule.duty(slot)));
+        }
+        for (index, host) in self.hosts.iter().enumerate() {
+            let Some(status) = host.process.as_ref().map(|p| p.machine.status(host.now(self.time))) else { continue };
+            self.trace(format_args!("node {index} is bound to {:?} and waits for {:?}", status.next_slot, status.waiting_for));
         }
     }
 

@@ -59,7 +59,7 @@ pub struct World<'a> {
     pub recent: VecDeque<Transaction>,
     /// Proofs that are on their way to the ledger.
     pub reports: Vec<Request>,
-    trace: bool,
+    pub trace: bool,
 }
 
 fn key(seed: u64, number: usize) -> SecretKey {
