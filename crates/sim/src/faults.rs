@@ -119,7 +119,7 @@ impl World<'_> {
             || matches!(action, Action::Lie(Lie::Equivocate | Lie::EquivocateSaved | Lie::CloseEarly | Lie::Fork));
         self.justice.suspects.extend(id.filter(|_| provable));
         self.justice.false_witnesses.extend(id.filter(|_| as_witness));
-        self.justice.garblers.extend(matches!(action, Action::Lie(Lie::Wild | Lie::Junk)).then_some(index));
+        self.justice.liars.push((index, action, self.time));
         if action == Action::Twin && host.twin.is_none() {
             host.twin = Some(next);
             let (zone, disk) = (self.rng.usize(..self.plan.zones), host.disk.clone());

@@ -31,8 +31,8 @@ pub struct Justice {
     pub suspects: BTreeSet<GatewayId>,
     /// The gateways whose receipts and seals are not to be relied on.
     pub false_witnesses: BTreeSet<GatewayId>,
-    /// The hosts that damage what they forward, and so can reorder their own users before any leader has a say.
-    pub garblers: BTreeSet<usize>,
+    /// Each host that has been made to lie, with the lie and when it began.
+    pub liars: Vec<(usize, Action, u64)>,
     /// When each lie was on.
     pub lies: Vec<(Action, Range<u64>)>,
     sighted: HashSet<Signature>,

@@ -1,10 +1,10 @@
-//! The two cases in which liars may stop the chain or cost it a saved fragment, told from what really happened.
+//! The cases in which the chain may stop or lose a saved fragment, told from what really happened.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::Message;
 use tidewater_rules::{
-    Basis, FragmentId, GatewayId, RECEIPTS, Seal, Slot,
+    Basis, FragmentId, GatewayId, Header, RECEIPTS, Seal, Slot,
     walk::{LATE_WITNESSES, walk},
 };
 
@@ -37,6 +37,13 @@ impl Handoffs {
             _ => {}
         }
     }
+}
+
+struct Takeover<'a> {
+    slot: Slot,
+    floor: &'a Header,
+    seals: Vec<&'a Seal>,
+    opened_at: u64,
 }
 
 impl World<'_> {
@@ -85,18 +92,48 @@ impl World<'_> {
         })
     }
 
+    /// The takeover by which the log left `slot` behind.
+    fn takeover_after(&self, slot: Slot) -> Option<Takeover<'_>> {
+        let next = self.ledger.log.iter().find(|next| next.header().slot > slot)?;
+        let Basis::Takeover { floor, seals } = &next.opening()?.basis else { return None };
+        let (seals, opened_at) = (seals.iter().map(|signed| &signed.seal).collect(), self.witnessed_at(&next.id()));
+        Some(Takeover { slot: next.header().slot, floor: &floor.header, seals, opened_at })
+    }
+
+    /// Whether each holder of a fragment has since lied or lost its disk, or had a fault and is not in the takeover.
+    pub fn holders_missed_sign_off(&self, id: &FragmentId, holders: &[GatewayId], signed_at: u64) -> bool {
+        let Some(Takeover { seals, opened_at, .. }) = self.takeover_after(id.position.slot) else { return false };
+        holders.iter().all(|id| {
+            let (host, span) = (&self.hosts[self.host_of(*id)], signed_at..opened_at);
+            let is_absent = !host.is_sound_in(span.clone()) && seals.iter().all(|seal| seal.signer != *id);
+            host.lied || host.was_wiped_in(span) || is_absent
+        })
+    }
+
+    /// Whether a saved fragment may lose to another at its position. Its leader must have lied, and one of its witnesses
+    /// or of the leaders that followed must have lied or had a fault.
+    pub fn rival_could_win(&self, id: &FragmentId, signed_at: u64) -> bool {
+        let (schedule, slot) = (&self.ledger.schedule, id.position.slot);
+        let (Ok(duty), Some(next)) = (schedule.duty(slot), self.ledger.log.iter().find(|f| f.header().slot > slot))
+        else {
+            return false;
+        };
+        let leaders = (slot + 1..=next.header().slot).filter_map(|slot| Some(schedule.duty(slot).ok()?.leader));
+        let is_sound = |id| self.hosts[self.host_of(id)].is_sound_in(signed_at..self.witnessed_at(&next.id()));
+        self.justice.suspects.contains(&duty.leader) && !duty.witnesses.into_iter().chain(leaders).all(is_sound)
+    }
+
     /// Whether all five holders of a fragment failed at once: the takeover that passed it was late and rested on a lying
     /// holder's seal, and each honest holder had lost its disk or was out of reach of each honest sealer through that
     /// sealer's grace period.
     pub fn all_holders_failed(&self, id: &FragmentId, holders: &[GatewayId], signed_at: u64) -> bool {
         let (schedule, slot) = (&self.ledger.schedule, id.position.slot);
-        let Some(next) = self.ledger.log.iter().find(|next| next.header().slot > slot) else { return false };
-        let Some(Basis::Takeover { floor, seals }) = next.opening().map(|opening| &opening.basis) else { return false };
-        let mut seals: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
-        let late = walk(schedule, next.header().slot, &floor.header, &seals).is_ok_and(|outcome| outcome.late);
+        let Some(Takeover { slot: next, floor, mut seals, opened_at }) = self.takeover_after(slot) else {
+            return false;
+        };
+        let late = walk(schedule, next, floor, &seals).is_ok_and(|outcome| outcome.late);
         seals.retain(|seal| seal.covers_from <= slot);
 
-        let opened_at = self.oracle.first_receipt_at(&next.id()).unwrap_or(self.time);
         let lies = |id: &GatewayId| self.justice.false_witnesses.contains(id);
         let (liars, honest): (Vec<GatewayId>, Vec<GatewayId>) = holders.iter().partition(|id| lies(id));
         let denied = seals.iter().any(|seal| liars.contains(&seal.signer));

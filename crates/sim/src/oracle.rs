@@ -8,11 +8,11 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use tidewater_protocol::{Message, Ticket};
 use tidewater_rules::{
-    ChainId, Fragment, FragmentId, GatewayId, Hash, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind,
+    ChainId, Fragment, FragmentId, GatewayId, Hash, Header, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind,
 };
 
 use crate::{
-    Outcome,
+    Action, Lie, Outcome,
     limits::Handoffs,
     world::{RESUME_WITHIN, World},
 };
@@ -107,10 +107,6 @@ impl Oracle {
             .unwrap_or(&[])
     }
 
-    pub fn first_receipt_at(&self, id: &FragmentId) -> Option<u64> {
-        self.receipts.get(id).map(|(_, at)| *at)
-    }
-
     /// How long no fault has been in force and nothing has been saved.
     pub fn stall(&self, time: u64) -> u64 {
         if self.in_force > 0 { 0 } else { time - self.disturbed_at.max(self.last_saved_at.unwrap_or(0)) }
@@ -149,10 +145,19 @@ impl Oracle {
 }
 
 impl World<'_> {
-    /// Whether a witness that gave a receipt for the fragment has been honest and free of faults ever since.
-    fn has_sound_holder(&self, id: &FragmentId) -> bool {
-        let (signers, signed_at) = &self.oracle.receipts[id];
-        signers.iter().any(|signer| self.hosts[self.host_of(*signer)].is_sound_in(*signed_at..self.time))
+    /// When a fragment got its first receipt.
+    pub fn witnessed_at(&self, id: &FragmentId) -> u64 {
+        self.oracle.receipts.get(id).map_or(self.time, |(_, at)| *at)
+    }
+
+    /// Whether a lie can explain why an entry overtook another: its leader had lied by then, or its own gateway had
+    /// damaged what it forwards.
+    fn was_misordered_by_a_liar(&self, header: &Header, gateway: usize) -> bool {
+        let leader = self.ledger.schedule.duty(header.slot).map(|duty| self.host_of(duty.leader));
+        let mut earlier = self.justice.liars.iter().filter(|(.., since)| *since <= self.witnessed_at(&header.id()));
+        earlier.any(|(host, lie, _)| {
+            leader == Ok(*host) || (*host == gateway && matches!(lie, Action::Lie(Lie::Wild | Lie::Junk)))
+        })
     }
 
     /// Demands each fragment saved up to `due`, and gives the slots in which one was lost as the promises allow.
@@ -162,11 +167,11 @@ impl World<'_> {
         let saved = self.oracle.receipts.iter().filter(|(id, (by, _))| by.len() >= RECEIPTS && id.position <= due);
         let lost: Vec<_> = saved.map(|(id, _)| *id).filter(|id| at.get(&id.position) != Some(&id.hash)).collect();
         for id in &lost {
-            let leader = self.ledger.schedule.duty(id.position.slot).map(|duty| duty.leader);
             let (holders, signed_at) = &self.oracle.receipts[id];
-            if id.position.slot < self.oracle.signed_off_below && !self.has_sound_holder(id) {
+            if id.position.slot < self.oracle.signed_off_below && self.holders_missed_sign_off(id, holders, *signed_at)
+            {
                 self.oracle.count("saved fragment signed off");
-            } else if at.contains_key(&id.position) && leader.is_ok_and(|id| self.justice.suspects.contains(&id)) {
+            } else if at.contains_key(&id.position) && self.rival_could_win(id, *signed_at) {
                 self.oracle.count("saved fragment lost to its signer's other one");
             } else if self.all_holders_failed(id, holders, *signed_at) {
                 self.oracle.count("saved fragment lost with all five holders");
@@ -183,7 +188,7 @@ impl World<'_> {
         let (oracle, settled) = (&mut self.oracle, &self.ledger.log[..self.ledger.settled]);
         oracle.finalized(usize::MAX, settled, 0);
         oracle.outcome.digest = Some(Hash::tagged("digest", &(&oracle.final_log, oracle.submissions.len() as u64)));
-        let mut found = Vec::new();
+        let (oracle, mut found) = (&self.oracle, Vec::new());
 
         let mut places: HashMap<Hash, u64> = HashMap::default();
         for fragment in settled {
@@ -203,11 +208,6 @@ impl World<'_> {
         let end = settled.last().map_or(0, |last| last.header().end_index());
         let excused = |slot: Option<Slot>| slot.map_or(!lost_in.is_empty(), |slot| lost_in.contains(&slot));
         let fragment_at = |index: u64| settled[settled.partition_point(|f| f.header().end_index() <= index)].header();
-        let is_by_a_liar = |index: u64| {
-            let slot = fragment_at(index).slot;
-            let leader = self.ledger.schedule.duty(slot).and_then(|duty| self.ledger.schedule.key(duty.leader));
-            leader.is_ok_and(|key| self.hosts[self.by_key[&key]].lied)
-        };
         let mut highest_index: HashMap<(usize, u32), u64> = HashMap::default();
         for (ticket, Submission { transaction, connection, answer, at, .. }) in oracle.submissions.iter().enumerate() {
             let (place, is_repeated) = (places.get(&transaction.id()).copied(), repeated.contains(&transaction.id()));
@@ -220,9 +220,9 @@ impl World<'_> {
                 }
                 _ => {}
             }
-            if let Some(index) = place.filter(|_| !is_repeated && !self.justice.garblers.contains(&connection.0)) {
+            if let Some(index) = place.filter(|_| !is_repeated) {
                 let highest = highest_index.entry(*connection).or_default();
-                if index < *highest && !is_by_a_liar(index) {
+                if index < *highest && !self.was_misordered_by_a_liar(fragment_at(index), connection.0) {
                     let (gateway, at_ms) = (connection.0, at / 1_000);
                     let [own, other] = [index, *highest].map(|index| fragment_at(index).position());
                     found.push(format!(
@@ -232,7 +232,7 @@ impl World<'_> {
                 *highest = index.max(*highest);
             }
         }
-        oracle.outcome.violations.extend(found);
-        oracle.add("transactions settled", end);
+        self.oracle.outcome.violations.extend(found);
+        self.oracle.add("transactions settled", end);
     }
 }

@@ -103,7 +103,10 @@ impl World<'_> {
         }
         for (index, host) in self.hosts.iter().enumerate() {
             let Some(status) = host.process.as_ref().map(|p| p.machine.status(host.now(self.time))) else { continue };
-            self.trace(format_args!("node {index} is bound to {:?} and waits for {:?}", status.next_slot, status.waiting_for));
+            self.trace(format_args!(
+                "node {index} is bound to {:?} and waits for {:?}",
+                status.next_slot, status.waiting_for
+            ));
         }
     }
 

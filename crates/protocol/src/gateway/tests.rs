@@ -5,6 +5,7 @@ use tidewater_rules::{
 };
 
 mod links;
+mod proofs;
 mod streams;
 mod takeovers;
 

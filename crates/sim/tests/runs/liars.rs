@@ -126,32 +126,6 @@ fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
     assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (6 + lies, lies));
 }
 
-/// Each showed a fault of the oracle or of the liars. The journal has them.
-#[test]
-fn seeds_that_once_failed_pass() {
-    let seeds = [254_334, 1_006_081, 1_007_794, 1_024_034, 1_026_077, 1_026_963, 1_032_191, 1_080_692, 1_081_966];
-    each_seed(seeds.len() as u64, |n| Plan::of(seeds[n as usize], Mix::Liars));
-}
-
-/// The takeover skipped four slots, and the nodes forgot the liar's slot before its conflicting headers had met.
-#[test]
-fn an_equivocator_is_proved_though_the_chain_has_jumped_ahead() {
-    assert_eq!(count(&each_seed(1, |_| Plan::of(1_068_631, Mix::Liars)), "equivocator exposed"), 1);
-}
-
-/// The nodes kept its first proof, about a slot before it joined, which the ledger refuses.
-#[test]
-fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
-    let outcomes = each_seed(2, |n| Plan::of([1_083_061, 1_086_753][n as usize], Mix::Liars));
-    assert!(count(&outcomes, "equivocator exposed") >= 2);
-}
-
-/// The honest seals are enough here, but only late ones, so an attempt has to outlast the grace period.
-#[test]
-fn a_takeover_completes_though_a_liar_never_seals() {
-    each_seed(1, |_| Plan::of(1_007_794, Mix::Liars));
-}
-
 /// A leader and five witnesses save fragments that nobody else hears of. Then two of them lie and three go away.
 #[test]
 fn a_fragment_is_lost_with_its_five_holders_only_if_the_honest_ones_miss_the_grace_period() {

@@ -144,6 +144,15 @@ fn an_attempt_that_needs_the_grace_period_is_not_cut_short_by_the_clock() {
     assert_eq!(rig.wish_after(6_100..6_500, fit_from), 3);
 }
 
+/// All look able to speak, but a liar keeps its seal back, and the rest are enough only once theirs are late.
+#[test]
+fn repeated_attempts_come_to_outlast_the_grace_period() {
+    let mut rig = Rig::stopped();
+    let wishes: Vec<Slot> = (20..140).map(|n| rig.wish_after(n * 100..(n + 1) * 100, |_| Some(0))).collect();
+    let longest_ms = 100 * wishes.chunk_by(|a, b| a == b).map(<[Slot]>::len).max().unwrap() as u64;
+    assert!(longest_ms >= rig.base.ctx.schedule.genesis().grace_ms + 400, "{wishes:?}");
+}
+
 #[test]
 fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
     for signed_off in [false, true] {

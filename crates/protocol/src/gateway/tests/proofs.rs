@@ -1,0 +1,33 @@
+//! Which headers a node still compares, and which proofs it keeps.
+
+use tidewater_rules::{ArmVote, Epoch, Offence, SignedHeader};
+
+use super::*;
+
+#[test]
+fn an_equivocator_is_proved_though_a_takeover_has_skipped_far_ahead() {
+    let mut rig = Rig::voting();
+    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let Base { ctx, accuser, .. } = &mut rig.base;
+    let rival = Header { closing: true, ..first.header().header };
+    let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
+    accuser.observe(ctx, &Message::Headers(vec![*first.header()]));
+    accuser.poll(ctx, 12, &[], &[]);
+    accuser.observe(ctx, &Message::Headers(vec![rival]));
+    assert!(accuser.is_convicted(rig.leader));
+}
+
+/// A node keeps one proof against each gateway, and the ledger refuses one about a slot before the gateway's first.
+#[test]
+fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
+    let Base { mut ctx, mut accuser, .. } = Rig::rejoining().base;
+    let last = ctx.schedule.epochs().next_back().unwrap().clone();
+    let (joined, mut members) = (last.end_slot, last.members.clone());
+    members.push(Member { id: 8, key: key(8).public(), ..members[0].clone() });
+    ctx.schedule.insert(Epoch { number: last.number + 1, first_slot: joined, end_slot: joined + 4, members, ..last });
+    for slot in [joined - 1, joined] {
+        let [armed, denial] = [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(8), 8, slot, 0));
+        accuser.observe(&mut ctx, &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
+    }
+    assert!(matches!(&ctx.outputs[..], [Output::Offence(kept)] if kept.slot() == joined));
+}
