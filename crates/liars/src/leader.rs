@@ -91,7 +91,10 @@ impl Leader {
     /// Sends what it wants the world to see in place of an honest output.
     pub fn rewrite(&mut self, stage: &mut Stage, mut output: Output) {
         match &mut output {
-            Output::Send { message: Message::Propose { fragment, origins }, .. } => {
+            // A witness passes on other leaders' fragments too.
+            Output::Send { message: Message::Propose { fragment, origins }, .. }
+                if stage.leads(fragment.header().slot) =>
+            {
                 // Its own users are told only of the honest branch, so they make no victims.
                 let others = origins.iter().filter(|origin| Some(origin.gateway) != stage.me());
                 let users = others.map(|origin| origin.count).sum();
