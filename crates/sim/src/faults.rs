@@ -8,7 +8,7 @@ use tidewater_rules::{Duty, GatewayId, Slot};
 use crate::{
     Action, Fault, Target,
     host::Host,
-    world::{Happening, World, member},
+    world::{Happening, SECOND, World, member},
 };
 
 const CRASHES: [Action; 3] = [Action::PowerLoss, Action::Wipe, Action::Rollback];
@@ -72,6 +72,7 @@ impl World<'_> {
             Action::SignOffHighest => {
                 let highest = hosts.iter().filter_map(|host| self.named_slot(*host)).max();
                 hosts.iter().for_each(|host| self.sign_off(*host, highest));
+                self.operators_wait = highest.is_none();
             }
             Action::Lie(_) | Action::Twin => {
                 self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
@@ -81,6 +82,18 @@ impl World<'_> {
         }
         if let Some(for_ms) = for_ms {
             self.at(self.time + for_ms * 1_000, Happening::Undo(hosts, action));
+        }
+    }
+
+    /// A leader can save for a while though no quorum is left with a record of its slot. Operators who found nothing to
+    /// sign off then get their one turn when the chain has stopped and a status names a slot.
+    pub fn call_operators(&mut self) {
+        if self.operators_wait
+            && self.oracle.stall(self.time) >= 3 * SECOND
+            && (0..self.hosts.len()).any(|host| self.named_slot(host).is_some())
+        {
+            let (at_ms, target, action) = (self.time / 1_000, Target::All, Action::SignOffHighest);
+            self.inflict(Fault { at_ms, target, action, for_ms: None });
         }
     }
 
