@@ -165,7 +165,7 @@ fn start_network(shared: &Arc<Shared>, config: &Config, key: &SecretKey, wrap: W
     settings.max_strangers = config.network.max_strangers;
     if shared.gateway {
         settings.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);
-        settings.spaced = true;
+        settings.spaced = !listen.ip().is_loopback();
     } else {
         settings.send_threads = 1;
     }
