@@ -183,7 +183,7 @@ impl Pacemaker {
     fn failure(&self, base: &Base, health: &Health) -> Option<&'static str> {
         let Base { ctx, chain, accuser, .. } = base;
         let age = ctx.since(self.running_since);
-        let crowded = chain.best.header.end_index() >= self.fed_at_length + CROWD;
+        let crowded = chain.best.header.end_index() >= self.fed_at_length.saturating_add(CROWD);
         let slow = ctx.since(self.worked_at(self.running..Slot::MAX)) < FORBEARANCE;
         let allowance = self.patience() + if crowded || slow { FORBEARANCE } else { 0 };
         if ctx.now >= self.stopped_at(chain) {
