@@ -138,11 +138,7 @@ impl Machine for Node {
             let gateways = gateway.map(|gateway| gateway.sources(ctx, chain)).unwrap_or_default();
             let anyone =
                 || ctx.keys(ctx.schedule.epochs().next_back().into_iter().flat_map(|e| &e.members).map(|m| m.id));
-            // Gateways have little to spare, so a follower turns to them only a quarter of the time.
-            let spare =
-                |key: &&PublicKey| ctx.schedule.id_of(key).is_none() && !(ctx.now / (100 * MS)).is_multiple_of(4);
-            let followers = sample.iter().filter(spare).filter(|_| gateway.is_none()).copied().collect();
-            [gateways, followers, sample.clone()].into_iter().find(|sources| !sources.is_empty()).unwrap_or_else(anyone)
+            [gateways, sample.clone()].into_iter().find(|sources| !sources.is_empty()).unwrap_or_else(anyone)
         });
         accuser.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience));
         ctx.request_sync();

@@ -4,6 +4,8 @@
 //! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
 //! brings nothing makes the node wait longer.
 
+mod sources;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -11,6 +13,7 @@ use std::{
 
 use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
 
+use self::sources::{Sources, is_excused, is_on_duty};
 use crate::{
     Delivery, Message, Output,
     chain::Chain,
@@ -31,6 +34,8 @@ pub(crate) const GAP_WAIT: u64 = 4 * MS;
 /// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
 pub(crate) const REORDER_WAIT: u64 = 60 * MS;
 const RETRY: u64 = 40 * MS;
+/// The wait after a peer has declined. It doubles with every third.
+const NEXT_PEER: u64 = 10 * MS;
 /// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
 const MAX_CAUTION: [u64; 2] = [1_500 * MS, 250 * MS];
 /// A follower that lacks this many entries, or a whole slot, expects a large answer, and gives it this long. A peer that is alive and will
@@ -44,8 +49,6 @@ const REMEMBERED: usize = 8;
 const SERVING_RATES: [u64; 2] = [24, 250];
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
 const SLOWDOWNS: [u64; 2] = [5, 8];
-/// Among this many gateways, a leader or witness leaves followers to the others.
-const ENOUGH_GATEWAYS: usize = 16;
 /// A node that has lacked a saved fragment for this long serves no follower.
 const TOO_BUSY: u64 = 300 * MS;
 
@@ -88,6 +91,7 @@ struct Want {
 pub(crate) struct Repair {
     /// By the tip wanted; `None` stands for the end of the log.
     wants: BTreeMap<Option<Hash>, Want>,
+    sources: Sources,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
@@ -173,7 +177,11 @@ impl Repair {
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
             want.next_at = ctx.now + (RETRY << (want.tries / 2 + u32::from(tip.is_none())).min(3));
             want.tries += 1;
-            let Some(source) = ctx.pick(&want.sources) else { continue };
+            let source = match ctx.me {
+                None if tip.is_none() => self.sources.choose(ctx, &want.sources, want.tries),
+                _ => ctx.pick(&want.sources),
+            };
+            let Some(source) = source else { continue };
             if tip.is_none() {
                 want.next_at += if far { caution.max(PAGE_WAIT) } else { caution };
                 self.ask_at = want.next_at;
@@ -201,10 +209,10 @@ impl Repair {
         let Some(last) = answer.fragments.last() else {
             // The peer has declined, so nothing is on its way.
             if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {
-                self.ask_at = ctx.now + RETRY;
+                self.ask_at = ctx.now + NEXT_PEER;
                 let lacks = chain.best.position() > chain.held.position() || is_old(ctx, chain);
                 if let Some(want) = self.wants.get_mut(&None).filter(|_| lacks) {
-                    want.next_at = want.next_at.min(ctx.now + (RETRY << (want.tries / 3).min(4)));
+                    want.next_at = want.next_at.min(ctx.now + (NEXT_PEER << (want.tries / 3).min(6)));
                 }
             }
             return;
@@ -223,6 +231,9 @@ impl Repair {
             (true, true) => is_part.then_some(id.position),
         };
         self.paging = ctx.me.is_none() && is_part && (news || self.paging);
+        if news {
+            self.sources.helped(ctx, from, is_part);
+        }
         let is_latest = self.time_answer(ctx, from, news || self.astray);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
             if (news || self.astray || is_part) && (tip.is_some() || is_latest) {
@@ -254,9 +265,8 @@ impl Repair {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
         let spent = self.served_until[class] > ctx.now + 250 * MS;
         let lacks = after >= chain.held.position() && tip.is_none_or(|tip| chain.link(&tip).is_none());
-        let on_duty = ctx.leads(chain.running()) || ctx.witnesses(chain.running());
-        let excused =
-            on_duty && ctx.schedule.epoch(chain.running()).is_ok_and(|epoch| epoch.members.len() >= ENOUGH_GATEWAYS);
+        let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
+        let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
         if class == 0 && (spent || lacks || excused || self.lag(ctx) > TOO_BUSY) {
             return ctx.send_keys(vec![to], Delivery::Gossip, Message::Log(Segment::default()));
         } else if spent {

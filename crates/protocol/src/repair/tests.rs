@@ -99,7 +99,7 @@ fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
     peer.repair.serve(&mut peer.ctx, &peer.chain, key(101).public(), after, tip);
     let [(_, Message::Log(answer))] = &peer.sent()[..] else { panic!("one answer") };
     asker.take(from, answer);
-    assert_eq!((answer.size(), asker.repair.deadline()), (0, asker.ctx.now + RETRY));
+    assert_eq!((answer.size(), asker.repair.deadline()), (0, asker.ctx.now + NEXT_PEER));
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn a_follower_that_is_declined_between_pages_does_not_wait_for_the_relay() {
     asker.take(from, &page);
     ask_after(&mut asker, 0);
     asker.take(from, &Segment::default());
-    ask_after(&mut asker, RETRY);
+    ask_after(&mut asker, NEXT_PEER);
 }
 
 /// What a gateway serves in 10 s to followers that ask without pause, in MB/s.
@@ -157,4 +157,20 @@ fn a_follower_that_cannot_close_a_gap_keeps_a_bounded_amount_above_it() {
     log.iter().for_each(|fragment| starved.chain.insert(&mut starved.ctx, fragment.clone(), false));
     starved.chain.certify(&mut starved.ctx, holder.chain.held.clone());
     assert_eq!(starved.chain.held_id, holder.chain.held_id);
+}
+
+#[test]
+fn a_follower_tries_each_peer_in_turn_stays_with_one_that_helps_and_spares_gateways_on_duty() {
+    let (mut ctx, mut sources) = (Follower::new(101).ctx, Sources::default());
+    (ctx.schedule, ctx.unix_ms) = (schedule(16), 3_000);
+    let (slot, duty) = (1, ctx.duty(1).unwrap());
+    let sample = Vec::from_iter((110..116).chain([duty.leader]).map(|n| key(n).public()));
+    let asked = Vec::from_iter((1..=8).map(|tries| sources.choose(&mut ctx, &sample, tries).unwrap()));
+    assert!(sample[..6].iter().all(|follower| asked.contains(follower)), "{asked:?}");
+    let gateways = Vec::from_iter(asked.iter().filter_map(|key| ctx.schedule.id_of(key)));
+    assert!(gateways.len() == 2 && gateways.iter().all(|id| !is_on_duty(&ctx, slot, *id)));
+
+    sources.helped(&ctx, sample[3], true);
+    assert_eq!(sources.choose(&mut ctx, &sample, 4), Some(sample[3]));
+    assert!((1..20).all(|tries| sources.choose(&mut ctx, &sample[..1], tries) == Some(sample[0])));
 }

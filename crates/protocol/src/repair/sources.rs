@@ -1,0 +1,63 @@
+//! Whom a follower asks for the log.
+
+use std::collections::VecDeque;
+
+use tidewater_rules::{GatewayId, PublicKey, Slot};
+
+use crate::context::Context;
+
+/// Among this many gateways, a leader or witness leaves followers to the others.
+const ENOUGH_GATEWAYS: usize = 16;
+/// How many of the peers that did not help are passed over.
+const PASSED_OVER: usize = 8;
+
+pub(super) fn is_on_duty(ctx: &Context, slot: Slot, gateway: GatewayId) -> bool {
+    ctx.duty(slot).is_some_and(|duty| duty.leader == gateway || duty.witnesses.contains(&gateway))
+}
+
+/// Whether a gateway serves no follower during `slot`.
+pub(super) fn is_excused(ctx: &Context, slot: Slot, gateway: GatewayId) -> bool {
+    is_on_duty(ctx, slot, gateway) && ctx.schedule.epoch(slot).is_ok_and(|epoch| epoch.members.len() >= ENOUGH_GATEWAYS)
+}
+
+#[derive(Default)]
+pub(super) struct Sources {
+    /// The follower that sent the last page. It has the next one too, and the link to it is up to speed.
+    helper: Option<PublicKey>,
+    /// The peers last asked that have sent nothing new, oldest first. After a mass restart, many are just as far behind.
+    unhelpful: VecDeque<PublicKey>,
+}
+
+impl Sources {
+    /// Gateways have little to spare, so they get every fourth of the `tries`, and one when no follower has helped.
+    pub fn choose(&mut self, ctx: &mut Context, sample: &[PublicKey], tries: u32) -> Option<PublicKey> {
+        let (mut gateways, followers): (Vec<_>, Vec<_>) =
+            sample.iter().partition(|key| ctx.schedule.id_of(key).is_some());
+        let slot = ctx.schedule.genesis().slot_at(ctx.unix_ms);
+        let members = ctx.schedule.epochs().next_back().into_iter().flat_map(|epoch| &epoch.members);
+        let mut free = ctx.keys(members.map(|member| member.id).filter(|id| !is_excused(ctx, slot, *id)));
+        if gateways.is_empty() && !followers.is_empty() {
+            // The gateways may be out of reach.
+            free.clear();
+        }
+        gateways.retain(|key| free.contains(key) && !self.unhelpful.contains(key));
+        let mut fresh = followers.clone();
+        fresh.retain(|key| !self.unhelpful.contains(key));
+        if fresh.is_empty() {
+            self.unhelpful.retain(|key| !followers.contains(key));
+        } else if tries.is_multiple_of(4) && !free.is_empty() {
+            fresh.clear();
+        }
+        let choices = [Vec::from_iter(self.helper.take()), fresh, gateways, free, followers];
+        let source = ctx.pick(choices.iter().find(|choice| !choice.is_empty())?)?;
+        self.unhelpful.drain(..self.unhelpful.len().saturating_sub(PASSED_OVER - 1));
+        self.unhelpful.push_back(source);
+        Some(source)
+    }
+
+    /// Notes an answer with something new in it, which may be a page of `more`.
+    pub fn helped(&mut self, ctx: &Context, from: PublicKey, more: bool) {
+        self.unhelpful.retain(|key| *key != from);
+        self.helper = (more && ctx.schedule.id_of(&from).is_none()).then_some(from);
+    }
+}
