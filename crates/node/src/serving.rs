@@ -47,7 +47,11 @@ impl Server {
 
 /// A peer that gets nothing asks another, or the ledger.
 fn serve(shared: &Shared, to: PublicKey, after: Position) {
-    let bytes = if shared.gateway && !shared.peers.is_gateway(&to) { SMALL_PAGE_BYTES } else { PAGE_BYTES };
+    let bytes = match (shared.gateway, shared.peers.is_gateway(&to)) {
+        (_, true) => PAGE_BYTES,
+        (false, false) => PAGE_BYTES / 2,
+        (true, false) => SMALL_PAGE_BYTES,
+    };
     let Ok(segment) = shared.log.read_after(after, bytes) else { return };
     let message = wire::encode(&Message::Log(segment));
     shared.metrics.served_bytes.inc_by(message.len() as u64);

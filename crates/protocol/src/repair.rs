@@ -268,7 +268,9 @@ impl Repair {
         let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
         let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
         if class == 0 && (spent || lacks || excused || self.lag(ctx) > TOO_BUSY) {
-            return ctx.send_keys(vec![to], Delivery::Gossip, Message::Log(Segment::default()));
+            // A follower that has just started does not know the loss yet, and would send a single copy of gossip.
+            let delivery = if ctx.me.is_none() { Delivery::Urgent } else { Delivery::Gossip };
+            return ctx.send_keys(vec![to], delivery, Message::Log(Segment::default()));
         } else if spent {
             return;
         }
