@@ -22,6 +22,7 @@ pub struct Path {
     pub priority: bool,
     pub round_trip: Micros,
     deviation: Micros,
+    latest_round_trip: Micros,
     /// The least round trip of late, and when it was measured.
     least: Option<(Micros, Micros)>,
     own: Tally,
@@ -43,6 +44,7 @@ impl Path {
             priority: false,
             round_trip: 30 * MS,
             deviation: 5 * MS,
+            latest_round_trip: 0,
             least: None,
             own: Tally::default(),
             unshared: Tally::default(),
@@ -63,6 +65,7 @@ impl Path {
         }
         // A sample that spans a pause of either process says little about the next.
         let sample = sample.min(4 * self.round_trip + 100 * MS);
+        self.latest_round_trip = sample;
         self.deviation = (3 * self.deviation + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (7 * self.round_trip + sample) / 8;
         if self.least.is_none_or(|(least, at)| sample <= least || now > at + 30 * SECOND) {
@@ -70,8 +73,9 @@ impl Path {
         }
     }
 
+    /// One quick sample ends it, since a link that carries only `Gossip` gets a sample a second.
     fn queueing(&self) -> Micros {
-        self.least.map_or(0, |(least, _)| self.round_trip.saturating_sub(least))
+        self.least.map_or(0, |(least, _)| self.round_trip.min(self.latest_round_trip).saturating_sub(least))
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.

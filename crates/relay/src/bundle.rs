@@ -30,6 +30,8 @@ pub(crate) fn home_stripe(key: &PublicKey) -> Stripe {
 pub(crate) struct Manifest {
     pub slot: Slot,
     pub length: u32,
+    /// The leader's bundle before this one, by which a gateway notices one of which it got no shard.
+    pub previous: Option<Hash>,
     /// Gateways that need no delivery.
     pub holders: Vec<GatewayId>,
     /// The hash of each shard. They take little more room than a Merkle path, and let a node relay one that it rebuilt.
@@ -39,7 +41,7 @@ pub(crate) struct Manifest {
 
 impl Manifest {
     pub fn id(&self) -> Hash {
-        Hash::tagged("bundle", &(self.slot, self.length, &self.holders, merkle::root(&self.leaves)))
+        Hash::tagged("bundle", &(self.slot, self.length, self.previous, &self.holders, merkle::root(&self.leaves)))
     }
 
     pub fn is_whole(&self) -> bool {
@@ -98,10 +100,23 @@ impl Bundle {
         Bundle { id, shards: vec![None; manifest.leaves.len()], manifest, inconsistent: false }
     }
 
-    /// Cuts and signs from 1 to [`MAX_BUNDLE_BYTES`] bytes.
+    #[cfg(test)]
     pub fn cut(key: &SecretKey, chain: &ChainId, slot: Slot, bytes: &Bytes, holders: &[GatewayId]) -> Bundle {
+        Bundle::cut_after(None, key, chain, slot, bytes, holders)
+    }
+
+    /// Cuts and signs from 1 to [`MAX_BUNDLE_BYTES`] bytes.
+    pub fn cut_after(
+        previous: Option<Hash>,
+        key: &SecretKey,
+        chain: &ChainId,
+        slot: Slot,
+        bytes: &Bytes,
+        holders: &[GatewayId],
+    ) -> Bundle {
         let (length, holders) = (bytes.len() as u32, holders.to_vec());
-        let mut manifest = Manifest { slot, length, holders, leaves: Vec::new(), signature: Signature([0; 64]) };
+        let mut manifest =
+            Manifest { slot, length, previous, holders, leaves: Vec::new(), signature: Signature([0; 64]) };
         let size = manifest.shape().1;
         let mut parts: Vec<Bytes> = bytes.chunks(size).map(|part| bytes.slice_ref(part)).collect();
         if !manifest.is_whole() {

@@ -49,6 +49,8 @@ pub(crate) struct Passing {
     /// When to ask for what is missing, and how often that has been done.
     pub ask_at: Option<u64>,
     pub asked: usize,
+    /// When a gateway asks for the bundle before this one, if it has not seen that by then.
+    pub look_back_at: Option<u64>,
 }
 
 impl Passing {
@@ -125,6 +127,7 @@ impl Bundles {
             waiting: Vec::new(),
             ask_at: None,
             asked: 0,
+            look_back_at: None,
         });
         self.passing.len() - 1
     }

@@ -19,7 +19,9 @@ const REMIND_EACH: u64 = 125 * MS;
 const LARGE_BYTES: u32 = 64 << 10;
 /// With this many gateways for every stripe, each feeds followers in only one.
 const FEEDERS: usize = 4;
-/// A gateway feeds a second follower in a stripe only while all its followers' shards come to less than this.
+/// They then share this many followers in each stripe.
+const ROOTS: usize = 12;
+/// One of fewer gateways feeds a second follower in a stripe only while all its followers' shards come to less than this.
 const FEED_BYTES_PER_S: usize = 4_000_000;
 
 fn stripe_of(id: GatewayId) -> Stripe {
@@ -82,9 +84,11 @@ impl Gateways {
 
     /// How many followers this gateway feeds in a stripe, at `most`, while the stream has `bytes_per_s`.
     pub fn fanout(&self, stripe: Stripe, most: usize, bytes_per_s: usize) -> usize {
-        let each = bytes_per_s / DATA_SHARDS * if self.many { 1 } else { STRIPES.into() };
-        let fanout = (FEED_BYTES_PER_S / each.max(1)).max(1).min(most);
-        if self.id.is_some_and(|id| self.feeds(id, stripe)) { fanout } else { 0 }
+        let fanout = match self.many {
+            true => ROOTS.div_ceil(self.feeders[usize::from(stripe)].len() + 1),
+            false => FEED_BYTES_PER_S / (bytes_per_s / DATA_SHARDS * usize::from(STRIPES)).max(1),
+        };
+        if self.id.is_some_and(|id| self.feeds(id, stripe)) { fanout.max(1).min(most) } else { 0 }
     }
 
     pub fn contains(&self, key: &PublicKey) -> bool {

@@ -17,7 +17,7 @@ pub struct Config {
     pub seed: u64,
     /// Followers to try besides the gateways.
     pub seeds: Vec<(PublicKey, SocketAddr)>,
-    /// The most followers that a gateway feeds in a stripe while the stream is thin.
+    /// The most followers that a gateway feeds in a stripe.
     pub gateway_fanout: usize,
 }
 

@@ -57,6 +57,8 @@ pub struct Relay {
     pub(crate) sample: Sample,
     pub(crate) for_followers: Budget,
     pub(crate) for_gateways: Budget,
+    /// A follower's requests for shards.
+    pub(crate) asks: Budget,
     banned: Shunned,
     review_at: u64,
 }
@@ -73,6 +75,7 @@ impl Relay {
             sample: Sample::new(&config.seeds),
             for_followers: Budget::default(),
             for_gateways: Budget::default(),
+            asks: Budget::of_asks(),
             banned: Shunned::default(),
             review_at: now.micros,
             config,
@@ -114,7 +117,10 @@ impl Relay {
         if targets.is_empty() && self.children.is_empty() {
             return Ok(());
         }
-        let mut bundle = Bundle::cut(&self.config.key, self.schedule.chain(), slot, &bytes, holders);
+        // A whole bundle goes straight to each gateway, so only one in shards can pass a group by.
+        let last = self.bundles.passing.back().map(|passing| &passing.bundle);
+        let previous = last.filter(|last| !last.manifest.is_whole()).map(|last| last.id);
+        let mut bundle = Bundle::cut_after(previous, &self.config.key, self.schedule.chain(), slot, &bytes, holders);
         self.gateways.send(&mut self.io, &mut bundle, &targets);
         let at = self.admit(bundle);
         self.bundles.passing[at].delivered = true;
@@ -193,6 +199,7 @@ impl Relay {
         let asks = self.bundles.passing.iter().filter_map(|passing| passing.ask_at);
         // While bundles pass, their shards bring calls enough, and a review needs no wake-up of its own.
         let review_at = self.review_at + if self.bundles.passing.is_empty() { 0 } else { REVIEW };
+        let asks = asks.chain(self.bundles.passing.iter().filter_map(|passing| passing.look_back_at));
         asks.chain(self.parents.deadline()).fold(review_at, u64::min).max(self.io.now)
     }
 
@@ -204,6 +211,7 @@ impl Relay {
             self.review();
         }
         self.ask_for_missing();
+        self.ask_for_previous();
         if self.parents.deadline().is_some_and(|due| due <= self.io.now) {
             let followers: Vec<Contact> = self.sample.followers().collect();
             self.parents.search(&mut self.io, &Entries { gateways: self.gateways.feeders(), followers: &followers });

@@ -15,6 +15,10 @@ use crate::{
 /// How long after a bundle's first shard a node asks for the rest, and how long between tries.
 const ASK_AFTER: u64 = 40 * MS;
 const MAX_ASKS: usize = 4;
+/// Where every machine is overloaded, most shards are late, and fetching them again would keep it so. A follower may
+/// ask this often at once, which bridges the loss of two parents, and then once in so many bundles.
+const ASK_BURST: u64 = 96;
+const BUNDLES_PER_ASK: usize = 4;
 const MAX_WAITING: usize = 32;
 /// How many shards of a bundle any gateway can make another spread. It cannot make a holder spread at all.
 const MAX_DELEGATED: u32 = 2;
@@ -26,11 +30,15 @@ const GATEWAY_REPAIR_STREAMS: u64 = 8;
 /// What a gateway may send to repair followers, in quarters of the stream.
 const GATEWAY_SPARE_SHARDS: usize = 4;
 
-/// Bytes that may be sent. Each bundle earns some, pushes always spend, and repairs get what is left.
+/// Bytes that may be sent, or requests made. Each bundle earns some, pushes always spend, and repairs get what is left.
 #[derive(Default)]
 pub(crate) struct Budget(u64);
 
 impl Budget {
+    pub fn of_asks() -> Budget {
+        Budget(ASK_BURST * BUNDLES_PER_ASK as u64)
+    }
+
     fn earn(&mut self, bytes: u64) {
         self.0 = (self.0 + bytes).min(8 * bytes);
     }
@@ -130,8 +138,12 @@ impl Relay {
             self.for_gateways.earn(GATEWAY_REPAIR_STREAMS * length);
         }
         let held = self.gateways.id.is_some_and(|id| bundle.manifest.holders.contains(&id));
+        let unseen = bundle.manifest.previous.is_some_and(|previous| self.bundles.find(&previous).is_none());
+        let looks_back = unseen && self.gateways.seated() && !held && !self.bundles.passing.is_empty();
+        self.asks.0 = (self.asks.0 + 1).min(Budget::of_asks().0);
         let at = self.bundles.insert(&mut self.io, bundle);
         let passing = &mut self.bundles.passing[at];
+        passing.look_back_at = looks_back.then(|| self.io.now + passing.allow(ASK_AFTER));
         (passing.held, passing.delivered) = (held, held);
         passing.ask_at = (!(held && self.gateways.many)).then(|| self.io.now + passing.allow(ASK_AFTER));
         at
@@ -200,12 +212,27 @@ impl Relay {
             let passing = &mut self.bundles.passing[at];
             let count = passing.bundle.needs() + usize::from(passing.asked > 0);
             let wanted = passing.bundle.missing().sample(&mut self.io.rng, count);
-            for (index, helper) in wanted.into_iter().zip(helpers.into_iter().cycle()) {
+            let affordable = self.gateways.seated() || self.asks.try_spend(wanted.len() * BUNDLES_PER_ASK);
+            for (index, helper) in wanted.into_iter().zip(helpers.into_iter().cycle()).filter(|_| affordable) {
                 self.io.stats.repairs_asked += 1;
                 self.io.tell(helper, Message::Want { bundle: passing.bundle.id, index });
             }
             passing.asked += 1;
             passing.ask_at = (passing.asked < MAX_ASKS).then(|| self.io.now + passing.allow(ASK_AFTER));
+        }
+    }
+
+    /// Asks for a first shard of each bundle that has passed this gateway by, from those that sent the next one.
+    pub(crate) fn ask_for_previous(&mut self) {
+        for at in 0..self.bundles.passing.len() {
+            let passing = &mut self.bundles.passing[at];
+            let due = passing.look_back_at.take_if(|due| *due <= self.io.now).and(passing.bundle.manifest.previous);
+            if let Some(bundle) = due.filter(|previous| self.bundles.find(previous).is_none()) {
+                for (helper, index) in self.bundles.passing[at].sources.iter().zip(0..2) {
+                    self.io.stats.repairs_asked += 1;
+                    self.io.tell(*helper, Message::Want { bundle, index });
+                }
+            }
         }
     }
 

@@ -371,6 +371,42 @@ fn a_follower_asks_for_what_is_missing_and_repairs_within_its_budget() {
 }
 
 #[test]
+fn a_follower_that_lacks_shards_of_every_bundle_soon_asks_for_few() {
+    let ((mut bench, parents), mut asks) = (Bench::follower(), Vec::new());
+    for seed in 0..240 {
+        let shards = cut(leader(SLOT), SLOT, &payload(seed, 100_000));
+        (0..2).for_each(|n| drop(bench.give(parents[n], [&shards[n]])));
+        asks.push(bench.wait(25).sent.iter().filter(|(_, sent)| matches!(sent, Message::Want { .. })).count());
+    }
+    let (first, later) = (asks[..40].iter().sum::<usize>(), asks[40..].iter().sum::<usize>());
+    assert!((96..=106).contains(&first) && (48..=52).contains(&later), "{first} then {later}");
+}
+
+#[test]
+fn a_gateway_asks_for_a_bundle_of_which_it_got_no_shard() {
+    let (mut bench, from, mut previous) = (Bench::gateway().0, key((leader(SLOT) + 2) % 8).public(), None);
+    let mut wanted = Vec::new();
+    for seed in 0..5 {
+        let bytes = payload(seed, 12_000);
+        let mut bundle = Bundle::cut_after(previous, &key(leader(SLOT)), schedule().chain(), SLOT, &bytes, &[]);
+        // It was not running yet for the first, and the fourth passes it by.
+        if seed != 0 && seed != 3 {
+            bench.give(from, &Vec::from_iter((0..2).filter_map(|index| bundle.message(index))));
+        }
+        let asked = bench.wait(50).sent.into_iter().filter(|(_, sent)| matches!(sent, Message::Want { .. }));
+        wanted.push(
+            asked
+                .map(|(to, sent)| {
+                    to == from && matches!(sent, Message::Want { bundle, .. } if Some(bundle) == previous)
+                })
+                .collect::<Vec<_>>(),
+        );
+        previous = Some(bundle.id);
+    }
+    assert_eq!(wanted, [vec![], vec![], vec![], vec![], vec![true, true]]);
+}
+
+#[test]
 fn a_follower_leaves_a_parent_that_sends_junk_or_closes_a_loop() {
     let (mut bench, parents) = Bench::follower();
     let (me, home) = (key(100).public(), home_stripe(&key(100).public()));
@@ -403,8 +439,8 @@ fn the_wire_format_is_pinned() {
     assert_eq!(Message::Subscribe { stripe: 3 }.encode(&[]), [0x52, 2, 4, 3][..]);
     let shard = &cut(0, 1, &Bytes::from_static(b"tide"))[0];
     let leaf = blake3::hash(b"tide");
-    let head = [&[0x52, 2, 0][..], &1u64.to_le_bytes(), &[4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0], leaf.as_bytes()];
-    assert_eq!((&shard[..55], &shard[55 + 64..]), (&head.concat()[..], &b"\0tide"[..]));
+    let head = [&[0x52, 2, 0][..], &1u64.to_le_bytes(), &[4, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0], leaf.as_bytes()];
+    assert_eq!((&shard[..56], &shard[56 + 64..]), (&head.concat()[..], &b"\0tide"[..]));
 }
 
 #[test]
