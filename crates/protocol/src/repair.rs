@@ -148,6 +148,8 @@ impl Repair {
         self.awaited = self.awaited.or((best > held).then_some((best, ctx.now)));
         if held != self.held.0 {
             self.held = (held, ctx.now);
+            // The relay has shown a follower the way, and a search from further back would fetch only what it holds.
+            self.astray &= ctx.me.is_some();
         }
         // A follower that has just started has heard nothing for a while already.
         let is_new = ctx.me.is_none() && !std::mem::replace(&mut self.started, true);

@@ -174,3 +174,16 @@ fn a_follower_tries_each_peer_in_turn_stays_with_one_that_helps_and_spares_gatew
     assert_eq!(sources.choose(&mut ctx, &sample, 4), Some(sample[3]));
     assert!((1..20).all(|tries| sources.choose(&mut ctx, &sample[..1], tries) == Some(sample[0])));
 }
+
+#[test]
+fn a_follower_that_was_astray_asks_from_its_end_once_its_log_has_grown() {
+    let (holder, mut asker, from) = (Follower::holding(6), Follower::new(101), key(100).public());
+    let log = Vec::from_iter(holder.chain.log_after(Position::default()));
+    asker.take(from, &segment(&holder.chain, log[4..5].iter().copied()));
+    assert!(asker.repair.astray);
+    asker.chain.insert(&mut asker.ctx, log[0].clone(), false);
+    asker.chain.certify(&mut asker.ctx, holder.chain.link(&log[0].id().hash).unwrap().certificate.clone().unwrap());
+    asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
+    let [(_, Message::Fetch { after, .. })] = asker.sent()[..] else { panic!("one request") };
+    assert_eq!(after, log[0].id().position);
+}
