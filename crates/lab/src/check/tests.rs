@@ -231,3 +231,18 @@ fn waits_run_from_the_due_time_and_gaps_need_a_waiting_client() {
     assert_eq!(tally.gaps(), [0..10, 11..210, 5000..5020]);
     assert_eq!((tally.handoff.count(), tally.whole().settling.ended()), (3, 3));
 }
+
+#[test]
+fn a_recovery_counts_only_what_is_due_in_the_second_after_a_gap() {
+    let mut story = Story::new();
+    let good = story.good();
+    story.record.sent[4].offer.due_us = 1_100_000;
+    story.record.sent[5].offer.due_us = 1_300_000;
+    story.promise(&good[..3], 200_000);
+    story.promise(&good[3..], 1_330_000);
+    story.record.sent[4].saved.as_mut().unwrap().0 = 1_120_000;
+    let log = story.settle(&good, VoteKind::Checkpoint, &mut Violations::default());
+    let tally = Tally::new(&story.record, &log, &Growth::default(), &(0..6_000_000));
+    let recoveries = tally.recoveries.iter().map(|(second, waits)| (*second, waits.count(), waits.quantile_ms(1.0)));
+    assert_eq!(Vec::from_iter(recoveries), [(0, 1, Some(20.0))]);
+}

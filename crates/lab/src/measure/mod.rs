@@ -17,6 +17,8 @@ use crate::{
 };
 
 const HANDOFF_WINDOW_US: u64 = 50_000;
+/// The end of a gap this long is a recovery.
+const OUTAGE_MS: u64 = 50;
 
 /// How a count of entries grew: the time at which it was first seen at each length, in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub struct Tally {
     pub handoff: Histogram,
     pub by_gateway: BTreeMap<u16, Histogram>,
     pub by_second: BTreeMap<u64, SecondTally>,
+    /// Of those due in the second after each recovery, by the second of run time in which that came.
+    pub recoveries: BTreeMap<u64, Histogram>,
     pub settled: u64,
     pub refused: u64,
     pub retried: u64,
@@ -91,7 +95,21 @@ impl Tally {
             }
             tally
         };
-        record.sent.par_chunks(1 << 16).map(tally_group).reduce(Tally::default, |sum, part| sum.merged(&part))
+        let mut tally =
+            record.sent.par_chunks(1 << 16).map(tally_group).reduce(Tally::default, |sum, part| sum.merged(&part));
+        tally.count_recoveries(record, measured);
+        tally
+    }
+
+    fn count_recoveries(&mut self, record: &Record, measured: &Range<u64>) {
+        let outages = self.gaps().into_iter().filter(|gap| gap.end - gap.start >= OUTAGE_MS);
+        let ends: Vec<u64> = outages.map(|gap| gap.end * 1000).filter(|end| measured.contains(end)).collect();
+        for sent in record.sent.iter().filter(|sent| sent.offer.flaw.is_none()) {
+            let earlier = &ends[..ends.partition_point(|end| *end <= sent.offer.due_us)];
+            if let Some(end) = earlier.last().filter(|end| sent.offer.due_us < *end + 1_000_000) {
+                self.recoveries.entry(end / 1_000_000).or_default().add_wait(sent.wait_us());
+            }
+        }
     }
 
     fn count(&mut self, sent: &Sent, second: u64, log: &Log, settlement: &Growth) {
@@ -117,6 +135,7 @@ impl Tally {
         self.handoff.merge(&other.handoff);
         other.by_gateway.iter().for_each(|(n, waits)| self.by_gateway.entry(*n).or_default().merge(waits));
         other.by_second.iter().for_each(|(n, waits)| self.by_second.entry(*n).or_default().merge(waits));
+        other.recoveries.iter().for_each(|(n, waits)| self.recoveries.entry(*n).or_default().merge(waits));
         other.refusals.iter().for_each(|(why, count)| *self.refusals.entry(why.clone()).or_default() += count);
         self.settled += other.settled;
         self.refused += other.refused;

@@ -107,6 +107,7 @@ pub struct Report {
     pub max_rss_mb: Option<f64>,
     pub warnings: Vec<String>,
     pub longest_gap_at_s: Option<f64>,
+    pub recovery_p99_ms: Vec<Option<f64>>,
     pub retried: u64,
     pub refusals: BTreeMap<String, u64>,
     pub small_senders: SmallSenders,
@@ -267,6 +268,7 @@ impl Report {
             max_rss_mb: sum.usage.iter().map(|node| node.max_rss_mb).reduce(f64::max),
             warnings: sum.stalled.iter().map(|why| format!("stalled: {why}")).chain(sum.warnings.clone()).collect(),
             longest_gap_at_s: gap.map(|gap| gap.start as f64 / 1e3 - scenario.warmup_s),
+            recovery_p99_ms: tally.recoveries.values().map(|waits| waits.quantile_ms(0.99)).collect(),
             retried: tally.retried,
             refusals: tally.refusals.clone(),
             small_senders: SmallSenders {

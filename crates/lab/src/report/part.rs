@@ -55,5 +55,5 @@ pub struct Findings {
 
 impl Part {
     pub const FILE: &str = "part.json";
-    pub const VERSION: u32 = 2;
+    pub const VERSION: u32 = 3;
 }

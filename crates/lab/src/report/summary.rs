@@ -34,6 +34,10 @@ pub fn summary(report: &Report) -> String {
     row("", format!("p99 near a handoff {handoff}, at the worst gateway {worst}"));
     let gap = report.longest_gap_ms.map_or("null".into(), |ms| ms.to_string());
     row("longest gap", format!("{gap} ms, at {} s; {takeovers} takeovers", figure(report.longest_gap_at_s)));
+    if !report.recovery_p99_ms.is_empty() {
+        let p99s: Vec<String> = report.recovery_p99_ms.iter().map(|p99| figure(*p99)).collect();
+        row("", format!("p99 in the second after each recovery {}", p99s.join(" ")));
+    }
     row("settled", format!("p99 {} s; {} entries checked", figure(report.settle_p99_s), report.entries_checked));
     if report.follower_lag_ms.p50.is_some() {
         row("lag, ms", percentiles(&report.follower_lag_ms));
