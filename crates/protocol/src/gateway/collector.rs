@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Slot, Vote, VoteKind};
+use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, RECEIPTS, Slot, Vote, VoteKind};
 
 use crate::{
     Delivery, Message, Origin,
@@ -16,6 +16,8 @@ use crate::{
 const NEARBY: u64 = 4 * MS;
 /// A witness whose receipts trail the others' by this long is not made a collector.
 const TRAILING: u64 = 40 * MS;
+/// One that has sent none for this long, while another has, is taken for lost.
+const LOST: u64 = 250 * MS;
 const MAX_PENDING: usize = 256;
 
 /// The leader's choice of collectors.
@@ -35,6 +37,20 @@ impl Routes {
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
         let signer = self.witnesses.iter_mut().find(|(id, _)| *id == vote.signer && vote.kind == VoteKind::Receipt);
         signer.into_iter().for_each(|(_, heard_at)| *heard_at = ctx.now);
+    }
+
+    /// The witnesses that are known to be down collect nothing, even before their receipts are missed.
+    pub fn pass_over(&mut self, is_down: impl Fn(GatewayId) -> bool) {
+        for (_, heard_at) in self.witnesses.iter_mut().filter(|(id, _)| is_down(*id)) {
+            *heard_at = heard_at.saturating_sub(TRAILING);
+        }
+    }
+
+    /// Whether receipts still come, but from too few witnesses to save anything.
+    pub fn are_too_few(&self) -> bool {
+        let times = || self.witnesses.iter().map(|(_, heard_at)| *heard_at);
+        let latest = times().max().unwrap_or(0);
+        times().filter(|heard_at| heard_at + LOST > latest).count() < RECEIPTS
     }
 
     pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: u64) -> GatewayId {

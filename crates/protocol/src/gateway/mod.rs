@@ -432,7 +432,9 @@ impl Gateway {
                 if let Some(previous) = &mut self.leader {
                     previous.show(&mut base.ctx, &base.chain, &self.roster.audience, true);
                 }
-                self.leader = Some(Leader::new(base, slot, duty, parent, opening, self.outbox.save_time));
+                let leader = self.leader.insert(Leader::new(base, slot, duty, parent, opening, self.outbox.save_time));
+                let since = self.pacemaker.fresh_since(&base.ctx);
+                leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
             }
         }
         voter.vote_checkpoint(base);
@@ -459,7 +461,7 @@ impl Gateway {
         self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
     }
 
-    /// The slot that it is extending or is about to open.
+    /// The slot that it is extending or is about to open. Waiting for lost witnesses would only put off the grace period.
     fn working_on(&self, Base { ctx, chain, .. }: &Base, clock_ms: u64) -> Option<Slot> {
         let running = chain.running();
         let closing_due = clock_ms >= ctx.schedule.genesis().slot_start_ms(running + 1)
@@ -467,6 +469,7 @@ impl Gateway {
         let unfinished = |slot: &Slot| *slot > running || !chain.best.header.closing;
         self.leader
             .as_ref()
+            .filter(|leader| !leader.routes.are_too_few())
             .map(|leader| leader.slot)
             .filter(unfinished)
             .or(self.candidate.fetching_for(running, closing_due))

@@ -286,7 +286,7 @@ impl Pacemaker {
     }
 
     /// A gateway that has not been heard from since this time is taken for dead.
-    fn fresh_since(&self, ctx: &Context) -> u64 {
+    pub fn fresh_since(&self, ctx: &Context) -> u64 {
         let window = (2 * self.presence_period(ctx) + self.patience()).min(ALIVE_FOR);
         let round = self.round_since.map_or(0, |since| since.saturating_sub(ROUND_SPREAD + self.slack()));
         ctx.now.saturating_sub(window).max(round)

@@ -55,6 +55,18 @@ fn several_leaders_known_to_be_dead_cost_no_gap() {
 }
 
 #[test]
+fn losing_the_next_four_leaders_never_costs_the_running_slot_its_witnesses() {
+    let outcomes = each_seed(16, |seed| short(seed, 24).with(2_200, Successors(4), PowerLoss, None));
+    assert!(longest_gap(&outcomes) < 50, "{} ms", longest_gap(&outcomes));
+}
+
+#[test]
+fn a_leader_that_has_lost_three_witnesses_does_not_put_off_the_grace_period() {
+    let outcomes = each_seed(4, |seed| short(seed, 24).with(2_500, Witnesses(3), PowerLoss, None));
+    assert!(outcomes.iter().all(|outcome| (2_000..2_550).contains(&outcome.longest_gap_ms)), "{outcomes:?}");
+}
+
+#[test]
 fn a_leader_that_is_up_but_cannot_be_heard_or_cannot_write_is_passed() {
     for action in [Mute, Deafen, FullDisk] {
         each_seed(2, |seed| short(seed, 12).with(3_700, Successors(1), action, Some(4_000)));

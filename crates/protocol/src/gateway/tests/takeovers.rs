@@ -193,3 +193,12 @@ fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log()
     rig.gateway.chase = Some(chase);
     assert_eq!(rig.gateway.closed(&rig.base), Some(Refusal::Unavailable));
 }
+
+#[test]
+fn a_witness_that_is_known_to_be_down_never_collects() {
+    let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
+    let mut routes = collector::Routes::new(&ctx, 1, ctx.duty(1).unwrap());
+    assert_eq!(routes.collector(&ctx, me, 20 * MS), me);
+    routes.pass_over(|id| id == me);
+    assert!((0..8).all(|gateway| routes.collector(&ctx, gateway, 20 * MS) != me));
+}
