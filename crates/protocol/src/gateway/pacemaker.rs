@@ -247,10 +247,7 @@ impl Pacemaker {
         }
         // Nothing below a slot that a blocking set is bound to can gather a quorum any more.
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking - 1).copied().unwrap_or(0);
-        // Nor can a slot that too many have passed, or sit out after a restart.
-        let armable =
-            roster.ranked(ctx, epoch, |said| said.arms_from.max(said.bound)).into_iter().nth_back(quorum - 1)?;
-        let first = [self.running + 1, self.passed + 1, bound, joined, armable].into_iter().max()?;
+        let first = [self.running + 1, self.passed + 1, bound, joined].into_iter().max()?;
         // An attempt gets its whole time, though the clock moves on: a slot is no longer than the grace period.
         let attempted = self.attempt.map(|(slot, _)| slot).filter(|slot| (first..due).contains(slot));
         // Every live gateway speaks up in a round of wishes, so once they have had the time, silence means death.
@@ -269,7 +266,10 @@ impl Pacemaker {
             && self.running >= voter.votes.signed_off_below
             && roster.heard_since(since).filter(|(id, _)| witnesses.contains(id)).count() < LATE_WITNESSES;
         let mut slots = attempted.into_iter().chain(first.max(due)..=last).filter(|_| !blocked);
-        let Some(wish) = slots.find(|slot| honest(*slot) && roster.can_run(ctx, *slot, since)) else {
+        let can_follow = |slot: &Slot| {
+            honest(*slot) && roster.can_run(ctx, *slot, since) && roster.can_arm(ctx, self.running, *slot)
+        };
+        let Some(wish) = slots.find(can_follow) else {
             // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.
             let next = (self.running + 1).max(bound).max(joined);
             return Some(if self.failed && next < ctx.schedule.end_slot() { (next, next) } else { (bound, sealed) });

@@ -111,6 +111,16 @@ impl Roster {
             .is_some_and(|duty| fit(&duty.leader) && duty.witnesses.into_iter().filter(fit).count() >= RECEIPTS)
     }
 
+    /// Whether each set from `running`'s to `slot`'s has a quorum that has not passed `slot`, and does not sit it out after
+    /// a restart.
+    pub fn can_arm(&self, ctx: &Context, running: Slot, slot: Slot) -> bool {
+        let has_quorum = |epoch: &Epoch| {
+            let lowest = self.ranked(ctx, epoch, |said| said.arms_from.max(said.bound));
+            lowest.into_iter().filter(|lowest| *lowest <= slot).count() >= epoch.quorum()
+        };
+        ctx.schedule.epochs_over(running, slot).is_ok_and(|epochs| epochs.into_iter().all(has_quorum))
+    }
+
     /// Sets the clock to the median of the live gateways' clocks, so that a few wrong ones move nothing.
     pub fn set_clock(&mut self, ctx: &Context) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);

@@ -202,3 +202,17 @@ fn a_witness_that_is_known_to_be_down_never_collects() {
     routes.pass_over(|id| id == me);
     assert!((0..8).all(|gateway| routes.collector(&ctx, gateway, 20 * MS) != me));
 }
+
+#[test]
+fn a_slot_can_be_armed_only_if_its_own_set_has_a_quorum_for_it() {
+    let mut rig = Rig::among(12);
+    let first = rig.base.ctx.schedule.epoch(0).unwrap().clone();
+    let (next, members) = (first.end_slot, first.members[..9].to_vec());
+    rig.base.ctx.schedule.insert(Epoch { number: 1, first_slot: next, end_slot: next + 9, members, ..first });
+    for peer in 0..12 {
+        let arms_from = if peer < 3 { next + 1 } else { 0 };
+        rig.hear(peer, Message::Presence(Presence { serial: 1, arms_from, ..Presence::default() }));
+    }
+    let armable = [next - 1, next, next + 1].map(|slot| rig.gateway.roster.can_arm(&rig.base.ctx, 1, slot));
+    assert_eq!(armable, [true, false, true]);
+}
