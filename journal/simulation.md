@@ -48,11 +48,11 @@ The plans above lose two disks at most, so they never need a sign-off. The `loss
 The last step changes the operators' procedure and not the code. A gateway that cannot rejoin hears of wishes that were never
 announced, and those that can have no way to learn of them.
 
-One limit remains. With the leader and all witnesses of a set of 24 destroyed, 1 of 150 seeds did not resume in 40 s, and
+One limit remained. With the leader and all witnesses of a set of 24 destroyed, 1 of 150 seeds did not resume in 40 s, and
 two took over 8 s. In that one a ninth gateway was unfit, because its operator had not signed, and none of the next 68 slots
 had a fit leader and five fit witnesses. An epoch repeats one duty for each member, so a small set near its quorum can have no
 slot that runs. The test of this case has ten seeds, and on one intermediate tree its seed 2 stalled for 13.7 s. That run was not
-traced.
+traced. [Slots that can run](runnable-slots.md) has what became of both.
 
 ### Wrong guesses, all in the test bench
 
