@@ -29,6 +29,8 @@ const FOLLOWER: &str = "follower-0";
 const CONNECTIONS: usize = 10_000;
 /// How long each payload size is timed.
 const SPELL: Duration = Duration::from_secs(4);
+/// Starting or closing thousands of readers holds up this program's own sending and reading, so the load keeps clear of both.
+const SETTLING: Duration = Duration::from_millis(200);
 const INTERFACES: [&str; 4] = ["stream", "websocket", "http", "command"];
 
 /// Submits through each interface in turn, with `pause` between transactions.
@@ -91,19 +93,20 @@ async fn open_streams(api: &str, count: usize) -> Streams {
 
 /// Sends `rate` transactions a second on the streams in turn, and returns their waits in ms, from when each was due.
 async fn feed(streams: Streams, transactions: Vec<Transaction>, rate: usize) -> Vec<f64> {
-    let (count, started) = (transactions.len(), tokio::time::Instant::now());
-    let due = move |tag: u64| started + Duration::from_secs_f64(tag as f64 / rate as f64);
     let (mut senders, receivers): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
-    let receive = move |mut receiver: stream::Receiver| async move {
-        let mut waits = Vec::new();
+    let receive = |mut receiver: stream::Receiver| async move {
+        let mut answered = Vec::new();
         while let Some(answer) = receiver.next().await.unwrap() {
             if let Answer::Placed(placed) = answer {
-                waits.extend(placed.positions().map(|(tag, _)| due(tag).elapsed().as_secs_f64() * 1e3));
+                answered.extend(placed.positions().map(|(tag, _)| (tag, tokio::time::Instant::now())));
             }
         }
-        waits
+        answered
     };
     let receivers: JoinSet<_> = receivers.into_iter().map(receive).collect();
+    sleep(SETTLING).await;
+    let (count, started) = (transactions.len(), tokio::time::Instant::now());
+    let due = |tag: u64| started + Duration::from_secs_f64(tag as f64 / rate as f64);
     for (tag, transaction) in (0..).zip(transactions) {
         if due(tag) > tokio::time::Instant::now() {
             tokio::time::sleep_until(due(tag)).await;
@@ -115,10 +118,10 @@ async fn feed(streams: Streams, transactions: Vec<Transaction>, rate: usize) -> 
             sender.flush().await.unwrap();
         }
     }
-    // Closing thousands of streams would hold up the last answers.
-    sleep(Duration::from_millis(200)).await;
+    sleep(SETTLING).await;
     drop(senders);
-    let mut waits = receivers.join_all().await.concat();
+    let answered = receivers.join_all().await.concat();
+    let mut waits: Vec<_> = answered.into_iter().map(|(tag, at)| (at - due(tag)).as_secs_f64() * 1e3).collect();
     waits.resize(count, f64::INFINITY);
     waits
 }
@@ -142,6 +145,7 @@ async fn time_under_load(bench: &Bench, what: &str, rates: [usize; GATEWAYS], st
     }
     let feeds = opened.into_iter().zip(signed).zip(rates);
     let feeds: Vec<_> = feeds.map(|((streams, signed), rate)| tokio::spawn(feed(streams, signed, rate))).collect();
+    sleep(SETTLING).await;
     for &size in sizes {
         time_submissions(bench, what, size, Duration::from_millis(5)).await;
     }
