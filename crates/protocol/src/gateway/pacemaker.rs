@@ -19,10 +19,12 @@ use crate::{
     node::Base,
 };
 
-/// The next slot is armed this long before the running one ends.
+/// The next slot is armed at least this long before the running one ends.
 const ARMING_LEAD_MS: u64 = 450;
-/// Gateways wish for it at times spread over this long, since all of them speaking at once holds up saving.
-const STAGGER_MS: u64 = 120;
+/// The last gateway wishes for it this long before the end.
+const LAST_WISH_LEAD_MS: u64 = 410;
+/// The others do at times spread over this long before that. Each wish goes to all, so a dense round holds up saving.
+const STAGGER_MS: u64 = 300;
 /// A slot that has not handed over this long after a successor was found, beyond its patience, is taken over.
 const OVERTIME: u64 = (ARMING_LEAD_MS + 300) * MS;
 /// How long a leader may be silent. It shows a new saved fragment every 25 ms, or says that it is working.
@@ -38,8 +40,8 @@ const WAKING: u64 = 30 * MS;
 const STARVATION: u64 = 200 * MS;
 /// The wishes of one round arrive up to this long before enough of them have for the round to be noticed.
 const ROUND_SPREAD: u64 = 45 * MS;
-/// Outside an alert there is time to spare for gateways that are only busy.
-const CALM_SLACK: u64 = 130 * MS;
+/// Outside an alert, a third of the wishes are still to come after a quorum's, and some gateways are only busy.
+const CALM_SLACK: u64 = (STAGGER_MS / 3 + 90) * MS;
 /// Half of what the first leader gets for a takeover.
 const ATTEMPT: u64 = 125 * MS;
 /// Each takeover doubles the timeouts, up to this many times, and each slot without one halves the count.
@@ -93,7 +95,7 @@ pub(super) struct Health {
 
 /// How long before a slot ends this gateway wishes for the next.
 fn own_lead_ms(ctx: &Context) -> u64 {
-    ARMING_LEAD_MS - STAGGER_MS / 3 + u64::from(ctx.me.unwrap_or(0)) * 47 % STAGGER_MS
+    LAST_WISH_LEAD_MS + u64::from(ctx.me.unwrap_or(0)) * 47 % STAGGER_MS
 }
 
 impl Pacemaker {
