@@ -29,8 +29,9 @@ const HOLE_DELAY: Micros = 5 * MS;
 const REPORT_AFTER_BYTES: [usize; 2] = [1 << 20, 96 << 10];
 /// The least time between reports that ride on other datagrams, when there are blocks to report and when not.
 const RIDE_EVERY: (Micros, Micros) = (8 * MS, 150 * MS);
-/// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
-const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
+/// A sender that has had no report for this long asks for one: of a peer with priority, and of any other. The first
+/// is longer than the time between gateways' presences, which carry reports, so an idle cluster needs no pings.
+const ASK_EVERY: (Micros, Micros) = (1_200 * MS, 2_500 * MS);
 const MAX_PROBE_INTERVAL: Micros = 200 * MS;
 /// How long a peer may leave us unanswered before we stop sending messages, and before the session ends.
 const SILENT_AFTER: Micros = SECOND;
