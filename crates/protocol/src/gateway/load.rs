@@ -224,25 +224,57 @@ mod tests {
         assert!(load.has_room_for(&heavy[0], &Usage::default(), LONG));
     }
 
+    /// Keeps the room for repeats full for one trip of this length, and gives the room afterwards.
+    fn trip(load: &mut Load, refused: &Transaction, micros: u64) -> usize {
+        fill(load, [refused], 0);
+        load.tick(MS, micros);
+        for _ in 0..load.usage.repeats {
+            load.remove(refused, true);
+            fill(load, [refused], 0);
+        }
+        assert!(load.has_room_for(&from(1, u64::MAX), &Usage::default(), 0), "a new transaction is held back");
+        load.repeats
+    }
+
+    fn after_refusing(refused: &[Transaction]) -> Load {
+        let mut load = Load::default();
+        refused.iter().for_each(|transaction| load.refuse(0, transaction));
+        load
+    }
+
     #[test]
-    fn repeats_get_more_room_only_while_trips_stay_short() {
-        let (refused, fresh, mut load) = (from(1, 0), from(1, 1), Load::default());
-        load.refuse(0, &refused);
-        let mut trip = |micros| {
-            fill(&mut load, [&refused], 0);
-            let waiting = load.usage.repeats;
-            load.tick(MS, micros);
-            for _ in 0..waiting {
-                load.remove(&refused, true);
-                fill(&mut load, [&refused], 0);
-            }
-            assert!(load.has_room_for(&fresh, &Usage::default(), 0));
-            waiting
-        };
-        let calm: Vec<_> = (0..40).map(|_| trip(20 * MS)).collect();
-        assert!(calm.is_sorted() && calm[0] == REPEATS[0] / 2 && calm[39] > 20 * REPEATS[0], "{calm:?}");
-        assert_eq!((0..20).map(|_| trip(60 * MS)).last(), Some(REPEATS[0] / 2));
-        (1..=2).for_each(|turn| load.tick(turn * Refused::TURN, 20 * MS));
-        assert!(!load.is_repeat(&refused) && load.refused.is_empty());
+    fn the_room_for_repeats_grows_by_an_eighth_in_a_calm_trip_and_halves_in_any_other() {
+        let refused = [from(1, 0)];
+        let (mut load, [least, most]) = (after_refusing(&refused), REPEATS);
+        let slow = load.usual + load.usual / 8 + 2 * MS;
+        for _ in 0..60 {
+            let expected = most.min(load.repeats + load.repeats / 8);
+            assert!(trip(&mut load, &refused[0], slow - 1).abs_diff(expected) <= 2, "{} for {expected}", load.repeats);
+        }
+        assert_eq!(load.repeats, most);
+        for halvings in 1..=10 {
+            assert_eq!(trip(&mut load, &refused[0], slow), least.max(most >> halvings));
+        }
+    }
+
+    #[test]
+    fn the_room_for_repeats_is_shared_evenly_and_does_not_grow_unused() {
+        let refused = [from(1, 0), from(2, 0)];
+        let mut load = Load { repeats: 600, ..after_refusing(&refused) };
+        assert_eq!(fill(&mut load, refused.each_ref(), 0), [200; 2]);
+        (0..200).for_each(|_| load.remove(&refused[0], true));
+        let room = load.repeats;
+        (0..200).for_each(|_| load.remove(&refused[1], true));
+        assert!(room > 600 && load.repeats == room, "{room}, then {}", load.repeats);
+    }
+
+    #[test]
+    fn a_refusal_is_remembered_for_one_turn_and_forgotten_after_two() {
+        let refused = [from(1, 0)];
+        let mut load = after_refusing(&refused);
+        load.tick(Refused::TURN, 20 * MS);
+        assert!(load.is_repeat(&refused[0]));
+        load.tick(2 * Refused::TURN, 20 * MS);
+        assert!(!load.is_repeat(&refused[0]) && load.refused.is_empty());
     }
 }
