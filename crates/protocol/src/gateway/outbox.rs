@@ -283,8 +283,39 @@ impl Outbox {
             let tickets = self.resolve(&id, State::Done);
             ctx.outputs.extend(tickets.map(|ticket| Output::Refused { ticket, refusal: Refusal::Expired }));
         }
-        while self.queue.pop_front_if(|first| matches!(first.state, State::Done)).is_some() {
-            self.front += 1;
-        }
+    }
+
+    /// Frees some of the items that are done with. A checkpoint ends a second's worth, and freeing 100,000 at once would
+    /// hold up saving for 25 ms.
+    fn release(&mut self) {
+        let most = (self.queue.len() / 64).max(256);
+        let done = self.queue.iter().take(most).take_while(|item| matches!(item.state, State::Done)).count();
+        self.queue.drain(..done);
+        self.front += done as u64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_rules::{ChainId, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn items_are_freed_a_few_at_a_time_and_none_after_one_that_is_still_needed() {
+        let transaction =
+            Transaction::sign(&ChainId::new(Hash::ZERO), &SecretKey::from_seed([1; 32]), 0, 1, b"").unwrap();
+        let item = |n| Item {
+            transaction: transaction.clone(),
+            state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },
+            repeat: false,
+            submitted_at: 0,
+            forwarded_at: 0,
+        };
+        let mut outbox = Outbox { queue: (0..64_000).map(item).collect(), ..Outbox::default() };
+        outbox.release();
+        assert_eq!(outbox.front, 1_000);
+        (0..150).for_each(|_| outbox.release());
+        assert_eq!((outbox.front, outbox.end()), (60_000, 64_000));
     }
 }

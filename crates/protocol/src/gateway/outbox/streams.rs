@@ -62,6 +62,7 @@ impl Outbox {
     pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>, leaving: bool) {
         self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
         self.next_flush = None;
+        self.release();
         if self.waiting.is_empty() {
             return;
         }
