@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Slot, VALIDITY_SLOTS};
 
 use crate::{chain::Chain, context::Context};
@@ -20,30 +20,6 @@ fn key(id: &Hash) -> Key {
     *id.0.first_chunk().expect("an id has 32 bytes")
 }
 
-/// The ids of one expiry slot, each with the low 32 bits of its index.
-///
-/// Every gateway fills it at the same moments, with users waiting. One large map would be rehashed in one go, or, if made
-/// large at once, have all its pages faulted in by the first ids. So it has parts of unequal shares, which grow one by one.
-struct Table([HashMap<Key, u32>; 64]);
-
-impl Table {
-    fn new() -> Table {
-        Table(std::array::from_fn(|_| HashMap::default()))
-    }
-
-    fn place(id: &Hash) -> usize {
-        usize::from((u16::from_le_bytes([id.0[0], id.0[1]]) % (64 * 64)).isqrt())
-    }
-
-    fn get(&self, id: &Hash) -> Option<u32> {
-        self.0[Table::place(id)].get(&key(id)).copied()
-    }
-
-    fn entry(&mut self, id: &Hash) -> Entry<'_, Key, u32> {
-        self.0[Table::place(id)].entry(key(id))
-    }
-}
-
 pub(super) enum Validity {
     Valid,
     /// Fragments, receipts or an epoch have yet to arrive.
@@ -53,7 +29,8 @@ pub(super) enum Validity {
 
 #[derive(Default)]
 pub(super) struct Seen {
-    tables: BTreeMap<Slot, Box<Table>>,
+    /// By expiry slot, the low 32 bits of each id's index.
+    tables: BTreeMap<Slot, HashMap<Key, u32>>,
     /// The branch above the checkpoint whose ids are in the tables.
     branch: VecDeque<Arc<Fragment>>,
     /// The final fragments that may hold a transaction that has not expired.
@@ -66,7 +43,7 @@ pub(super) struct Seen {
 
 impl Seen {
     pub fn index_of(&self, id: &Hash, expiry: Slot) -> Option<u64> {
-        let low = self.tables.get(&expiry)?.get(id)?;
+        let low = *self.tables.get(&expiry)?.get(&key(id))?;
         Some(self.len - u64::from((self.len as u32).wrapping_sub(low)))
     }
 
@@ -81,7 +58,17 @@ impl Seen {
     fn add(&mut self, fragment: &Fragment) -> bool {
         let mut all_new = true;
         for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
-            match self.tables.entry(transaction.expiry()).or_insert_with(|| Box::new(Table::new())).entry(id) {
+            let expiry = transaction.expiry();
+            let table = match self.tables.get_mut(&expiry) {
+                Some(table) => table,
+                None => {
+                    // Growing a large table would stall the hot path, so a newest one starts as large as the last.
+                    let newest = self.tables.last_key_value().filter(|(slot, _)| **slot < expiry);
+                    let expected = newest.map_or(0, |(_, table)| table.len());
+                    self.tables.entry(expiry).or_insert_with(|| HashMap::with_capacity(expected))
+                }
+            };
+            match table.entry(key(id)) {
                 Entry::Occupied(_) => all_new = false,
                 Entry::Vacant(vacant) => drop(vacant.insert(index as u32)),
             }
@@ -101,10 +88,9 @@ impl Seen {
             self.included = None;
             for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
                 if let Some(table) = self.tables.get_mut(&transaction.expiry())
-                    && let Entry::Occupied(filed) = table.entry(id)
-                    && *filed.get() == index as u32
+                    && table.get(&key(id)) == Some(&(index as u32))
                 {
-                    filed.remove();
+                    table.remove(&key(id));
                 }
             }
             self.len = fragment.header().first_index;
