@@ -29,9 +29,8 @@ const HOLE_DELAY: Micros = 5 * MS;
 const REPORT_AFTER_BYTES: [usize; 2] = [1 << 20, 96 << 10];
 /// The least time between reports that ride on other datagrams, when there are blocks to report and when not.
 const RIDE_EVERY: (Micros, Micros) = (8 * MS, 150 * MS);
-/// A sender that has had no report for this long asks for one. Each slot's round of wishes brings one, so the links of
-/// an idle cluster need no pings.
-const ASK_EVERY: Micros = 2_500 * MS;
+/// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
+const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
 const MAX_PROBE_INTERVAL: Micros = 200 * MS;
 /// How long a peer may leave us unanswered before we stop sending messages, and before the session ends.
 const SILENT_AFTER: Micros = SECOND;
@@ -52,6 +51,10 @@ pub struct Step<'a> {
 }
 
 impl Step<'_> {
+    fn ask_every(&self) -> Micros {
+        if self.path.priority { ASK_EVERY.0 } else { ASK_EVERY.1 }
+    }
+
     /// How many copies of a report or probe to send.
     fn copies(&mut self) -> usize {
         self.path.loss(self.now, self.shared).shards(Class::Gossip, 1)
@@ -218,7 +221,7 @@ impl Session {
     /// Notes that datagrams are about to leave.
     fn depart(&mut self, step: &Step, ask: bool) {
         if ask {
-            self.ask_at = step.now + ASK_EVERY;
+            self.ask_at = step.now + step.ask_every();
             self.expect_report(step.now, step.path.timeout(Class::Urgent));
         }
         if self.departures.len() == MAX_DEPARTURES {
@@ -333,7 +336,7 @@ impl Session {
         self.measure(step, report);
         let overdue = Departure { at: now.saturating_sub(step.path.loss_delay()), number: report.seen };
         let mut probe_at = NEVER;
-        (self.probes, self.ask_at) = (0, now + ASK_EVERY);
+        (self.probes, self.ask_at) = (0, now + step.ask_every());
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
             let acknowledged = self.outbound[lane].on_progress(&report.progress[lane], overdue, &mut lost);
