@@ -45,7 +45,7 @@ and more of them go around. With eight gateways everyone is on duty, and the pat
 
 Separate machines could be had only afterwards, and they favour 0: with 1,200-byte packets the p99 was 72 ms through the leader, 81 from 4 KiB and 58
 all around it, and at 20% loss 7,881 from 4 KiB against 148. So no fixed size is right for both, and the self-regulation is too weak. The
-default is unchanged, since 0 doubles the p99 of `peak`. The leader should ask for copies when its own link is the limit.
+default now [depends on whether a slot's gateways share a machine](links.md).
 
 ## Wrong guesses
 
@@ -55,4 +55,4 @@ default is unchanged, since 0 doubles the p99 of `peak`. The leader should ask f
   for the last 120 ms, eight more nodes. A leader at peak needs a gigabit.
 - That bounding the number of waiting outlines bounded their cost. A second reader showed that the leader of a slot minutes ahead could
   leave 64 outlines of 5,000 references each at any gateway, and that every turn searched for them all: 240 to 320 ms a turn, with
-  nothing to slash. An outline now has at most 64 references and lives for 500 ms, and each turn looks for one piece only.
+  nothing to slash. An outline now has a bounded number of references and lives for 500 ms, and each turn looks for one piece only.

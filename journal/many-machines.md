@@ -134,8 +134,8 @@ table were made while the other machines were being added, which may have distur
 | Two leaders killed | 4,096 | 40.7 / 8,946; gap 232; overloaded after the second kill, 1,493 refused | 1,304 | 0.29 |
 
 Every row misses 50 ms. The default hardly differs from never bypassing, since few of 64 gateways gather 4 KiB between two
-flushes. **Between machines, set `gateway.direct_bytes` to 0**: it halves the busiest link, and under loss it was the
-difference between slow and overloaded. A kill was not tried with it.
+flushes. Always bypassing halves the busiest link, and under loss it was the difference between slow and overloaded.
+[The leader's link](links.md) has the default that followed, and the cause of the overload after kills.
 
 With 59,000-byte datagrams, and 3 or 4 s at each rate, the p99 of the worst second was:
 
