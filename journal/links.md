@@ -47,9 +47,9 @@ These were switches in a build that was not committed. The p99s are at 20% loss 
 | Change | Measured | Kept |
 | --- | --- | --- |
 | Copy everything | Calm: 30 / 44 and 28 / 45. Under loss 98, with each witness taking in 75,000 packets a second | |
-| Copy from 400 bytes | 18% of transactions go through the leader, and a witness takes in 50,000. Median of 11 runs 57, against 75 in 7 with everything copied, other settings varying | Yes |
+| Copy from 400 bytes | 18% of transactions go through the leader, and a witness takes in 50,000. Median of 12 runs 62, against 75 in 7 with everything copied, other settings varying | Yes |
 | Flush every sixth of a trip, not every eighth | The busiest host has about 105,000 packets a second, not 114,000, at which one run had 149 | Between machines |
-| Witnesses pass on the last 120 ms | The busiest 100 ms has 114,000 packets a second against 178,000. Near a handoff 67 against 132 | Yes |
+| Witnesses pass on the last 120 ms | The busiest 100 ms has 114,000 packets a second against 178,000. Near a handoff 67 against 132, the latter from 27 of the 69 hosts | Yes |
 | Post batches a slot later | Two bursts of 8 MB leave the leader's link. The slot's second to fourth 100 ms: 44 to 46 against 61 to 65 | Yes (`11481ef`) |
 | Space the relay's shards by 1 ms | No loss, 60,000 to 130,000 tx/s: 14 MB of redundancy. Without it, drops began at 80,000. It adds about 10 ms to followers' lag | Off loopback (`790df52`) |
 | All witnesses share the answers; up to 256 references; an empty opening before a backlog | Not measured alone | Yes |
