@@ -8,6 +8,8 @@ use crate::handshake::Identity;
 
 /// The allowed values of [`Config::datagram_bytes`].
 pub const DATAGRAM_BYTES: RangeInclusive<usize> = 512..=60_000;
+/// The size that fits any path.
+pub const PLAIN_DATAGRAM_BYTES: usize = 1200;
 
 /// The identity and limits of one node's network.
 #[derive(Clone)]
@@ -37,7 +39,7 @@ impl Config {
     pub fn new(secret: &SecretKey, chain: ChainId) -> Self {
         Self {
             identity: Identity::new(secret, chain),
-            datagram_bytes: 1200,
+            datagram_bytes: PLAIN_DATAGRAM_BYTES,
             max_strangers: 1024,
             send_threads: thread::available_parallelism().map_or(1, |cores| cores.get().min(4)),
             bulk_bytes_per_s: 100_000_000,

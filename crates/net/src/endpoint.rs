@@ -16,19 +16,23 @@ use tidewater_rules::PublicKey;
 
 use crate::{
     Config, LinkStats, MS, Micros, NEVER, SECOND,
+    config::PLAIN_DATAGRAM_BYTES,
     gate::{Gate, Hello},
     handshake::Keys,
     limits::{Bucket, Pool, Ration},
     message::Outgoing,
     output::Output,
     peer::Peer,
-    redundancy::Tally,
+    redundancy::{Loss, Tally},
     stats::Counters,
-    wire::{self, Kind},
+    wire::{self, Kind, SHARD_OVERHEAD_BYTES},
 };
 
 /// When the table of strangers is full, one that has been quiet for this long makes way for a new one.
 const EVICT_AFTER: Micros = 5 * SECOND;
+/// Above this loss on the node's links, a message is cut into this many shards if they are no smaller than usual.
+const LOSSY_RATE: f32 = 0.05;
+const LOSSY_SHARDS: usize = 8;
 
 /// What all peers share.
 pub struct Shared {
@@ -57,6 +61,14 @@ impl Shared {
             pool,
             overflow_until,
         }
+    }
+
+    /// The size of the datagrams for a message. Under loss a message in one large datagram needs six copies, and one in
+    /// eight pieces about two and a half.
+    pub fn datagram_bytes(&self, now: Micros, message_bytes: usize) -> usize {
+        let smaller = (message_bytes / LOSSY_SHARDS + 2 * SHARD_OVERHEAD_BYTES).max(PLAIN_DATAGRAM_BYTES);
+        let is_lossy = || Loss::estimate(Tally::default(), self.prior.lock().aged(now)).rate > LOSSY_RATE;
+        if smaller < self.config.datagram_bytes && is_lossy() { smaller } else { self.config.datagram_bytes }
     }
 
     /// Half of what the `redundancy` bucket holds.

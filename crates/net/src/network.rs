@@ -60,7 +60,7 @@ impl Network {
     /// [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES) or for an unknown peer counts in [`Stats::messages_dropped`].
     pub fn send(&self, to: &[PublicKey], class: Class, message: Bytes) {
         let (shared, bytes) = (&self.driver.endpoint.shared, message.len());
-        match Outgoing::new(class, message, shared.config.datagram_bytes) {
+        match Outgoing::new(class, message, shared.datagram_bytes(self.driver.now(), bytes)) {
             Some(message) => self.driver.send(&Arc::new(message), to),
             None => {
                 tracing::error!(bytes, "dropped a message that is empty or too large");

@@ -169,3 +169,26 @@ fn a_very_long_link_is_not_taken_for_a_congested_one() {
     stream(&mut world, Class::Urgent, 3000, 1);
     assert_eq!(stream(&mut world, Class::Urgent, 3000, 300), 0);
 }
+
+#[test]
+fn large_datagrams_are_used_on_clean_links_and_cost_no_more_redundancy_on_lossy_ones() {
+    let cost = |loss: f64, datagram_bytes: usize| {
+        let mut world = World::new([0, 1].map(|seed| crate::Config { datagram_bytes, ..super::config(seed) }));
+        world.introduce(0, 1, true);
+        world.set_loss(loss, 1.0);
+        let mut send = |count| {
+            for _ in 0..count {
+                world.send_stamped(0, 1, Class::Urgent, 8_000);
+                world.run(10 * MS);
+            }
+            world.run(100 * MS);
+            assert_eq!(world.latencies(1).len(), count);
+            world.bytes.remove(&0).unwrap() as f64 / (8_000 * count) as f64
+        };
+        send(300);
+        (send(300), world.stats(0).datagrams_sent)
+    };
+    assert!(cost(0.0, 16_000).1 < 700);
+    let (large, plain) = (cost(0.2, 16_000).0, cost(0.2, 1_200).0);
+    assert!(large < 1.1 * plain && plain < 3.2, "{large} against {plain}");
+}

@@ -128,7 +128,9 @@ impl World {
     fn send(&mut self, from: usize, to: usize, class: Class, message: impl Into<Bytes>) {
         let key = self.key(to);
         self.step(from, |endpoint, now, out| {
-            let message = Outgoing::new(class, message.into(), endpoint.shared.config.datagram_bytes).unwrap();
+            let bytes = message.into();
+            let datagram_bytes = endpoint.shared.datagram_bytes(now, bytes.len());
+            let message = Outgoing::new(class, bytes, datagram_bytes).unwrap();
             endpoint.send(now, &key, &Arc::new(message), out);
         });
     }
