@@ -245,3 +245,44 @@ The last three changes make the checks looser, and mend nothing in the product. 
 On 9bfd685 the run with 64 gateways and 2,000 followers had no violation, and took 30 to 50 s a case. The dead leader cost a gap
 of 86 ms. The equivocation cost 35 ms, with the slowest proof at 20 ms. With 20% of messages lost the longest gap was 213 ms and
 the slowest answer 1,669 ms.
+
+## Excuses that need their condition
+
+Six liar seeds above passed only because checks were loosened. An excuse that is wider than the design hides flaws, so each was
+removed or tied to what really happened in the run (39eb722 and the commits after it).
+
+| Excuse | Was | Is |
+| --- | --- | --- |
+| A liar stops hiding its seals | after 3 s of any stall | only if the others are no quorum for an armed slot, or too few of its witnesses |
+| Only slashed leaders are published | that time was not counted | gone: the ledger no longer lets a short schedule end on one (af37d13) |
+| All five holders fail | 1.5 s of any trouble each, with overlaps counted twice | no half second of contact with any honest sealer in its grace period, and a lying holder's seal in the opening |
+| A saved fragment loses to its signer's other one | always | only if a witness or a following leader lied or had a fault too |
+| A sign-off loses a fragment | if each holder had any trouble | not if an honest holder with its disk has a seal in the opening |
+| Order of a connection | not checked in any run with a lie | checked unless the overtaker's leader, or its own gateway, had lied |
+
+The six seeds, on ff7fb23 with the new checks:
+
+| Seed | Trace |
+| --- | --- |
+| 1006081 | Of 8 gateways one hid its seals. Two had made up wishes under `wild`, so after a restart their disks looked old. Five are no quorum. |
+| 1024034 | The same among 10, with five witnesses restarted. Seven are a quorum, and the oracle found too few witnesses for an armed slot. |
+| 1026963 | Of 8 gateways one hid its seals, one was wiped and one rolled back. |
+| 1026077 | Passes with no excuse. |
+| 1032191 | Failed, with a gap of 16 s, until the ledger's change. That change also gave the seed another schedule. |
+| 1080692 | The condition held for all 237 fragments. |
+
+The half second is a choice. A holder that returns must still rejoin, seal, spread its report and serve its fragments, so some margin
+is needed. The random plans reach this exception in very few runs, so a plan was aimed at it: a cut-off leader and five
+witnesses go on saving, then one or two lie and the rest are away for 1 to 3 s. Of 400 such runs 29 lost fragments, and in each the
+holders were away for 1,998 ms or more. Of 900 in which they only lost half of their messages, none lost any.
+
+| Found | Where | Change |
+| --- | --- | --- |
+| A stall of 5.6 s with no fault (liar seed 3000192 on 39eb722). Gateways asked only the running slot's set whether a slot could be armed, and sat out an attempt at one whose own, smaller set could not. | the product | each slot is held against its own set |
+| Two of the first 300 liar runs broke a connection's order. In both the user's own gateway was `wild`. | the promise's wording | it names an honest gateway |
+| Once witnesses passed fragments on, a liar took those for its own and plotted about other leaders' slots. | the liars | it plots only where it leads |
+| `losses` seed 3000378 never resumed. Seven of 17 disks were lost, but the leader was still saving when the operators looked, so they signed nothing. | the plan | they return in the next impasse |
+| The first oracle missed a leader's own arming vote and seal, which it sends to nobody. | the oracle | it reads votes from disks, and takes the opening's time for that seal |
+
+Tests that named a seed had stopped reaching their flaws, since any change of timing gives a seed another run. Three are now unit
+tests, each seen to fail without its fix, and the two exceptions have scripted plans on both sides of their limits.

@@ -86,10 +86,11 @@ impl World<'_> {
     }
 
     /// A leader can save for a while though no quorum is left with a record of its slot. Operators who found nothing to
-    /// sign off then get their one turn when the chain has stopped and a status names a slot.
+    /// sign off then get their one turn when the chain cannot go on without them and a status names a slot.
     pub fn call_operators(&mut self) {
         if self.operators_wait
             && self.oracle.stall(self.time) >= 3 * SECOND
+            && self.takeover_is_impossible()
             && (0..self.hosts.len()).any(|host| self.named_slot(host).is_some())
         {
             let (at_ms, target, action) = (self.time / 1_000, Target::All, Action::SignOffHighest);

@@ -69,7 +69,7 @@ pub enum Action {
     SignOff,
     /// Each signs off the slot that its own gateway's status names, if it names one.
     SignOffAsTold,
-    /// Each signs off the highest slot that any of them names, now or else in the next long stall.
+    /// Each signs off the highest slot that any of them names, now or else in the next impasse.
     SignOffHighest,
     Lie(Lie),
     /// A second process runs with the same key and a copy of the disk.
