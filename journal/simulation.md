@@ -281,7 +281,7 @@ holders were away for 1,998 ms or more. Of 900 in which they only lost half of t
 | A stall of 5.6 s with no fault (liar seed 3000192 on 39eb722). Gateways asked only the running slot's set whether a slot could be armed, and sat out an attempt at one whose own, smaller set could not. | the product | each slot is held against its own set |
 | Two of the first 300 liar runs broke a connection's order. In both the user's own gateway was `wild`. | the promise's wording | it names an honest gateway |
 | Once witnesses passed fragments on, a liar took those for its own and plotted about other leaders' slots. | the liars | it plots only where it leads |
-| `losses` seed 3000378 never resumed. Seven of 17 disks were lost, but the leader was still saving when the operators looked, so they signed nothing. | the plan | they return in the next impasse |
+| `losses` seed 3000378 never resumed. Seven of 17 disks were lost, but the leader was still saving when the operators looked, and no status named a slot. The first guess blamed the plan, and let them look again (1a853be). Then in seed 3200184 the leader saved empty fragments for ever. | the product | a status names the impasse once nothing has become final for 3 s, and the operators look once |
 | The first oracle missed a leader's own arming vote and seal, which it sends to nobody. | the oracle | it reads votes from disks, and takes the opening's time for that seal |
 
 Tests that named a seed had stopped reaching their flaws, since any change of timing gives a seed another run. Three are now unit

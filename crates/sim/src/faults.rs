@@ -8,7 +8,7 @@ use tidewater_rules::{Duty, GatewayId, Slot};
 use crate::{
     Action, Fault, Target,
     host::Host,
-    world::{Happening, SECOND, World, member},
+    world::{Happening, World, member},
 };
 
 const CRASHES: [Action; 3] = [Action::PowerLoss, Action::Wipe, Action::Rollback];
@@ -39,6 +39,9 @@ impl World<'_> {
                 let honest: Vec<usize> = holders.filter(|host| !self.hosts[*host].lied).collect();
                 self.rng.choose_multiple(honest, count)
             }
+            Target::Bystanders(count) => self
+                .rng
+                .choose_multiple((0..gateways).filter(|host| *host != leader && !witnesses.contains(host)), count),
             Target::Gateways(count) => self.rng.choose_multiple(0..gateways, count),
             Target::Followers(count) => self.rng.choose_multiple(hosts.skip(gateways + self.plan.spares), count),
             Target::Zone => hosts.filter(|host| self.hosts[*host].zone == self.hosts[leader].zone).collect(),
@@ -72,7 +75,6 @@ impl World<'_> {
             Action::SignOffHighest => {
                 let highest = hosts.iter().filter_map(|host| self.named_slot(*host)).max();
                 hosts.iter().for_each(|host| self.sign_off(*host, highest));
-                self.operators_wait = highest.is_none();
             }
             Action::Lie(_) | Action::Twin => {
                 self.justice.lies.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
@@ -82,19 +84,6 @@ impl World<'_> {
         }
         if let Some(for_ms) = for_ms {
             self.at(self.time + for_ms * 1_000, Happening::Undo(hosts, action));
-        }
-    }
-
-    /// A leader can save for a while though no quorum is left with a record of its slot. Operators who found nothing to
-    /// sign off then get their one turn when the chain cannot go on without them and a status names a slot.
-    pub fn call_operators(&mut self) {
-        if self.operators_wait
-            && self.oracle.stall(self.time) >= 3 * SECOND
-            && self.takeover_is_impossible()
-            && (0..self.hosts.len()).any(|host| self.named_slot(host).is_some())
-        {
-            let (at_ms, target, action) = (self.time / 1_000, Target::All, Action::SignOffHighest);
-            self.inflict(Fault { at_ms, target, action, for_ms: None });
         }
     }
 

@@ -77,7 +77,7 @@ impl World<'_> {
     }
 
     /// Whether some slot that is not handed over has no quorum to speak for it, or is armed and has too few witnesses.
-    pub fn takeover_is_impossible(&self) -> bool {
+    fn takeover_is_impossible(&self) -> bool {
         let (schedule, handoffs) = (&self.ledger.schedule, &self.oracle.handoffs);
         let running = self.oracle.highest_saved.slot;
         (running..=handoffs.highest_wish.min(schedule.end_slot() - 1)).any(|slot| {

@@ -37,6 +37,8 @@ pub enum Target {
     LeaderAndWitnesses(usize),
     /// Honest witnesses that gave receipts for the highest saved fragment.
     Holders(usize),
+    /// Gateways that neither lead nor witness the running slot.
+    Bystanders(usize),
     Gateways(usize),
     Followers(usize),
     /// The leader's zone.
@@ -69,7 +71,7 @@ pub enum Action {
     SignOff,
     /// Each signs off the slot that its own gateway's status names, if it names one.
     SignOffAsTold,
-    /// Each signs off the highest slot that any of them names, now or else in the next impasse.
+    /// Each signs off the highest slot that any of them names.
     SignOffHighest,
     Lie(Lie),
     /// A second process runs with the same key and a copy of the disk.
@@ -101,6 +103,8 @@ pub struct Plan {
     pub spares: usize,
     pub followers: usize,
     pub zones: usize,
+    /// All addresses name one host, which changes how gateways route pieces and answers.
+    pub one_machine: bool,
     /// One way between zones.
     pub delay_us: u64,
     pub jitter_us: u64,
@@ -128,6 +132,7 @@ impl Plan {
             spares: 0,
             followers: 0,
             zones: 4,
+            one_machine: false,
             delay_us: 6_000,
             jitter_us: 2_000,
             loss: 0.0,
@@ -170,6 +175,7 @@ impl Plan {
             jitter_us: pick(rng, [100, 2_000, 10_000]),
             loss: pick(rng, [0.0, 0.0, 0.002, 0.02, 0.05]),
             skew_ms: pick(rng, [0, 50, 300]),
+            one_machine: seed.is_multiple_of(3),
             turn_us: [0, 300, 1_000, 3_000][seed as usize % 4],
             ..Plan::calm(seed, gateways)
         };
@@ -188,9 +194,9 @@ impl Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x6c6f_7373_0000_0000);
         let cluster = Plan::random_cluster(seed, rng);
         let (gateways, at_ms) = (rng.usize(14..=24), rng.u64(1_000..7_000));
-        let Plan { followers, zones, delay_us, jitter_us, loss, skew_ms, turn_us, .. } = cluster;
-        let mut plan =
-            Plan { followers, zones, delay_us, jitter_us, loss, skew_ms, turn_us, ..Plan::calm(seed, gateways) };
+        let Plan { followers, zones, one_machine, delay_us, jitter_us, loss, skew_ms, turn_us, .. } = cluster;
+        let calm = Plan::calm(seed, gateways);
+        let mut plan = Plan { followers, zones, one_machine, delay_us, jitter_us, loss, skew_ms, turn_us, ..calm };
         let (holders, anyone) = (rng.usize(4..=7), rng.usize(3..=8));
         let target = pick(rng, [LeaderAndWitnesses(holders), Witnesses(holders), Gateways(anyone)]);
         plan = plan.with(at_ms, target, Wipe, Some(rng.u64(20..3_000)));

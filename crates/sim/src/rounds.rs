@@ -54,7 +54,6 @@ impl World<'_> {
             self.at(time, Happening::Burst);
         }
         self.end_impasse();
-        self.call_operators();
         self.trace_stall();
         if self.ledger.outages > 0 {
             return;

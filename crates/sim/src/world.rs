@@ -53,7 +53,6 @@ pub struct World<'a> {
     pub justice: Justice,
     pub claims: Claims,
     pub joined: usize,
-    pub operators_wait: bool,
     agenda: Agenda<Happening>,
     bundles: Bundles,
     pub users: Vec<SecretKey>,
@@ -67,12 +66,13 @@ fn key(seed: u64, number: usize) -> SecretKey {
     SecretKey::from_seed(Hash::tagged("simulated key", &(seed, number as u64)).0)
 }
 
-fn address(host: usize) -> SocketAddr {
-    SocketAddr::from(([127, 1, (host >> 8) as u8, host as u8], 9_000))
+fn address(host: usize, plan: &Plan) -> SocketAddr {
+    let machine = if plan.one_machine { 0 } else { host };
+    SocketAddr::from(([127, 1, (machine >> 8) as u8, machine as u8], 9_000 + host as u16))
 }
 
 pub fn member(host: usize, key: &SecretKey, plan: &Plan) -> Member {
-    let (name, zone, address) = (format!("gateway-{host}"), format!("zone-{}", host % plan.zones), address(host));
+    let (name, zone, address) = (format!("gateway-{host}"), format!("zone-{}", host % plan.zones), address(host, plan));
     Member {
         id: host as u32,
         name,
@@ -123,7 +123,6 @@ impl<'a> World<'a> {
             justice,
             claims,
             joined: 0,
-            operators_wait: false,
             agenda,
             bundles,
             users,
@@ -254,7 +253,9 @@ impl<'a> World<'a> {
                     process.machine.handle(now, Input::Message(checked));
                 }
             }
-            Happening::Relayed(_, _, bytes) => process.relay.receive(now, from, bytes, || Some(address(sender))),
+            Happening::Relayed(_, _, bytes) => {
+                process.relay.receive(now, from, bytes, || Some(address(sender, self.plan)))
+            }
             Happening::Input(_, input) => process.machine.handle(now, *input),
             Happening::Synced(_, life, sync, len) if life == host.life => {
                 host.disk.sync_up_to(len);

@@ -89,6 +89,8 @@ pub(crate) struct Gateway {
     /// It takes no duty and no transaction until this is over.
     chase: Option<Chase>,
     ticked_at: u64,
+    /// When its final log last grew.
+    final_at: u64,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
     pub stirred: bool,
 }
@@ -122,6 +124,7 @@ impl Gateway {
             hears_quorum: false,
             chase: None,
             ticked_at: 0,
+            final_at: ctx.now,
             stirred: false,
         };
         gateway.follow_schedule(ctx, chain);
@@ -363,6 +366,7 @@ impl Gateway {
             match change {
                 Change::Saved(fragments, certificate) => self.outbox.logged(ctx, &fragments, &certificate),
                 Change::Final(fragments) => {
+                    self.final_at = ctx.now;
                     self.seen.finalize(&fragments);
                     self.witness.finalize(&fragments);
                     self.collector.forget_through(chain.root());
@@ -520,7 +524,9 @@ impl Gateway {
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         status.pending = self.outbox.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
-        let impasse = (ctx.since(base.chain.progress_at) > BEHIND).then(|| self.impasse(base)).flatten();
+        // A leader and five witnesses go on saving though no quorum is left to end their slot.
+        let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
+        let impasse = stopped.then(|| self.impasse(base)).flatten();
         status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
         let can_do_without = |slot: Slot| {
             let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {

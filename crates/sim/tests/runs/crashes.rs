@@ -109,6 +109,15 @@ fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
     each_seed(3, |seed| short(seed, 12).with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOff, None));
 }
 
+/// The leader and its witnesses go on saving, and the rest cannot rejoin, or rejoin with no record of the slot.
+#[test]
+fn a_status_names_the_slot_to_sign_off_though_its_leader_is_still_saving() {
+    for (gateways, lost) in [(16, 8), (17, 7)] {
+        let plan = |seed| short(seed, gateways).with(2_500, Bystanders(lost), Wipe, Some(500));
+        each_seed(3, |seed| plan(seed).with(7_000, All, SignOffHighest, None));
+    }
+}
+
 #[test]
 fn one_sign_off_of_the_slot_that_each_gateway_names_is_enough() {
     let outcomes = each_seed(24, |seed| {
