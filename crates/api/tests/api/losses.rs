@@ -118,3 +118,47 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
     let (loss, takeover, _) = lose(&world, |seal, held| held.is_none().then_some(seal));
     assert_eq!(loss.proofs(&world.schedule(), &takeover, &[]), Ok(Vec::new()));
 }
+
+#[tokio::test]
+async fn a_restarted_seal_convicts_only_if_a_saved_promise_was_lost_by_it() {
+    let world = World::new();
+    let ((loss, takeover, _), schedule) = (lose(&world, on_backups), world.schedule());
+    let witness = schedule.duty(1).unwrap().witnesses[0];
+    let receipt = |fragment| Vote::sign(&world.chain, &gateway_key(witness), witness, VoteKind::Receipt, fragment);
+    let convicts = |vote, loss: &LostPromise, takeover: &FinalOpening| {
+        let (loss, takeover) = (Box::new(loss.clone()), Box::new(takeover.clone()));
+        Offence::LosingSeal { denied: Statement::Vote(vote), loss, takeover }.verify(&schedule).is_ok()
+    };
+    let (lost, LostPromise { saved, winner }) = (loss.saved.fragment, loss.clone());
+    assert!(convicts(receipt(lost.id()), &loss, &takeover));
+    assert!(!convicts(receipt(Header { sequence: 5, ..lost.header }.id()), &loss, &takeover));
+    let no_loss = [
+        LostPromise { winner: world.log.promise(0, Level::Settled).unwrap(), ..loss.clone() },
+        LostPromise { winner: Promise { backing: Backing::None, ..winner.clone() }, ..loss.clone() },
+        LostPromise { saved: Promise { backing: Backing::None, ..saved }, ..loss.clone() },
+        LostPromise { saved: winner, ..loss.clone() },
+    ];
+    assert!(no_loss.iter().all(|loss| !convicts(receipt(lost.id()), loss, &takeover)));
+
+    let sign_header = |header: Header| {
+        SignedHeader::sign(&world.chain, &gateway_key(schedule.duty(header.slot).unwrap().leader), header)
+    };
+    // Other final takeovers with the same seals, but for the change, on the parent given.
+    let verdict = |parent: Hash, change: &dyn Fn(Seal) -> Option<Seal>| {
+        let Basis::Takeover { floor, seals } = takeover.opening.basis.clone() else { panic!("it is a takeover") };
+        let sign = |seal: Seal| Arc::new(seal.clone().sign(&world.chain, &gateway_key(seal.signer)));
+        let seals = seals.iter().filter_map(|signed| change(signed.seal.clone())).map(sign).collect();
+        let opening = Opening { votes: Vec::new(), basis: Basis::Takeover { floor, seals } };
+        let header = Header { parent, opening: Some(opening.hash()), ..takeover.header.header };
+        let header = sign_header(header);
+        let backing =
+            Backing::Certificate { links: Vec::new(), certificate: world.certify(VoteKind::Checkpoint, &header) };
+        convicts(receipt(lost.id()), &loss, &FinalOpening { header, backing, opening })
+    };
+    let rival = sign_header(Header { count: 0, ..lost.header });
+    let with_rival = |seal| Some(Seal { passed_on: vec![Report { ancestors: Vec::new(), tip: rival }], ..seal });
+    assert!(verdict(lost.parent, &with_rival));
+    assert!(!verdict(rival.hash(), &with_rival), "the leader's other branch won");
+    assert!(!verdict(lost.parent, &|seal| (seal.signer != witness).then_some(seal)), "the seal was left out");
+    assert!(!verdict(lost.parent, &|seal| Some(Seal { late_below: 0, ..seal })), "the seal did not count");
+}
