@@ -15,7 +15,6 @@ def offender(chain: Chain, offence: Json) -> int:
         "conflicting_arms": _arms,
         "false_seal": _seal,
         "signed_off": _signed_off,
-        "losing_seal": _losing_seal,
     }
     return rules[kind](chain, proof)
 
@@ -100,10 +99,12 @@ def _lost(chain: Chain, loss: Json) -> Header:
     return header
 
 
-def _dropped(chain: Chain, proof: Json) -> tuple[Header, list[Json]]:
-    """The lost fragment, and the signed seals of the final takeover that built below it."""
-    saved, takeover = proof["loss"]["saved"], proof["takeover"]
+def _signed_off(chain: Chain, proof: Json) -> int:
+    witness, saved, takeover = proof["witness"], proof["loss"]["saved"], proof["takeover"]
     lost, first = _lost(chain, proof["loss"]), chain.header(takeover["header"])
+    receipts = saved["backing"]["certificate"]["certificate"]
+    signers = [signer for signer, _ in receipts["signatures"]]
+    require(receipts["kind"] == "receipt" and witness in signers, "the witness gave no receipt")
     require(chain.backing(first, takeover["backing"]) >= f.FINAL, "the takeover is not final")
     opening = f.tagged("opening", f.OPENING, takeover["opening"])
     require(takeover["header"]["header"]["opening"] == opening, "another opening")
@@ -112,35 +113,18 @@ def _dropped(chain: Chain, proof: Json) -> tuple[Header, list[Json]]:
     seals = [signed["seal"] for signed in basis["seals"]]
     floors = [basis["floor"], *(seal["floor"] for seal in seals)]
     require(all(Header.of(c["header"]["header"])[:2] < lost[:2] for c in floors), "a high floor")
-    reports = [report for seal in seals for report in seal["reports"] + seal["passed_on"]]
-    shown = (Header.of(h) for r in reports for h in [*r["ancestors"], r["tip"]["header"]])
-    require(not any(h[:2] >= lost[:2] and h.hash == first.parent for h in shown), "a high parent")
-    return lost, basis["seals"]
-
-
-def _is_quorum(chain: Chain, slot: int, seals: list[Json]) -> bool:
-    members = chain.duty(slot).members
-    return len({seal["signer"] for seal in seals} & set(members)) >= quorum(len(members))
-
-
-def _signed_off(chain: Chain, proof: Json) -> int:
-    witness, (lost, signed) = proof["witness"], _dropped(chain, proof)
-    seals = [each["seal"] for each in signed]
-    receipts = proof["loss"]["saved"]["backing"]["certificate"]["certificate"]
-    signers = [signer for signer, _ in receipts["signatures"]]
-    require(receipts["kind"] == "receipt" and witness in signers, "the witness gave no receipt")
-    agreed = [seal for seal in seals if seal["signed_off_below"] > lost.slot]
-    require(_is_quorum(chain, lost.slot, agreed), "too few signed the slot off")
+    members = chain.duty(lost.slot).members
+    agreed = {seal["signer"] for seal in seals if seal["signed_off_below"] > lost.slot}
+    require(len(agreed & set(members)) >= quorum(len(members)), "too few signed the slot off")
     heard = any(s["signer"] == witness and s["covers_from"] <= lost.slot for s in seals)
     require(not heard, "the witness was heard")
     return int(witness)
 
 
-def _denied(chain: Chain, signed: Json, statement: Json) -> int:
-    """The slot of a statement that its signer's seal denies."""
-    seal, (kind, denied) = signed["seal"], variant(statement)
+def _seal(chain: Chain, proof: Json) -> int:
+    seal, (kind, denied), loss = proof["seal"]["seal"], variant(proof["denied"]), proof["loss"]
     message = bytes.fromhex(f.tagged("seal", f.SEAL, seal))
-    chain.signature(_key(chain, seal["signer"]), "seal", message, signed["signature"])
+    chain.signature(_key(chain, seal["signer"]), "seal", message, proof["seal"]["signature"])
     if kind == "arm":
         signer, slot = _arm(chain, denied), denied["slot"]
         require(_covers(seal, slot) and slot not in seal["armed"], "the seal denies nothing")
@@ -148,36 +132,14 @@ def _denied(chain: Chain, signed: Json, statement: Json) -> int:
         signer, slot = _vote(chain, denied), _position(denied["fragment"])[0]
         require(_denies_vote(seal, denied["kind"], denied["fragment"]), "the seal denies nothing")
     require(signer == seal["signer"], "the seal and the statement have different signers")
-    return int(slot)
-
-
-def _seal(chain: Chain, proof: Json) -> int:
-    seal, slot = proof["seal"]["seal"], _denied(chain, proof["seal"], proof["denied"])
-    require(slot >= seal["restarted_below"], "the statement is from before a restart")
-    require(proof["loss"] is None, "a loss needs its takeover")
-    return int(seal["signer"])
-
-
-def _losing_seal(chain: Chain, proof: Json) -> int:
-    (kind, denied), (lost, signed) = variant(proof["denied"]), _dropped(chain, proof)
-    own = [each for each in signed if each["seal"]["signer"] == denied["signer"]]
-    require(own, "the takeover has no seal of the signer")
-    require(_denied(chain, own[0], proof["denied"]) == lost.slot, "the loss is in another slot")
-    seals = [
-        each["seal"] for each in signed if each["seal"]["signer"] in chain.duty(lost.slot).members
-    ]
-    speaking = [seal for seal in seals if seal["covers_from"] <= lost.slot]
-    late = any(
-        _is_quorum(chain, lost.slot, [seal for seal in among if seal[field] > lost.slot])
-        for among, field in [(seals, "signed_off_below"), (speaking, "late_below")]
-    )
-    counted = [seal for seal in speaking if late or seal["restarted_below"] <= lost.slot]
-    require(own[0]["seal"] in counted, "the seal did not count")
+    if loss is None:
+        require(slot >= seal["restarted_below"], "the statement is from before a restart")
+        return signer
+    saved, header = loss["saved"], _lost(chain, loss)
     if kind == "arm":
-        denials = [seal for seal in counted if lost.slot not in seal["armed"]]
-        require(_is_quorum(chain, lost.slot, denials), "the slot did not pass for empty")
+        require(header.slot == slot, "the loss is in another slot")
     else:
-        top = chain.certificate(proof["loss"]["saved"]["backing"]["certificate"]["certificate"])
-        hidden = _denies_vote(own[0]["seal"], denied["kind"], lost.id)
-        require(top.id == denied["fragment"] and hidden, "the seal did not hide the lost promise")
-    return int(denied["signer"])
+        top = chain.certificate(saved["backing"]["certificate"]["certificate"])
+        hidden = top.id == denied["fragment"] and _denies_vote(seal, denied["kind"], header.id)
+        require(hidden, "the seal did not hide the lost promise")
+    return signer

@@ -88,12 +88,3 @@ At `92274c2`, seeds 21 to 23 ran beside three audits and a simulator campaign, a
   which `censor` is not meant to do. It now holds everything behind the first censored one. The check is unchanged.
 
 After that change the same three seeds ran once more, beside the simulator only. None had a violation, and proofs took 109, 78 and 215 ms.
-
-## Lost by that seal
-
-A restarted seal used to convict beside any lost promise that it had denied, even one lost to the leader's other branch, in a
-takeover that never saw the seal. Nodes built no such proof, but anyone could. The proof `losing_seal` now carries the final
-opening. The seal must have counted in it, and its parent must lie below the promise. Repeating the whole walk with a corrected
-seal would be exact in more cases, but it would clear each of five deniers whenever one report is not enough, and every reader
-would need the walk. So one case stays: a denier is convicted even if a rival floor below the promise would have dropped its report.
-That takes two saved branches, and so more than two liars.

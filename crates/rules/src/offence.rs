@@ -23,13 +23,12 @@ pub enum Offence {
     ConflictingReceipts { low: Vote, high: Vote, fork: Box<Fork> },
     /// A gateway armed a slot that its vote for a later slot says it did not arm.
     ConflictingArms { armed: ArmVote, denial: ArmVote },
-    /// A seal denies a vote that its signer has given since its last restart. Only a proof that 0.1.0 stored can have
-    /// a `loss`.
+    /// A seal denies a vote of its own signer.
+    ///
+    /// Where the seal is marked as restarted, an old backup may be to blame, and it convicts only with a `loss`.
     FalseSeal { seal: Arc<SignedSeal>, denied: Statement, loss: Option<Box<LostPromise>> },
     /// Operators signed a slot off without this witness, and a promise that it had given a receipt for was lost.
     SignedOff { witness: GatewayId, loss: Box<LostPromise>, takeover: Box<FinalOpening> },
-    /// A seal in `takeover` denies a vote of its own signer, and a saved promise was lost by that. No restart excuses it.
-    LosingSeal { denied: Statement, loss: Box<LostPromise>, takeover: Box<FinalOpening> },
 }
 
 /// Shows that one fragment is no ancestor of another. Two at the same position need no headers.
@@ -70,7 +69,7 @@ impl Statement {
         }
     }
 
-    pub(crate) fn signer(&self) -> GatewayId {
+    fn signer(&self) -> GatewayId {
         match self {
             Statement::Vote(vote) => vote.signer,
             Statement::Arm(vote) => vote.signer,
@@ -90,15 +89,6 @@ impl Statement {
     /// Whether the seal denies it with no restart as an excuse, so that the two alone are a proof.
     pub fn convicts(&self, seal: &Seal) -> bool {
         self.slot() >= seal.restarted_below && self.is_denied_by(seal)
-    }
-}
-
-impl Verify for Statement {
-    fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
-        match self {
-            Statement::Vote(vote) => vote.collect(schedule, batch),
-            Statement::Arm(vote) => vote.collect(schedule, batch),
-        }
     }
 }
 
@@ -131,7 +121,6 @@ impl Offence {
             Offence::ConflictingArms { armed, .. } => armed.signer,
             Offence::FalseSeal { seal, .. } => seal.signer,
             Offence::SignedOff { witness, .. } => *witness,
-            Offence::LosingSeal { denied, .. } => denied.signer(),
         })
     }
 
@@ -141,7 +130,7 @@ impl Offence {
             Offence::ConflictingHeaders(header, _) => header.slot,
             Offence::ConflictingReceipts { low, .. } => low.fragment.position.slot,
             Offence::ConflictingArms { armed, .. } => armed.slot,
-            Offence::FalseSeal { denied, .. } | Offence::LosingSeal { denied, .. } => denied.slot(),
+            Offence::FalseSeal { denied, .. } => denied.slot(),
             Offence::SignedOff { loss, .. } => loss.saved.fragment.slot,
         }
     }
@@ -152,10 +141,10 @@ impl Offence {
             Offence::ConflictingHeaders(..) => "conflicting_headers",
             Offence::ConflictingReceipts { .. } => "conflicting_receipts",
             Offence::ConflictingArms { .. } => "conflicting_arms",
-            Offence::FalseSeal { denied, .. } | Offence::LosingSeal { denied, .. } => match denied {
-                Statement::Arm(_) => "denied_arm",
-                Statement::Vote(Vote { kind: VoteKind::Receipt, .. }) => "denied_receipt",
-                Statement::Vote(Vote { kind: VoteKind::Checkpoint, .. }) => "denied_checkpoint",
+            Offence::FalseSeal { denied: Statement::Arm(_), .. } => "denied_arm",
+            Offence::FalseSeal { denied: Statement::Vote(vote), .. } => match vote.kind {
+                VoteKind::Receipt => "denied_receipt",
+                VoteKind::Checkpoint => "denied_checkpoint",
             },
             Offence::SignedOff { .. } => "signed_off",
         }
@@ -172,10 +161,9 @@ impl Offence {
             Offence::ConflictingArms { armed, denial } => {
                 armed.signer == denial.signer && denial.previous < armed.slot && armed.slot < denial.slot
             }
-            Offence::FalseSeal { seal, denied, loss } => loss.is_none() && denied.convicts(seal),
-            Offence::LosingSeal { denied, loss, takeover } => {
-                let hid_it = |seal: &Arc<SignedSeal>| denied.is_denied_by(seal) && is_due_to(loss, seal, denied);
-                loss.was_dropped_by(takeover) && takeover.opening.seals().any(hid_it)
+            Offence::FalseSeal { seal, denied, loss: None } => denied.convicts(seal),
+            Offence::FalseSeal { seal, denied, loss: Some(loss) } => {
+                denied.is_denied_by(seal) && is_due_to(loss, seal, denied)
             }
             Offence::SignedOff { witness, loss, takeover } => loss.went_unheard(*witness, takeover),
         }
@@ -189,21 +177,19 @@ impl Verify for Offence {
             Offence::ConflictingHeaders(a, b) => vec![a, b],
             Offence::ConflictingReceipts { low, high, .. } => vec![low, high],
             Offence::ConflictingArms { armed, denial } => vec![armed, denial],
-            Offence::FalseSeal { seal, denied, .. } => {
+            Offence::FalseSeal { seal, denied, loss } => {
                 // Only the signature: a liar could otherwise escape by citing a floor too old for anyone to check.
                 seal.collect_signature(schedule, batch)?;
-                vec![denied]
+                let mut parts: Vec<&dyn Verify> = match denied {
+                    Statement::Vote(vote) => vec![vote],
+                    Statement::Arm(vote) => vec![vote],
+                };
+                parts.extend(loss.iter().flat_map(|loss| [&loss.saved as &dyn Verify, &loss.winner]));
+                parts
             }
             Offence::SignedOff { loss, takeover, .. } => {
-                let signed_off = loss.speakers(takeover, schedule)?.signed_off;
-                require(signed_off, "no quorum signed the slot off")?;
-                vec![&loss.saved, &loss.winner, &**takeover]
-            }
-            Offence::LosingSeal { denied, loss, takeover } => {
-                loss.require_counted(denied, takeover, schedule)?;
-                let mut own = takeover.opening.seals().filter(|seal| seal.signer == denied.signer());
-                own.try_for_each(|seal| seal.collect_signature(schedule, batch))?;
-                vec![denied, &loss.saved, &loss.winner, &**takeover]
+                loss.collect_sign_off(takeover, schedule, batch)?;
+                vec![&loss.saved, &loss.winner]
             }
         };
         parts.into_iter().try_for_each(|part| part.collect(schedule, batch))

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::{Epoch, FragmentId, Header, Invalid, RECEIPTS, Report, Schedule, Seal, Slot, WITNESSES};
+use crate::{FragmentId, Header, Invalid, RECEIPTS, Report, Schedule, Seal, Slot, WITNESSES};
 
 /// After the grace period, this many witnesses that have not restarted are enough: one of them holds whatever was saved.
 pub const LATE_WITNESSES: usize = WITNESSES - RECEIPTS + 1;
@@ -72,24 +72,6 @@ struct Heard<'a> {
     passed_on: Vec<&'a Report>,
 }
 
-/// The seals that count for a slot.
-pub(crate) struct Speakers<'a> {
-    pub counted: Vec<&'a Seal>,
-    late: bool,
-    pub signed_off: bool,
-}
-
-impl<'a> Speakers<'a> {
-    pub fn of(epoch: &Epoch, slot: Slot, seals: &[&'a Seal]) -> Speakers<'a> {
-        let members = || seals.iter().copied().filter(|seal| epoch.member(seal.signer).is_some());
-        let signed_off = members().filter(|seal| slot < seal.signed_off_below).count() >= epoch.quorum();
-        let speaking = || members().filter(|seal| slot >= seal.covers_from);
-        let late = signed_off || speaking().filter(|seal| slot < seal.late_below).count() >= epoch.quorum();
-        let counted = speaking().filter(|seal| late || slot >= seal.restarted_below).collect();
-        Speakers { counted, late, signed_off }
-    }
-}
-
 /// Gathers the reports about `slot`, or gives `None` if a quorum did not arm it.
 fn hear<'a>(
     schedule: &Schedule,
@@ -99,7 +81,10 @@ fn hear<'a>(
 ) -> Result<Option<Heard<'a>>, Invalid> {
     let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
     let members = || seals.iter().copied().filter(|seal| epoch.member(seal.signer).is_some());
-    let Speakers { counted, late, signed_off } = Speakers::of(epoch, slot, seals);
+    let signed_off = members().filter(|seal| slot < seal.signed_off_below).count() >= epoch.quorum();
+    let speaking = || members().filter(|seal| slot >= seal.covers_from);
+    let late = signed_off || speaking().filter(|seal| slot < seal.late_below).count() >= epoch.quorum();
+    let counted: Vec<&Seal> = speaking().filter(|seal| late || slot >= seal.restarted_below).collect();
     if counted.len() < epoch.quorum() && !signed_off {
         return Err(Unresolved::Quorum(slot).into());
     }
