@@ -4,7 +4,6 @@ use std::{io, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tidewater_ledger_client::{
     link::{Lengths, Link, MAX_REQUEST, invalid},
     wire::{Hello, Request, Response, VERSION},
@@ -12,7 +11,7 @@ use tidewater_ledger_client::{
 use tidewater_rules::{PublicKey, encode};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -61,12 +60,12 @@ impl Limits {
         }
     }
 
-    /// Books the time that a follower's page takes, and gives when it starts.
-    fn book(&self, time: Duration) -> Instant {
-        let mut next = self.next_follower_page.lock();
+    /// Waits for the turn of a follower's page that takes `time`. One whose follower hangs up first takes none.
+    async fn turn(&self, time: Duration) {
+        let mut next = self.next_follower_page.lock().await;
         let start = Instant::now().max(*next);
+        sleep_until(*next).await;
         *next = start + time;
-        start
     }
 }
 
@@ -165,8 +164,24 @@ impl Shared {
         });
         if follower_page && !body.is_empty() {
             let time = Duration::from_secs_f64(body.len() as f64 / self.settings.follower_read_bytes_per_s as f64);
-            link.busy(sleep_until(self.limits.book(time))).await?;
+            link.busy(self.limits.turn(time)).await?;
         }
         timeout(TRANSFER_TIMEOUT, link.send(&encode(&response), &body)).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_page_that_is_never_sent_holds_up_no_other() {
+        let (limits, hour) = (Limits::new(1), Duration::from_secs(3_600));
+        limits.turn(hour).await;
+        let next = *limits.next_follower_page.lock().await;
+        assert!(limits.turn(hour).now_or_never().is_none());
+        assert_eq!(*limits.next_follower_page.lock().await, next);
     }
 }
