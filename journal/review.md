@@ -200,7 +200,6 @@ The floor and the torn header that the second reading left are mended too ([ledg
   then lose the file, and the scan after the start fetches it again.
 - `describe` and the ledger each check `HOST:PORT`, and the first allows more characters. Making them one would refuse
   descriptors that work today.
-- The Raft journal and the messages between replicas have seeded damage tests and no fuzz target.
 
 ## Faults of other systems, and their tests here
 

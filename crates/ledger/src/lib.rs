@@ -6,6 +6,8 @@
 mod answer;
 mod archive;
 mod clock;
+#[cfg(test)]
+mod damage;
 mod frame;
 mod heal;
 mod lead;

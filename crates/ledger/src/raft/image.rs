@@ -30,7 +30,7 @@ pub enum Change {
 }
 
 fn index_after(id: Option<LogId>) -> u64 {
-    id.map_or(0, |id| id.index + 1)
+    id.map_or(0, |id| id.index.saturating_add(1))
 }
 
 impl Image {

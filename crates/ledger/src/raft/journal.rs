@@ -51,11 +51,14 @@ pub struct Journal {
 
 /// A journal that is missing or damaged, in more than its last frame, reads as blank.
 fn read(disk: &dyn Disk, path: &Path) -> io::Result<(Image, Marks)> {
-    let bytes = match disk.read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        bytes => bytes?,
-    };
-    let (mut image, mut marks, mut rest) = (Image::default(), Marks::new(), &bytes[..]);
+    match disk.read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Default::default()),
+        bytes => replay(path, &bytes?),
+    }
+}
+
+pub fn replay(path: &Path, mut rest: &[u8]) -> io::Result<(Image, Marks)> {
+    let (mut image, mut marks) = (Image::default(), Marks::new());
     // Version 0.1.0 wrote none.
     let mut salt: &[u8] = &[];
     loop {

@@ -1,0 +1,43 @@
+//! A ledger replica's Raft journal, and what replicas send each other. The checks are those of the crate's seeded tests.
+//!
+//! The modules are private to their crate, so they are compiled in here.
+#![no_main]
+#![allow(dead_code)]
+
+#[path = "../../crates/ledger/src/answer.rs"]
+mod answer;
+#[path = "../../crates/ledger/src/archive.rs"]
+mod archive;
+#[path = "../../crates/ledger/src/clock.rs"]
+mod clock;
+#[path = "../../crates/ledger/src/damage.rs"]
+mod damage;
+#[path = "../../crates/ledger/src/frame.rs"]
+mod frame;
+#[path = "../../crates/ledger/src/heal.rs"]
+mod heal;
+#[path = "../../crates/ledger/src/lead.rs"]
+mod lead;
+#[path = "../../crates/ledger/src/lookup.rs"]
+mod lookup;
+#[path = "../../crates/ledger/src/peer.rs"]
+mod peer;
+#[path = "../../crates/ledger/src/raft/mod.rs"]
+mod raft;
+#[path = "../../crates/ledger/src/replica.rs"]
+mod replica;
+#[path = "../../crates/ledger/src/secure.rs"]
+mod secure;
+#[path = "../../crates/ledger/src/serve.rs"]
+mod serve;
+#[path = "../../crates/ledger/src/state.rs"]
+mod state;
+#[path = "../../crates/ledger/src/upload.rs"]
+mod upload;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
+    [0..64, edits @ ..] => _ = damage::journal(edits),
+    [64..128, edits @ ..] => _ = damage::journal_behind_checksums(edits),
+    [kind, edits @ ..] => _ = damage::message(usize::from(*kind), edits),
+    [] => {}
+});
