@@ -74,8 +74,12 @@ stay unheard or report truthfully. Four liars could mark their seals restarted a
 lost opening, which no settled log has. Putting them in each promise would cost 3 KB a promise, and in the store a new record.
 So a node keeps them in memory, for 64 such slots. It accuses only if the denials were a quorum, since fewer changed nothing.
 
-Two things remain. The ledger's own rule for this proof is looser: any lost saved promise of the slot will do, whatever lost
-it. And a claim is paid from a denier's stake only if that gateway also led the slot or signed the promise.
+The ledger's rule for a restarted seal was at first looser than the nodes': any lost saved promise of the slot would do, whatever
+lost it. An operator who had restored a backup could then pay for others' lies, with a seal that no takeover had used. The proof is now
+`lost_by_seal`, which carries the final opening, and the takeover rule itself says whether the seal counted. Asking whether the result
+would have differed without that one seal is no option: among five false seals, none is needed by itself.
+
+A claim is still paid from a denier's stake only if that gateway also led the slot or signed the promise.
 
 ## Two failed runs of `liars`
 

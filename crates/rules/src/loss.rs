@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Backing, Basis, Batch, Certificate, GatewayId, Invalid, Level, Offence, Opening, Promise, Schedule,
-    SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require,
+    ArmVote, Backing, Basis, Batch, Certificate, GatewayId, Invalid, Level, Offence, Opening, Promise, Schedule, Seal,
+    SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require, walk::count,
 };
 
 /// A saved promise, and the final or settled entry that has its index instead.
@@ -25,6 +25,25 @@ pub struct FinalOpening {
     pub opening: Opening,
 }
 
+impl FinalOpening {
+    pub(crate) fn seal_of(&self, signer: GatewayId) -> Option<&Arc<SignedSeal>> {
+        self.opening.seals().find(|seal| seal.signer == signer)
+    }
+
+    fn seals(&self) -> Vec<&Seal> {
+        self.opening.seals().map(|signed| &signed.seal).collect()
+    }
+}
+
+/// Its seals were checked before it became final.
+impl Verify for FinalOpening {
+    fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
+        require(self.backing.level() >= Level::Final, "the takeover is not final")?;
+        require(self.header.opening == Some(self.opening.hash()), "the opening is not the header's")?;
+        self.backing.collect(&self.header, schedule, batch)
+    }
+}
+
 impl LostPromise {
     /// The certificate that saved the promise, if another transaction did take its index.
     pub(crate) fn certificate(&self) -> Option<&Certificate> {
@@ -33,34 +52,45 @@ impl LostPromise {
         (winner.level() >= Level::Final && winner.index == saved.index && winner.id != saved.id).then_some(certificate)
     }
 
-    /// Whether `takeover` passed over the promise without a word from `witness`, who had given a receipt for it.
-    pub(crate) fn went_unheard(&self, witness: GatewayId, takeover: &FinalOpening) -> bool {
-        let (FinalOpening { header, backing, opening }, lost) = (takeover, self.saved.fragment.position());
+    /// Whether `takeover` is of a later slot, starts at the promise's index or below, and has no floor that reaches it.
+    pub(crate) fn is_passed_over_by(&self, takeover: &FinalOpening) -> bool {
+        let (FinalOpening { header, opening, .. }, lost) = (takeover, self.saved.fragment.position());
         let Basis::Takeover { floor, seals } = &opening.basis else { return false };
-        let receipts = self.certificate().filter(|certificate| certificate.kind == VoteKind::Receipt);
         let mut floors = seals.iter().map(|seal| &seal.floor).chain([floor]);
-        receipts.is_some_and(|receipts| receipts.votes().any(|vote| vote.signer == witness))
-            && backing.level() >= Level::Final
-            && header.opening == Some(opening.hash())
-            && header.slot > lost.slot
-            && header.first_index <= self.saved.index
-            && floors.all(|floor| floor.position() < lost)
-            && !seals.iter().any(|seal| seal.signer == witness && seal.covers_from <= lost.slot)
+        header.slot > lost.slot && header.first_index <= self.saved.index && floors.all(|floor| floor.position() < lost)
     }
 
-    /// Checks that a quorum signed the promise's slot off in `takeover`. Its seals were checked before it became final.
-    pub(crate) fn collect_sign_off(
-        &self,
-        takeover: &FinalOpening,
-        schedule: &Schedule,
-        batch: &mut Batch,
-    ) -> Result<(), Invalid> {
+    /// Whether `takeover` passed over the promise without a word from `witness`, who had given a receipt for it.
+    pub(crate) fn went_unheard(&self, witness: GatewayId, takeover: &FinalOpening) -> bool {
+        let receipts = self.certificate().filter(|certificate| certificate.kind == VoteKind::Receipt);
+        receipts.is_some_and(|receipts| receipts.votes().any(|vote| vote.signer == witness))
+            && self.is_passed_over_by(takeover)
+            && takeover.seal_of(witness).is_none_or(|seal| seal.covers_from > self.saved.fragment.slot)
+    }
+
+    pub(crate) fn require_sign_off(&self, takeover: &FinalOpening, schedule: &Schedule) -> Result<(), Invalid> {
         let slot = self.saved.fragment.slot;
-        let epoch = schedule.epoch(slot)?;
-        let signed_off = takeover.opening.seals().filter(|seal| slot < seal.signed_off_below);
-        let operators = signed_off.filter(|seal| epoch.member(seal.signer).is_some()).count();
-        require(operators >= epoch.quorum(), "no quorum signed the slot off")?;
-        takeover.backing.collect(&takeover.header, schedule, batch)
+        require(count(schedule.epoch(slot)?, slot, &takeover.seals()).signed_off, "no quorum signed the slot off")
+    }
+
+    /// Checks that the takeover rule went back below the promise, and in its slot relied on the seal that it gives.
+    pub(crate) fn require_reliance<'a>(
+        &self,
+        denied: &Statement,
+        takeover: &'a FinalOpening,
+        schedule: &Schedule,
+    ) -> Result<&'a SignedSeal, Invalid> {
+        let seal = takeover.seal_of(denied.signer()).ok_or(Invalid::WrongSigner(denied.signer()))?;
+        let built_on = takeover.opening.parent(takeover.header.slot, schedule)?.position;
+        let slot = self.saved.fragment.slot;
+        let counted = count(schedule.epoch(slot)?, slot, &takeover.seals());
+        let mattered = match denied {
+            // A rival that reaches as far can win whatever the holders say, and then its leader answers.
+            Statement::Vote(_) => built_on < self.saved.fragment.position(),
+            Statement::Arm(_) => built_on.slot < slot && counted.unarmed,
+        };
+        require(mattered && counted.seals.contains(&&seal.seal), "the takeover did not rely on the seal")?;
+        Ok(seal)
     }
 
     /// The proofs that follow from the first opening after the promise's slot: against the witnesses whose seals denied
@@ -71,30 +101,27 @@ impl LostPromise {
         takeover: &FinalOpening,
         arms: &[ArmVote],
     ) -> Result<Vec<Offence>, Invalid> {
-        // An epoch that is missing must not pass for a witness's innocence.
-        [self.saved.fragment.slot, self.winner.fragment.slot, takeover.header.slot]
-            .into_iter()
-            .try_for_each(|slot| schedule.epoch(slot).map(drop))?;
-        let (slot, loss) = (self.saved.fragment.slot, || Box::new(self.clone()));
-        let speaking = || takeover.opening.seals().filter(|seal| seal.covers_from <= slot);
-        let denial = |signer: GatewayId, denied: Statement| {
-            let seal = speaking().find(|seal| seal.signer == signer)?.clone();
-            Some(Offence::FalseSeal { seal, denied, loss: Some(loss()) })
+        let (loss, boxed) = (|| Box::new(self.clone()), || Box::new(takeover.clone()));
+        let denial = |denied: Statement| match takeover.seal_of(denied.signer()) {
+            Some(seal) if denied.convicts(seal) => Offence::FalseSeal { seal: seal.clone(), denied, loss: None },
+            _ => Offence::LostBySeal { denied, loss: loss(), takeover: boxed() },
         };
         let accuse = |vote: Vote| {
-            let unheard =
-                || Offence::SignedOff { witness: vote.signer, loss: loss(), takeover: takeover.clone().into() };
-            denial(vote.signer, Statement::Vote(vote)).unwrap_or_else(unheard)
+            [
+                denial(Statement::Vote(vote)),
+                Offence::SignedOff { witness: vote.signer, loss: loss(), takeover: boxed() },
+            ]
         };
-        let mut proofs: Vec<Offence> =
-            self.certificate().into_iter().flat_map(Certificate::votes).map(accuse).collect();
-        // Fewer denials than a quorum changed nothing, so they lost no promise.
-        let epoch = schedule.epoch(slot)?;
-        let denies = |seal: &&Arc<SignedSeal>| epoch.member(seal.signer).is_some() && !seal.armed.contains(&slot);
-        if speaking().filter(denies).count() >= epoch.quorum() {
-            proofs.extend(arms.iter().filter_map(|vote| denial(vote.signer, Statement::Arm(*vote))));
+        let votes = self.certificate().into_iter().flat_map(Certificate::votes).flat_map(accuse);
+        let mut proofs = Vec::new();
+        for offence in votes.chain(arms.iter().map(|vote| denial(Statement::Arm(*vote)))) {
+            match offence.verify(schedule) {
+                Ok(()) => proofs.push(offence),
+                // An epoch that is missing must not pass for a witness's innocence.
+                Err(missing @ Invalid::UnknownSlot(_)) => return Err(missing),
+                Err(_) => {}
+            }
         }
-        proofs.retain(|offence| offence.verify(schedule).is_ok());
         Ok(proofs)
     }
 }

@@ -23,12 +23,15 @@ pub enum Offence {
     ConflictingReceipts { low: Vote, high: Vote, fork: Box<Fork> },
     /// A gateway armed a slot that its vote for a later slot says it did not arm.
     ConflictingArms { armed: ArmVote, denial: ArmVote },
-    /// A seal denies a vote of its own signer.
+    /// A seal denies a vote that its signer gave since its last restart.
     ///
-    /// Where the seal is marked as restarted, an old backup may be to blame, and it convicts only with a `loss`.
+    /// `loss` must be `None`. It is there so that the proofs that version 0.1.0 stored still decode.
     FalseSeal { seal: Arc<SignedSeal>, denied: Statement, loss: Option<Box<LostPromise>> },
     /// Operators signed a slot off without this witness, and a promise that it had given a receipt for was lost.
     SignedOff { witness: GatewayId, loss: Box<LostPromise>, takeover: Box<FinalOpening> },
+    /// A seal denies a vote of its own signer, and a takeover that counted it dropped a saved promise. An old backup can be
+    /// to blame for a denial from before a restart, so that convicts only in this way.
+    LostBySeal { denied: Statement, loss: Box<LostPromise>, takeover: Box<FinalOpening> },
 }
 
 /// Shows that one fragment is no ancestor of another. Two at the same position need no headers.
@@ -69,7 +72,7 @@ impl Statement {
         }
     }
 
-    fn signer(&self) -> GatewayId {
+    pub(crate) fn signer(&self) -> GatewayId {
         match self {
             Statement::Vote(vote) => vote.signer,
             Statement::Arm(vote) => vote.signer,
@@ -84,6 +87,13 @@ impl Statement {
                 Statement::Vote(vote) => denies(seal, vote.kind, &vote.fragment),
                 Statement::Arm(vote) => !seal.armed.contains(&vote.slot),
             }
+    }
+
+    fn signed(&self) -> &dyn Verify {
+        match self {
+            Statement::Vote(vote) => vote,
+            Statement::Arm(vote) => vote,
+        }
     }
 
     /// Whether the seal denies it with no restart as an excuse, so that the two alone are a proof.
@@ -121,6 +131,7 @@ impl Offence {
             Offence::ConflictingArms { armed, .. } => armed.signer,
             Offence::FalseSeal { seal, .. } => seal.signer,
             Offence::SignedOff { witness, .. } => *witness,
+            Offence::LostBySeal { denied, .. } => denied.signer(),
         })
     }
 
@@ -130,7 +141,7 @@ impl Offence {
             Offence::ConflictingHeaders(header, _) => header.slot,
             Offence::ConflictingReceipts { low, .. } => low.fragment.position.slot,
             Offence::ConflictingArms { armed, .. } => armed.slot,
-            Offence::FalseSeal { denied, .. } => denied.slot(),
+            Offence::FalseSeal { denied, .. } | Offence::LostBySeal { denied, .. } => denied.slot(),
             Offence::SignedOff { loss, .. } => loss.saved.fragment.slot,
         }
     }
@@ -141,10 +152,10 @@ impl Offence {
             Offence::ConflictingHeaders(..) => "conflicting_headers",
             Offence::ConflictingReceipts { .. } => "conflicting_receipts",
             Offence::ConflictingArms { .. } => "conflicting_arms",
-            Offence::FalseSeal { denied: Statement::Arm(_), .. } => "denied_arm",
-            Offence::FalseSeal { denied: Statement::Vote(vote), .. } => match vote.kind {
-                VoteKind::Receipt => "denied_receipt",
-                VoteKind::Checkpoint => "denied_checkpoint",
+            Offence::FalseSeal { denied, .. } | Offence::LostBySeal { denied, .. } => match denied {
+                Statement::Arm(_) => "denied_arm",
+                Statement::Vote(Vote { kind: VoteKind::Receipt, .. }) => "denied_receipt",
+                Statement::Vote(Vote { kind: VoteKind::Checkpoint, .. }) => "denied_checkpoint",
             },
             Offence::SignedOff { .. } => "signed_off",
         }
@@ -161,11 +172,12 @@ impl Offence {
             Offence::ConflictingArms { armed, denial } => {
                 armed.signer == denial.signer && denial.previous < armed.slot && armed.slot < denial.slot
             }
-            Offence::FalseSeal { seal, denied, loss: None } => denied.convicts(seal),
-            Offence::FalseSeal { seal, denied, loss: Some(loss) } => {
-                denied.is_denied_by(seal) && is_due_to(loss, seal, denied)
-            }
+            Offence::FalseSeal { seal, denied, loss } => loss.is_none() && denied.convicts(seal),
             Offence::SignedOff { witness, loss, takeover } => loss.went_unheard(*witness, takeover),
+            Offence::LostBySeal { denied, loss, takeover } => {
+                let hid = |seal: &Arc<SignedSeal>| denied.is_denied_by(seal) && is_due_to(loss, seal, denied);
+                takeover.seal_of(denied.signer()).is_some_and(hid) && loss.is_passed_over_by(takeover)
+            }
         }
     }
 }
@@ -177,19 +189,18 @@ impl Verify for Offence {
             Offence::ConflictingHeaders(a, b) => vec![a, b],
             Offence::ConflictingReceipts { low, high, .. } => vec![low, high],
             Offence::ConflictingArms { armed, denial } => vec![armed, denial],
-            Offence::FalseSeal { seal, denied, loss } => {
+            Offence::FalseSeal { seal, denied, .. } => {
                 // Only the signature: a liar could otherwise escape by citing a floor too old for anyone to check.
                 seal.collect_signature(schedule, batch)?;
-                let mut parts: Vec<&dyn Verify> = match denied {
-                    Statement::Vote(vote) => vec![vote],
-                    Statement::Arm(vote) => vec![vote],
-                };
-                parts.extend(loss.iter().flat_map(|loss| [&loss.saved as &dyn Verify, &loss.winner]));
-                parts
+                vec![denied.signed()]
             }
             Offence::SignedOff { loss, takeover, .. } => {
-                loss.collect_sign_off(takeover, schedule, batch)?;
-                vec![&loss.saved, &loss.winner]
+                loss.require_sign_off(takeover, schedule)?;
+                vec![&**takeover, &loss.saved, &loss.winner]
+            }
+            Offence::LostBySeal { denied, loss, takeover } => {
+                loss.require_reliance(denied, takeover, schedule)?.collect_signature(schedule, batch)?;
+                vec![denied.signed(), &**takeover, &loss.saved, &loss.winner]
             }
         };
         parts.into_iter().try_for_each(|part| part.collect(schedule, batch))

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::{FragmentId, Header, Invalid, RECEIPTS, Report, Schedule, Seal, Slot, WITNESSES};
+use crate::{Epoch, FragmentId, Header, Invalid, RECEIPTS, Report, Schedule, Seal, Slot, WITNESSES};
 
 /// After the grace period, this many witnesses that have not restarted are enough: one of them holds whatever was saved.
 pub const LATE_WITNESSES: usize = WITNESSES - RECEIPTS + 1;
@@ -63,6 +63,25 @@ fn turning_points(schedule: &Schedule, slot: Slot, lowest: Slot, seals: &[&Seal]
     Ok(points)
 }
 
+/// The seals that count for one slot.
+pub(crate) struct Counted<'a> {
+    pub seals: Vec<&'a Seal>,
+    late: bool,
+    pub signed_off: bool,
+    /// A quorum of them did not arm it.
+    pub unarmed: bool,
+}
+
+pub(crate) fn count<'a>(epoch: &Epoch, slot: Slot, seals: &[&'a Seal]) -> Counted<'a> {
+    let members = || seals.iter().copied().filter(|seal| epoch.member(seal.signer).is_some());
+    let signed_off = members().filter(|seal| slot < seal.signed_off_below).count() >= epoch.quorum();
+    let speaking = || members().filter(|seal| slot >= seal.covers_from);
+    let late = signed_off || speaking().filter(|seal| slot < seal.late_below).count() >= epoch.quorum();
+    let seals: Vec<&Seal> = speaking().filter(|seal| late || slot >= seal.restarted_below).collect();
+    let unarmed = seals.iter().filter(|seal| !seal.armed.contains(&slot)).count() >= epoch.quorum();
+    Counted { seals, late, signed_off, unarmed }
+}
+
 /// What the seals say about a slot that may have run.
 struct Heard<'a> {
     witnesses: usize,
@@ -80,15 +99,11 @@ fn hear<'a>(
     seals: &[&'a Seal],
 ) -> Result<Option<Heard<'a>>, Invalid> {
     let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
-    let members = || seals.iter().copied().filter(|seal| epoch.member(seal.signer).is_some());
-    let signed_off = members().filter(|seal| slot < seal.signed_off_below).count() >= epoch.quorum();
-    let speaking = || members().filter(|seal| slot >= seal.covers_from);
-    let late = signed_off || speaking().filter(|seal| slot < seal.late_below).count() >= epoch.quorum();
-    let counted: Vec<&Seal> = speaking().filter(|seal| late || slot >= seal.restarted_below).collect();
+    let Counted { seals: counted, late, signed_off, unarmed } = count(epoch, slot, seals);
     if counted.len() < epoch.quorum() && !signed_off {
         return Err(Unresolved::Quorum(slot).into());
     }
-    if !has_floor && counted.iter().filter(|seal| !seal.armed.contains(&slot)).count() >= epoch.quorum() {
+    if !has_floor && unarmed {
         return Ok(None);
     }
     let witnesses: Vec<&Seal> = counted.iter().copied().filter(|seal| duty.witnesses.contains(&seal.signer)).collect();
@@ -97,7 +112,8 @@ fn hear<'a>(
     if !(prompt || signed_off || (late && (not_restarted >= LATE_WITNESSES || witnesses.len() >= RECEIPTS))) {
         return Err(Unresolved::Witnesses(slot).into());
     }
-    let passed_on = members().filter(|_| !prompt).flat_map(|seal| &seal.passed_on);
+    let members = seals.iter().filter(|seal| epoch.member(seal.signer).is_some());
+    let passed_on = members.filter(|_| !prompt).flat_map(|seal| &seal.passed_on);
     Ok(Some(Heard {
         witnesses: witnesses.len(),
         late: !prompt,

@@ -11,26 +11,31 @@ use crate::{
     world::{World, gateway_key, user},
 };
 
-/// Slot 1 saves a transaction, and slot 2 takes over below it on seals that `change` has shaped, given what
-/// their signers held. Returns the loss, the takeover and the transaction.
-fn lose(
-    world: &World,
-    change: impl Fn(Seal, Option<Report>) -> Option<Seal>,
-) -> (LostPromise, FinalOpening, Transaction) {
+type Lost = (LostPromise, FinalOpening, Transaction);
+
+fn lose(world: &World, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
+    lose_in(world, 1, change)
+}
+
+/// After a first fragment in slot 1, `slot` saves a transaction. The next slot takes over below that, on seals that `change`
+/// has shaped, given what their signers held. Returns the loss, the takeover and the transaction.
+fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
     let ((first, floor), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
-    let dropped = world.fragment(first.header(), 1, &victim);
+    let dropped = world.fragment(first.header(), slot, &victim);
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
     let seal = |signer| {
-        let plain = Seal { late_below: 2, armed: vec![1], ..Seal::blank(2, signer, floor.clone()) };
+        let plain =
+            Seal { late_below: slot + 1, armed: (1..=slot).collect(), ..Seal::blank(slot + 1, signer, floor.clone()) };
         let held_it = certificate.votes().any(|vote| vote.signer == signer);
         let held = held_it.then(|| Report { ancestors: Vec::new(), tip: *dropped.header() });
         Some(Arc::new(change(plain, held)?.sign(&world.chain, &gateway_key(signer))))
     };
     let schedule = world.schedule();
     let seals = schedule.epoch(1).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
-    let opening = Opening { votes: Vec::new(), basis: Basis::Takeover { floor, seals } };
-    let (leader, others) = (gateway_key(schedule.duty(2).unwrap().leader), world.transactions(1, 0));
-    let opens = Some((2, opening.clone()));
+    let arm = |id| ArmVote::sign(&world.chain, &gateway_key(id), id, slot + 1, 0);
+    let opening = Opening { votes: (0..8).map(arm).collect(), basis: Basis::Takeover { floor, seals } };
+    let (leader, others) = (gateway_key(schedule.duty(slot + 1).unwrap().leader), world.transactions(1, 0));
+    let opens = Some((slot + 1, opening.clone()));
     let next = Arc::new(Fragment::sign(&world.chain, &leader, first.header(), opens, others.iter().collect(), false));
     world.store(&next);
     world.settle();
@@ -78,13 +83,13 @@ async fn one_claim_convicts_the_witnesses_that_lost_a_saved_promise_and_is_paid(
 
 #[tokio::test]
 async fn a_claim_convicts_restarted_gateways_whose_seals_made_an_armed_slot_pass_for_empty() {
-    // Of eleven gateways, eight are a quorum.
-    for (denying, convicted) in [(8, 4), (7, 0)] {
+    // Of eleven gateways, eight are a quorum. Slot 1 has a floor, so it cannot pass for empty.
+    for (slot, denying, convicted) in [(2, 8, 4), (2, 7, 0), (1, 8, 0)] {
         let world = World::new();
         let node = Node::start(&world);
-        let (loss, _, transaction) = lose(&world, |seal, held| {
-            let armed = if seal.signer < denying { Vec::new() } else { vec![1] };
-            Some(Seal { restarted_below: 2, armed, reports: Vec::from_iter(held), ..seal })
+        let (loss, _, transaction) = lose_in(&world, slot, |seal, held| {
+            let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
+            Some(Seal { restarted_below: slot + 1, armed, reports: Vec::from_iter(held), ..seal })
         });
         let claim = serde_json::json!({ "promise": loss.saved, "transaction": Hex(transaction.bytes().clone()) });
         let refusal = node.rpc().call::<bool>("tw_claim", claim).await.unwrap_err().to_string();
@@ -109,7 +114,7 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
     let only_signed = LostPromise { saved: Promise { backing: Backing::None, ..loss.saved.clone() }, ..loss.clone() };
     assert!([kept, only_signed].iter().all(|loss| !convicts(witnesses[0], loss, &takeover)));
     let mut altered = takeover.clone();
-    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(0), 0, 2, 1));
+    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(8), 8, 2, 1));
     let unsettled = FinalOpening { backing: Backing::None, ..takeover.clone() };
     assert!([altered, unsettled].iter().all(|takeover| !convicts(witnesses[0], &loss, takeover)));
 
@@ -117,4 +122,53 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
     let world = World::new();
     let (loss, takeover, _) = lose(&world, |seal, held| held.is_none().then_some(seal));
     assert_eq!(loss.proofs(&world.schedule(), &takeover, &[]), Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_saved_promise() {
+    let world = World::new();
+    let ((loss, takeover, _), schedule) = (lose(&world, on_backups), world.schedule());
+    let witness = schedule.duty(1).unwrap().witnesses[0];
+    let vote = |fragment| Vote::sign(&world.chain, &gateway_key(witness), witness, VoteKind::Receipt, fragment);
+    let convicts = |fragment, loss: &LostPromise, takeover: &FinalOpening| {
+        let (loss, takeover) = (Box::new(loss.clone()), Box::new(takeover.clone()));
+        Offence::LostBySeal { denied: Statement::Vote(vote(fragment)), loss, takeover }.verify(&schedule).is_ok()
+    };
+    let lost = loss.saved.fragment.id();
+    assert!(convicts(lost, &loss, &takeover));
+    assert!(!convicts(FragmentId { hash: Hash::ZERO, ..lost }, &loss, &takeover));
+    let receipts = Backing::Certificate {
+        links: Vec::new(),
+        certificate: world.certify(VoteKind::Receipt, &loss.winner.fragment),
+    };
+    let no_loss = [
+        LostPromise { winner: loss.saved.clone(), ..loss.clone() },
+        LostPromise { winner: Promise { backing: receipts, ..loss.winner.clone() }, ..loss.clone() },
+        LostPromise { winner: world.log.promise(0, Level::Settled).unwrap(), ..loss.clone() },
+        LostPromise { saved: Promise { backing: Backing::None, ..loss.saved.clone() }, ..loss.clone() },
+    ];
+    assert!(no_loss.iter().all(|loss| !convicts(lost, loss, &takeover)));
+    let mut altered = takeover.clone();
+    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(8), 8, 2, 1));
+    let unsettled = FinalOpening { backing: Backing::None, ..takeover.clone() };
+    assert!([altered, unsettled].iter().all(|takeover| !convicts(lost, &loss, takeover)));
+
+    // The other holders lie outright. Before the grace period ends, the takeover does not count the backup's seal.
+    for (late_below, backup_convicted) in [(2, true), (0, false)] {
+        let world = World::new();
+        let (loss, takeover, _) = lose(&world, |seal, _| {
+            Some(Seal { late_below, restarted_below: if seal.signer == witness { 2 } else { 0 }, ..seal })
+        });
+        let proofs = loss.proofs(&schedule, &takeover, &[]).unwrap();
+        assert_eq!(proofs.iter().any(|proof| proof.offender(&schedule) == Ok(witness)), backup_convicted);
+        assert_eq!(proofs.len(), RECEIPTS - 1 + usize::from(backup_convicted));
+    }
+
+    // The leader signed a rival, which the other two witnesses report.
+    let world = World::new();
+    let (loss, takeover, _) = lose(&world, |seal, held| {
+        let rival = Report { ancestors: Vec::new(), tip: *world.fragment(&seal.floor.header, 1, &[]).header() };
+        on_backups(Seal { reports: Vec::from_iter(held.is_none().then_some(rival)), ..seal }, held)
+    });
+    assert_eq!(loss.proofs(&schedule, &takeover, &[]), Ok(Vec::new()));
 }

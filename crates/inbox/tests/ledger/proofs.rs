@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Backing, Fork, Fragment, GatewayId, Header, LostPromise, Offence, Report, Seal, Statement, Verify,
+    ArmVote, Fork, Fragment, GatewayId, Header, LostPromise, Offence, Report, Seal, Statement, Verify,
     VoteKind::{self, Checkpoint, Receipt},
 };
 
@@ -149,22 +149,14 @@ fn a_seal_says_nothing_outside_its_slots_or_about_other_signers() {
 }
 
 #[test]
-fn a_restarted_seal_convicts_only_with_a_saved_promise_that_it_lost() {
+fn a_restarted_seal_does_not_convict_without_the_takeover_that_relied_on_it() {
     let case = Case::new();
-    let seal = Seal { restarted_below: 5, armed: Vec::new(), ..case.seal(&case.main[2..3]) };
+    let seal = Seal { armed: Vec::new(), ..case.seal(&case.main[2..3]) };
+    let restarted = Seal { restarted_below: 5, ..seal.clone() };
     let backed = |kind, fragment: &Fragment| promise(fragment, 0, case.world.backing(kind, fragment));
     let loss = LostPromise { saved: backed(Receipt, &case.main[3]), winner: backed(Checkpoint, &case.rival[3]) };
     for denied in [case.vote(Receipt, &case.main[3]), Statement::Arm(case.arm(2, 1))] {
-        assert!(case.denies(&seal, denied, Some(loss.clone())));
-        let no_loss = [
-            LostPromise { winner: backed(Checkpoint, &case.main[3]), ..loss.clone() },
-            LostPromise { winner: backed(Receipt, &case.rival[3]), ..loss.clone() },
-            LostPromise { winner: backed(Checkpoint, &case.rival[4]), ..loss.clone() },
-            LostPromise { saved: promise(&case.main[3], 0, Backing::None), ..loss.clone() },
-        ];
-        assert!(no_loss.into_iter().all(|loss| !case.denies(&seal, denied, Some(loss))));
-    }
-    for unrelated in [case.vote(Receipt, &case.main[5]), Statement::Arm(case.arm(3, 2))] {
-        assert!(!case.denies(&seal, unrelated, Some(loss.clone())));
+        assert!(case.denies(&seal, denied, None));
+        assert!(!case.denies(&restarted, denied, None) && !case.denies(&restarted, denied, Some(loss.clone())));
     }
 }
