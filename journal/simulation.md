@@ -166,6 +166,7 @@ Each target ran on one core of a busy machine, with debug assertions, and none c
 | `handshake` | 60 | 18,361 | 1,005 |
 | `net` | 60 | 336,363 | 360 |
 | `relay` | 60 | 314,325 | 1,973 |
+| `replica` | 120 | 127,222 | 5,989 |
 | `store` | 120 | 3,663 | 2,358 |
 | `stream` | 60 | 1,632,082 | 453 |
 

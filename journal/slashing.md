@@ -77,7 +77,9 @@ So a node keeps them in memory, for 64 such slots. It accuses only if the denial
 The ledger's rule for a restarted seal was at first looser than the nodes': any lost saved promise of the slot would do, whatever
 lost it. An operator who had restored a backup could then pay for others' lies, with a seal that no takeover had used. The proof is now
 `lost_by_seal`, which carries the final opening, and the takeover rule itself says whether the seal counted. Asking whether the result
-would have differed without that one seal is no option: among five false seals, none is needed by itself.
+would have differed without that one seal is no option: among five false seals, none is needed by itself. A takeover that built
+on a rival which reaches as far convicts no holder, since the rival could have won anyway and its leader answers. `c9c3a4c` had another form
+of this proof, which did not run the takeover rule, and so could not tell that a floor in the slot makes denials of arming harmless.
 
 A claim is still paid from a denier's stake only if that gateway also led the slot or signed the promise.
 
