@@ -3,7 +3,11 @@
 use tidewater_rules::{MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::{Gateway, load::Usage};
-use crate::{Output, Ticket, context::MS, node::Base};
+use crate::{
+    Output, Ticket,
+    context::MS,
+    node::{BEHIND, Base},
+};
 
 /// With no new saved fragment for this long, a takeover is near, and transactions wait for it rather than be refused.
 const STALLED: u64 = 80 * MS;
@@ -54,6 +58,25 @@ impl Gateway {
             }
         }
         refused
+    }
+
+    /// Whether its log is near enough to the others' to answer from.
+    fn is_current(&self, base: &Base) -> bool {
+        self.hears_quorum && self.chase.is_none() && base.repair.lag(&base.ctx) < BEHIND
+    }
+
+    /// Why no new transaction is taken now.
+    pub(super) fn closed(&self, base: &Base) -> Option<Refusal> {
+        let Base { ctx, chain, .. } = base;
+        // Its transactions get nowhere while the log grows: the others cannot hear it.
+        let unheard = self.outbox.starved_for(ctx) > 3 * BEHIND && ctx.since(chain.progress_at) < BEHIND;
+        if self.voter().is_none() || self.draining_since.is_some() || !self.is_current(base) || unheard {
+            Some(Refusal::Unavailable)
+        } else if ctx.schedule.genesis().slot_at(self.clock_ms(ctx)) >= ctx.schedule.end_slot() {
+            Some(Refusal::ScheduleEnded)
+        } else {
+            (self.backlog_bytes > self.max_backlog_bytes).then_some(Refusal::BacklogFull)
+        }
     }
 
     fn conditions(&self, base: &Base) -> Conditions {

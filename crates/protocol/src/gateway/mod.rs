@@ -1,4 +1,4 @@
-//! A gateway: routes messages and timers to the parts that admit, lead, witness and vote.
+//! A gateway: holds the parts that admit, lead, witness and vote, and gives each its turn.
 
 mod admission;
 mod candidate;
@@ -12,32 +12,32 @@ mod outbox;
 mod outliner;
 mod pacemaker;
 mod pulse;
+mod receive;
 mod rejoin;
 mod roster;
 mod seen;
 mod standby;
+mod status;
 mod tally;
 #[cfg(test)]
 mod tests;
 mod voter;
 mod witness;
 
-use std::sync::Arc;
-
-use tidewater_rules::{Certificate, FragmentId, GatewayId, PublicKey, RECEIPTS, Refusal, Slot, Votes};
+use tidewater_rules::{FragmentId, GatewayId, PublicKey, RECEIPTS, Slot, Votes};
 
 pub use self::rejoin::furthest_wish;
 use self::{
     candidate::Candidate,
     collector::Collector,
     copies::Copies,
-    intake::{Intake, Piece},
+    intake::Intake,
     leader::Leader,
     outbox::Outbox,
     pacemaker::{Health, Pacemaker},
     pulse::Pulse,
     rejoin::{Chase, Rejoin},
-    roster::{ALIVE_FOR, Roster},
+    roster::Roster,
     seen::Seen,
     standby::Standby,
     tally::Tally,
@@ -45,7 +45,7 @@ use self::{
     witness::Witness,
 };
 use crate::{
-    Config, Delivery, Event, Input, Message, Presence, Status,
+    Config, Event, Input, Message,
     chain::{Chain, Change},
     context::{Context, MS},
     node::{BEHIND, Base},
@@ -191,174 +191,6 @@ impl Gateway {
         }
     }
 
-    /// Whether its log is near enough to the others' to answer from.
-    fn is_current(&self, base: &Base) -> bool {
-        self.hears_quorum && self.chase.is_none() && base.repair.lag(&base.ctx) < BEHIND
-    }
-
-    /// Why no new transaction is taken now.
-    fn closed(&self, base: &Base) -> Option<Refusal> {
-        let Base { ctx, chain, .. } = base;
-        // Its transactions get nowhere while the log grows: the others cannot hear it.
-        let unheard = self.outbox.starved_for(ctx) > 3 * BEHIND && ctx.since(chain.progress_at) < BEHIND;
-        if self.voter().is_none() || self.draining_since.is_some() || !self.is_current(base) || unheard {
-            Some(Refusal::Unavailable)
-        } else if ctx.schedule.genesis().slot_at(self.clock_ms(ctx)) >= ctx.schedule.end_slot() {
-            Some(Refusal::ScheduleEnded)
-        } else {
-            (self.backlog_bytes > self.max_backlog_bytes).then_some(Refusal::BacklogFull)
-        }
-    }
-
-    pub fn receive(&mut self, base: &mut Base, from: &PublicKey, message: Message) {
-        let Base { ctx, chain, .. } = base;
-        let Some(from) = ctx.schedule.id_of(from).filter(|_| ctx.me.is_some()) else { return self.follow_chain(base) };
-        let mut certificate = None;
-        let of_a_leader = matches!(
-            message,
-            Message::Propose { .. } | Message::Outline(_) | Message::Certified { .. } | Message::Working { .. }
-        );
-        if of_a_leader && ctx.leader(chain.running()) == Some(from) {
-            self.standby.hear_leader(ctx);
-        }
-        match message {
-            Message::Forward { slot, stream, from: start, to, entries, relies_on, signed, copied }
-                if slot >= chain.running() && ctx.leads(slot) =>
-            {
-                if start < to {
-                    self.intake.add(from, slot, stream, (start, to), Piece { entries, relies_on, copied }, signed);
-                } else {
-                    for (start, to) in self.intake.gaps(from, slot, stream, to) {
-                        ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
-                    }
-                }
-            }
-            Message::Forward { slot, entries, copied: true, .. } if slot >= chain.running() && ctx.witnesses(slot) => {
-                self.copies.add(from, slot, entries);
-            }
-            Message::Outline(outline)
-                if ctx.leader(outline.header.slot) == Some(from) && ctx.witnesses(outline.header.slot) =>
-            {
-                self.copies.expect(ctx, chain.running(), outline)
-            }
-            Message::Lacking { position, from: gateway }
-                if ctx.duty(position.slot).is_some_and(|duty| duty.involves(from)) =>
-            {
-                self.leader.iter_mut().for_each(|leader| leader.outliner.lacking(ctx, from, position, gateway));
-            }
-            Message::Gap { slot, from: start, to } if ctx.leader(slot) == Some(from) => {
-                self.outbox.fill_gap(ctx, slot, start, to);
-            }
-            Message::Placed { header, .. } if ctx.duty(header.slot).is_some_and(|duty| duty.involves(from)) => {
-                let receipts = message.placed_certificate();
-                self.outbox.placed(ctx, &message, receipts.clone());
-                receipts.into_iter().for_each(|receipts| chain.certify(ctx, receipts));
-            }
-            Message::Propose { fragment, origins } if ctx.leader(fragment.header().slot) == Some(from) => {
-                let header = fragment.header();
-                certificate = self.tally.header(&ctx.schedule, header);
-                if header.closing {
-                    (self.candidate.closing, self.stirred) = (Some(header.header), true);
-                }
-                if let Some(own) = origins.iter().find(|origin| Some(origin.gateway) == ctx.me) {
-                    self.outbox.taken(ctx, header.slot, own.taken);
-                }
-                self.witness.propose(ctx, fragment.id(), &origins);
-                self.collector.propose(ctx, fragment, origins);
-            }
-            Message::Vote(vote) => {
-                self.leader.iter_mut().for_each(|leader| leader.routes.hear(ctx, &vote));
-                certificate = self.tally.vote(&ctx.schedule, &vote);
-            }
-            Message::Working { slot } if ctx.leader(slot) == Some(from) => {
-                self.pacemaker.hear_working(ctx, slot, self.voter().map_or(0, Voter::bound));
-            }
-            Message::Tail { tip } => {
-                self.standby.hear_tail(ctx, from, tip);
-                self.stirred = true;
-            }
-            Message::Certified { certificate, vote } => {
-                if Some(from) == ctx.me {
-                    self.pulse.shown(ctx);
-                }
-                if let Standing::Voting(voter) = &mut self.standing
-                    && vote
-                    && ctx.leader(certificate.header.slot) == Some(from)
-                {
-                    voter.ask_checkpoint(certificate.header.id());
-                }
-            }
-            Message::Presence(presence) => {
-                let news = self.roster.hear(ctx, from, presence);
-                self.stirred |= news && presence.wish > chain.running();
-            }
-            Message::Arm(vote) => {
-                self.candidate.vote(ctx, vote);
-                self.stirred = true;
-            }
-            Message::Armed { slot } if ctx.leader(slot) == Some(from) => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.slot < slot) {
-                    leader.hand_over_to(slot, ctx.now);
-                }
-            }
-            Message::Seal(seal) if seal.signer == from => {
-                if let Standing::Voting(voter) = &mut self.standing {
-                    voter.hear_seal(ctx, chain, &seal);
-                }
-                self.candidate.seal(ctx, seal);
-                self.stirred = true;
-            }
-            Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
-            Message::Restarted { nonce } => {
-                self.roster.hear_restart(from);
-                self.tell_horizon(ctx, chain, from, nonce);
-            }
-            Message::Horizon { nonce, wished, seen, .. } => {
-                if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
-                    rejoin.answer(from, nonce, wished, seen);
-                }
-            }
-            _ => {}
-        }
-        if let Some(certificate) = certificate {
-            self.formed(base, certificate);
-        }
-        self.follow_chain(base);
-    }
-
-    /// Acts on a certificate that this gateway has put together.
-    fn formed(&mut self, Base { ctx, chain, .. }: &mut Base, certificate: Arc<Certificate>) {
-        if certificate.is_checkpoint() {
-            let message = Message::Certified { certificate: certificate.clone(), vote: false };
-            ctx.send_keys(ctx.keys(self.roster.audience.iter().copied()), Delivery::Urgent, message);
-        }
-        self.stirred |= certificate.header.closing;
-        self.collector.certified(ctx, &certificate);
-        chain.certify(ctx, certificate);
-    }
-
-    fn tell_horizon(&self, ctx: &mut Context, chain: &Chain, to: GatewayId, nonce: u64) {
-        let wished = match &self.standing {
-            Standing::Voting(voter) => Some(voter.votes.wished),
-            Standing::Rejoining { rejoin, votes, signed_off_below } => {
-                let believed = votes.as_ref().map(|votes| votes.wished).filter(|wished| !rejoin.exposes(*wished));
-                believed.max(signed_off_below.checked_sub(1))
-            }
-        };
-        if let Some(wished) = wished {
-            let (seen, floor) = (self.roster.highest_wish(to), chain.best.clone());
-            ctx.send([to], Delivery::Gossip, Message::Horizon { nonce, wished, seen, floor });
-        }
-        if self.voter().is_some() && Some(to) != ctx.me {
-            // It takes no transactions until it has heard a quorum.
-            ctx.send(
-                [to],
-                Delivery::Gossip,
-                Message::Presence(Presence { unix_ms: ctx.unix_ms, ..self.pacemaker.said() }),
-            );
-        }
-    }
-
     /// Passes the log's changes on to the parts that depend on them.
     fn follow_chain(&mut self, Base { ctx, chain, .. }: &mut Base) {
         let mut finalized = false;
@@ -494,50 +326,5 @@ impl Gateway {
             .min(self.pulse.deadline())
             .min(self.outbox.deadline())
             .min(self.copies.deadline())
-    }
-
-    /// The last slot in which, as far as it has heard, any gateway can have signed.
-    fn highest_wish(&self, ctx: &Context) -> Slot {
-        let (own, wishes) = match &self.standing {
-            Standing::Voting(voter) => {
-                (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
-            }
-            Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref().map_or(0, |v| v.wished), rejoin.wishes()),
-        };
-        // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
-        let credible = rejoin::credible(ctx, wishes.clone());
-        wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
-    }
-
-    /// What a chain that has stopped waits for, if no takeover can succeed without it.
-    fn impasse(&self, base: &Base) -> Option<String> {
-        let top = self.highest_wish(&base.ctx).max(base.chain.running());
-        match self.voter().filter(|_| self.hears_quorum) {
-            Some(voter) => impasse::find(base, &self.roster, voter, top).map(|unresolved| unresolved.to_string()),
-            None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
-        }
-    }
-
-    pub fn describe(&self, base: &Base, status: &mut Status) {
-        let (ctx, running) = (&base.ctx, base.chain.running());
-        status.ready &= self.closed(base) != Some(Refusal::Unavailable);
-        status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
-        status.pending = self.outbox.waiting();
-        status.gateways_alive = self.roster.alive(ctx.now).count();
-        // A leader and five witnesses go on saving though no quorum is left to end their slot.
-        let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
-        let impasse = stopped.then(|| self.impasse(base)).flatten();
-        status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
-        let can_do_without = |slot: Slot| {
-            let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {
-                return true;
-            };
-            let others = duty.witnesses.into_iter().filter(|id| *id != me);
-            let since = ctx.now.saturating_sub(ALIVE_FOR);
-            duty.leader != me && others.filter(|id| self.roster.is_fit(*id, slot, since)).count() >= RECEIPTS
-        };
-        let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
-        let free = self.leader.is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
-        status.safe_to_stop = self.voter().is_none() || (known_to_all && free && status.pending == 0);
     }
 }

@@ -1,7 +1,10 @@
 //! Edges that a simulated run would reach only by luck, and peers' messages that are well formed but absurd.
 
+use std::sync::Arc;
+
 use tidewater_rules::{
-    Basis, Fragment, Genesis, Header, Member, Opening, Replica, Schedule, SecretKey, Signature, Transaction, VoteKind,
+    Basis, Certificate, Fragment, Genesis, Header, Member, Opening, Refusal, Replica, Schedule, SecretKey, Signature,
+    Transaction, VoteKind,
 };
 
 mod links;
@@ -9,8 +12,8 @@ mod proofs;
 mod streams;
 mod takeovers;
 
-use super::*;
-use crate::{Now, Origin, Output, Presence, chain::Chain, gateway::outbox::WINDOW_BYTES};
+use super::{intake::Piece, *};
+use crate::{Now, Origin, Output, Presence, Status, chain::Chain, gateway::outbox::WINDOW_BYTES};
 
 fn key(id: GatewayId) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])

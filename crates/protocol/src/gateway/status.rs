@@ -1,0 +1,57 @@
+//! What a gateway tells its operator.
+
+use tidewater_rules::{RECEIPTS, Refusal, Slot};
+
+use super::{Gateway, Standing, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
+use crate::{
+    Status,
+    context::{Context, MS},
+    node::{BEHIND, Base},
+};
+
+impl Gateway {
+    /// The last slot in which, as far as it has heard, any gateway can have signed.
+    fn highest_wish(&self, ctx: &Context) -> Slot {
+        let (own, wishes) = match &self.standing {
+            Standing::Voting(voter) => {
+                (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
+            }
+            Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref().map_or(0, |v| v.wished), rejoin.wishes()),
+        };
+        // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
+        let credible = rejoin::credible(ctx, wishes.clone());
+        wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
+    }
+
+    /// What a chain that has stopped waits for, if no takeover can succeed without it.
+    fn impasse(&self, base: &Base) -> Option<String> {
+        let top = self.highest_wish(&base.ctx).max(base.chain.running());
+        match self.voter().filter(|_| self.hears_quorum) {
+            Some(voter) => impasse::find(base, &self.roster, voter, top).map(|unresolved| unresolved.to_string()),
+            None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
+        }
+    }
+
+    pub fn describe(&self, base: &Base, status: &mut Status) {
+        let (ctx, running) = (&base.ctx, base.chain.running());
+        status.ready &= self.closed(base) != Some(Refusal::Unavailable);
+        status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
+        status.pending = self.outbox.waiting();
+        status.gateways_alive = self.roster.alive(ctx.now).count();
+        // A leader and five witnesses go on saving though no quorum is left to end their slot.
+        let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
+        let impasse = stopped.then(|| self.impasse(base)).flatten();
+        status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
+        let can_do_without = |slot: Slot| {
+            let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {
+                return true;
+            };
+            let others = duty.witnesses.into_iter().filter(|id| *id != me);
+            let since = ctx.now.saturating_sub(ALIVE_FOR);
+            duty.leader != me && others.filter(|id| self.roster.is_fit(*id, slot, since)).count() >= RECEIPTS
+        };
+        let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
+        let free = self.leader.is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
+        status.safe_to_stop = self.voter().is_none() || (known_to_all && free && status.pending == 0);
+    }
+}
