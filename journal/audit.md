@@ -80,6 +80,29 @@ has a check and a doctored record. Proofs are dated from the lab's note of the l
 The audit cannot have ended the vanished gateway. Under the lab it signals only the lab, after the last probe. On a devnet it signals
 through process descriptors, which cannot reach a reused id. Traces of the devnet and the lab at shutdown showed no signal to a reaped child.
 
+## How narrow the exemptions can be
+
+Three exemptions had followed the documents as those were narrowed. Each was held against the brief and the starting design again.
+
+| Exemption | Was | Is |
+| --- | --- | --- |
+| A wait for operators | Any five gateways, or enough to break the quorum, lost disks in the last 34 s | The design's two counts, for one slot from the running to the named one. A disk counts as blank for two slots after its return. |
+| A lost saved promise | Five of the slot's witnesses lost disks, and there was a sign-off at any time. All of those could be slashed. | All who signed that promise's receipts lost theirs, the sign-off covers the slot, and none of its signers had led or served the fragment and stayed up. Only those who signed the receipts can be slashed. |
+| A connection's order | Any transaction whose saved promise lost, and all slots of a gateway that ever lied | None for lost promises. Only the overtaker's leader or the user's gateway excuses it, from its first lie on. |
+
+The second cannot go: with every copy destroyed, no protocol keeps the promise. The third went when gateways began to put lost
+transactions back in their streams (`b81531f`).
+
+Writing the first as the design's counts showed a case that the promises page left out: three blank witnesses beside two restarted ones
+need a sign-off too. `blank-and-restarted` met it at once (seed 5001), with no saved promise lost. The design allows that wait, so the page
+was corrected and the product was not.
+
+A third listing of the promises gave these new checks: a saved fragment beats a rival while no witness fails; every node's final log keeps
+up; slots start at most 32 s early; a claim is paid exactly its share; an unaccused stake is whole; a rewind goes no lower than the lie;
+`backlog_full` and `schedule_ended` need a fault; and nodes refuse a stranger's sign-off, a forged proof and a claim for a kept promise.
+
+To see that a vanished process would now be explained, a follower was sent SIGUSR1 under the lab and on a devnet. Both reports named the signal.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
