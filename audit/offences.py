@@ -1,5 +1,7 @@
 """Verifies proofs of lying."""
 
+from collections.abc import Iterable
+
 from . import formats as f
 from .borsh import U64, Json, require, variant
 from .chain import Chain, quorum, require_chain
@@ -15,6 +17,7 @@ def offender(chain: Chain, offence: Json) -> int:
         "conflicting_arms": _arms,
         "false_seal": _seal,
         "signed_off": _signed_off,
+        "lost_by_seal": _lost_by_seal,
     }
     return rules[kind](chain, proof)
 
@@ -99,32 +102,53 @@ def _lost(chain: Chain, loss: Json) -> Header:
     return header
 
 
-def _signed_off(chain: Chain, proof: Json) -> int:
-    witness, saved, takeover = proof["witness"], proof["loss"]["saved"], proof["takeover"]
+def _passed_over(chain: Chain, proof: Json) -> tuple[Header, Json]:
+    """The fragment of the proof's loss, and the basis of the final takeover that left it out."""
+    takeover, index = proof["takeover"], proof["loss"]["saved"]["index"]
     lost, first = _lost(chain, proof["loss"]), chain.header(takeover["header"])
-    receipts = saved["backing"]["certificate"]["certificate"]
-    signers = [signer for signer, _ in receipts["signatures"]]
-    require(receipts["kind"] == "receipt" and witness in signers, "the witness gave no receipt")
     require(chain.backing(first, takeover["backing"]) >= f.FINAL, "the takeover is not final")
     opening = f.tagged("opening", f.OPENING, takeover["opening"])
     require(takeover["header"]["header"]["opening"] == opening, "another opening")
-    require(first.slot > lost.slot and first.first_index <= saved["index"], "another takeover")
+    require(first.slot > lost.slot and first.first_index <= index, "another takeover")
     basis = takeover["opening"]["basis"]["takeover"]
-    seals = [signed["seal"] for signed in basis["seals"]]
-    floors = [basis["floor"], *(seal["floor"] for seal in seals)]
-    require(all(Header.of(c["header"]["header"])[:2] < lost[:2] for c in floors), "a high floor")
-    members = chain.duty(lost.slot).members
-    agreed = {seal["signer"] for seal in seals if seal["signed_off_below"] > lost.slot}
-    require(len(agreed & set(members)) >= quorum(len(members)), "too few signed the slot off")
-    heard = any(s["signer"] == witness and s["covers_from"] <= lost.slot for s in seals)
+    require(all(floor[:2] < lost[:2] for floor in _floors(basis)), "a high floor")
+    return lost, basis
+
+
+def _seals(basis: Json) -> list[Json]:
+    return [signed["seal"] for signed in basis["seals"]]
+
+
+def _floors(basis: Json) -> list[Header]:
+    floors = [basis["floor"], *(seal["floor"] for seal in _seals(basis))]
+    return [Header.of(floor["header"]["header"]) for floor in floors]
+
+
+def _are_a_quorum(chain: Chain, slot: int, seals: Iterable[Json]) -> bool:
+    members = chain.duty(slot).members
+    return len({seal["signer"] for seal in seals} & set(members)) >= quorum(len(members))
+
+
+def _is_signed_off(chain: Chain, slot: int, basis: Json) -> bool:
+    return _are_a_quorum(chain, slot, (s for s in _seals(basis) if s["signed_off_below"] > slot))
+
+
+def _signed_off(chain: Chain, proof: Json) -> int:
+    witness, (lost, basis) = proof["witness"], _passed_over(chain, proof)
+    receipts = proof["loss"]["saved"]["backing"]["certificate"]["certificate"]
+    signers = [signer for signer, _ in receipts["signatures"]]
+    require(receipts["kind"] == "receipt" and witness in signers, "the witness gave no receipt")
+    require(_is_signed_off(chain, lost.slot, basis), "too few signed the slot off")
+    heard = any(s["signer"] == witness and s["covers_from"] <= lost.slot for s in _seals(basis))
     require(not heard, "the witness was heard")
     return int(witness)
 
 
-def _seal(chain: Chain, proof: Json) -> int:
-    seal, (kind, denied), loss = proof["seal"]["seal"], variant(proof["denied"]), proof["loss"]
+def _denial(chain: Chain, signed: Json, statement: Json) -> int:
+    """The slot of a statement that its signer's seal denies."""
+    seal, (kind, denied) = signed["seal"], variant(statement)
     message = bytes.fromhex(f.tagged("seal", f.SEAL, seal))
-    chain.signature(_key(chain, seal["signer"]), "seal", message, proof["seal"]["signature"])
+    chain.signature(_key(chain, seal["signer"]), "seal", message, signed["signature"])
     if kind == "arm":
         signer, slot = _arm(chain, denied), denied["slot"]
         require(_covers(seal, slot) and slot not in seal["armed"], "the seal denies nothing")
@@ -132,14 +156,42 @@ def _seal(chain: Chain, proof: Json) -> int:
         signer, slot = _vote(chain, denied), _position(denied["fragment"])[0]
         require(_denies_vote(seal, denied["kind"], denied["fragment"]), "the seal denies nothing")
     require(signer == seal["signer"], "the seal and the statement have different signers")
-    if loss is None:
-        require(slot >= seal["restarted_below"], "the statement is from before a restart")
-        return signer
-    saved, header = loss["saved"], _lost(chain, loss)
+    return int(slot)
+
+
+def _seal(chain: Chain, proof: Json) -> int:
+    seal, slot = proof["seal"]["seal"], _denial(chain, proof["seal"], proof["denied"])
+    require(slot >= seal["restarted_below"], "the statement is from before a restart")
+    require(proof["loss"] is None, "a loss belongs in another kind of proof")
+    return int(seal["signer"])
+
+
+def _counted(chain: Chain, slot: int, basis: Json) -> list[Json]:
+    members = chain.duty(slot).members
+    seals = [s for s in _seals(basis) if s["signer"] in members and s["covers_from"] <= slot]
+    late = _are_a_quorum(chain, slot, (s for s in seals if s["late_below"] > slot))
+    late |= _is_signed_off(chain, slot, basis)
+    return [seal for seal in seals if late or seal["restarted_below"] <= slot]
+
+
+def _lost_by_seal(chain: Chain, proof: Json) -> int:
+    (kind, denied), (lost, basis) = variant(proof["denied"]), _passed_over(chain, proof)
+    counted = _counted(chain, lost.slot, basis)
+    own = [s for s in basis["seals"] if s["seal"]["signer"] == denied["signer"]]
+    require(own and own[0]["seal"] in counted, "the takeover did not count the seal")
+    slot = _denial(chain, own[0], proof["denied"])
+    # The takeover is final, so its witnesses have checked that the rule gives its parent.
+    reports = (x for seal in _seals(basis) for x in (*seal["reports"], *seal["passed_on"]))
+    shown = (Header.of(h) for x in reports for h in (*x["ancestors"], x["tip"]["header"]))
+    hash = proof["takeover"]["header"]["header"]["parent"]
+    parent = next((h for h in (*_floors(basis), *shown) if h.hash == hash), None)
+    require(parent and parent[:2] < lost[:2], "a rival, and no seal, displaced the promise")
     if kind == "arm":
-        require(header.slot == slot, "the loss is in another slot")
+        unarmed = _are_a_quorum(chain, slot, (s for s in counted if slot not in s["armed"]))
+        hidden = slot == lost.slot and unarmed and parent and parent.slot < slot
     else:
-        top = chain.certificate(saved["backing"]["certificate"]["certificate"])
-        hidden = top.id == denied["fragment"] and _denies_vote(seal, denied["kind"], header.id)
-        require(hidden, "the seal did not hide the lost promise")
-    return signer
+        top = chain.certificate(proof["loss"]["saved"]["backing"]["certificate"]["certificate"])
+        hidden = top.id == denied["fragment"]
+        hidden = hidden and _denies_vote(own[0]["seal"], denied["kind"], lost.id)
+    require(hidden, "the seal did not hide the lost promise")
+    return int(denied["signer"])
