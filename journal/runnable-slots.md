@@ -90,3 +90,20 @@ begins. It then holds transactions that were sent during the gap. The lab now re
 
 One real cost showed: for its first 40 ms a leader named dead witnesses as collectors, and their users were answered from the log, 60 ms late.
 It now passes over those that it knows to be down.
+
+## At full size
+
+One run each with 64 gateways on one machine, a warm-up of 2 s and blocks of 2 or 3 s. The code is about `b041be6` in the first row, and has
+this page's later changes in the others.
+
+| Scenario | Longest gap, ms | p99 in the second after each recovery, ms |
+| --- | --: | --- |
+| `failover`, seed 21 | 146 | not yet reported |
+| `failover`, seed 22 | 124 | 47, 34, 36, 41, 80 |
+| Six paused leaders in 25 s | 129 | 34, 31, 32, 30, 32, 66 |
+| `zone-loss`, 25 s, seed 22 | 89 | 90 |
+| `many-down`, 16 s, seed 22 | 1,639 | 2,245, 176 |
+
+So the second after a recovery misses 50 ms in 2 of 11 leader failures, both pauses, and after the loss of a zone. None of the three was traced. The
+clients of a paused gateway wait 300 ms before they move, which would be enough if it served a busy sender. In `many-down` saving stopped for
+about 2.3 s: answers from the old slot's log split that time into two gaps, and the first "recovery" is not one.
