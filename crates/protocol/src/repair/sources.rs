@@ -12,7 +12,7 @@ const ENOUGH_GATEWAYS: usize = 16;
 const PASSED_OVER: usize = 8;
 
 pub(super) fn is_on_duty(ctx: &Context, slot: Slot, gateway: GatewayId) -> bool {
-    ctx.duty(slot).is_some_and(|duty| duty.leader == gateway || duty.witnesses.contains(&gateway))
+    ctx.duty(slot).is_some_and(|duty| duty.involves(gateway))
 }
 
 /// Whether a gateway serves no follower during `slot`.
