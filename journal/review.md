@@ -224,3 +224,30 @@ The floor and the torn header that the second reading left are mended too ([ledg
 | Two processes with one key | `sim::a_twin_is_slashed_if_both_of_its_processes_lead` |
 | Oversized and repeated messages | `sim::junk_from_every_node_changes_nothing`, `net::unfinished_messages_are_bounded_and_freed` |
 | Posting falls behind | `protocol::without_the_ledger_a_gateway_refuses_past_its_backlog_limit_and_the_end_of_the_schedule`, `settle::leaders_post_what_is_final_and_drain_a_backlog` |
+
+# A fifth reading: what changed after `ff7fb23`
+
+This one read the changes to `ledger`, `inbox`, `rules`, `protocol`, `net` and `settle`, and the relay's look back and budget of requests.
+It also read the lab's figures, and about half of `api` and `node`.
+
+## What was wrong
+
+| Flaw | Effect | Fix |
+| --- | --- | --- |
+| A follower's page booked its time before it waited | One that hung up kept its booking, so retries could push every follower's wait out without bound | A page books its time when its turn comes |
+| Any lost promise of the slot convicted a restarted seal | See [slashing.md](slashing.md) | `lost_by_seal` |
+
+## What held, by reading
+
+- **A replica that copies the highest log.** It hears a majority, so it hears a holder of each committed entry. A copy has no gap after its
+  snapshot, since openraft purges only once that snapshot is stored.
+- **The seed's choice.** It depends on the ledger's entropy, the earlier duties and who is slashed, which are all fixed before a gateway can
+  see the result. With version 1 there is one round and no spacing, which gives the old duties.
+- **`relies_on`.** Each piece that leaves anything out names its fragments, and a new stream starts at offset 0, so no hole goes unnamed.
+
+## Left as it is
+
+- A transaction that is sent again while its saved fragment is on its way, and whose fragment then loses, takes the place of the second
+  sending. Promise 7 covers only those sent once.
+- A replica takes a client's word for its key, so a follower that names none, or a gateway's, is not paced.
+- The `replica` fuzz target decodes Raft's messages and commands, and does not run them. Replicas trust each other.
