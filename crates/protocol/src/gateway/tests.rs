@@ -52,10 +52,13 @@ impl Rig {
     }
 
     fn voting() -> Rig {
-        let mut rig = Rig::rejoining();
-        let voter = Voter::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), 0, 0);
-        (rig.gateway.standing, rig.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
-        rig
+        Rig::rejoining().into_voting()
+    }
+
+    fn into_voting(mut self) -> Rig {
+        let voter = Voter::new(&mut self.base.ctx, self.me, Some(Votes::default()), 0, 0);
+        (self.gateway.standing, self.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
+        self
     }
 
     fn transactions(&self, count: u64, bytes: usize) -> Vec<Transaction> {

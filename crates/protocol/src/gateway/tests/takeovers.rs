@@ -20,6 +20,30 @@ fn a_gateway_that_hears_a_quorum_names_the_slot_to_sign_off() {
     }
 }
 
+/// Its holders came back on old disks that nobody can expose, so enough witnesses seem to be there.
+#[test]
+fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_a_slot() {
+    for (a_peer_holds_it, named) in [(true, None), (false, Some("sign-off of slot 3"))] {
+        let mut rig = Rig::among(16).into_voting();
+        let (_, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+        let Base { ctx, chain, repair, .. } = &mut rig.base;
+        chain.certify(ctx, receipts.clone());
+        repair.poll(ctx, chain, |_| Vec::new());
+        ctx.now += 3 * BEHIND + 1;
+        for peer in 0..16 {
+            let held = if a_peer_holds_it && peer == 9 { receipts.position() } else { Default::default() };
+            let covers_from = if peer == rig.leader { 4 } else { 0 };
+            rig.hear(
+                peer,
+                Message::Presence(Presence { serial: 1, wish: 5, covers_from, held, ..Presence::default() }),
+            );
+        }
+        let mut status = Status::default();
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!(status.waiting_for.as_deref().map(|why| why.split(", or a ").last().unwrap()), named);
+    }
+}
+
 /// A takeover would pass such a slot without hearing its witnesses, and so could drop what it had saved.
 #[test]
 fn a_slot_that_was_signed_off_ahead_of_time_never_runs() {
