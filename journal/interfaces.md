@@ -68,8 +68,11 @@ verifier and changes to the saving path, so the gain is not the API's alone. Cel
 | a killed follower is ready again | 0.16 s | 0.11 to 0.16 s |
 
 The benchmark now times the background load too. 20,000 tx/s through one stream have a p50 of 6.0 to 6.8 ms and a p99 of 10.5 to 11.4. Through
-10,000 streams they have a p50 of 7.1 to 7.9, and a **p99 of 22, 55 and 24**. That is the worst gap now. Its cause was not found, and may be
-the benchmark's own client, which serves those streams on four threads.
+10,000 streams they have a p50 of 7.1 to 7.9, and a **p99 of 22, 55 and 24**. The cause was the benchmark. It started its clock and
+then 10,000 readers, so its own sending was 54 to 62 ms late at first. On a machine with IFMA, the p99 was 38 and 45 that way, though no wait after the first 200 ms
+passed 15. With the readers started first (`cfda342`), one run gave 5.8, beside 4.5 through one stream.
+
+That run, at `3e70bfd`, also had a wiped follower catch up at only 246,000 entries a second. The cause was not traced.
 
 ## What is left
 

@@ -92,3 +92,27 @@ it. Slowing its growth from a half to an eighth in each trip, between the last t
 `backlog`, cut to 48 s (`93dd8e3`), pauses the ledger from second 2 to 30. Large senders were refused from second 16, while small ones kept a p99 of 30 to 41 ms
 until second 20. Then all were refused. Saving came back for a second when the ledger did, and for good at second 40, presumably with the
 next block. The p99 was 45 ms in second 41. There was no violation, and no gateway passed 353 MB.
+
+## Where the recovery really waits
+
+The guess that the room for repeats overshoots was wrong, or a small part. On a quiet machine, `overload` itself at `3e70bfd`, cut to 44 s, refused 1% once and nothing for good. From a
+second after the flood its p99 was 32, 58, 31 and 29, against 30 before. That one run is close to the target only because the cluster carried nearly the whole flood.
+
+A flood of 600,000 tx/s for 4 s brings the slow recovery back, and it is confined to the gateway of the largest sender. Several hundred thousand refused transactions return every
+second on the one connection that the lab's senders share there. One thread reads, hashes and looks them up, with several cache misses for each, and new transactions
+wait behind them in the socket. No limit inside the gateway sees that wait. One run each; the variants were not committed.
+
+| Design | Highest p99 of a half second, 2 to 4 s after the flood | Refused for good |
+| --- | --: | --: |
+| As it is | 98 | 0.05% |
+| Refusals remembered for 10 s, as in all rows but the last | 141 | 0.04% |
+| No repeats while the gateway's own queue is slow | 322 | 0% |
+| That, and a fixed room of 4,096 | 103 | 2.7% |
+| A receive buffer of 512 KiB, and look-ups in batches | 301 | 0.01% |
+| That, and at most 128 repeats from one read | 73 | 6.9% |
+| The least room, 64, always | 60 | 19% |
+
+None reaches the normal 30, and each gain is paid for in transactions that are never saved, so the design stays. **The bottleneck is one thread's rate of refusals on one connection.**
+
+`backlog` at `3e70bfd`, cut to 48 s, ran on a busy machine, with a p99 of 80 before any refusal. The backlog fell only with the blocks at seconds 30 and 40, since it counts what is not settled.
+After the second, new transactions were still refused for 7 s, which the run above did not show. There was no violation. The cause was not found, and the run was not repeated on a quiet machine.

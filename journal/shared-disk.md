@@ -40,3 +40,5 @@ On machines of their own, nodes share no disk, and these changes only cost: a tr
 
 What remains of the tail is still mostly the disk. In calm tenths of a second `peak` has a p99 of 33 to 36. Wishes, arming votes and
 checkpoint votes make 64 nodes sync within a short time, and those moments have 45 to 70.
+
+A later [trace of the disk](tails.md) did not confirm that: those moments had quick syncs and a busy processor.
