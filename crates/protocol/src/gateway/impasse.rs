@@ -20,16 +20,24 @@ fn last_forgotten(ctx: &Context, roster: &Roster, top: Slot) -> impl Iterator<It
     roster.alive(ctx.now).map(move |(_, presence)| presence.covers_from.saturating_sub(1).min(top))
 }
 
-/// The slot to sign off if no gateway that is up holds the last saved fragment. Its holders then came back on old disks, and
-/// may still look able to speak. Those that sign off must be a quorum for every later slot by themselves.
-pub(super) fn unheld(Base { ctx, chain, repair, .. }: &Base, roster: &Roster, top: Slot) -> Option<Slot> {
-    let is_held = roster.alive(ctx.now).any(|(_, presence)| presence.held >= chain.best.position());
-    (repair.lag(ctx) > 3 * BEHIND && !is_held)
-        .then(|| last_forgotten(ctx, roster, top).fold(chain.running(), Slot::max))
+/// What is missing, in words that end on the slot to sign off.
+pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<String> {
+    let Base { ctx, chain, repair, .. } = base;
+    let unresolved = unresolved(base, roster, voter, top);
+    let mut held = roster.alive(ctx.now).map(|(_, presence)| presence.held).chain([chain.held.position()]);
+    // Holders that came back on old disks look able to speak, so only time shows that they cannot serve it.
+    if held.any(|held| held >= chain.best.position()) || (unresolved.is_none() && repair.lag(ctx) <= 3 * BEHIND) {
+        return unresolved.map(|why| why.to_string());
+    }
+    // A seal with that fragment as its floor will be set aside. So those who sign off must be a quorum by themselves for
+    // every later slot, whichever they are.
+    let lowest = unresolved.map_or(chain.running(), |(Unresolved::Quorum(slot) | Unresolved::Witnesses(slot))| slot);
+    let slot = last_forgotten(ctx, roster, top).fold(lowest, Slot::max);
+    Some(format!("a gateway that holds the last saved fragment, or a sign-off of slot {slot}"))
 }
 
 /// The highest slot up to `top` that no takeover can get past with the gateways that are up.
-pub(super) fn find(Base { ctx, chain, .. }: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<Unresolved> {
+fn unresolved(Base { ctx, chain, .. }: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<Unresolved> {
     let running = chain.running();
     let lowest = running + Slot::from(chain.best.header.closing);
     // With no record of its own, it must take the next slot for armed too.

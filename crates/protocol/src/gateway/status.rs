@@ -27,10 +27,7 @@ impl Gateway {
     fn impasse(&self, base: &Base) -> Option<String> {
         let top = self.highest_wish(&base.ctx).max(base.chain.running());
         match self.voter().filter(|_| self.hears_quorum) {
-            Some(voter) => impasse::find(base, &self.roster, voter, top).map(|why| why.to_string()).or_else(|| {
-                let slot = impasse::unheld(base, &self.roster, top)?;
-                Some(format!("a gateway that holds the last saved fragment, or a sign-off of slot {slot}"))
-            }),
+            Some(voter) => impasse::find(base, &self.roster, voter, top),
             None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
         }
     }

@@ -20,27 +20,33 @@ fn a_gateway_that_hears_a_quorum_names_the_slot_to_sign_off() {
     }
 }
 
-/// Its holders came back on old disks that nobody can expose, so enough witnesses seem to be there.
+/// The holders are back on old disks that nobody can expose, or on blank ones. Any gateway may be among those who sign off.
 #[test]
-fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_a_slot() {
-    for (a_peer_holds_it, named) in [(true, None), (false, Some("sign-off of slot 3"))] {
+fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_every_forgotten_slot() {
+    let (unheld, unheard) = ("a sign-off of slot 3", "too few witnesses of slot 1 have been heard");
+    for (a_peer_holds_it, blank_witnesses, waited, named) in [
+        (true, 0, 3 * BEHIND, None),
+        (false, 0, BEHIND, None),
+        (false, 0, 3 * BEHIND, Some(unheld)),
+        (true, 5, BEHIND, Some(unheard)),
+        (false, 5, BEHIND, Some(unheld)),
+    ] {
         let mut rig = Rig::among(16).into_voting();
         let (_, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
         let Base { ctx, chain, repair, .. } = &mut rig.base;
         chain.certify(ctx, receipts.clone());
         repair.poll(ctx, chain, |_| Vec::new());
-        ctx.now += 3 * BEHIND + 1;
+        ctx.now += waited + 1;
+        let blank = ctx.duty(1).unwrap().witnesses[1..][..blank_witnesses].to_vec();
         for peer in 0..16 {
             let held = if a_peer_holds_it && peer == 9 { receipts.position() } else { Default::default() };
-            let covers_from = if peer == rig.leader { 4 } else { 0 };
-            rig.hear(
-                peer,
-                Message::Presence(Presence { serial: 1, wish: 5, covers_from, held, ..Presence::default() }),
-            );
+            let covers_from = if peer == rig.leader { 4 } else { 2 * Slot::from(blank.contains(&peer)) };
+            let presence = Presence { serial: 1, wish: 5, covers_from, held, ..Presence::default() };
+            rig.hear(peer, Message::Presence(presence));
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!(status.waiting_for.as_deref().map(|why| why.split(", or a ").last().unwrap()), named);
+        assert_eq!(status.waiting_for.as_deref().map(|why| why.split(", or ").last().unwrap()), named);
     }
 }
 
