@@ -22,11 +22,13 @@ fn last_forgotten(ctx: &Context, roster: &Roster, top: Slot) -> impl Iterator<It
 
 /// What is missing, in words that end on the slot to sign off.
 pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<String> {
-    let Base { ctx, chain, repair, .. } = base;
+    let Base { ctx, chain, .. } = base;
     let unresolved = unresolved(base, roster, voter, top);
     let mut held = roster.alive(ctx.now).map(|(_, presence)| presence.held).chain([chain.held.position()]);
     // Holders that came back on old disks look able to speak, so only time shows that they cannot serve it.
-    if held.any(|held| held >= chain.best.position()) || (unresolved.is_none() && repair.lag(ctx) <= 3 * BEHIND) {
+    if held.any(|held| held >= chain.best.position())
+        || (unresolved.is_none() && ctx.since(chain.progress_at) <= 3 * BEHIND)
+    {
         return unresolved.map(|why| why.to_string());
     }
     // A seal with that fragment as its floor will be set aside. So those who sign off must be a quorum by themselves for
