@@ -103,6 +103,29 @@ up; slots start at most 32 s early; a claim is paid exactly its share; an unaccu
 
 To see that a vanished process would now be explained, a follower was sent SIGUSR1 under the lab and on a devnet. Both reports named the signal.
 
+## A sign-off that revived nothing
+
+To see the proof against an old disk in a real cluster, a leader and its seven witnesses were put back on 0.3 s old backups (`8c784cc`,
+seed 5009). The chain stopped, no status named a slot, and a sign-off did not help. Five disks that nobody can expose are beyond the
+stated limits, so the faults were cut to fit them: `old-and-blank` wipes six disks and restores two. It stayed dead too (`7dd8592`, seed 5010).
+
+The first guess was that the status only failed to name the slot (`658e0e1`). Two of three more runs then died, exactly those in which every gateway knew receipts for a
+fragment that nobody held. The seals of operators who had not signed were set aside for that floor, so the signers alone had to speak for
+each later slot, and some were blank there. Six blank disks of sixteen leave a quorum, so that slot was not named. `lost-holders`, with eight,
+had hidden it. Since `ba27962` the statuses name the higher slot.
+
+## A stall on a starved machine
+
+On `7dd8592`, seed 7301, `slow-then-cut` saved nothing for 10.07 s after its first faults, and one gateway refused 55 transactions 5 s after they
+were sent, which `no_censorship` reports. Eight scenarios and the test suite were running at once, at a load of over 100 on 32 threads.
+
+| The same programs and seed | Opening to saved, s | A status call, median | Longest stall, s |
+| --- | --- | --: | --: |
+| In that run | 1.3, 6.3 and 2.1 around the stall | 47 ms | 10.07 |
+| Again, with no other scenario beside it | 0.04 to 0.06 | 3 ms | 2.62 |
+
+The seals and the late opening came when they should, so the cause is taken to be the machine. Neither the scenario nor the checks were changed.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -113,11 +136,10 @@ To see that a vanished process would now be explained, a follower was sent SIGUS
 | `d3a7e2c` | 4117 | 18 scenarios | 3,032,943 | 599 | 461 | 0 |
 | `92274c2` | 4118 | 18 scenarios | 2,571,939 | 593 | 392 | 0 |
 | `70a660a` | 4119 | 18 scenarios | 2,618,970 | 613 | 453 | 1 |
+| `7dd8592` | 7301 | 21 scenarios | 2,102,146 | 675 | 581 | 56, from one starved run |
 
-That one violation is open. It is `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
-ordered again after a later one of its connection. Promise 7 makes an exception for a lost saved promise, but this client had been given only a
-signed one, and the checker is unchanged. The cure is for a gateway to send its saved transactions again, first, to a leader that follows a
-sign-off or a conviction.
+The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
+ordered again after a later one of its connection. `b81531f` fixed it.
 
 The runs with seeds 4117 to 4119 ran beside other work, and their senders fell short of the rates asked for, by up to half in the floods.
 
