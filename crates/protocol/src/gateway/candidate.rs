@@ -20,6 +20,8 @@ use crate::{
 
 /// How long a reported chain may take to arrive before the seals that report it are set aside.
 const FETCH_WAIT: u64 = 120 * MS;
+/// How long a takeover by sign-off waits for the seals beyond a quorum. One of them may report the only copy that is left.
+const SIGN_OFF_WAIT: u64 = 1_000 * MS;
 /// An honest seal is far smaller, and a quorum of larger ones would not fit in an opening.
 const MAX_SEAL_BYTES: usize = 64 * 1024;
 
@@ -35,6 +37,8 @@ pub(super) struct Candidate {
     pub closing: Option<Header>,
     /// Reported tips that have not arrived, and since when they are wanted.
     wanted: BTreeMap<Hash, u64>,
+    /// The slot that a sign-off lets it open, and since when.
+    signed_off_since: (Slot, u64),
     pub waiting_for: Option<String>,
     notify: Every,
 }
@@ -114,6 +118,19 @@ impl Candidate {
         Some((last, opening, Event::Opened { slot, takeover: false, late: false, adopted: false }))
     }
 
+    /// Whether `slot` would open on a sign-off of `parent_slot` while a gateway may still be about to seal.
+    fn awaits_last_seals(&mut self, ctx: &Context, slot: Slot, seals: &[&Seal], parent_slot: Slot) -> bool {
+        let Ok(epoch) = ctx.schedule.epoch(parent_slot) else { return false };
+        if seals.iter().filter(|seal| seal.signed_off_below > parent_slot).count() < epoch.quorum() {
+            return false;
+        }
+        if self.signed_off_since.0 != slot {
+            self.signed_off_since = (slot, ctx.now);
+        }
+        let is_missing = |id: GatewayId| seals.iter().all(|seal| seal.signer != id);
+        ctx.since(self.signed_off_since.1) < SIGN_OFF_WAIT && epoch.members.iter().any(|member| is_missing(member.id))
+    }
+
     fn take_over(
         &mut self,
         base: &mut Base,
@@ -138,6 +155,10 @@ impl Candidate {
                 return None;
             }
             match seen.validate(ctx, chain, &tip.hash) {
+                Validity::Valid if outcome.late && self.awaits_last_seals(ctx, slot, &plain, tip.position.slot) => {
+                    self.waiting_for = Some("the last seals after a sign-off".into());
+                    return None;
+                }
                 Validity::Valid => {
                     let opening = fitted(&ctx.schedule, slot, votes, floor, seals, tip);
                     opening.parent(slot, &ctx.schedule).ok()?;

@@ -118,6 +118,15 @@ fn a_status_names_the_slot_to_sign_off_though_its_leader_is_still_saving() {
     }
 }
 
+/// Its seal is not always among the first quorum to arrive.
+#[test]
+fn a_sign_off_keeps_what_the_last_witness_holds() {
+    each_seed(32, |seed| {
+        let plan = Plan { zones: 14, delay_us: 30_000, jitter_us: 20_000, bursts_per_s: 50, ..short(seed, 14) };
+        plan.with(2_500, LeaderAndWitnesses(6), Wipe, Some(500)).with(7_000, All, SignOffHighest, None)
+    });
+}
+
 #[test]
 fn one_sign_off_of_the_slot_that_each_gateway_names_is_enough() {
     let outcomes = each_seed(24, |seed| {
