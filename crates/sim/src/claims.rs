@@ -15,8 +15,8 @@ const WAIT_SLOTS: Slot = 8;
 pub struct Claims {
     /// Promises whose fate is not known yet, or whose signer has not been slashed.
     open: Vec<(Ticket, Promise)>,
-    /// Submissions with a promise that lost.
-    pub lost: BTreeSet<Ticket>,
+    /// Submissions with a promise that lost, each with that promise's slot.
+    pub lost: BTreeSet<(Ticket, Slot)>,
     accepted: BTreeSet<(Hash, Slot)>,
 }
 
@@ -49,7 +49,7 @@ impl World<'_> {
                 continue;
             }
             let has_lost = winner.is_some() || block.tip.position.slot > slot;
-            self.claims.lost.extend(has_lost.then_some(ticket));
+            self.claims.lost.extend(has_lost.then_some((ticket, slot)));
             let leader = self.ledger.schedule.duty(slot).map(|duty| duty.leader);
             let slashing = self.ledger.state.slashings().find(|slashing| Ok(slashing.gateway) == leader);
             // A stake answers for the slots up to its slashing. The ledger need not keep it open for later ones.

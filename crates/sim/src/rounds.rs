@@ -98,7 +98,7 @@ impl World<'_> {
             return;
         }
         let running = self.oracle.highest_saved.slot;
-        for slot in running..=self.oracle.handoffs.highest_wish.max(running) + 2 {
+        for slot in running..=self.oracle.handoffs.highest_wish.clamp(running, running + 20) + 2 {
             self.trace(format_args!("slot {slot}: {:?}", self.ledger.schedule.duty(slot)));
         }
         for (index, host) in self.hosts.iter().enumerate() {

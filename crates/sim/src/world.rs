@@ -210,12 +210,15 @@ impl<'a> World<'a> {
         let unsettled = self.ledger.state.block().is_none_or(|block| block.tip.position < due);
         let unsettled = unsettled.then(|| format!("{due:?} has not settled"));
         let behind = behind.map(|host| format!("node {host} has not caught up"));
-        let dropped = self.claims.lost.iter().find(|ticket| {
-            let submission = &self.oracle.submissions[**ticket as usize];
+        let dropped = self.claims.lost.iter().find(|(ticket, lost_in)| {
+            let submission = &self.oracle.submissions[*ticket as usize];
+            let next = self.ledger.log.iter().map(|fragment| fragment.header().slot).find(|slot| slot > lost_in);
+            let expired = next.is_some_and(|next| next > submission.transaction.fields().expiry());
             let holds = |fragment: &Arc<Fragment>| fragment.entries().ids().contains(&submission.transaction.id());
-            submission.lasting && is_open(submission) && !self.ledger.log.iter().any(holds)
+            submission.lasting && !expired && is_open(submission) && !self.ledger.log.iter().any(holds)
         });
-        let dropped = dropped.map(|ticket| format!("submission {ticket} lost its place and was not ordered again"));
+        let dropped =
+            dropped.map(|(ticket, _)| format!("submission {ticket} lost its place and was not ordered again"));
         let unanswered = unanswered.map(|ticket| format!("submission {ticket} has no answer"));
         unsettled.or(behind).or(unanswered).or(dropped).or(self.is_owed().then(|| "claims are not paid".into()))
     }
