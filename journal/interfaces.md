@@ -72,7 +72,12 @@ The benchmark now times the background load too. 20,000 tx/s through one stream 
 then 10,000 readers, so its own sending was 54 to 62 ms late at first. On a machine with IFMA, the p99 was 38 and 45 that way, though no wait after the first 200 ms
 passed 15. With the readers started first (`cfda342`), one run gave 5.8, beside 4.5 through one stream.
 
-That run, at `3e70bfd`, also had a wiped follower catch up at only 246,000 entries a second. The cause was not traced.
+On an idle machine without IFMA, nine runs at `3faf5c0` gave 14 to 17.
+
+**Catching up has become slower, and misses its target of 400,000 entries a second.** In those nine runs a wiped follower took 141,000 to 259,000, whether
+`ledger.follower_read_bytes_per_s` was 64, 128 or 1,024 MiB, so that limit is not the cause. By reading: this log's entries lie in about 15 slots, which a follower
+leaves to its peers, and a gateway now serves followers at 4.8 MB/s where it served 24. Eight gateways then give about 200,000 entries a second. A follower that is further
+behind reads the ledger, whose default limit allows about 320,000. That case was not timed. Both limits protect a chain from a crowd of followers, and neither was changed.
 
 ## What is left
 
