@@ -49,7 +49,8 @@ const REMEMBERED: usize = 8;
 const SERVING_RATES: [u64; 2] = [24, 250];
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
 const SLOWDOWNS: [u64; 2] = [5, 8];
-/// A node that has lacked a saved fragment for this long serves no follower.
+/// A gateway that has lacked a saved fragment for this long serves no follower. A follower then serves as little as a
+/// gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
 const TOO_BUSY: u64 = 300 * MS;
 
 /// The fragments with enough of their certificates to make each of them saved.
@@ -94,6 +95,8 @@ pub(crate) struct Repair {
     sources: Sources,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
+    /// The end of a follower's last answer that fitted. It passes that much on, even if no certificate covers it yet.
+    frontier: Option<Hash>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
     astray: bool,
     /// A follower's last answer was one page of more, so the next is wanted without waiting for the relay.
@@ -196,12 +199,10 @@ impl Repair {
                 .or(ctx.pick(&gaps))
                 .or((best > held).then(|| chain.best.header.hash()))
                 .and_then(|tip| chain.missing(&tip));
-            let after = self
-                .resume
-                .take()
-                .filter(|resume| self.astray || *resume > held)
-                .unwrap_or(held)
-                .max(chain.root().position);
+            let resume = self.resume.take().filter(|resume| self.astray || *resume > held);
+            // A follower is often declined, and a long tail has no certificate to move the end of its log.
+            self.resume = resume.filter(|_| ctx.me.is_none());
+            let after = resume.unwrap_or(held).max(chain.root().position);
             ctx.send_keys(vec![source], Delivery::Urgent, Message::Fetch { after, tip });
         }
     }
@@ -234,6 +235,7 @@ impl Repair {
         };
         self.paging = ctx.me.is_none() && is_part && (news || self.paging);
         if news {
+            self.frontier = (fits && ctx.me.is_none()).then_some(id.hash);
             self.sources.helped(ctx, from, is_part);
         }
         let is_latest = self.time_answer(ctx, from, news || self.astray);
@@ -266,17 +268,24 @@ impl Repair {
     pub fn serve(&mut self, ctx: &mut Context, chain: &Chain, to: PublicKey, after: Position, tip: Option<Hash>) {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
         let spent = self.served_until[class] > ctx.now + 250 * MS;
-        let lacks = after >= chain.held.position() && tip.is_none_or(|tip| chain.link(&tip).is_none());
+        let behind = self.lag(ctx) > TOO_BUSY;
+        // What such a follower holds above its gap would not fit the asker's log either.
+        let tip = tip.filter(|_| class == 1 || !behind);
+        let fetched = self.frontier.iter().filter(|_| class == 0).flat_map(|end| chain.ancestry(end));
+        let fetched = fetched.map(|link| &link.fragment);
+        let fetched: Vec<_> = fetched.take_while(|f| f.id().position > after.max(chain.held.position())).collect();
+        let lacks =
+            after >= chain.held.position() && fetched.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());
         let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
         let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
-        if class == 0 && (spent || lacks || excused || self.lag(ctx) > TOO_BUSY) {
+        if class == 0 && (spent || lacks || excused || (behind && ctx.me.is_some())) {
             // A follower that has just started does not know the loss yet, and would send a single copy of gossip.
             let delivery = if ctx.me.is_none() { Delivery::Urgent } else { Delivery::Gossip };
             return ctx.send_keys(vec![to], delivery, Message::Log(Segment::default()));
         } else if spent {
             return;
         }
-        let sparing = class == 0 && ctx.me.is_some();
+        let sparing = class == 0 && (ctx.me.is_some() || behind);
         let rate = SERVING_RATES[class] / if sparing { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
         let page = if sparing { SMALL_PAGE_BYTES } else { SEGMENT_BYTES };
         let mut bytes = page;
@@ -302,7 +311,7 @@ impl Repair {
                     }
                     segment_within(chain, branch.into_iter().rev(), page)
                 }
-                None => segment_within(chain, chain.log_after(after), page),
+                None => segment_within(chain, chain.log_after(after).chain(fetched.into_iter().rev()), page),
             };
             bytes = answer.size();
             if bytes > 0 {

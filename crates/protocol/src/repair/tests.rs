@@ -187,3 +187,45 @@ fn a_follower_that_was_astray_asks_from_its_end_once_its_log_has_grown() {
     let [(_, Message::Fetch { after, .. })] = asker.sent()[..] else { panic!("one request") };
     assert_eq!(after, log[0].id().position);
 }
+
+/// An adopted tail has no certificates of its own, and the relay may not have carried it.
+#[test]
+fn followers_that_all_lack_one_long_tail_get_it_from_one_gateway_and_each_other() {
+    let source = Follower::holding(49);
+    let log = Vec::from_iter(source.chain.log_after(Position::default()).cloned());
+    let node = |n: usize| {
+        let mut node = Follower::new(if n == 0 { 0 } else { 40 + n as GatewayId });
+        node.ctx = Context::new(node.ctx.key.clone(), schedule(8), n as u64, Now { micros: 0, unix_ms: 0 });
+        node.ctx.me = (n == 0).then_some(0);
+        let known = if n == 0 { &log[..] } else { &log[48..] };
+        known.iter().for_each(|fragment| node.chain.insert(&mut node.ctx, fragment.clone(), false));
+        node.chain.certify(&mut node.ctx, source.chain.held.clone());
+        node
+    };
+    let mut nodes = Vec::from_iter((0..=200).map(node));
+    let keys = Vec::from_iter(nodes.iter().map(|node| node.ctx.key.public()));
+    let (mut now, mut on_the_way) = (0, Vec::<(usize, usize, Message)>::new());
+    while nodes.iter().any(|node| node.chain.held_id != source.chain.held_id) {
+        now += 10 * MS;
+        // By then the stream would have filled what a follower keeps above a gap.
+        assert!(now < 15_000 * MS);
+        nodes.iter_mut().for_each(|node| node.ctx.now = now);
+        for (from, to, message) in std::mem::take(&mut on_the_way) {
+            let node = &mut nodes[to];
+            match message {
+                Message::Fetch { after, tip } => node.repair.serve(&mut node.ctx, &node.chain, keys[from], after, tip),
+                Message::Log(answer) => node.take(keys[from], &answer),
+                _ => {}
+            }
+        }
+        for (n, node) in nodes.iter_mut().enumerate() {
+            let sample = |_: &Context| (1..=10).map(|k| keys[1 + (n + k * k * k) % 200]).chain([keys[0]]).collect();
+            if n > 0 {
+                node.repair.poll(&mut node.ctx, &node.chain, sample);
+            }
+            // The other gateways are as busy as the first, with as many followers of their own.
+            let place = |to| keys.iter().position(|key| *key == to).unwrap_or(0);
+            on_the_way.extend(node.sent().into_iter().map(|(to, message)| (n, place(to), message)));
+        }
+    }
+}
