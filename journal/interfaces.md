@@ -74,10 +74,11 @@ passed 15. With the readers started first (`cfda342`), one run gave 5.8, beside 
 
 On an idle machine without IFMA, nine runs at `3faf5c0` gave 14 to 17.
 
-**Catching up has become slower, and misses its target of 400,000 entries a second.** In those nine runs a wiped follower took 141,000 to 259,000, whether
-`ledger.follower_read_bytes_per_s` was 64, 128 or 1,024 MiB, so that limit is not the cause. By reading: this log's entries lie in about 15 slots, which a follower
-leaves to its peers, and a gateway now serves followers at 4.8 MB/s where it served 24. Eight gateways then give about 200,000 entries a second. A follower that is further
-behind reads the ledger, whose default limit allows about 320,000. That case was not timed. Both limits protect a chain from a crowd of followers, and neither was changed.
+**Catching up had become slower than its target of 400,000 entries a second.** In those nine runs a wiped follower took 141,000 to 259,000, whether
+`ledger.follower_read_bytes_per_s` was 64, 128 or 1,024 MiB. This log's entries lie in about 15 slots, which a follower left to its peers, and a gateway
+had come to serve followers at 4.8 MB/s instead of 24. Both rules protect a chain from a crowd of followers. But the replicas now pace followers
+themselves, so the first could give way: a follower turns to the ledger from 4 slots behind, and the pace is 128 MiB a second, since 64 allows only about
+320,000 entries. One run on a busy machine then gave 466,000. The runs on 997 machines had the older values.
 
 ## What is left
 

@@ -78,7 +78,7 @@ impl Default for Settings {
             max_clients: 8_192,
             snapshot_entries: 256,
             scrub_bytes_per_s: 32 << 20,
-            follower_read_bytes_per_s: 64 << 20,
+            follower_read_bytes_per_s: 128 << 20,
         }
     }
 }
