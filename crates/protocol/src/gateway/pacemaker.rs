@@ -268,8 +268,13 @@ impl Pacemaker {
             && self.running >= voter.votes.signed_off_below
             && roster.heard_since(since).filter(|(id, _)| witnesses.contains(id)).count() < LATE_WITNESSES;
         let mut slots = attempted.into_iter().chain(first.max(due)..=last).filter(|_| !blocked);
+        // The first slot that a takeover needs a quorum to speak for.
+        let unresolved = (self.running + Slot::from(chain.best.header.closing)).max(voter.votes.signed_off_below);
         let can_follow = |slot: &Slot| {
-            honest(*slot) && roster.can_run(ctx, *slot, since) && roster.can_arm(ctx, self.running, *slot)
+            honest(*slot)
+                && roster.can_run(ctx, *slot, since)
+                && roster.can_arm(ctx, self.running, *slot)
+                && !(self.failed && roster.is_overshot(ctx, unresolved, *slot))
         };
         let Some(wish) = slots.find(can_follow) else {
             // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.

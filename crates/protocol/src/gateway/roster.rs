@@ -121,6 +121,17 @@ impl Roster {
         ctx.schedule.epochs_over(running, slot).is_ok_and(|epochs| epochs.into_iter().all(has_quorum))
     }
 
+    /// Whether so many of those with a record of `lowest` have passed `slot` that the rest are no quorum to seal for it.
+    pub fn is_overshot(&self, ctx: &Context, lowest: Slot, slot: Slot) -> bool {
+        let Some(epoch) = ctx.schedule.epoch(lowest).ok().filter(|_| slot > lowest) else { return false };
+        let bounds = || {
+            let speakers =
+                self.alive(ctx.now).filter(|(id, said)| said.covers_from <= lowest && epoch.member(*id).is_some());
+            speakers.map(|(_, said)| said.bound)
+        };
+        bounds().count() >= epoch.quorum() && bounds().filter(|bound| *bound <= slot).count() < epoch.quorum()
+    }
+
     /// Sets the clock to the median of the live gateways' clocks, so that a few wrong ones move nothing.
     pub fn set_clock(&mut self, ctx: &Context) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);

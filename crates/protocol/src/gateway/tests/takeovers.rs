@@ -183,6 +183,20 @@ fn repeated_attempts_come_to_outlast_the_grace_period() {
     assert!(longest_ms >= rig.base.ctx.schedule.genesis().grace_ms + 400, "{wishes:?}");
 }
 
+/// Six of 24 have no record of slot 1, and five have sealed for slot 9. The other 13 are one short of a quorum.
+#[test]
+fn a_slot_is_overshot_if_too_few_with_a_record_can_still_seal_for_it() {
+    for (ahead, overshot) in [(4, false), (5, true)] {
+        let mut rig = Rig::among(24);
+        for id in 0..24 {
+            let (covers_from, bound) = (if id < 6 { 2 } else { 0 }, if id >= 24 - ahead { 9 } else { 2 });
+            rig.hear(id, Message::Presence(Presence { covers_from, bound, ..Presence::default() }));
+        }
+        let is_overshot = |lowest, slot| rig.gateway.roster.is_overshot(&rig.base.ctx, lowest, slot);
+        assert_eq!([is_overshot(1, 8), is_overshot(1, 9), is_overshot(2, 8)], [overshot, false, false]);
+    }
+}
+
 #[test]
 fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
     for signed_off in [false, true] {
