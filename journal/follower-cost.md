@@ -72,3 +72,46 @@ Four loops fed it, found by reading and by tracing one follower's requests.
   But a lying leader could then have every follower store, and serve, headers whose signatures fail.
 - **Whole bundles on two stripes** would save one more message of three. By arithmetic the gain is under 1 ms a second, for
   a third more bytes and no way to ask for what is missing.
+
+## A ceiling for gateways
+
+On separate machines, gateways that fed 960 starved followers sent 331 Mbit/s, against 145 without them, and were overloaded. A storm was
+suspected, but arithmetic explains most of it. Each gateway fed five shards, 1.25 times a 70 Mbit/s stream, and coding for 20% loss nearly
+doubled that. A witness also received the whole relay, only to feed it. On top came 2 MiB pages, with limits for each peer but none in total.
+
+[The rules now](../docs/relay.md#what-followers-cost-a-gateway) give each of many gateways one stripe, and everything else one ration. To
+reproduce the case on one machine, 40 followers were pinned to one core for 18 s, beside 25 gateways at 40,000 transactions a second with 20% loss
+and 16,000-byte datagrams. Each column is one run, and the second also has other changes to the leader's traffic.
+
+| | ff7fb23 | With the ceiling |
+| --- | --: | --: |
+| Median gateway sends / receives, Mbit/s | 292 / 218 | 207 / 149 |
+| Saved p99, ms | 151 | 48 |
+| A follower's requests for shards, a second | 23 | 6 |
+| Largest follower, MB | 296 | 156 |
+| Followers not caught up 15 s after the end | 0 | 31 |
+
+In another run they were starved for 8 s of 40, and all recovered. The machine was busy with other work then, and the gateways were overloaded too
+(p50 1,118 ms), so that run says nothing for the ceiling.
+
+The last row of the table is the price. A crowd that is all behind gets the log more slowly, and so does one new follower among eight gateways
+([interfaces.md](interfaces.md)). The trees are also a level deeper: the simulated p99 with a fifth of 10,000 followers slow rose from 143 to 231 ms.
+
+- **Feeding nobody while on duty** was not built. An eighth of the roots would rebuild their stripe from followers several levels down, or change parents
+  every few slots. A quarter of the stream remains, so followers' cost to the voting path is bounded but not zero.
+- **Places that follow the stream's rate** (375bbaa) dropped two thirds of the roots, with their trees, just as the load began. Among many gateways
+  they are fixed now.
+- **Overload outlasted its cause.** Followers on saturated machines asked for 100 shards a second, which doubled what they sent. A link that carries only
+  shards also gets one round trip sample a second, so by reading it went on without redundancy long after its queue had drained.
+
+## Restarts
+
+`followers` now has a lag p99 of 190 ms and a proof in 176 (one run of 1034547, with 2 s blocks). In traces of 100 restarts at once, the median follower
+took 2.1 to 3 s and now takes 1.1. Part of that may be the machine, which was warmer by then: a fifth of the earlier profile was first use of memory.
+
+- Most peers in a new sample had just restarted too, and each refusal cost 40 to 160 ms. A follower now tries them in turn after 10 ms, and stays with one that helps.
+- A new node knew nothing of the loss and sent its refusal once, so a fifth were lost. Each cost 0.7 s.
+- Pages of 2 MiB outlasted the wait and were sent twice. They are 1 MiB now.
+- Turning off huge pages or delaying the allocator's purges did not remove the cost of first use.
+
+At peak a follower takes a page every 33 ms, 27 MB/s, with one request under way. Asking two peers at once was not built.

@@ -1,8 +1,8 @@
 # What separate machines showed
 
-Nothing saved was lost in any run that was checked. But the full `fleet` was never run, its latency targets were missed
-in every run at its rate, and separate machines found faults that one machine had hidden.
-[The second round](#the-second-round-on-549-machines) has the newest figures.
+Nothing saved was lost in any run that was checked. The full `fleet` has run twice on 997 machines with no violation, and met its
+target for proofs. It missed those for waits and lag, and separate machines found faults that one machine had hidden.
+[The third round](#the-third-round-on-997-machines) has the newest figures.
 
 ## Set-up
 
@@ -169,3 +169,73 @@ feeding and serving followers is the suspect, and "followers never slow the voti
 - 1,000 machines: adding the rest would have taken longer than the time that was left.
 - 2,000 followers at 40,000 tx/s, or any rate between 5,000 and that.
 - A rehearsal. One on 101 machines failed, because its script started it while the run before still held the ports.
+
+## The third round, on 997 machines
+
+The set-up was as in the second: four cores for each gateway and replica, the network's delay with 2 ms of jitter, the lab's 20% loss,
+16,000-byte datagrams and 40,000 transactions a second. The scenario was otherwise `fleet` as it stands, with seed 1 and 12 s blocks.
+[The ceiling on what followers cost a gateway](follower-cost.md#a-ceiling-for-gateways) was in place. Times are in ms.
+
+### Rehearsals on 141 machines
+
+The code was b041be6 with the two commits that end at a39fcee, and `direct_bytes` was 0.
+
+| Followers | Saved p50 / p99 | Median second's p99 | Lag p50 / p99 | Proof | Gateway, Mbit/s | Verdict |
+| --- | --- | --: | --- | --: | --: | --- |
+| 160, about two to a core | 44 / 1,503 | | 9,470 / 37,880 | | 270 | None: 48 gateways' parts were deleted before they were collected, and the figures lack them |
+| None; 24 s, no faults | 36 / 91 | 82 | | | 213 | None: the next run was started before one host had finished |
+| 96: one on one core, or three on two | 42 / 173 | 93 | 54 / 557 | 90 | 248 | **No violation**, with all 141 parts |
+
+A fourth was abandoned, since three hosts had been given another start time.
+
+In the first, the followers' machines were saturated for most of the run, and the gateways went on saving: their p99 was mostly 50 to 150,
+after an overload in the first 3 s. That is the case that overloaded them for good in the second round. Followers stayed under 380 MB.
+A follower's process took a tenth of a core, and its tunnel about twice that.
+
+Followers are still not free. The last two rows differ by 6 ms at the median, though each is one run with its own schedule.
+
+### The fleet
+
+Commit 7dd8592 with default settings: 64 gateways, 5 replicas and 2,000 followers, of which 392 had a one-core machine each and the rest were
+three to two cores. Both runs had all 997 parts and 4,801,311 transactions.
+
+| | First run | Second run | Target |
+| --- | --- | --- | --- |
+| Violations | **0** | **0** | 0 |
+| Proof at every running node | 66 | 60 | 2,000: met |
+| Saved p50 / p99 | 64 / 6,832 | 59 / 1,864 | |
+| A second's p99: median, best | 130, 66 | 121, 69 | 50: **missed** in every second |
+| Seconds with a p99 over 1,000 | 29 | 16 | |
+| Refused in the end | 25,873 | 2,511 | |
+| Takeovers, of which two were planned | 13 | 11 | |
+| Longest gap | 571 | 296 | |
+| Lag p50 / p99 | 22,938 / 85,983 | 144 / 11,993 | 250: **missed** |
+| Followers without the end of the log | **all 2,000** | 0 | |
+| A gateway's mean traffic, Mbit/s | 283 | 248 | |
+| Largest follower, MB | 319 | 292 | |
+
+**Waits.** Both runs had spells of overload with needless takeovers: in the first seconds, and from about second 30, in slot 29 both times. The
+first run had a third while the followers were dead. Their cause was not traced. Gateways' hosts lost up to 28% of their time to other
+guests over a run, and up to 40% in 4 s. With over 256 machines the tunnels also open on demand, which can delay a packet by seconds. So it is
+not known how much of the difference from the rehearsal is due to the 2,000 followers. In calm seconds a gateway sent no more than it did with 96.
+
+**Lag.** In the second run the p99 was 186 to 292 in the four calm stretches of 10 s, one of them with 400 followers dead. Half of those 400
+had caught up 5.5 s after their restart, and 98% after 8.5 s. The rest of the tail followed the overloads.
+
+**Every follower stopped at one gap.** After the takeovers of second 30 in the first run, the followers got no more than a few slots further, while each gateway served
+them all that it may. In the second run they were stuck twice, for about 13 s. This is the explanation from reading the code, and a test
+that follows it fails as the fleet did:
+
+- The relay carries only 64 KiB of an adopted tail, which can be 6 MiB long and has no certificates of its own.
+- A follower remembered how far it had come for only one request. The gateways declined most requests, and each time it started again.
+- A follower that was behind served nobody, and the ledger's paced pages were spread over all 2,000.
+
+In the test 200 followers share one gateway and lack 6 MiB. They had not finished after 15 s, nor with the first cause mended alone. With
+followers serving while behind they took 19.7 s, and with the uncertified part passed on too, 9.2 s (f41b343). **That fix has not run on real machines.**
+Relaying the whole tail would spare the fetching, at a cost to the new leader's link when it is busiest. It was not built.
+
+### Not shown in this round
+
+- A p99 of 50 or a lag of 250 on these machines, with any number of followers.
+- Two followers to a core since their requests for shards were limited.
+- `peak` with 1,200-byte datagrams on 7dd8592. [bodies.md](bodies.md) has it on an earlier commit.

@@ -68,3 +68,6 @@ CPU time, bursts of loss and the transport itself: a bulk message needs a repair
 Signatures are replaced by a hash. Each figure is from one seed. Misses come in clumps, since one unlucky relay starves
 its subtree for a few hundred milliseconds: 2,000 followers with a fifth withholding missed 0.000% in one run and
 0.062% in a later one, after a change to the samples had altered the random draws.
+
+The curve in the manual is from 1034547. In four of its six runs with 100 followers the flood missed one node. Every follower was in at least six
+samples, so it was probably a gateway, which this model reaches only through samples. A real gateway sends a proof to all the others.
