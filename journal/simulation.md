@@ -151,8 +151,8 @@ a second. Times are simulated and include no CPU. Each case takes about two minu
 | two fragments go to halves of the followers | 0 | 1 | 34 ms | 74 ms | 20 ms; 3 claims paid |
 | 20% of messages are lost | 0 | 2 | 156 ms | 4,487 ms | |
 
-On 1034547, with fewer followers at each gateway, there was again no violation. The gaps were 106, 36 and 210 ms, the slowest answers
-336, 147 and 2,331 ms, and the slowest proof 20 ms.
+On f41b343, with fewer followers at each gateway, there was again no violation. The gaps were 96, 48 and 187 ms, the slowest answers
+149, 160 and 1,763 ms, and the slowest proof 19 ms. On 1034547 the gaps were 106, 36 and 210 ms.
 
 An earlier commit gave gaps of 184, 37 and 183 ms, and 6,964 ms as the last case's slowest answer. That case is far harsher
 than 20% packet loss: whole messages vanish, as if the transport repaired nothing. The likely cause of its slow answers is
