@@ -4,10 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{
-    RECEIPTS, Slot,
-    walk::{LATE_WITNESSES, Unresolved},
-};
+use tidewater_rules::{Slot, walk::Unresolved};
 
 use super::{roster::Roster, voter::Voter};
 use crate::{
@@ -46,17 +43,5 @@ fn unresolved(Base { ctx, chain, .. }: &Base, roster: &Roster, voter: &Voter, to
     let forgotten = (running..voter.votes.covers_from).take(2);
     let armed: BTreeSet<Slot> = voter.votes.armed.iter().copied().chain(forgotten).chain([running]).collect();
     let suspects: BTreeSet<Slot> = last_forgotten(ctx, roster, top).chain(armed.iter().copied()).collect();
-    suspects.range(lowest..).rev().find_map(|&slot| {
-        let (epoch, duty) = (ctx.schedule.epoch(slot).ok()?, ctx.duty(slot)?);
-        let speakers =
-            || roster.alive(ctx.now).filter(|(id, said)| said.covers_from <= slot && epoch.member(*id).is_some());
-        let witnesses = || speakers().filter(|(id, _)| duty.witnesses.contains(id));
-        let steady = witnesses().filter(|(_, said)| said.arms_from <= slot).count();
-        if speakers().count() < epoch.quorum() {
-            Some(Unresolved::Quorum(slot))
-        } else {
-            let too_few = witnesses().count() < RECEIPTS && steady < LATE_WITNESSES;
-            (too_few && armed.contains(&slot)).then_some(Unresolved::Witnesses(slot))
-        }
-    })
+    suspects.range(lowest..).rev().find_map(|&slot| roster.lacks(ctx, slot, armed.contains(&slot), Slot::MAX))
 }

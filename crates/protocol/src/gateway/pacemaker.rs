@@ -270,11 +270,16 @@ impl Pacemaker {
         let mut slots = attempted.into_iter().chain(first.max(due)..=last).filter(|_| !blocked);
         // The first slot that a takeover needs a quorum to speak for.
         let unresolved = (self.running + Slot::from(chain.best.header.closing)).max(voter.votes.signed_off_below);
+        let is_overshot = |target: Slot| {
+            let armed = voter.votes.armed.iter().copied().chain([self.running]).filter(|armed| *armed >= unresolved);
+            let mut needed = armed.map(|slot| (slot, true)).chain([(unresolved, false)]);
+            self.failed && needed.any(|(slot, armed)| roster.is_overshot(ctx, slot, armed, target))
+        };
         let can_follow = |slot: &Slot| {
             honest(*slot)
                 && roster.can_run(ctx, *slot, since)
                 && roster.can_arm(ctx, self.running, *slot)
-                && !(self.failed && roster.is_overshot(ctx, unresolved, *slot))
+                && !is_overshot(*slot)
         };
         let Some(wish) = slots.find(can_follow) else {
             // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.

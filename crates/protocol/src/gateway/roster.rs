@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Epoch, GatewayId, RECEIPTS, Slot};
+use tidewater_rules::{
+    Epoch, GatewayId, RECEIPTS, Slot,
+    walk::{LATE_WITNESSES, Unresolved},
+};
 
 use crate::{
     Presence,
@@ -121,15 +124,28 @@ impl Roster {
         ctx.schedule.epochs_over(running, slot).is_ok_and(|epochs| epochs.into_iter().all(has_quorum))
     }
 
-    /// Whether so many of those with a record of `lowest` have passed `slot` that the rest are no quorum to seal for it.
-    pub fn is_overshot(&self, ctx: &Context, lowest: Slot, slot: Slot) -> bool {
-        let Some(epoch) = ctx.schedule.epoch(lowest).ok().filter(|_| slot > lowest) else { return false };
-        let bounds = || {
-            let speakers =
-                self.alive(ctx.now).filter(|(id, said)| said.covers_from <= lowest && epoch.member(*id).is_some());
-            speakers.map(|(_, said)| said.bound)
+    /// What a takeover for `target` would lack to get past `slot`, even after the grace period. A gateway that is bound to
+    /// a slot above `target` does not seal for it.
+    pub fn lacks(&self, ctx: &Context, slot: Slot, armed: bool, target: Slot) -> Option<Unresolved> {
+        let (epoch, duty) = (ctx.schedule.epoch(slot).ok()?, ctx.duty(slot)?);
+        let speaks = |(id, said): &(GatewayId, &Presence)| {
+            said.covers_from <= slot && said.bound <= target && epoch.member(*id).is_some()
         };
-        bounds().count() >= epoch.quorum() && bounds().filter(|bound| *bound <= slot).count() < epoch.quorum()
+        let witnesses = || self.alive(ctx.now).filter(speaks).filter(|(id, _)| duty.witnesses.contains(id));
+        let steady = witnesses().filter(|(_, said)| said.arms_from <= slot).count();
+        if self.alive(ctx.now).filter(speaks).count() < epoch.quorum() {
+            Some(Unresolved::Quorum(slot))
+        } else {
+            let too_few = witnesses().count() < RECEIPTS && steady < LATE_WITNESSES;
+            (too_few && armed).then_some(Unresolved::Witnesses(slot))
+        }
+    }
+
+    /// Whether a takeover can get past `slot` only with gateways that are bound to a slot above `target`.
+    pub fn is_overshot(&self, ctx: &Context, slot: Slot, armed: bool, target: Slot) -> bool {
+        slot < target
+            && self.lacks(ctx, slot, armed, target).is_some()
+            && self.lacks(ctx, slot, armed, Slot::MAX).is_none()
     }
 
     /// Sets the clock to the median of the live gateways' clocks, so that a few wrong ones move nothing.

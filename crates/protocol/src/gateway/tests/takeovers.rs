@@ -192,8 +192,24 @@ fn a_slot_is_overshot_if_too_few_with_a_record_can_still_seal_for_it() {
             let (covers_from, bound) = (if id < 6 { 2 } else { 0 }, if id >= 24 - ahead { 9 } else { 2 });
             rig.hear(id, Message::Presence(Presence { covers_from, bound, ..Presence::default() }));
         }
-        let is_overshot = |lowest, slot| rig.gateway.roster.is_overshot(&rig.base.ctx, lowest, slot);
+        let is_overshot = |lowest, slot| rig.gateway.roster.is_overshot(&rig.base.ctx, lowest, false, slot);
         assert_eq!([is_overshot(1, 8), is_overshot(1, 9), is_overshot(2, 8)], [overshot, false, false]);
+    }
+}
+
+/// Six witnesses have restarted, so five are needed, and three have sealed for slot 9.
+#[test]
+fn a_slot_is_overshot_if_too_few_witnesses_can_still_seal_for_it() {
+    for (ahead, overshot) in [(2, false), (3, true)] {
+        let mut rig = Rig::among(24);
+        let witnesses = rig.base.ctx.duty(1).unwrap().witnesses;
+        for id in 0..24 {
+            let arms_from = if witnesses[..6].contains(&id) { 2 } else { 0 };
+            let bound = if witnesses[..ahead].contains(&id) { 9 } else { 2 };
+            rig.hear(id, Message::Presence(Presence { arms_from, bound, ..Presence::default() }));
+        }
+        let is_overshot = |armed, target| rig.gateway.roster.is_overshot(&rig.base.ctx, 1, armed, target);
+        assert_eq!([is_overshot(true, 8), is_overshot(true, 9), is_overshot(false, 8)], [overshot, false, false]);
     }
 }
 
