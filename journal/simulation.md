@@ -290,3 +290,26 @@ holders were away for 1,998 ms or more. Of 900 in which they only lost half of t
 
 Tests that named a seed had stopped reaching their flaws, since any change of timing gives a seed another run. Three are now unit
 tests, each seen to fail without its fix, and the two exceptions have scripted plans on both sides of their limits.
+
+`scripts/mutants` caught 19 of 19 on 08264c0: twelve by the model check and seven by the simulator's tests.
+
+## The campaign under those checks
+
+Seeds 2,000,000 to 2,099,999 of `crashes` and of `liars`, and the first 2,000 of `losses`, first ran on 7dd8592. Five failed.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| `losses` 2000636 | After a sign-off the new leader opened on the first quorum of seals, 12 ms in. The one witness that was left was not among them, and its saved fragment was lost. | The product: it waits up to 1 s for every gateway's seal. The test fails without that. |
+| `losses` 2001624 | A few gateways had sealed far ahead and six had no record. The rest could arm slot after slot but were no quorum to speak, and tried each for 4 s: 22 s in all. | The product, cc9ba7f: such slots are skipped. |
+| `crashes` 2084264 | The same for witnesses. Two had sealed far ahead, and five were needed: 23 s. | The product, da2f244. |
+| `liars` 2050661, 2096671 | A transaction lost its place in slot 3, and the next slot to run was 24, started early and after its expiry. The oracle took 20 slots for an expiry that no run reaches. | The oracle, d4c28a3: excused only if the next slot in the log is past the expiry, as promise 9 says. |
+
+That campaign had 17 runs with a stall of over 5 s and no fault. One is seed 2084264 and three went with its fix. Seven of the
+others were looked at, and seed 3301006 on 9068147. Two causes showed, and neither is mended. Each costs one attempt of 3 to 4.6 s.
+
+| Cause | Seeds | What would mend it |
+| --- | --- | --- |
+| A leader opens its slot in vain, on a closing that is never saved or on a false parent. Gateways then seal for that same slot, which it cannot open twice. | `crashes` 2019028, `liars` 2035500 and 2078943 | A leader that has opened a slot could say that it is no longer fit for it. A liar would not. |
+| Gateways restart during a takeover. Their seals count only when late, and it takes another attempt and another grace period. | `crashes` 2080534 and 3301006, `liars` 2004557 | By reading, a restarted gateway starts no grace period for a slot that it had already sealed. It could. |
+
+The cause in `liars` 2005671 and 2096348 was not found. Six more `liars` runs stalled for 5.1 to 5.3 s, as in the first row, and were not traced.
