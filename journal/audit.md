@@ -126,6 +126,41 @@ were sent, which `no_censorship` reports. Eight scenarios and the test suite wer
 
 The seals and the late opening came when they should, so the cause is taken to be the machine. Neither the scenario nor the checks were changed.
 
+## A horizon beyond the slot being armed
+
+This one is open. On `da2f244`, seed 7303, `blank-and-restarted` needed a sign-off after two witnesses of slot 15 were wiped and five
+restarted. Five with their disks should have been enough. But one of the five had been wiped 8 s before, and had got 15 as its horizon while only slot 12
+was being armed: some peers already wished for 15, past two slots that could not run. Two gateways that asked at the same moment got 12. So it
+took no part in slot 15, and was a third blank witness there. The sign-off worked, and nothing saved was lost.
+
+The starting design takes the horizon from votes, and the product from wishes, which can be further ahead. The check was left as it is.
+
+## Power cuts that can show a missing sync
+
+The lent machines keep direct writes through a power cut, and the journal uses them, so earlier runs said little about its syncs. `audit/buffered.c`
+takes `O_DIRECT` off every open, and a cut then drops what was not synced. Three chains ran side by side on `da2f244`, seed 7302:
+
+| Chain | Transactions | Saved promises lost | Signed ones lost | Slashed | Longest stall after a fault | Violations |
+| --- | --: | --: | --: | --- | --: | --: |
+| As shipped | 633,007 | 0 | 580 | the 2 liars | 3.0 s | 0 |
+| Buffered writes | 445,002 | 0 | 2,677 | the 2 liars | 3.0 s | 0 |
+| Buffered, and gateways skip every sync (45 s of load) | 14,109 | 354 | 145 | 5 honest gateways | dead | thousands, as it should |
+
+Each had 12 gateways on 12 two-core machines, with 3 replicas and 2 followers among them, 10 ms round trips and an MTU of 1,500. The audit
+had a thirteenth, and offered the first two 4,500 and 3,000 transactions a second. The eight faults were:
+
+- a cut of the leader and its seven witnesses 700 ms before the slot's end, and another at its end;
+- a cut of all twelve, 10 ms after a handoff;
+- a split in halves, then a one-way split of three gateways from the rest;
+- a leader that equivocated, and one that signed a longer rival 100 ms before it and its witnesses were cut.
+
+Processes were frozen at the chosen moment and cut about half a second later. The genesis had version 1 and one long epoch, so that a name could
+be found for which the same eight machines had every sixth slot. The two liars ran under the lab's wrapper. A rehearsal on `9194239`, with four of the
+faults, had 764,138 transactions and no violation.
+
+So four cuts found no receipt given ahead of its sync. It does not show a disk that reorders or tears writes, and on these machines any sync also saves
+all creates and renames, so a missing sync of a directory would pass.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -137,16 +172,20 @@ The seals and the late opening came when they should, so the cause is taken to b
 | `92274c2` | 4118 | 18 scenarios | 2,571,939 | 593 | 392 | 0 |
 | `70a660a` | 4119 | 18 scenarios | 2,618,970 | 613 | 453 | 1 |
 | `7dd8592` | 7301 | 21 scenarios | 2,102,146 | 675 | 581 | 56, from one starved run |
+| `da2f244` | 7302 | 13 machines, two chains | 1,078,009 | 8 | 174 | 0 |
+| `da2f244` | 7303 | 22 scenarios | 2,743,255 | 719 | 541 | 1 |
 
 The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
 ordered again after a later one of its connection. `b81531f` fixed it.
+
+Between `ff7fb23` and `a1c299f`, 25 single runs with seeds 5001 to 5008 had no violation. Seeds 7301 and 7303 ran beside other work too.
 
 The runs with seeds 4117 to 4119 ran beside other work, and their senders fell short of the rates asked for, by up to half in the floods.
 
 The three scenarios that had failed with seeds 7 and 8 were run with those seeds again on `9273b3d` and `d3a7e2c`, with no violation.
 The other scenarios were not.
 
-The 13 machines were 12 one-core gateways, with 3 replicas and 2 followers among them, and the audit's own. Round trips took 10 ms, and
+The 13 machines of seed 5117 were 12 one-core gateways, with 3 replicas and 2 followers among them, and the audit's own. Round trips took 10 ms, and
 5,000 of the 6,500 transactions offered a second went to one gateway. The chain's name was chosen so that one turn had eight known machines
 as leader and witnesses. Their processes were frozen at the chosen moment, and then their power was cut: 700 ms before that slot's end, at
 its end, and inside a partition. All twelve were cut once, and there was a split in halves and a one-way split. No saved promise lost, and
