@@ -133,7 +133,8 @@ restarted. Five with their disks should have been enough. But one of the five ha
 was being armed: some peers already wished for 15, past two slots that could not run. Two gateways that asked at the same moment got 12. So it
 took no part in slot 15, and was a third blank witness there. The sign-off worked, and nothing saved was lost.
 
-The starting design takes the horizon from votes, and the product from wishes, which can be further ahead. The check was left as it is.
+The starting design takes the horizon from votes, and the product from wishes, which can be further ahead. The promises page was changed to say so, which
+narrows promise 10. The check was left as it is.
 
 ## Power cuts that can show a missing sync
 
