@@ -15,7 +15,7 @@ use crate::{
 
 /// The number of lying or forgetful peers that the answer must bear.
 const LIARS: usize = 2;
-/// How long it waits for enough answers to outvote liars that overstate.
+/// How long it waits for enough answers to outvote liars that overstate, and honest peers that wish to skip slots.
 const WAIT_FOR_MORE: u64 = 300 * MS;
 /// The relay takes about this long, so a log that trails the others' by no more has caught up.
 const SHORT_LAP: u64 = 200 * MS;
@@ -74,7 +74,9 @@ impl Rejoin {
         }
         let (horizon, rank) = horizon?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
-        (waited || rank > LIARS).then_some(horizon)
+        // Each further answer can only lower the horizon.
+        let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));
+        (waited || rank > LIARS && (horizon <= running + 1 || heard_all)).then_some(horizon)
     }
 
     /// The horizon, and the rank among the answers of the one that gave it.

@@ -276,3 +276,21 @@ fn a_slot_can_be_armed_only_if_its_own_set_has_a_quorum_for_it() {
     let armable = [next - 1, next, next + 1].map(|slot| rig.gateway.roster.can_arm(&rig.base.ctx, 1, slot));
     assert_eq!(armable, [true, false, true]);
 }
+
+/// Each slot up to its horizon has one witness fewer to spare, so a few early answers must not set it.
+#[test]
+fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots() {
+    for (ahead, answering, waited, expected) in
+        [(3, 10, 0, None), (3, 13, 0, Some(1)), (3, 10, 300, Some(4)), (6, 13, 0, Some(4)), (2, 10, 0, Some(1))]
+    {
+        let mut rig = Rig::among(14);
+        let (ctx, audience) = (&mut rig.base.ctx, Vec::from_iter(0..14));
+        let mut rejoin = Rejoin::new(7);
+        for (place, peer) in (0..14).filter(|id| *id != rig.me).take(answering).enumerate() {
+            rejoin.answer(peer, 7, if place < ahead { 4 } else { 1 }, 0);
+        }
+        rejoin.poll(ctx, &audience, 0);
+        ctx.now += waited * MS;
+        assert_eq!(rejoin.poll(ctx, &audience, 0), expected, "{ahead} of {answering} ahead, after {waited} ms");
+    }
+}
