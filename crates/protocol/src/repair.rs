@@ -95,7 +95,8 @@ pub(crate) struct Repair {
     sources: Sources,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
-    /// The end of a follower's last answer that fitted. It passes that much on, even if no certificate covers it yet.
+    /// The end of a follower's last answer, if that fitted and lies below a saved fragment. It passes that much on, even if
+    /// no certificate covers it yet.
     frontier: Option<Hash>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
     astray: bool,
@@ -200,8 +201,9 @@ impl Repair {
                 .or((best > held).then(|| chain.best.header.hash()))
                 .and_then(|tip| chain.missing(&tip));
             let resume = self.resume.take().filter(|resume| self.astray || *resume > held);
-            // A follower is often declined, and a long tail has no certificate to move the end of its log.
-            self.resume = resume.filter(|_| ctx.me.is_none());
+            // A follower is often declined, and a long tail has no certificate to move the end of its log. But any
+            // leader can sign a fragment for a slot to come, and nobody has anything after that.
+            self.resume = resume.filter(|resume| ctx.me.is_none() && *resume < best);
             let after = resume.unwrap_or(held).max(chain.root().position);
             ctx.send_keys(vec![source], Delivery::Urgent, Message::Fetch { after, tip });
         }
@@ -235,7 +237,7 @@ impl Repair {
         };
         self.paging = ctx.me.is_none() && is_part && (news || self.paging);
         if news {
-            self.frontier = (fits && ctx.me.is_none()).then_some(id.hash);
+            self.frontier = (fits && ctx.me.is_none() && id.position < chain.best.position()).then_some(id.hash);
             self.sources.helped(ctx, from, is_part);
         }
         let is_latest = self.time_answer(ctx, from, news || self.astray);
@@ -271,8 +273,9 @@ impl Repair {
         let behind = self.lag(ctx) > TOO_BUSY;
         // What such a follower holds above its gap would not fit the asker's log either.
         let tip = tip.filter(|_| class == 1 || !behind);
-        let fetched = self.frontier.iter().filter(|_| class == 0).flat_map(|end| chain.ancestry(end));
-        let fetched = fetched.map(|link| &link.fragment);
+        // One fragment of another branch would make the whole answer invalid.
+        let frontier = self.frontier.filter(|end| class == 0 && chain.descends(end, &chain.held_id));
+        let fetched = frontier.iter().flat_map(|end| chain.ancestry(end)).map(|link| &link.fragment);
         let fetched: Vec<_> = fetched.take_while(|f| f.id().position > after.max(chain.held.position())).collect();
         let lacks =
             after >= chain.held.position() && fetched.is_empty() && tip.is_none_or(|tip| chain.link(&tip).is_none());

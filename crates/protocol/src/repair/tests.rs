@@ -229,3 +229,41 @@ fn followers_that_all_lack_one_long_tail_get_it_from_one_gateway_and_each_other(
         }
     }
 }
+
+/// An opening of `slot` on the `n`th fragment of the log, as its leader can sign at any time.
+fn stray(follower: &Follower, n: usize, slot: u64) -> Segment {
+    let parent = follower.chain.log_after(Position::default()).nth(n).unwrap().header().header;
+    let opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+    let fragment = Fragment::sign(follower.ctx.schedule.chain(), &key(1), &parent, opening, Default::default(), false);
+    Segment { fragments: vec![Arc::new(fragment)], certificates: Vec::new() }
+}
+
+#[test]
+fn a_follower_passes_on_only_a_tail_that_leads_from_its_log_toward_a_saved_fragment() {
+    for (parent, slot, passed_on) in [(2, 2, true), (1, 2, false), (2, 100, false)] {
+        let mut follower = Follower::holding(3);
+        let header = *stray(&follower, 2, 3).fragments[0].header();
+        let saved = Certificate { header, ..(*follower.chain.held).clone() };
+        follower.chain.certify(&mut follower.ctx, Arc::new(saved));
+        follower.take(key(110).public(), &stray(&follower, parent, slot));
+        follower.repair.serve(&mut follower.ctx, &follower.chain, key(111).public(), Position::default(), None);
+        let [(_, Message::Log(answer))] = &follower.sent()[..] else { panic!("one answer") };
+        assert_eq!(answer.fragments.len(), 3 + usize::from(passed_on), "slot {slot} on fragment {parent}");
+    }
+}
+
+#[test]
+fn a_fragment_of_a_slot_to_come_misdirects_one_request_at_most() {
+    let (mut follower, mut asked) = (Follower::holding(3), Vec::new());
+    follower.take(key(110).public(), &stray(&follower, 2, 100));
+    while asked.len() < 3 {
+        follower.ctx.now += 10 * MS;
+        follower.repair.poll(&mut follower.ctx, &follower.chain, |_| vec![key(111).public()]);
+        for (to, request) in follower.sent() {
+            let Message::Fetch { after, .. } = request else { panic!("a request") };
+            asked.push(after);
+            follower.take(to, &Segment::default());
+        }
+    }
+    assert_eq!(asked[1..], [follower.chain.held.position(); 2]);
+}
