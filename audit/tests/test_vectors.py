@@ -131,6 +131,14 @@ def test_a_proof_needs_two_conflicting_signed_headers(chain: Chain) -> None:
             offences.offender(chain, {"conflicting_headers": pair})
 
 
+def test_proofs_of_every_kind(chain: Chain) -> None:
+    for case in vectors("proofs")["valid"]:
+        assert offences.offender(chain, case["offence"]) == case["offender"], case["name"]
+    for case in vectors("proofs")["invalid"]:
+        with pytest.raises(InvalidError):
+            offences.offender(chain, case["offence"])
+
+
 def test_stream_frames_decode_and_damaged_ones_are_refused() -> None:
     frames = vectors("stream")
     for kind in ("placed", "refused", "unknown"):

@@ -13,13 +13,13 @@ use crate::{
 
 type Lost = (LostPromise, FinalOpening, Transaction);
 
-fn lose(world: &World, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
+pub fn lose(world: &World, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
     lose_in(world, 1, change)
 }
 
 /// After a first fragment in slot 1, `slot` saves a transaction. The next slot takes over below that, on seals that `change`
 /// has shaped, given what their signers held. Returns the loss, the takeover and the transaction.
-fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
+pub fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
     let ((first, floor), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
     let dropped = world.fragment(first.header(), slot, &victim);
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
@@ -46,11 +46,11 @@ fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) -> O
     (LostPromise { saved, winner }, takeover, victim[0].clone())
 }
 
-fn wiped_and_signed_off(seal: Seal, held: Option<Report>) -> Option<Seal> {
+pub fn wiped_and_signed_off(seal: Seal, held: Option<Report>) -> Option<Seal> {
     Some(Seal { covers_from: if held.is_some() { 2 } else { 0 }, signed_off_below: 2, ..seal })
 }
 
-fn on_backups(seal: Seal, held: Option<Report>) -> Option<Seal> {
+pub fn on_backups(seal: Seal, held: Option<Report>) -> Option<Seal> {
     Some(Seal { restarted_below: if held.is_some() { 2 } else { 0 }, ..seal })
 }
 

@@ -13,7 +13,10 @@ use tidewater_client::{
 use tidewater_inbox::{Claim, Fate, Query, Request};
 use tidewater_rules::*;
 
-use crate::world::{World, gateway_key, genesis, user};
+use crate::{
+    losses::{lose, lose_in, on_backups, wiped_and_signed_off},
+    world::{World, gateway_key, genesis, user},
+};
 
 /// Writes each case on a line of its own.
 fn pin(name: &str, value: Value) {
@@ -321,6 +324,92 @@ async fn ledger() {
         "ledger.json",
         json!({ "fates": fates, "transaction": transaction, "valid": valid, "invalid": invalid, "conviction": conviction }),
     );
+}
+
+/// Contradictions that need nothing but their signer's own signatures, each with whether it is a proof.
+fn contradictions() -> Vec<(&'static str, Offence, bool)> {
+    let world = World::new();
+    let (first, floor) = world.save(&world.transactions(1, 0));
+    let child = |parent: &Header| *world.fragment(parent, 1, &world.transactions(1, 0)).header();
+    let (one, rival) = (child(first.header()), child(first.header()));
+    let (above_one, above_rival) = (child(&one), child(&rival));
+    let signer = world.schedule().duty(1).unwrap().witnesses[0];
+    let (chain, key) = (&world.chain, gateway_key(signer));
+    let vote = |kind, header: &SignedHeader| Vote::sign(chain, &key, signer, kind, header.id());
+    let arm = |slot, previous| ArmVote::sign(chain, &key, signer, slot, previous);
+    let receipts = |high: &SignedHeader, links| Offence::ConflictingReceipts {
+        low: vote(VoteKind::Receipt, &one),
+        high: vote(VoteKind::Receipt, high),
+        fork: Box::new(Fork { low: None, links }),
+    };
+    let arms = |previous| Offence::ConflictingArms { armed: arm(2, 1), denial: arm(3, previous) };
+    let denial = |denied, restarted_below| {
+        let seal = Seal { restarted_below, ..Seal::blank(3, signer, floor.clone()) }.sign(chain, &key);
+        Offence::FalseSeal { seal: Arc::new(seal), denied, loss: None }
+    };
+    let receipt = |header| Statement::Vote(vote(VoteKind::Receipt, header));
+    vec![
+        ("two headers at one position", Offence::ConflictingHeaders(one, rival), true),
+        ("a header and its child", Offence::ConflictingHeaders(one, above_one), false),
+        ("two receipts at one position", receipts(&rival, Vec::new()), true),
+        ("receipts on two branches", receipts(&above_rival, vec![above_rival.header]), true),
+        ("receipts on one branch", receipts(&above_one, vec![above_one.header]), false),
+        ("an arming vote that a later one denies", arms(1), true),
+        ("an arming vote that a later one names", arms(2), false),
+        ("a denied receipt", denial(receipt(&one), 0), true),
+        ("a denied checkpoint vote", denial(Statement::Vote(vote(VoteKind::Checkpoint, &one)), 0), true),
+        ("a denied arming vote", denial(Statement::Arm(arm(2, 1)), 0), true),
+        ("a receipt that the floor reaches", denial(receipt(first.header()), 0), false),
+        ("a receipt from before a restart", denial(receipt(&one), 2), false),
+    ]
+}
+
+/// The same for those that need a saved promise to have been lost.
+fn losses() -> Vec<(&'static str, Offence, bool)> {
+    let (chain, witnesses) = (genesis().chain(), Schedule::new(genesis()).duty(1).unwrap().witnesses);
+    let signed_off = |witness| {
+        let (loss, takeover, _) = lose(&World::new(), wiped_and_signed_off);
+        Offence::SignedOff { witness, loss: loss.into(), takeover: takeover.into() }
+    };
+    let hidden_receipt = |(loss, takeover, _): (LostPromise, FinalOpening, _)| {
+        let (signer, lost) = (witnesses[0], loss.saved.fragment.id());
+        let denied = Statement::Vote(Vote::sign(&chain, &gateway_key(signer), signer, VoteKind::Receipt, lost));
+        Offence::LostBySeal { denied, loss: loss.into(), takeover: takeover.into() }
+    };
+    let uncounted = |seal: Seal, _| {
+        Some(Seal { late_below: 0, restarted_below: if seal.signer == witnesses[0] { 2 } else { 0 }, ..seal })
+    };
+    let hidden_slot = |denying: GatewayId| {
+        let (loss, takeover, _) = lose_in(&World::new(), 2, |seal, _| {
+            let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
+            Some(Seal { restarted_below: 3, armed, ..seal })
+        });
+        let denied = Statement::Arm(ArmVote::sign(&chain, &gateway_key(0), 0, 2, 1));
+        Offence::LostBySeal { denied, loss: loss.into(), takeover: takeover.into() }
+    };
+    vec![
+        ("a holder that a sign-off did without", signed_off(witnesses[0]), true),
+        ("a witness that gave no receipt", signed_off(witnesses[6]), false),
+        ("a restarted seal that hid a receipt", hidden_receipt(lose(&World::new(), on_backups)), true),
+        ("a restarted seal that did not count", hidden_receipt(lose(&World::new(), uncounted)), false),
+        ("one of a quorum of restarted seals that hid a slot", hidden_slot(8), true),
+        ("one of too few restarted seals to hide a slot", hidden_slot(7), false),
+    ]
+}
+
+#[test]
+fn proofs() {
+    let (schedule, mut valid, mut invalid) = (Schedule::new(genesis()), Vec::new(), Vec::new());
+    for (name, offence, convicts) in contradictions().into_iter().chain(losses()) {
+        assert_eq!(offence.verify(&schedule).is_ok(), convicts, "{name}");
+        if convicts {
+            let offender = offence.offender(&schedule).unwrap();
+            valid.push(json!({ "name": name, "kind": offence.kind(), "offender": offender, "offence": offence }));
+        } else {
+            invalid.push(json!({ "name": name, "offence": offence }));
+        }
+    }
+    pin("proofs.json", json!({ "valid": valid, "invalid": invalid }));
 }
 
 /// The last zone is so small that it has to give witnesses who lead nearby.
