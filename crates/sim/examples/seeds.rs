@@ -1,4 +1,4 @@
-//! `seeds MIX FIRST COUNT` runs a campaign, and `seeds MIX SEED` traces one run. The mix is `crashes` or `liars`.
+//! `seeds MIX FIRST COUNT` runs a campaign, and `seeds MIX SEED` traces one run. The mix is `crashes`, `liars` or `losses`.
 
 use std::process::ExitCode;
 
@@ -24,7 +24,7 @@ fn main() -> ExitCode {
             outcome.violations.is_empty()
         }
         _ => {
-            eprintln!("usage: seeds crashes|liars FIRST COUNT, or seeds crashes|liars SEED");
+            eprintln!("usage: seeds MIX FIRST COUNT, or seeds MIX SEED; MIX is crashes, liars or losses");
             return ExitCode::from(2);
         }
     };

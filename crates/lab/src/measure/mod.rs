@@ -122,7 +122,7 @@ impl Tally {
             second.small_senders.add_wait(wait_us);
         }
         self.settled += u64::from(index.is_some());
-        self.refused += u64::from(wait_us.is_none() && sent.refused);
+        self.refused += u64::from(sent.saved.is_none() && sent.refused);
         self.retried += u64::from(sent.sends > 1 + u16::from(sent.offer.copy_to.is_some()));
         if let Some(refusal) = sent.last_refusal {
             *self.refusals.entry(format!("{refusal:?}")).or_default() += 1;
