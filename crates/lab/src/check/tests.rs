@@ -13,7 +13,7 @@ use crate::{
     faults::{Fired, History},
     load::{Flaw, Offer},
     measure::{Growth, Tally},
-    record::{Promises, Record, Sent},
+    record::{PATIENCE_US, Promises, Record, Sent},
     scenario::{Action, Target},
 };
 
@@ -245,4 +245,20 @@ fn a_recovery_counts_only_what_is_due_in_the_second_after_a_gap() {
     let tally = Tally::new(&story.record, &log, &Growth::default(), &(0..6_000_000));
     let recoveries = tally.recoveries.iter().map(|(second, waits)| (*second, waits.count(), waits.quantile_ms(1.0)));
     assert_eq!(Vec::from_iter(recoveries), [(0, 1, Some(20.0))]);
+}
+
+#[test]
+fn a_refused_transaction_that_is_saved_too_late_counts_as_unanswered() {
+    let mut story = Story::new();
+    let good = story.chain(&[(1, &[0, 1, 2, 3]), (2, &[4])]);
+    for sent in &mut story.record.sent[3..] {
+        *sent = Sent { sends: 2, refusals: 1, last_refusal: Some(Refusal::Overloaded), refused: true, ..*sent };
+    }
+    story.promise(&good[..1], 9000);
+    story.promise(&good[1..], PATIENCE_US + 9000);
+    let log = story.settle(&good, VoteKind::Checkpoint, &mut Violations::default());
+    let tally = Tally::new(&story.record, &log, &Growth::default(), &(0..6_000_000));
+    let whole = tally.whole();
+    assert_eq!((whole.waits.count(), whole.waits.ended(), whole.ever_refused), (6, 4, 3));
+    assert_eq!((tally.refused, tally.settled), (1, 5));
 }
