@@ -79,6 +79,17 @@ fn losing_a_zone_of_four_costs_under_250_ms() {
     assert!(longest_gap(&outcomes) <= 250, "{} ms", longest_gap(&outcomes));
 }
 
+/// Three witnesses are left, the fewest that can resolve the running slot.
+#[test]
+fn with_25_of_64_gateways_down_the_chain_keeps_saving() {
+    let down = |seed| {
+        let plan = Plan { heal_ms: 20_000, ..Plan::calm(seed, 64) };
+        plan.with(3_000, Bystanders(20), PowerLoss, None).with(3_000, LeaderAndWitnesses(4), PowerLoss, None)
+    };
+    let outcomes = each_seed(3, down);
+    assert!(longest_gap(&outcomes) < 3_000, "{} ms", longest_gap(&outcomes));
+}
+
 #[test]
 fn what_is_saved_settles_when_its_signer_and_four_witnesses_are_destroyed() {
     let outcomes = each_seed(6, |seed| short(seed, 14).with(3_000, LeaderAndWitnesses(4), Wipe, None));
