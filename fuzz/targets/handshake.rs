@@ -4,14 +4,14 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/net/src/code.rs"]
+mod code;
 #[path = "../../crates/net/src/handshake.rs"]
 mod handshake;
 #[path = "../../crates/net/src/message.rs"]
 mod message;
 #[path = "../../crates/net/src/wire.rs"]
 mod wire;
-#[path = "../../crates/net/src/code.rs"]
-mod code;
 
 use std::sync::LazyLock;
 

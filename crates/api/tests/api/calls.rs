@@ -6,7 +6,7 @@ use futures_util::{SinkExt, StreamExt};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tidewater_client::{unix_ms, wire::SignOff};
-use tidewater_rules::{Level, Refusal, Transaction};
+use tidewater_rules::{Refusal, Transaction};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -14,6 +14,7 @@ use tokio::{
 use tokio_tungstenite::{WebSocketStream, client_async, tungstenite::Message};
 
 use crate::{
+    damage::{Calls, Pages, call, examples},
     node::{Conduct, Node},
     world::{World, gateway_key, user},
 };
@@ -30,10 +31,6 @@ pub async fn http(node: &Node, line: &str, body: &[u8]) -> String {
 
 async fn post(node: &Node, body: &[u8]) -> Value {
     serde_json::from_str(http(node, "POST /", body).await.split_once("\r\n\r\n").unwrap().1).unwrap()
-}
-
-pub fn call(method: &str, params: Value) -> Value {
-    json!({ "jsonrpc": "2.0", "id": method, "method": method, "params": params })
 }
 
 fn submit(transaction: &Transaction) -> Value {
@@ -134,38 +131,6 @@ async fn health_metrics_and_cors() {
     assert!(metrics.contains("tidewater_up 1\n") && metrics.contains("calls_total{method=\"tw_status\"} 1\n"));
 }
 
-/// A world with a slashed leader, and one good call of each method.
-fn examples(world: &World) -> Vec<Value> {
-    let (first, _) = world.save(&world.transactions(2, 1));
-    let victim = world.transactions(1, 1);
-    world.save(&victim);
-    let lost = world.log.promise(2, Level::Saved).unwrap();
-    world.fork(first.header(), &world.transactions(1, 1));
-    world.leave_genesis_epoch();
-    let at = json!({ "index": 1, "level": "final", "timeout_ms": 5 });
-    let fresh = hex::encode(world.transactions(1, 1)[0].bytes());
-    vec![
-        call("tw_submit", json!({ "transaction": fresh, "wait": "saved", "timeout_ms": 5_000 })),
-        call("tw_lookup", json!({ "id": first.entries().ids()[0] })),
-        call("tw_promise", at.clone()),
-        call("tw_read", at.clone()),
-        call("tw_lengths", at),
-        call("tw_schedule", json!({ "slot": 6, "count": 4 })),
-        call("tw_epoch", json!({ "slot": 8 })),
-        call("tw_block", json!({ "height": 1 })),
-        call("tw_ledger", json!({ "query": { "first": "totals", "last": { "account": user().public() } } })),
-        call("tw_fate", json!({ "promise": lost })),
-        call("tw_report", json!({ "evidence": { "promise": lost } })),
-        call("tw_claim", json!({ "promise": lost, "transaction": hex::encode(victim[0].bytes()) })),
-        call("tw_offences", json!({})),
-        call("tw_status", json!({})),
-        call("tw_signOff", json!(SignOff::sign(&world.chain, &gateway_key(0), 3, unix_ms()))),
-        call("rpc.discover", json!({})),
-        call("tw_unsubscribe", json!({ "subscription": 9 })),
-        call("tw_subscribe", json!({ "index": 0, "level": "settled" })),
-    ]
-}
-
 #[tokio::test]
 async fn the_server_does_what_its_openrpc_document_says() {
     let world = World::new();
@@ -230,4 +195,35 @@ async fn every_spoilt_call_is_answered() {
         let answer = post(&node, &body).await;
         assert!(answer.get("result").is_some() != answer.get("error").is_some(), "{answer}");
     }
+}
+
+/// Replaces a few bytes with a token, with nothing, or with bytes from elsewhere, or flips a bit.
+fn edit(bytes: &mut Vec<u8>, random: &mut StdRng) {
+    const TOKENS: [&[u8]; 12] =
+        [b"0", b"-1", b"18446744073709551615", b"null", b"[", b"{", b"\"", b",", b"&", b"%", b"\xff\xff\xff\xff", b""];
+    let mut span = || {
+        let at = random.random_range(0..bytes.len());
+        at..bytes.len().min(at + random.random_range(0..5))
+    };
+    let (to, from) = (span(), span());
+    match random.random_range(0..3) {
+        0 => bytes[to.start] ^= 1 << random.random_range(0..8),
+        1 => drop(bytes.splice(to, TOKENS[random.random_range(0..TOKENS.len())].iter().copied())),
+        _ => drop(bytes.splice(to, Vec::from(&bytes[from]))),
+    }
+}
+
+#[test]
+fn every_damaged_request_is_answered_in_form() {
+    let (mut calls, mut random) = (Calls::start(), StdRng::seed_from_u64(2));
+    let served = (0..6000).filter(|sample| calls.check(*sample, |bytes| edit(bytes, &mut random))).count();
+    assert!((100..3000).contains(&served), "{served}");
+}
+
+#[test]
+fn no_damaged_page_verifies_as_another() {
+    let (pages, mut random) = (Pages::load(), StdRng::seed_from_u64(3));
+    assert!((0..6).all(|sample| pages.check(sample, |_| ())));
+    let decoded = (0..12_000).filter(|sample| pages.check(*sample, |bytes| edit(bytes, &mut random))).count();
+    assert!(decoded > 2000, "{decoded}");
 }

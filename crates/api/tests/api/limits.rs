@@ -16,7 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    calls::{Socket, call, http},
+    calls::{Socket, http},
+    damage::call,
     node::{Conduct, Node},
     streaming::{exchange, frames, outcomes},
     world::World,

@@ -11,7 +11,8 @@ use tidewater_rules::{Hash, Level, Record, Transaction, VoteKind};
 use tokio::time::timeout;
 
 use crate::{
-    calls::{Socket, call},
+    calls::Socket,
+    damage::call,
     node::{Node, client},
     world::{World, open_store},
 };
