@@ -128,13 +128,17 @@ The seals and the late opening came when they should, so the cause is taken to b
 
 ## A horizon beyond the slot being armed
 
-This one is open. On `da2f244`, seed 7303, `blank-and-restarted` needed a sign-off after two witnesses of slot 15 were wiped and five
+On `da2f244`, seed 7303, `blank-and-restarted` needed a sign-off after two witnesses of slot 15 were wiped and five
 restarted. Five with their disks should have been enough. But one of the five had been wiped 8 s before, and had got 15 as its horizon while only slot 12
 was being armed: some peers already wished for 15, past two slots that could not run. Two gateways that asked at the same moment got 12. So it
 took no part in slot 15, and was a third blank witness there. The sign-off worked, and nothing saved was lost.
 
-The starting design takes the horizon from votes, and the product from wishes, which can be further ahead. The promises page was changed to say so, which
-narrows promise 10. The check was left as it is.
+The first response was to narrow promise 10, since the starting design takes the horizon from votes, and the product from wishes, which can be further ahead.
+That overlooked why the other two got 12. A gateway took its horizon as soon as it could outvote two liars: among 14, the third highest of the first ten answers.
+With all thirteen it is the sixth highest. Since `3247ab1` it waits up to 300 ms for the rest if its horizon would skip a slot, and a unit test fails without that.
+
+If so many peers wish for a later slot that a quorum may have, no gateway can know that it has not signed there. The promises still say so. The check was left as it
+is, and is stricter than they are in that case.
 
 ## Power cuts that can show a missing sync
 

@@ -313,3 +313,6 @@ others were looked at, and seed 3301006 on 9068147. Two causes showed, and neith
 | Gateways restart during a takeover. Their seals count only when late, and it takes another attempt and another grace period. | `crashes` 2080534 and 3301006, `liars` 2004557 | By reading, a restarted gateway starts no grace period for a slot that it had already sealed. It could. |
 
 The cause in `liars` 2005671 and 2096348 was not found. Six more `liars` runs stalled for 5.1 to 5.3 s, as in the first row, and were not traced.
+
+After those changes, about 65,000 of the same seeds ran on da2f244 with no failure, before the machine was shut down. The campaign was then made
+whole on c969d6c, with seeds from 3,000,000 on: 100,000 each of `crashes` and `liars`, and 2,000 of `losses`. None failed, and seven of the first 200,000 had a stall of over 5 s.
