@@ -72,6 +72,31 @@ impl Outbound {
         self.bytes < window && self.pending.len() < WINDOW_BLOCKS
     }
 
+    /// The size of the blocks that await a report.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Keeps the `lost` blocks that may be repaired now, though `window` may have shrunk since they were sent: those
+    /// within it, and small messages.
+    pub fn keep_within(&self, window: usize, lost: &mut Vec<(u32, u8)>) {
+        if self.bytes < window {
+            return;
+        }
+        let mut bytes = 0;
+        let fits = |slot: &&Option<Pending>| {
+            let before = bytes;
+            bytes += slot.as_ref().map_or(0, |pending| pending.block.bytes());
+            before < window
+        };
+        let within = self.pending.iter().take_while(fits).count();
+        let is_small = |pending: &Pending| pending.block.message.shape.message_bytes <= SMALL_BYTES;
+        lost.retain(|(sequence, _)| {
+            let at = sequence.wrapping_sub(self.base) as usize;
+            at < within || self.pending.get(at).and_then(Option::as_ref).is_some_and(is_small)
+        });
+    }
+
     /// When the oldest block that awaits a report was last sent.
     pub fn waiting_since(&self) -> Option<Micros> {
         Some(self.pending.front()?.as_ref()?.last.at)

@@ -8,11 +8,13 @@ use crate::{
     redundancy::{Loss, Tally},
 };
 
-const URGENT_WINDOW_BYTES: usize = 4 << 20;
+const URGENT_WINDOW_BYTES: (usize, usize) = (256 << 10, 4 << 20);
 const BULK_WINDOW_BYTES: (usize, usize) = (128 << 10, 2 << 20);
 /// Delays above the least round trip at which `Bulk` backs off, and at which redundancy stops.
 const QUEUEING: Micros = 25 * MS;
 const CONGESTED: Micros = 150 * MS;
+/// What a full queue has dropped is reported up to this long after it has drained.
+const QUEUE_SHADOW: Micros = 200 * MS;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -32,6 +34,10 @@ pub struct Path {
     share_at: Micros,
     bulk_window: usize,
     shrink_at: Micros,
+    /// Until then, losses are put down to a full queue. Only with priority: other links have too few round trip samples.
+    queued_until: Micros,
+    urgent_window: usize,
+    halve_at: Micros,
     pub pace: Bucket,
     redundancy: Bucket,
     pub repair: Bucket,
@@ -53,6 +59,9 @@ impl Path {
             share_at: 0,
             bulk_window: 512 << 10,
             shrink_at: 0,
+            queued_until: 0,
+            urgent_window: URGENT_WINDOW_BYTES.1,
+            halve_at: 0,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             redundancy: allowance(),
             repair: allowance(),
@@ -70,6 +79,9 @@ impl Path {
         self.round_trip = (7 * self.round_trip + sample) / 8;
         if self.least.is_none_or(|(least, at)| sample <= least || now > at + 30 * SECOND) {
             self.least = Some((sample, now));
+        }
+        if self.priority && self.queueing() >= QUEUEING {
+            self.queued_until = now + QUEUE_SHADOW;
         }
     }
 
@@ -94,7 +106,7 @@ impl Path {
     }
 
     pub fn window(&self, class: Class) -> usize {
-        if class == Class::Bulk { self.bulk_window } else { URGENT_WINDOW_BYTES }
+        if class == Class::Bulk { self.bulk_window } else { self.urgent_window }
     }
 
     /// Sizes the `Bulk` window by delay, since loss on these links does not mean congestion.
@@ -107,7 +119,21 @@ impl Path {
         }
     }
 
+    /// Sizes the `Urgent` window. It shrinks only for loss and delay together: a busy processor causes delay alone.
+    pub fn on_urgent_report(&mut self, now: Micros, acknowledged: usize, in_flight: usize, lost: bool) {
+        if !lost || now >= self.queued_until {
+            self.urgent_window = (self.urgent_window + acknowledged / 4).min(URGENT_WINDOW_BYTES.1);
+        } else if now >= self.halve_at {
+            self.urgent_window = (self.urgent_window.min(in_flight) / 2).max(URGENT_WINDOW_BYTES.0);
+            self.halve_at = now + self.round_trip;
+        }
+    }
+
+    /// Redundancy against a full queue's drops would keep that queue full, so they are not counted.
     pub fn on_counts(&mut self, new: Tally) {
+        if new.at < self.queued_until {
+            return;
+        }
         self.own.add(new);
         self.unshared.add(new);
         self.estimate_at = 0;

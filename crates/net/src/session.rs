@@ -344,6 +344,10 @@ impl Session {
                 step.path.on_bulk_acknowledged(now, acknowledged);
             }
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
+            if class == Class::Urgent {
+                step.path.on_urgent_report(now, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
+                self.outbound[lane].keep_within(step.path.window(class), &mut lost);
+            }
             lost.into_iter().for_each(|hole| self.repair(step, lane, hole));
             if let Some(since) = self.outbound[lane].waiting_since() {
                 probe_at = probe_at.min(on_tick((since + step.path.timeout(class)).max(now + HOLE_DELAY)));

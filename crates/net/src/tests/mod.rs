@@ -33,6 +33,27 @@ struct Node {
     inbox: Vec<(Micros, PublicKey, Bytes)>,
 }
 
+/// It sends at a fixed rate, and drops what would wait longer than `queue`.
+struct Line {
+    bytes_per_micro: u64,
+    queue: Micros,
+    /// When it will be idle, in units of the time that a byte takes.
+    free_at: u64,
+}
+
+impl Line {
+    /// How long a datagram takes to leave.
+    fn wait(&mut self, now: Micros, bytes: usize) -> Option<Micros> {
+        let free_at = self.free_at.max(now * self.bytes_per_micro) + bytes as u64;
+        let wait = free_at / self.bytes_per_micro - now;
+        if wait > self.queue {
+            return None;
+        }
+        self.free_at = free_at;
+        Some(wait)
+    }
+}
+
 /// Nodes numbered from 0, and the links between them.
 struct World {
     now: Micros,
@@ -43,6 +64,8 @@ struct World {
     losing: HashMap<(usize, usize), bool>,
     delay: Micros,
     jitter: Micros,
+    /// A line that all of node 0's datagrams share, if set.
+    line: Option<Line>,
     /// By time of arrival and order of sending: from, to and the datagram.
     in_flight: BTreeMap<(Micros, usize), (usize, usize, Vec<u8>)>,
     datagrams: usize,
@@ -63,6 +86,7 @@ impl World {
             losing: HashMap::new(),
             delay: ONE_WAY,
             jitter: 0,
+            line: None,
             in_flight: BTreeMap::new(),
             datagrams: 0,
             bytes: HashMap::new(),
@@ -108,8 +132,11 @@ impl World {
                 self.tape.iter_mut().for_each(|tape| tape.push((node, to, datagram.to_vec())));
                 let losing = self.losing.entry((node, to)).or_default();
                 *losing = self.random.f64() < if *losing { self.loss.1 } else { self.loss.0 };
-                if !*losing {
-                    self.in_flight.insert((due, self.datagrams), (node, to, datagram.to_vec()));
+                let line = self.line.as_mut().filter(|_| node == 0);
+                if let Some(wait) = line.map_or(Some(0), |line| line.wait(self.now, datagram.len()))
+                    && !*losing
+                {
+                    self.in_flight.insert((due + wait, self.datagrams), (node, to, datagram.to_vec()));
                 }
             }
         });
