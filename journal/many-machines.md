@@ -2,7 +2,8 @@
 
 Nothing saved was lost in any run that was checked. The full `fleet` has run twice on 997 machines with no violation, and met its
 target for proofs. It missed those for waits and lag, and separate machines found faults that one machine had hidden.
-[The third round](#the-third-round-on-997-machines) has the newest figures.
+[The third round](#the-third-round-on-997-machines) has those runs. In [the fourth](#the-fourth-round-on-127-machines), 20 gateways and
+620 followers on quieter machines met all three targets, in one run.
 
 ## Set-up
 
@@ -239,3 +240,102 @@ Relaying the whole tail would spare the fetching, at a cost to the new leader's 
 - A p99 of 50 or a lag of 250 on these machines, with any number of followers.
 - Two followers to a core since their requests for shards were limited.
 - `peak` with 1,200-byte datagrams on 7dd8592. [bodies.md](bodies.md) has it on an earlier commit.
+
+## The fourth round, on 127 machines
+
+Commit 9eac2e1 with default settings, and `fleet` cut to 20 gateways, 3 replicas and 620 followers, of which the third fault killed 124. That keeps
+31 followers to a gateway, and 20 is the least at which gateways feed one stripe each, as 64 do. Every machine had four cores (IFMA), and a gateway, a replica,
+or up to six followers. Traffic, delay, loss and datagrams were as in the third round. Each host recorded its CPU, disk, traffic and its nodes' metrics, and
+gateways' hosts also timed round trips among themselves. Times are in ms.
+
+### The fleet, at a third of its size
+
+One run of 120 s, with all 127 parts.
+
+| | Measured | Target |
+| --- | --- | --- |
+| Violations | **0**, and all 4,801,311 transactions saved and settled | 0 |
+| Saved p50 / p99, faults included | 24.8 / 34.2 | 50: met |
+| Seconds with a p99 over 50 | 4: three at the leaders' faults (78 to 169), and 56 in second 26 | |
+| Takeovers; longest gap | The two that were planned; 74 | |
+| Lag p50 / p99 / p99.9 | 73.5 / 224 / 3,473 | 250: met |
+| Proof at every running node | 32 | 2,000: met |
+| Followers without the end of the log | 0 | |
+| Mean traffic of a gateway; of a follower | 315 Mbit/s; 131 | |
+| Median machine busy, with a gateway; with followers | 28%; 23% | |
+| Most time lost to other guests in 4 s | 0.5% | |
+
+The lag's p99 has little margin. Its tail is the restarted followers, which took up to 4.8 s to catch up, and 1.3 s for some after the killed leader.
+
+**This does not show that 64 gateways and 2,000 followers meet the targets.** These machines were far quieter than the third round's, which
+lost up to 40%, and too few for tunnels to open on demand. The code was newer too.
+
+### Slot 29
+
+Nothing happened there, in this run or the next: the p99 of seconds 28 to 36 was at most 33, and the gateways' traffic was level. The seed, the rate and the
+slots' times were those of the third round. So whatever follows from time or from the log's length alone is not enough to cause that overload.
+
+| Suspect | Finding |
+| --- | --- |
+| The table of ids | There is one for each slot of expiry, sized as the one before. The first is dropped after slot 39 |
+| A new segment of the journal | One begins every 2 to 4 s, at a random size on each node |
+| An epoch | The first ends at slot 182 |
+| The ledger's block of second 34 | No follower read the log from the ledger then |
+| Writing back the page cache | Gateways' hosts had under 1 MB of dirty pages |
+| The load generator | It sent at most 7.4 ms late |
+
+**What set off the third round's overloads is still not known.** Left are the hosts' other guests, something that needs more nodes, and the tunnels, which among
+over 256 machines close after 30 idle seconds. That would fit both the first seconds and second 30, but was not tested.
+
+### An adopted tail
+
+A second run of 40 s made takeovers adopt tails. Four witnesses were paused for 1 s. Later all seven had slow disks for 1 s, and their leader was killed meanwhile.
+These are the two *stalls* below. **The busiest gateway's part was not collected** before the machines were released, so the lab reports `host_missing`, and the figures lack 22% of the traffic and
+the check of every signature. The other 126 parts show no violation.
+
+Saved p50 / p99 was 24.9 / 848, with three takeovers and no refusal in the end. Waits were normal 2 s after each stall began. Both times all 620 followers fell behind, and nearly all had
+caught up within 3.5 and 5 s. The longest lag was 4.5 s, and none read the ledger or stayed stuck. So the case of f41b343 has now passed on real machines. The tails' sizes
+were not recorded, and there was no run without that fix.
+
+### A full queue kept itself full
+
+The rehearsal collapsed. It had eight gateways on two machines, at only 10,000 transactions a second, and the path between the two carried about 400 Mbit/s. After the
+lie, each machine sent up to 4.6 Gbit/s into that path. There were 12 takeovers, and 26% of the transactions were not saved in time. No promise was broken.
+
+It is the loop of [the leader's link](links.md#why-a-takeover-overloaded-it), of which only the triggers had been removed. A backlog fills a queue, the drops pass for bursty loss, redundancy grows, and a
+4 MiB window is repaired each round trip. Redundancy stopped only at 150 ms of queueing, and this queue held about 80. In virtual time, one backlog congested a
+clean line for the rest of the test, though the stream needed 42% of it. [The rules now](../docs/network.md#full-queues) do not count losses at a queue, and shrink the window.
+
+The variants were switches in a build of f7b74b2 that was not committed. Each row is one run of 32 s with the two stalls: 20 gateways, 6 followers, 40,000 a second, and
+each machine capped at 700 Mbit/s, of which the busiest gateway needs about 440 when calm. Waits are that gateway's.
+
+| Variant | Waits over 1 s, for s | Longest wait, s | Recovered from | Takeovers | Gateway, Mbit/s | Wire bytes for each of payload | Parts of 24 |
+| --- | --: | --: | --- | --: | --: | --: | --: |
+| Before | 28 | 24 | neither stall | 10 | 686 | 5.4 | 7 |
+| Losses at a queue not counted | 28 | 25 | neither | 7 | 522 | 3.2 | 16 |
+| **And the window shrinks** (kept) | 20 | 10 | the first | 4 | 346 | 2.3 | 20 |
+| The same | 18 | 10 | both | 3 | 313 | 2.4 | 15 |
+| Both, with a queue from 10 ms, not 25 | 16 | 10 | both | 3 | 311 | 2.3 | 24 |
+| The same | 28 | 13 | neither | 1 | 351 | 2.3 | 24 |
+
+Hosts had 28 s to finish their checks, so runs with fewer than 24 parts are not fully checked. No part showed a violation.
+
+**The storm is gone, but the overload is not.** On such a line a stall of 1 s still costs 8 s or more of long waits, and some refusals. 25 ms was kept because 10 was no better, and is within
+ordinary jitter. Without the cap the change made no difference: in 1,200-byte datagrams p50 / p99 was 29.1 / 979 before and 30.0 / 979 after, and the median second's p99 38.5 and 39.6. In
+16,000-byte ones it was 29.4 / 969 after. Those three runs had all parts and no violation.
+
+The rehearsal's set-up was also run 18 times, with no violation. These are the seconds of 40 with a p99 over 1,000:
+
+| Path between the two machines | Before | Losses not counted | Both (kept) | Both, from 10 ms |
+| --- | --- | --- | --- | --- |
+| As it came | 2, 3 | 2 | 6 | 0, 3 |
+| Capped at 500 Mbit/s | 3, 7, 21, 21 | 3, 5, 6, 10 | not run | 2, 4, 11, 16 |
+
+The run before the change resembles the third round's spells, with needless takeovers and waits of many seconds, and a gateway's mean traffic was higher in that round's worse run.
+So this loop may be what prolonged them. That is an inference.
+
+### Not shown in the fourth round
+
+- The full `fleet`, or any run with many followers, after the change to the transport.
+- The change exactly as committed. Unlike the measured build, it repairs small messages beyond the window too.
+- Recovery on a line whose queue holds under 25 ms. In virtual time, one of 20 ms still stayed congested.
