@@ -19,14 +19,32 @@ const QUEUE_SHADOW: Micros = 200 * MS;
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
 
+/// The lowest value of the last 30 s or so, and when it was seen.
+#[derive(Default)]
+struct Least(Option<(Micros, Micros)>);
+
+impl Least {
+    fn add(&mut self, now: Micros, value: Micros) {
+        if self.0.is_none_or(|(least, at)| value <= least || now > at + 30 * SECOND) {
+            self.0 = Some((value, now));
+        }
+    }
+
+    fn get(&self) -> Option<Micros> {
+        self.0.map(|(least, _)| least)
+    }
+}
+
 pub struct Path {
     /// The peer is exempt from the limits that strangers share.
     pub priority: bool,
     pub round_trip: Micros,
     deviation: Micros,
     latest_round_trip: Micros,
-    /// The least round trip of late, and when it was measured.
-    least: Option<(Micros, Micros)>,
+    least: Least,
+    /// The least smoothed round trip, once that rests on enough samples. Jitter keeps it above `least`.
+    calm: Least,
+    samples: u8,
     own: Tally,
     unshared: Tally,
     loss: Loss,
@@ -51,7 +69,9 @@ impl Path {
             round_trip: 30 * MS,
             deviation: 5 * MS,
             latest_round_trip: 0,
-            least: None,
+            least: Least::default(),
+            calm: Least::default(),
+            samples: 0,
             own: Tally::default(),
             unshared: Tally::default(),
             loss: Loss::default(),
@@ -69,7 +89,7 @@ impl Path {
     }
 
     pub fn on_round_trip(&mut self, now: Micros, sample: Micros) {
-        if self.least.is_none() {
+        if self.samples == 0 {
             (self.round_trip, self.deviation) = (sample, sample / 8);
         }
         // A sample that spans a pause of either process says little about the next.
@@ -77,17 +97,20 @@ impl Path {
         self.latest_round_trip = sample;
         self.deviation = (3 * self.deviation + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (7 * self.round_trip + sample) / 8;
-        if self.least.is_none_or(|(least, at)| sample <= least || now > at + 30 * SECOND) {
-            self.least = Some((sample, now));
+        self.samples = self.samples.saturating_add(1);
+        self.least.add(now, sample);
+        if self.samples >= 8 {
+            self.calm.add(now, self.round_trip);
         }
-        if self.priority && self.queueing() >= QUEUEING {
+        let jitter = self.calm.get().zip(self.least.get()).map(|(calm, least)| 2 * calm.saturating_sub(least));
+        if self.priority && jitter.is_some_and(|jitter| self.queueing() >= QUEUEING + jitter) {
             self.queued_until = now + QUEUE_SHADOW;
         }
     }
 
     /// One quick sample ends it, since a link that carries only `Gossip` gets a sample a second.
     fn queueing(&self) -> Micros {
-        self.least.map_or(0, |(least, _)| self.round_trip.min(self.latest_round_trip).saturating_sub(least))
+        self.least.get().map_or(0, |least| self.round_trip.min(self.latest_round_trip).saturating_sub(least))
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.

@@ -238,3 +238,19 @@ fn repairs_do_not_flood_a_full_lossy_line() {
     let prompt = lead(&mut world, 1).iter().filter(|latency| **latency < 3 * ONE_WAY).count();
     assert!(prompt >= 865, "only {prompt} came without repair");
 }
+
+/// Round trips there are often far above their least, but no queue stands.
+#[test]
+fn a_jittery_lossy_link_is_not_taken_for_a_full_queue() {
+    let mut world = World::gateways(8);
+    world.set_loss(0.2, 1.0);
+    world.jitter = 50 * MS;
+    lead(&mut world, 2);
+    let mut latencies = Vec::new();
+    for _ in 0..4 {
+        send_backlog(&mut world);
+        latencies.extend(lead(&mut world, 1));
+    }
+    let slowest = latencies.iter().max().unwrap();
+    assert!(latencies.len() > 4 * 950 && *slowest < 500 * MS, "{} took up to {slowest}", latencies.len());
+}
