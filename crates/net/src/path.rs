@@ -10,7 +10,7 @@ use crate::{
 
 const URGENT_WINDOW_BYTES: (usize, usize) = (256 << 10, 4 << 20);
 const BULK_WINDOW_BYTES: (usize, usize) = (128 << 10, 2 << 20);
-/// Delays above the least round trip at which `Bulk` backs off, and at which redundancy stops.
+/// Queueing delays at which `Bulk` backs off, and at which redundancy stops.
 const QUEUEING: Micros = 25 * MS;
 const CONGESTED: Micros = 150 * MS;
 /// What a full queue has dropped is reported up to this long after it has drained.
@@ -102,15 +102,17 @@ impl Path {
         if self.samples >= 8 {
             self.calm.add(now, self.round_trip);
         }
-        let jitter = self.calm.get().zip(self.least.get()).map(|(calm, least)| 2 * calm.saturating_sub(least));
-        if self.priority && jitter.is_some_and(|jitter| self.queueing() >= QUEUEING + jitter) {
+        if self.priority && self.queueing() >= QUEUEING {
             self.queued_until = now + QUEUE_SHADOW;
         }
     }
 
-    /// One quick sample ends it, since a link that carries only `Gossip` gets a sample a second.
+    /// The delay that jitter does not explain. One quick sample ends it, since a link that carries only `Gossip` gets a
+    /// sample a second.
     fn queueing(&self) -> Micros {
-        self.least.get().map_or(0, |least| self.round_trip.min(self.latest_round_trip).saturating_sub(least))
+        let Some(least) = self.least.get() else { return 0 };
+        let jitter = 2 * self.calm.get().unwrap_or(least).saturating_sub(least);
+        self.round_trip.min(self.latest_round_trip).saturating_sub(least + jitter)
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.

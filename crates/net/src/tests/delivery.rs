@@ -254,3 +254,18 @@ fn a_jittery_lossy_link_is_not_taken_for_a_full_queue() {
     let slowest = latencies.iter().max().unwrap();
     assert!(latencies.len() > 4 * 950 && *slowest < 500 * MS, "{} took up to {slowest}", latencies.len());
 }
+
+/// A gateway that cannot catch up gives no checkpoint vote, and then nothing settles.
+#[test]
+fn jitter_does_not_throttle_catching_up() {
+    let mut world = World::gateways(2);
+    world.set_loss(0.2, 1.0);
+    world.jitter = 100 * MS;
+    let mut arrived = 0;
+    for _ in 0..500 {
+        world.send_stamped(0, 1, Class::Bulk, 64 << 10);
+        world.run(20 * MS);
+        arrived += world.latencies(1).len();
+    }
+    assert!(arrived > 450, "{arrived} of 500");
+}
