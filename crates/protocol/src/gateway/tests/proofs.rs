@@ -31,3 +31,19 @@ fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
     }
     assert!(matches!(&ctx.outputs[..], [Output::Offence(kept)] if kept.slot() == joined));
 }
+
+/// A lone follower, or a gateway that has left, may be in nobody's sample.
+#[test]
+fn a_proof_goes_to_a_node_that_only_calls() {
+    let mut rig = Rig::voting();
+    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (caller, Base { ctx, accuser, .. }) = (key(77).public(), &mut rig.base);
+    let rival = Header { closing: true, ..first.header().header };
+    let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
+    accuser.observe(ctx, &Message::Headers(vec![*first.header(), rival]));
+    accuser.called_by(caller);
+    accuser.poll(ctx, 0, &[key(78).public()], &[]);
+    let told =
+        |sent: &Output| matches!(sent, Output::Send { to, message: Message::Offence(_), .. } if to.contains(&caller));
+    assert!(ctx.outputs.iter().any(told));
+}
