@@ -316,3 +316,6 @@ The cause in `liars` 2005671 and 2096348 was not found. Six more `liars` runs st
 
 After those changes, about 65,000 of the same seeds ran on da2f244 with no failure, before the machine was shut down. The campaign was then made
 whole on c969d6c, with seeds from 3,000,000 on: 100,000 each of `crashes` and `liars`, and 2,000 of `losses`. None failed, and seven of the first 200,000 had a stall of over 5 s.
+
+On b19a0ef `scripts/mutants` caught 18 of 19. `no-proof-for-callers` passed, since in the simulator's test the proof now arrives some other way too. A unit test
+catches it, and the script runs those as a third stage.
