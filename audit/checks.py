@@ -395,10 +395,13 @@ def nodes_recover(h: History) -> Findings:
 
 
 def subscriptions(h: History) -> Findings:
+    """A rewind takes back only what lost to a lie, or was served and then lost with its disks."""
     forked = (x for x in h.headers.values() if x.slot in h.forks and x.hash not in h.settled)
-    rivals = [x for x in forked if x.sequence >= h.forks[x.slot][0].sequence]
+    losers = [x for x in forked if x.sequence >= h.forks[x.slot][0].sequence]
+    served = {hash for read in h.record[r.Read] if read.level == f.SAVED for hash in read.fragments}
+    losers += filter(h.lost_with_disks, (h.headers[hash] for hash in served - h.settled))
     for rewound in h.record[r.Rewound]:
-        replaced = any(x.first_index <= rewound.place < x.end for x in rivals)
+        replaced = any(x.first_index <= rewound.place < x.end for x in losers)
         if rewound.level != f.SAVED or rewound.place < rewound.start or not replaced:
             yield f"{rewound} has no cause"
 

@@ -359,6 +359,22 @@ def a_sign_off_drops_what_a_signer_held(story: Story) -> None:
     story.events.append(r.Read(story.witnesses(10)[6], f.SAVED, [tail.hash]))
 
 
+def _rewind_the_tail(story: Story, wiped: slice, below: int = 0) -> None:
+    tail = _lose_the_tail(story, wiped)
+    story.events.append(r.Read("follower", f.SAVED, [tail.hash]))
+    story.events.append(r.Rewound("follower", f.SAVED, 0, tail.first_index - below))
+
+
+@breaks("subscriptions")
+def four_lost_disks_do_not_excuse_a_rewind(story: Story) -> None:
+    _rewind_the_tail(story, slice(4))
+
+
+@breaks("subscriptions")
+def a_rewind_goes_below_what_a_sign_off_lost(story: Story) -> None:
+    _rewind_the_tail(story, slice(5), below=1)
+
+
 @breaks("losers_paid")
 def nobody_pays_for_what_five_disks_lost(story: Story) -> None:
     _lose_the_tail(story, slice(5))
@@ -391,6 +407,12 @@ def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
 def test_a_paid_loss_of_all_five_disks_passes() -> None:
     story = Story()
     _lose_the_tail(story, slice(5))
+    assert summarize(r.Record(story.events))["violations"] == {}
+
+
+def test_a_rewind_of_what_five_disks_lost_passes() -> None:
+    story = Story()
+    _rewind_the_tail(story, slice(5))
     assert summarize(r.Record(story.events))["violations"] == {}
 
 
