@@ -140,6 +140,8 @@ With all thirteen it is the sixth highest. Since `3247ab1` it waits up to 300 ms
 If so many peers wish for a later slot that a quorum may have, no gateway can know that it has not signed there. The promises still say so. The check was left as it
 is, and is stricter than they are in that case.
 
+On `9abc976` that scenario and seed were clean, with two sign-offs that the losses called for. A seed does not fix the timing, so the run may not have met the same race.
+
 ## Power cuts that can show a missing sync
 
 The lent machines keep direct writes through a power cut, and the journal uses them, so earlier runs said little about its syncs. `audit/buffered.c`
@@ -166,6 +168,40 @@ faults, had 764,138 transactions and no violation.
 So four cuts found no receipt given ahead of its sync. It does not show a disk that reorders or tears writes, and on these machines any sync also saves
 all creates and renames, so a missing sync of a directory would pass.
 
+## A rewind after a sign-off
+
+`subscriptions` excused a rewind only after a fork. The API's page allows one whenever a saved promise has lost, and promise 1 lets it lose with its
+holders' disks too. No run had met the case, but a made-up record gave the false violation. The check now takes the excuse that `saved_settles` does, for
+fragments that a node served. A rewind after only four lost disks, or below the lost fragment, is still caught.
+
+## Capped links on 13 machines
+
+The set-up was that of the power cuts above, on `9abc976` with seed 7502 and a genesis of version 2. One chain ran at a time, but for the control, at 4,500 transactions a second
+for 250 s. Two things differed in the faults. The cut after the longer rival hit all twelve. And for 30 s each machine's traffic to the other eleven was capped, at 20 Mbit/s and then at 6.
+
+| Chain | Transactions | Faults | Saved promises lost | Signed ones lost | Slashed | Longest stall after a fault | Longest stall under the cap | Violations |
+| --- | --: | --: | --: | --: | --- | --: | --: | --: |
+| As shipped, with no lie told | 979,672 | 7 | 0 | 23,066 | nobody | 2.6 s | 28.4 s | 0 |
+| Buffered writes | 978,410 | 9 | 0 | 23,354 | the 2 liars | 2.7 s | 29.2 s | 0 |
+| As shipped | 978,035 | 8 | 0 | 31,229 | the 1 liar | 2.7 s | 28.1 s | 0 |
+| Buffered, and gateways skip every sync (60 s at 500 a second) | 30,708 | 2 | 239 | 71 | 8 honest gateways convicted | dead | | thousands, as it should |
+
+In the first run the later faults came 6 s late, so both liars missed their slots. Its record was judged with the planned times and again with the true ones, and was clean both times. It was repeated
+to get the lies. In the repeat one liar's slot had started early, under the cap, and was over before the order came. Its notes show no lie, so it is not counted as a fault.
+
+**Under the cap the chain all but stopped, and the gateways sent far more than before.** In calm they had sent 8 to 64 Mbit/s each on average, so the cap was below the load and some refusals were due. But at
+20 Mbit/s they sent 73 to 435, of which up to 82% was redundancy, and after the first 4 s hardly a transaction was saved. The queue was not too short to notice: in the one run that measured it, a TCP
+handshake between two of the machines took about 100 ms, against 10 before. So the rule that [losses at a queue add no redundancy](../docs/network.md#full-queues) did not stop the storm here, in three runs of
+three. The cause was not traced, and no earlier commit was run under this cap. No promise was broken: saving resumed within 1 s of the cap's end.
+
+## Jitter, and a slow return after a sign-off
+
+No scenario had over 20 ms of jitter. `jittery-handoffs` has 100 ms and 20% loss, with 14 faults, and was committed before its first run. On `9abc976`, seed 7501, it had 195,254 transactions and no
+violation. Both liars were slashed, and the longest stall was 2.9 s.
+
+In the same whole run `old-and-blank` passed by 0.6 s. After a bare quorum had signed slot 4 off, no gateway logged a seal for 7.9 s. Then all sealed for slot 29, which opened 1.4 s later. The cause of
+the wait was not traced, and the run was not repeated.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -179,6 +215,9 @@ all creates and renames, so a missing sync of a directory would pass.
 | `7dd8592` | 7301 | 21 scenarios | 2,102,146 | 675 | 581 | 56, from one starved run |
 | `da2f244` | 7302 | 13 machines, two chains | 1,078,009 | 8 | 174 | 0 |
 | `da2f244` | 7303 | 22 scenarios | 2,743,255 | 719 | 541 | 1 |
+| `2709cb6` | 7401 | 22 scenarios | 4,061,136 | 794 | 793 | 0 |
+| `9abc976` | 7502 | 13 machines, three chains | 2,936,117 | 24 | 555 | 0 |
+| `9abc976` | 7501 | 23 scenarios | 3,849,715 | 754 | 1,186 | 0 |
 
 The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
 ordered again after a later one of its connection. `b81531f` fixed it.
