@@ -115,3 +115,19 @@ took 2.1 to 3 s and now takes 1.1. Part of that may be the machine, which was wa
 - Turning off huge pages or delaying the allocator's purges did not remove the cost of first use.
 
 At peak a follower takes a page every 33 ms, 27 MB/s, with one request under way. Asking two peers at once was not built.
+
+## A storm after restarts
+
+This is open. `followers` with seed 31 on `9abc976` broke `proof_late`: five of 500 followers had the proof after more than a slot, the last after 3,848 ms. The lag's p99 was
+10 s, and followers took 0.031 core each against the usual 0.022. The machine was in a slow spell, and users' waits first rose when the 100 followers restarted, 7 s before the lie.
+
+The first suspects were that day's changes to the transport and to catching up. So both builds ran that seed in turn, with shorter claim windows, on an idle 32-thread AMD EPYC:
+
+| | `9eac2e1` | `e099dff` |
+| --- | --- | --- |
+| Lag p99, ms | 12,255, 1,249, 1,757 | 393, 625, 573 |
+| Proof everywhere, ms | **4,503**, 133, 78 | 117, 272, 334 |
+| Cores a follower | 0.032, 0.023, 0.024 | 0.022, 0.023, 0.023 |
+
+The storm is older than those changes, which if anything shorten the tail. The likely loop, not traced: catching up uses up the shared processor, followers that were level miss
+bundles and start to fetch, and that keeps it used up. In the quiet hour a follower took 0.016 core, and the lag's p99 was 164. On machines of their own, 124 restarts among 620 followers did not spread.
