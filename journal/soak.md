@@ -31,3 +31,19 @@ a p50 of 13 ms, a p99 of 136 and a maximum of 5.2 s, and settlement a p99 of 12.
 
 Pruning began in the second minute, and everything is flat from the fifth. The ledger's memory rose in steps and ended 6 MB above its level
 of the fifth minute; a run of this length cannot tell that from a slow leak. Its disk grew to 7 GB, since it keeps the whole log.
+
+## Again, on an idle machine
+
+The code of `9abc976`, seed 31, on all 32 threads. All 36,001,896 transactions were saved and settled, with no violation. The waits had a p50 of 4.2 ms and a p99 of 10.6,
+and settlement a p99 of 12.6 s.
+
+| Median in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| p99, ms | 8.3 | 8.7 | 9.8 | 10.2 | 9.5 | 9.3 | 9.2 | 9.2 | 9.2 | 8.4 |
+| settled p99, s | 8.0 | 8.0 | 8.0 | 8.0 | 8.0 | 8.0 | 8.0 | 8.0 | 8.0 | 8.0 |
+| largest gateway, MB | 204 | 242 | 246 | 251 | 252 | 252 | 252 | 252 | 251 | 252 |
+| follower, MB | 92 | 103 | 104 | 102 | 103 | 105 | 104 | 106 | 105 | 106 |
+| ledger, MB | 101 | 121 | 153 | 160 | 158 | 171 | 172 | 163 | 168 | 171 |
+| a gateway's disk, MB | 441 | 742 | 777 | 781 | 789 | 823 | 805 | 804 | 809 | 823 |
+
+The ledger's memory again rose in steps, the last of them in the sixth tenth.
