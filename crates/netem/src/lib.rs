@@ -1,4 +1,4 @@
-//! A [`Socket`] that makes the network worse: delay, jitter, bursts of loss, duplicates, reordering and blocked peers.
+//! A [`Socket`] that makes the network worse: delay, jitter, bursts of loss, duplicates, reordering, a slow line and blocked peers.
 //!
 //! Conditions apply to what the socket sends, so each node of a test wraps its own. A batch stays whole: its lost
 //! datagrams are cut out and the rest share one delay, so it still costs one system call.
@@ -6,6 +6,7 @@
 mod line;
 mod link;
 mod mailbox;
+mod uplink;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -18,7 +19,8 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use tidewater_net::Socket;
 
-use crate::{line::DelayLine, link::Link, mailbox::Mailbox};
+pub use crate::uplink::Throttle;
+use crate::{line::DelayLine, link::Link, mailbox::Mailbox, uplink::Uplink};
 
 /// Links are forgotten when there are more than this many.
 const MAX_LINKS: usize = 1 << 16;
@@ -64,6 +66,7 @@ pub struct Netem {
     conditions: Conditions,
     one_way: Box<dyn Fn(SocketAddr) -> Duration + Send + Sync>,
     links: Mutex<(fastrand::Rng, HashMap<SocketAddr, Link>)>,
+    uplink: Mutex<Option<Uplink>>,
     line: DelayLine,
     mailbox: Option<Mailbox>,
     outgoing: RwLock<Blocked>,
@@ -84,6 +87,7 @@ impl Netem {
         }
         Ok(Self {
             line: DelayLine::start(Arc::downgrade(&inner))?,
+            uplink: Mutex::default(),
             mailbox: None,
             inner,
             conditions,
@@ -98,6 +102,11 @@ impl Netem {
     /// that has a delay must do the same.
     pub fn with_mailbox(self, address: SocketAddr) -> io::Result<Self> {
         Ok(Self { mailbox: Mailbox::open(address)?, ..self })
+    }
+
+    /// From now on, all that is sent shares a line of this speed, or none.
+    pub fn throttle(&self, throttle: Option<Throttle>) {
+        *self.uplink.lock() = throttle.map(Uplink::new);
     }
 
     /// From now on, drops what is sent to these addresses. Datagrams already on their way still arrive.
@@ -117,7 +126,9 @@ impl Socket for Netem {
             return Ok(());
         }
         let (now, one_way) = (Instant::now(), (self.one_way)(to));
-        if one_way.is_zero() && link::is_harmless(&self.conditions) {
+        let queued = self.uplink.lock().as_mut().map(|uplink| uplink.carry(now, batch, segment));
+        let (batch, wait) = queued.unwrap_or((batch, Duration::ZERO));
+        if (one_way + wait).is_zero() && link::is_harmless(&self.conditions) {
             return self.inner.send(to, batch, segment);
         }
         let parts = {
@@ -128,7 +139,7 @@ impl Socket for Netem {
             links.entry(to).or_insert_with(|| Link::new(seeds.fork())).carry(&self.conditions, batch, segment)
         };
         for (extra, part) in parts.into_iter().filter(|(_, part)| !part.is_empty()) {
-            match one_way + extra {
+            match one_way + wait + extra {
                 Duration::ZERO => self.inner.send(to, &part, segment)?,
                 delay => match self
                     .mailbox

@@ -56,6 +56,7 @@ pub enum Action {
     Pause,
     Isolate,
     Mute,
+    Throttle,
     SlowDisk,
     FullDisk,
     Corrupt,
@@ -127,7 +128,7 @@ impl Action {
 
     pub fn needs_injection(self) -> bool {
         use Action::*;
-        self.is_lie() || matches!(self, PowerLoss | Isolate | Mute | SlowDisk | FullDisk | ClockJump)
+        self.is_lie() || matches!(self, PowerLoss | Isolate | Mute | Throttle | SlowDisk | FullDisk | ClockJump)
     }
 }
 

@@ -79,6 +79,8 @@ pub struct Network {
     pub reorder_percent: f64,
     pub datagram_bytes: usize,
     pub clock_skew_ms: f64,
+    pub throttle_mbit_s: f64,
+    pub throttle_queue_ms: f64,
 }
 
 impl Default for Network {
@@ -92,6 +94,8 @@ impl Default for Network {
             reorder_percent: 0.0,
             datagram_bytes: 1200,
             clock_skew_ms: 0.0,
+            throttle_mbit_s: 20.0,
+            throttle_queue_ms: 50.0,
         }
     }
 }
@@ -217,6 +221,8 @@ impl Scenario {
         within("network.duplicate_percent", network.duplicate_percent, 0.0, 100.0)?;
         within("network.reorder_percent", network.reorder_percent, 0.0, 100.0)?;
         within("network.clock_skew_ms", network.clock_skew_ms, 0.0, MAX_SECONDS * 1e3)?;
+        within("network.throttle_mbit_s", network.throttle_mbit_s, 0.01, 1e6)?;
+        within("network.throttle_queue_ms", network.throttle_queue_ms, 0.0, 60_000.0)?;
         ensure!(!traffic.rate.is_empty(), "traffic.rate is required, with at least one step");
         ensure!(traffic.rate.is_sorted_by(|a, b| a.0 < b.0), "the steps of traffic.rate must be in order of time");
         for (from, rate) in &traffic.rate {

@@ -22,7 +22,7 @@ use tidewater_faultdisk::{FaultDisk, drop_unsynced_appends};
 use tidewater_ledger_client::{Direction, Gate};
 use tidewater_liars::Liar;
 use tidewater_net::{self as net, Socket};
-use tidewater_netem::{Blocked, Conditions, Netem};
+use tidewater_netem::{Blocked, Conditions, Netem, Throttle};
 use tidewater_node::{Config, Environment, Role};
 use tidewater_rules::PublicKey;
 use tokio::sync::watch;
@@ -118,10 +118,10 @@ impl Rig {
         self.disk.set_slow(switches.has(Action::SlowDisk));
         self.disk.set_full(switches.has(Action::FullDisk));
         self.switches.send_replace(switches);
-        self.block();
+        self.set_links();
     }
 
-    fn block(&self) {
+    fn set_links(&self) {
         let (netem, switches) = (self.netem.lock().unwrap(), self.switches.borrow());
         let Some(netem) = &*netem else { return };
         let fellows = self.surroundings.peers.iter().filter(|peer| switches.isolated.contains(&peer.name));
@@ -129,6 +129,8 @@ impl Rig {
             true => Blocked::AllBut(fellows.map(|peer| peer.address).collect()),
             false => Blocked::Nobody,
         };
+        let Network { throttle_mbit_s: mbit_s, throttle_queue_ms, .. } = self.surroundings.network;
+        netem.throttle(switches.has(Action::Throttle).then(|| Throttle { mbit_s, queue: millis(throttle_queue_ms) }));
         netem.block_incoming(cut.clone());
         netem.block_outgoing(if switches.has(Action::Mute) { Blocked::AllBut(HashSet::new()) } else { cut });
     }
@@ -147,7 +149,7 @@ impl Rig {
         let netem = Netem::new(socket, conditions, move |to| delays.get(&to).copied().unwrap_or_default())?;
         let netem = Arc::new(netem.with_mailbox(listen)?);
         *self.netem.lock().unwrap() = Some(netem.clone());
-        self.block();
+        self.set_links();
         Ok(netem)
     }
 }
