@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_rules::{Entries, FragmentId, GatewayId, Slot};
+use tidewater_rules::{Entries, FragmentId, GatewayId, MAX_FRAGMENT_BYTES, Slot};
 
 use super::{outbox::WINDOW_BYTES, seen::Seen};
 
@@ -118,8 +118,9 @@ impl Intake {
         self.streams.iter().any(|((_, of), stream)| *of == slot && stream.queue.iter().any(|(_, piece)| piece.copied))
     }
 
-    /// Takes a piece from each stream in turn, while they fit in `budget` bytes. `seen` is at the leader's tip.
-    pub fn take(&mut self, slot: Slot, mut budget: usize, seen: &Seen) -> Vec<Share> {
+    /// Takes a piece from each stream in turn, until they fill `room` bytes or a fragment. `seen` is at the leader's tip.
+    pub fn take(&mut self, slot: Slot, room: usize, seen: &Seen) -> Vec<Share> {
+        let mut bytes = 0;
         let ready = self.streams.iter_mut().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());
         let share = |((origin, _), stream): (&(GatewayId, Slot), _)| {
             (Share { origin: *origin, pieces: Vec::new(), end: 0, wants_signed: false }, stream)
@@ -131,14 +132,14 @@ impl Intake {
         let mut took = true;
         while std::mem::take(&mut took) {
             for (share, stream) in &mut streams {
-                if let Some((end, piece)) =
-                    stream.queue.pop_front_if(|(_, piece)| piece.entries.bytes().len() <= budget)
-                {
+                let fits =
+                    |piece: &Piece| bytes < room && bytes + piece.entries.bytes().len() <= MAX_FRAGMENT_BYTES / 2;
+                if let Some((end, piece)) = stream.queue.pop_front_if(|(_, piece)| fits(piece)) {
                     if !piece.relies_on.iter().all(|fragment| seen.includes(fragment)) {
                         **stream = Stream { id: stream.id, broken: true, ..Stream::default() };
                         continue;
                     }
-                    budget -= piece.entries.bytes().len();
+                    bytes += piece.entries.bytes().len();
                     stream.bytes -= cost(&piece);
                     share.pieces.push(piece);
                     (share.end, share.wants_signed, took) = (end, stream.wants_signed, true);

@@ -4,11 +4,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use foldhash::HashSet;
 use tidewater_rules::{
-    Basis, Duty, Fragment, GatewayId, Header, MAX_FRAGMENT_BYTES, MAX_REPORT_HEADERS, Opening, Position, Slot,
-    Transaction,
+    Basis, Duty, Fragment, GatewayId, Header, MAX_REPORT_HEADERS, Opening, Position, Slot, Transaction,
 };
 
-use super::{collector::Routes, intake::Intake, outliner::Outliner, seen::Seen, tally::Tally};
+use super::{collector::Routes, intake::Intake, outliner::Outliner, seen::Seen, tally::Tally, window::Window};
 use crate::{
     Delivery, Message, Origin, Output, Reference,
     chain::Chain,
@@ -28,11 +27,6 @@ const CHECKPOINT_EVERY: u64 = 1_000 * MS;
 const FULL_BYTES: usize = 64 * 1024;
 const THIN_BYTES: usize = 4 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
-const MAX_UNSAVED_BYTES: usize = 6 << 20;
-/// While saving is slow, more than this in flight only queues on the links, and leaves a long tail for a takeover.
-/// Much less could not carry the peak rate at such a delay, so that the backlog would never clear.
-const CONGESTED_UNSAVED_BYTES: usize = 2 << 20;
-const UNCONGESTED: u64 = 100 * MS;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
 /// For this long before the end, the next leader and its witnesses get each fragment without waiting for the relay.
@@ -137,21 +131,29 @@ impl Leader {
     }
 
     /// Signs the next fragment, if it is time.
-    pub fn extend(&mut self, base: &mut Base, seen: &mut Seen, intake: &mut Intake, clock_ms: u64) {
+    pub fn extend(
+        &mut self,
+        base: &mut Base,
+        seen: &mut Seen,
+        intake: &mut Intake,
+        window: &mut Window,
+        clock_ms: u64,
+    ) {
         let Base { ctx, chain, .. } = base;
         let saved = chain.held.position();
         while let Some(done) = self.unsaved.pop_front_if(|first| first.fragment.id().position <= saved) {
             // An opening also waits for the handoff, which says nothing about the slot.
             if done.fragment.header().sequence > 0 {
                 ctx.stage("save", done.signed_at);
+                window.timed(ctx.since(done.signed_at));
                 self.save_time = (7 * self.save_time + ctx.since(done.signed_at)) / 8;
             }
         }
         self.next_cut = u64::MAX;
         let unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum();
         let longest_wait = self.unsaved.front().map_or(0, |oldest| ctx.since(oldest.signed_at)).max(self.save_time);
-        let window = if longest_wait < UNCONGESTED { MAX_UNSAVED_BYTES } else { CONGESTED_UNSAVED_BYTES };
-        let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || unsaved_bytes >= window;
+        let room = window.bytes(longest_wait).saturating_sub(unsaved_bytes);
+        let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || room == 0;
         if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
             return;
         }
@@ -180,7 +182,7 @@ impl Leader {
             // An opening goes whole, so the pieces that the witnesses have follow it in an outline.
             self.cut(base, seen, None, false, to.clone());
         }
-        self.cut(base, seen, takes_more.then_some(intake), closing, to);
+        self.cut(base, seen, takes_more.then_some((intake, room)), closing, to);
         self.next_cut = self.cut_at + period;
     }
 
@@ -188,7 +190,7 @@ impl Leader {
         &mut self,
         base: &mut Base,
         seen: &mut Seen,
-        intake: Option<&mut Intake>,
+        intake: Option<(&mut Intake, usize)>,
         closing: bool,
         mut to: Vec<GatewayId>,
     ) {
@@ -197,7 +199,7 @@ impl Leader {
         let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
         let (mut origins, mut want_signed) = (Vec::new(), Vec::new());
         let (mut references, mut rest) = (Vec::new(), Vec::new());
-        for share in intake.map(|intake| intake.take(self.slot, MAX_FRAGMENT_BYTES / 2, seen)).unwrap_or_default() {
+        for share in intake.map(|(intake, room)| intake.take(self.slot, room, seen)).unwrap_or_default() {
             let start = chosen.len();
             for piece in &share.pieces {
                 let (at, mut skipped) = (chosen.len(), Vec::new());

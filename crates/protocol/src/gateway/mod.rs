@@ -22,6 +22,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod voter;
+mod window;
 mod witness;
 
 use tidewater_rules::{FragmentId, GatewayId, PublicKey, RECEIPTS, Slot, Votes};
@@ -42,6 +43,7 @@ use self::{
     standby::Standby,
     tally::Tally,
     voter::Voter,
+    window::Window,
     witness::Witness,
 };
 use crate::{
@@ -81,6 +83,7 @@ pub(crate) struct Gateway {
     intake: Intake,
     copies: Copies,
     leader: Option<Leader>,
+    window: Window,
     outbox: Outbox,
     max_backlog_bytes: u64,
     backlog_bytes: u64,
@@ -117,6 +120,7 @@ impl Gateway {
             intake: Intake::default(),
             copies: Copies::default(),
             leader: None,
+            window: Window::default(),
             outbox: Outbox::new(ctx.random(), config.direct_bytes),
             max_backlog_bytes: config.max_backlog_bytes,
             backlog_bytes: 0,
@@ -196,7 +200,10 @@ impl Gateway {
         let mut finalized = false;
         for change in std::mem::take(&mut chain.changes) {
             match change {
-                Change::Saved(fragments, certificate) => self.outbox.logged(ctx, &fragments, &certificate),
+                Change::Saved(fragments, certificate) => {
+                    self.window.grew(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
+                    self.outbox.logged(ctx, &fragments, &certificate);
+                }
                 Change::Final(fragments) => {
                     self.final_at = ctx.now;
                     self.seen.finalize(&fragments);
@@ -268,6 +275,7 @@ impl Gateway {
                 if let Some(previous) = &mut self.leader {
                     previous.show(&mut base.ctx, &base.chain, &self.roster.audience, true);
                 }
+                self.window.begin_slot();
                 let leader = self.leader.insert(Leader::new(base, slot, duty, parent, opening, self.outbox.save_time));
                 let since = self.pacemaker.fresh_since(&base.ctx);
                 leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
@@ -289,7 +297,7 @@ impl Gateway {
             if over {
                 self.leader = None;
             } else if base.ctx.loopback.is_empty() {
-                leader.extend(base, &mut self.seen, &mut self.intake, clock_ms);
+                leader.extend(base, &mut self.seen, &mut self.intake, &mut self.window, clock_ms);
                 leader.resend(&mut base.ctx, &self.tally);
             }
         }

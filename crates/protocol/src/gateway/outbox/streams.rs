@@ -8,6 +8,7 @@ use super::{Outbox, State};
 use crate::{
     Delivery, Message,
     context::{Context, MS},
+    gateway::window::SLOW,
 };
 
 /// What all gateways together may send a leader beyond what it has taken, whatever they sent before. After a stall each
@@ -15,6 +16,8 @@ use crate::{
 const FIRST_WINDOWS_BYTES: usize = 4 << 20;
 /// Each may add what leaders took from it in this time, so that a busy gateway keeps its pace across a handoff.
 const PACE: u64 = 250 * MS;
+/// While saving is slow, a window is at most this and four times that pace, which a slow line carries in a second.
+const LEAST_WINDOW_BYTES: usize = 8 << 10;
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
 const MAX_PROBE_WAIT: u64 = 200 * MS;
@@ -86,8 +89,7 @@ impl Outbox {
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
-            let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
-            let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace.lately());
+            let window = self.window(ctx, slot);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
@@ -102,6 +104,13 @@ impl Outbox {
             }
             self.streams.insert(slot, stream);
         }
+    }
+
+    /// How much may be sent to the leader of `slot` beyond what it has taken.
+    fn window(&self, ctx: &Context, slot: Slot) -> usize {
+        let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
+        let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace.lately());
+        if self.save_time < SLOW { window } else { window.min(LEAST_WINDOW_BYTES + 4 * self.pace.lately()) }
     }
 
     /// Sends a part of a stream again, if the leader was asked what it lacks.
@@ -130,8 +139,9 @@ impl Outbox {
     fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64, copying: Copying) -> (u64, usize) {
         let mut to = from.max(self.first_waiting).min(limit);
         let (mut piece, mut bytes, mut oldest, mut fresh) = (Vec::new(), 0, None, true);
+        let most = PIECE_BYTES.min(self.window(ctx, slot) / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
-            if bytes >= PIECE_BYTES || to == limit {
+            if bytes >= most || to == limit {
                 break;
             }
             to += 1;
