@@ -9,8 +9,6 @@ use crate::{
     node::{BEHIND, Base},
 };
 
-/// With no new saved fragment for this long, a takeover is near, and transactions wait for it rather than be refused.
-const STALLED: u64 = 80 * MS;
 /// The last of this many parts of the backlog's limit is kept for small senders.
 const BACKLOG_PARTS: u64 = 8;
 
@@ -18,7 +16,7 @@ const BACKLOG_PARTS: u64 = 8;
 struct Conditions {
     closed: Option<Refusal>,
     current: bool,
-    flowing: bool,
+    stalled_for: u64,
     now_slot: Slot,
 }
 
@@ -84,7 +82,7 @@ impl Gateway {
         Conditions {
             closed: self.closed(base),
             current: self.is_current(base),
-            flowing: ctx.since(chain.progress_at) < STALLED,
+            stalled_for: ctx.since(chain.progress_at),
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),
         }
     }
@@ -101,7 +99,7 @@ impl Gateway {
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
             _ if expiry > chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
             _ if nearly_full && !self.outbox.load.is_small(transaction, ahead) => Refusal::BacklogFull,
-            _ if !self.outbox.has_room_for(ctx, transaction, ahead, conditions.flowing) => Refusal::Overloaded,
+            _ if !self.outbox.has_room_for(ctx, transaction, ahead, conditions.stalled_for) => Refusal::Overloaded,
             _ => return Verdict::Take,
         };
         if matches!(refusal, Refusal::Overloaded | Refusal::BacklogFull) {

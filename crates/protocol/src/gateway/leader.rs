@@ -22,6 +22,7 @@ const BEAT: u64 = 25 * MS;
 /// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
 const PUBLISH_EVERY: u64 = 115 * MS;
 const PUBLISH_BYTES: usize = 256 * 1024;
+const MAX_RESEND_WAIT: u64 = 400 * MS;
 const CHECKPOINT_EVERY: u64 = 1_000 * MS;
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -145,14 +146,14 @@ impl Leader {
             // An opening also waits for the handoff, which says nothing about the slot.
             if done.fragment.header().sequence > 0 {
                 ctx.stage("save", done.signed_at);
-                window.timed(ctx.since(done.signed_at));
+                window.saved(done.fragment.size(), ctx.since(done.signed_at));
                 self.save_time = (7 * self.save_time + ctx.since(done.signed_at)) / 8;
             }
         }
         self.next_cut = u64::MAX;
         let unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum();
         let longest_wait = self.unsaved.front().map_or(0, |oldest| ctx.since(oldest.signed_at)).max(self.save_time);
-        let room = window.bytes(longest_wait).saturating_sub(unsaved_bytes);
+        let room = window.bytes(ctx.now, longest_wait).saturating_sub(unsaved_bytes);
         let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || room == 0;
         if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
             return;
@@ -255,7 +256,9 @@ impl Leader {
     /// Repeats the newest fragment to the witnesses whose receipt is overdue. They fetch what they lack below it.
     pub fn resend(&mut self, ctx: &mut Context, tally: &Tally) {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
-        if ctx.since(oldest.signed_at.max(self.resent_at)) > 2 * self.save_time + BEAT {
+        // Each wait is as long as all before it, since the cause may be a full line.
+        let waited = self.resent_at.saturating_sub(oldest.signed_at).min(MAX_RESEND_WAIT);
+        if ctx.since(oldest.signed_at.max(self.resent_at)) > waited.max(2 * self.save_time + BEAT) {
             self.resent_at = ctx.now;
             let overdue = self.duty.witnesses.into_iter().filter(|id| !tally.has_receipt(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());

@@ -201,7 +201,7 @@ impl Gateway {
         for change in std::mem::take(&mut chain.changes) {
             match change {
                 Change::Saved(fragments, certificate) => {
-                    self.window.grew(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
+                    self.window.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     self.outbox.logged(ctx, &fragments, &certificate);
                 }
                 Change::Final(fragments) => {

@@ -28,11 +28,15 @@ use super::{
 use crate::{
     Message, Output, Ticket,
     chain::Chain,
-    context::{Context, MS, Throughput},
+    context::{Context, Fading, MS, Throughput},
 };
 
 /// Submissions of one transaction that may wait at once.
 const MAX_TICKETS: usize = 64;
+/// With no new saved fragment for this long, a takeover is near, and transactions wait for it rather than be refused.
+const STALLED: u64 = 80 * MS;
+/// That does not hold if the queue was this long before the stall, as when a slow line saves in fits.
+const BACKLOG: u64 = 1_000 * MS;
 
 enum State {
     Waiting { ticket: Option<Ticket>, repeats: Vec<Ticket> },
@@ -66,6 +70,7 @@ pub(super) struct Outbox {
     streams: BTreeMap<Slot, Stream>,
     /// The bytes that leaders took.
     pace: Throughput,
+    long_pace: Fading,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: u64,
@@ -124,14 +129,12 @@ impl Outbox {
         true
     }
 
-    /// `flowing` unless the whole log has stalled.
-    pub fn has_room_for(&self, ctx: &Context, transaction: &Transaction, ahead: &Usage, flowing: bool) -> bool {
+    /// `stalled_for` is the time since the whole log last grew.
+    pub fn has_room_for(&self, ctx: &Context, transaction: &Transaction, ahead: &Usage, stalled_for: u64) -> bool {
         let oldest = self.queue.get((self.first_waiting - self.front) as usize);
-        self.load.has_room_for(
-            transaction,
-            ahead,
-            oldest.filter(|_| flowing).map_or(0, |item| ctx.since(item.submitted_at)),
-        )
+        let wait = oldest.map(|item| ctx.since(item.submitted_at));
+        let wait = wait.filter(|wait| stalled_for < STALLED || *wait > stalled_for + BACKLOG);
+        self.load.has_room_for(transaction, ahead, wait.unwrap_or(0))
     }
 
     pub fn push(&mut self, ctx: &Context, ticket: Option<Ticket>, transaction: Transaction) {

@@ -1,9 +1,9 @@
 //! How much a leader may have signed and not yet saved.
 //!
-//! Once saving is slow, more in flight only queues on the links, and leaves a long tail for a takeover. The window is
-//! then what the log has lately taken in a short time, so it shrinks to fit a slow line and doubles each trip on a fast one.
+//! Once saving is slow, more in flight only queues on the links, and leaves a long tail for a takeover. For the rest of the
+//! slot the window then follows the delay: it shrinks to fit a slow line, and doubles each trip on a fast one.
 
-use crate::context::{MS, Throughput};
+use crate::context::{Fading, MS};
 
 const MAX_BYTES: usize = 6 << 20;
 const MAX_SLOW_BYTES: usize = 2 << 20;
@@ -13,32 +13,33 @@ pub(super) const SLOW: u64 = 100 * MS;
 
 #[derive(Default)]
 pub(super) struct Window {
-    saved: Throughput,
-    /// The quickest save of the slot, which queues have no part in.
+    /// What the log has taken, under any leader.
+    pub logged: Fading,
+    /// The slot's quickest save, which stands for the part of the delay that a smaller window cannot mend.
     quickest: Option<u64>,
-    /// Saving has been slow in this slot.
-    slowed: bool,
+    /// Set once saving has been slow in this slot.
+    bytes: Option<usize>,
 }
 
 impl Window {
     pub fn begin_slot(&mut self) {
-        (self.quickest, self.slowed) = (None, false);
-    }
-
-    /// The log has grown, under any leader. Periods turn only here, so that a stall does not pass for a slow line.
-    pub fn grew(&mut self, now: u64, bytes: usize) {
-        self.saved.turn(now, SLOW + 2 * self.quickest.unwrap_or(0));
-        self.saved.current += bytes;
+        (self.quickest, self.bytes) = (None, None);
     }
 
     /// A fragment of this leader took so long to save.
-    pub fn timed(&mut self, took: u64) {
-        self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
+    pub fn saved(&mut self, size: usize, took: u64) {
+        let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
+        let aim = SLOW.max(2 * quickest);
+        if let Some(bytes) = &mut self.bytes {
+            let gain = if took <= aim { 2 * size } else { (size as u64 * aim / took) as usize };
+            *bytes = (*bytes + gain).saturating_sub(size).clamp(LEAST_BYTES, MAX_BYTES);
+        }
     }
 
-    pub fn bytes(&mut self, longest_wait: u64) -> usize {
-        self.slowed |= longest_wait >= SLOW;
-        let most = if longest_wait < SLOW { MAX_BYTES } else { MAX_SLOW_BYTES };
-        if self.slowed { most.min(LEAST_BYTES + self.saved.lately()) } else { most }
+    pub fn bytes(&mut self, now: u64, longest_wait: u64) -> usize {
+        if longest_wait < SLOW {
+            return self.bytes.unwrap_or(MAX_BYTES);
+        }
+        MAX_SLOW_BYTES.min(*self.bytes.get_or_insert_with(|| LEAST_BYTES + self.logged.within(now, SLOW)))
     }
 }

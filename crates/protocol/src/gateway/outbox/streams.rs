@@ -16,7 +16,7 @@ use crate::{
 const FIRST_WINDOWS_BYTES: usize = 4 << 20;
 /// Each may add what leaders took from it in this time, so that a busy gateway keeps its pace across a handoff.
 const PACE: u64 = 250 * MS;
-/// While saving is slow, a window is at most this and four times that pace, which a slow line carries in a second.
+/// While saving is slow, a window is at most this and what leaders take in a second. Each new one is sent it again.
 const LEAST_WINDOW_BYTES: usize = 8 << 10;
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
@@ -78,6 +78,7 @@ impl Outbox {
                 stream.in_flight_bytes -= bytes;
                 self.pace.turn(ctx.now, PACE);
                 self.pace.current += bytes;
+                self.long_pace.add(ctx.now, bytes);
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
@@ -110,7 +111,11 @@ impl Outbox {
     fn window(&self, ctx: &Context, slot: Slot) -> usize {
         let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
         let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace.lately());
-        if self.save_time < SLOW { window } else { window.min(LEAST_WINDOW_BYTES + 4 * self.pace.lately()) }
+        if self.save_time < SLOW {
+            window
+        } else {
+            window.min(LEAST_WINDOW_BYTES + self.long_pace.within(ctx.now, 1_000 * MS))
+        }
     }
 
     /// Sends a part of a stream again, if the leader was asked what it lacks.
