@@ -20,6 +20,7 @@ use crate::{
     gate::{Gate, Hello},
     handshake::Keys,
     limits::{Bucket, Pool, Ration},
+    line::Line,
     message::Outgoing,
     output::Output,
     peer::Peer,
@@ -42,6 +43,7 @@ pub struct Shared {
     pub prior: Mutex<Tally>,
     pub redundancy: Mutex<Bucket>,
     pub ration: Ration,
+    pub line: Line,
     pub pool: Pool,
     /// Until then, missing datagrams are put down to this node's own full buffer. Redundancy would only fill it more.
     pub overflow_until: AtomicU64,
@@ -54,6 +56,7 @@ impl Shared {
         let (counters, prior, pool, overflow_until) = Default::default();
         Self {
             ration: Ration::new(config.ration_bytes_per_s),
+            line: Line::default(),
             config,
             counters,
             prior,
@@ -133,7 +136,11 @@ impl Endpoint {
             return false;
         }
         let before = out.rationed_bytes();
+        out.unspent_bytes = 0;
         change(entry, out);
+        if out.unspent_bytes > 0 {
+            self.shared.line.spend(now, out.unspent_bytes);
+        }
         if !entry.peer.path.priority {
             self.shared.ration.spend(now, out.rationed_bytes() - before);
         }

@@ -16,6 +16,7 @@ mod gate;
 mod handshake;
 mod inbound;
 mod limits;
+mod line;
 mod message;
 mod network;
 mod outbound;

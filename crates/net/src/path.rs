@@ -5,6 +5,7 @@ use crate::{
     endpoint::Shared,
     inbound::report_delay,
     limits::Bucket,
+    line::Verdict,
     redundancy::{Loss, Tally},
 };
 
@@ -13,6 +14,8 @@ const BULK_WINDOW_BYTES: (usize, usize) = (128 << 10, 2 << 20);
 /// Queueing delays at which `Bulk` backs off, and at which redundancy stops.
 const QUEUEING: Micros = 25 * MS;
 const CONGESTED: Micros = 150 * MS;
+/// One sample with this much counts toward the node's own line being full.
+const LINE_QUEUEING: Micros = 10 * MS;
 /// What a full queue has dropped is reported up to this long after it has drained.
 const QUEUE_SHADOW: Micros = 200 * MS;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
@@ -56,6 +59,8 @@ pub struct Path {
     queued_until: Micros,
     urgent_window: usize,
     halve_at: Micros,
+    pub verdict: Verdict,
+    verdict_at: Micros,
     pub pace: Bucket,
     redundancy: Bucket,
     pub repair: Bucket,
@@ -82,6 +87,8 @@ impl Path {
             queued_until: 0,
             urgent_window: URGENT_WINDOW_BYTES.1,
             halve_at: 0,
+            verdict: Verdict::default(),
+            verdict_at: 0,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             redundancy: allowance(),
             repair: allowance(),
@@ -105,14 +112,23 @@ impl Path {
         if self.priority && self.queueing() >= QUEUEING {
             self.queued_until = now + QUEUE_SHADOW;
         }
+        self.verdict.queued |= self.beyond_jitter(sample) >= LINE_QUEUEING;
     }
 
     /// The delay that jitter does not explain. One quick sample ends it, since a link that carries only `Gossip` gets a
     /// sample a second.
     fn queueing(&self) -> Micros {
+        self.beyond_jitter(self.round_trip.min(self.latest_round_trip))
+    }
+
+    fn beyond_jitter(&self, round_trip: Micros) -> Micros {
         let Some(least) = self.least.get() else { return 0 };
         let jitter = 2 * self.calm.get().unwrap_or(least).saturating_sub(least);
-        self.round_trip.min(self.latest_round_trip).saturating_sub(least + jitter)
+        round_trip.saturating_sub(least + jitter)
+    }
+
+    pub fn calm_round_trip(&self) -> Micros {
+        self.calm.get().unwrap_or(self.round_trip)
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.
@@ -151,6 +167,16 @@ impl Path {
         } else if now >= self.halve_at {
             self.urgent_window = (self.urgent_window.min(in_flight) / 2).max(URGENT_WINDOW_BYTES.0);
             self.halve_at = now + self.round_trip;
+        }
+    }
+
+    /// Tells the node's line what this link has met, if that is due. Call it after a report.
+    pub fn give_verdict(&mut self, now: Micros, shared: &Shared) {
+        if self.priority && now >= self.verdict_at {
+            self.verdict_at = shared.line.hear(now, std::mem::take(&mut self.verdict), &shared.prior);
+        }
+        if shared.line.casts_shadow(now) {
+            (self.own, self.unshared) = Default::default();
         }
     }
 

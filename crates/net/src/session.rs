@@ -176,6 +176,10 @@ impl Session {
         self.outbound[class as usize].has_room(window)
     }
 
+    pub fn is_late(&self, time: Micros) -> bool {
+        self.outbound.iter().any(|outbound| outbound.is_late(time))
+    }
+
     fn departure(&self, now: Micros) -> Departure {
         Departure { at: now, number: self.next_number }
     }
@@ -340,6 +344,7 @@ impl Session {
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
             let acknowledged = self.outbound[lane].on_progress(&report.progress[lane], overdue, &mut lost);
+            step.path.verdict.carried_bytes += std::mem::take(&mut self.outbound[lane].carried);
             if class == Class::Bulk && acknowledged > 0 {
                 step.path.on_bulk_acknowledged(now, acknowledged);
             }
@@ -354,6 +359,7 @@ impl Session {
             }
         }
         self.probe_at = probe_at;
+        step.path.give_verdict(now, step.shared);
     }
 
     /// Takes the round trip and the loss from a report.
@@ -377,8 +383,11 @@ impl Session {
         let departure = self.departure(step.now);
         let burst = self.outbound[lane].repair(hole, departure, |block, needed| {
             let bytes = block.message.shape.datagram_bytes();
-            let allowed = step.path.may_send(step.now, step.shared, needed * bytes > SMALL_BYTES)
+            let long = needed * bytes > SMALL_BYTES;
+            let allowed = step.path.may_send(step.now, step.shared, long)
+                && !(long && step.shared.line.busy_until(step.now, step.out.unspent_bytes, true).is_some())
                 && step.path.repair.admit(step.now, needed * bytes);
+            step.path.verdict.repaired_bytes += if allowed { needed * bytes } else { 0 };
             allowed.then(|| step.path.shards(step.now, step.shared, Class::Urgent, needed, bytes))
         });
         if let Some(burst) = burst {

@@ -111,6 +111,11 @@ fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
             job_bytes += bytes.len() + size_of::<Job>();
             jobs.push(Job::Receive(from, bytes));
         } else if let Some(message) = wire::decode(&bytes) {
+            let backed_up = || shared.network().link_stats(&from).is_some_and(|link| link.backed_up);
+            if matches!(message, tidewater_protocol::Message::Fetch { .. }) && backed_up() {
+                shared.metrics.dropped("backed_up");
+                continue;
+            }
             message_bytes += bytes.len() + size_of_val(&message);
             messages.push((from, message));
         } else {
