@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_rules::PublicKey;
 
 use crate::{
-    Config, LinkStats, MS, Micros, NEVER, SECOND,
+    Class, Config, LinkStats, MS, Micros, NEVER, SECOND,
     config::PLAIN_DATAGRAM_BYTES,
     gate::{Gate, Hello},
     handshake::Keys,
@@ -39,11 +39,9 @@ const LOSSY_SHARDS: usize = 8;
 pub struct Shared {
     pub config: Config,
     pub counters: Counters,
-    /// The loss on all links to configured peers, for links with too little traffic to tell.
-    pub prior: Mutex<Tally>,
+    pub line: Mutex<Line>,
     pub redundancy: Mutex<Bucket>,
     pub ration: Ration,
-    pub line: Line,
     pub pool: Pool,
     /// Until then, missing datagrams are put down to this node's own full buffer. Redundancy would only fill it more.
     pub overflow_until: AtomicU64,
@@ -53,13 +51,12 @@ impl Shared {
     pub fn new(config: Config) -> Self {
         let rate = config.node_redundancy_bytes_per_s;
         let redundancy = Mutex::new(Bucket::new(rate, rate / 10));
-        let (counters, prior, pool, overflow_until) = Default::default();
+        let (counters, line, pool, overflow_until) = Default::default();
         Self {
             ration: Ration::new(config.ration_bytes_per_s),
-            line: Line::default(),
             config,
             counters,
-            prior,
+            line,
             redundancy,
             pool,
             overflow_until,
@@ -70,7 +67,7 @@ impl Shared {
     /// eight pieces about two and a half.
     pub fn datagram_bytes(&self, now: Micros, message_bytes: usize) -> usize {
         let smaller = (message_bytes / LOSSY_SHARDS + 2 * SHARD_OVERHEAD_BYTES).max(PLAIN_DATAGRAM_BYTES);
-        let is_lossy = || Loss::estimate(Tally::default(), self.prior.lock().aged(now)).rate > LOSSY_RATE;
+        let is_lossy = || Loss::estimate(Tally::default(), self.line.lock().prior.aged(now)).rate > LOSSY_RATE;
         if smaller < self.config.datagram_bytes && is_lossy() { smaller } else { self.config.datagram_bytes }
     }
 
@@ -136,11 +133,7 @@ impl Endpoint {
             return false;
         }
         let before = out.rationed_bytes();
-        out.unspent_bytes = 0;
         change(entry, out);
-        if out.unspent_bytes > 0 {
-            self.shared.line.spend(now, out.unspent_bytes);
-        }
         if !entry.peer.path.priority {
             self.shared.ration.spend(now, out.rationed_bytes() - before);
         }
@@ -214,6 +207,10 @@ impl Endpoint {
 
     pub fn link_stats(&self, now: Micros, key: &PublicKey) -> Option<LinkStats> {
         Some(self.by_key(key)?.lock().peer.link_stats(now, &self.shared))
+    }
+
+    pub fn is_backed_up(&self, now: Micros, key: &PublicKey, class: Class) -> bool {
+        self.by_key(key).is_some_and(|slot| slot.lock().peer.is_backed_up(now, class))
     }
 
     pub fn send(&self, now: Micros, to: &PublicKey, message: &Arc<Outgoing>, out: &mut Output) {

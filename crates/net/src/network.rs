@@ -69,6 +69,11 @@ impl Network {
         }
     }
 
+    /// Whether long messages of a class to a peer still wait to leave, or are overdue there. A repeat would only add to them.
+    pub fn is_backed_up(&self, key: &PublicKey, class: Class) -> bool {
+        self.driver.endpoint.is_backed_up(self.driver.now(), key, class)
+    }
+
     pub fn stats(&self) -> Stats {
         self.driver.endpoint.shared.counters.read()
     }

@@ -50,8 +50,6 @@ pub struct Departure {
 struct Pending {
     block: Block,
     next_index: usize,
-    /// How many shards the peer is known to have.
-    arrived: usize,
     first_at: Micros,
     last: Departure,
     repairs: u8,
@@ -63,8 +61,6 @@ pub struct Outbound {
     base: u32,
     pending: VecDeque<Option<Pending>>,
     bytes: usize,
-    /// The bytes of shards that reports have shown to have arrived, for the caller to take.
-    pub carried: usize,
 }
 
 impl Outbound {
@@ -103,8 +99,8 @@ impl Outbound {
 
     /// Whether a long block has been on its way since before `time`.
     pub fn is_late(&self, time: Micros) -> bool {
-        let old = self.pending.iter().flatten().take_while(|pending| pending.first_at < time);
-        old.map(|pending| pending.block.bytes()).any(|bytes| bytes > SMALL_BYTES)
+        let mut old = self.pending.iter().flatten().take_while(|pending| pending.first_at < time);
+        old.any(|pending| pending.block.bytes() > SMALL_BYTES)
     }
 
     /// When the oldest block that awaits a report was last sent.
@@ -120,8 +116,7 @@ impl Outbound {
             self.base += 1;
         } else {
             self.bytes += block.bytes();
-            let pending =
-                Pending { block, next_index: shards, arrived: 0, first_at: departure.at, last: departure, repairs: 0 };
+            let pending = Pending { block, next_index: shards, first_at: departure.at, last: departure, repairs: 0 };
             self.pending.push_back(Some(pending));
         }
         burst
@@ -155,9 +150,6 @@ impl Outbound {
                 _ if progress.holes.len() == MAX_HOLES || pending.first_at > overdue.at => break,
                 _ => WHOLE_BLOCK,
             };
-            let arrived = pending.block.data_shards().saturating_sub(need.into()).max(pending.arrived);
-            self.carried += (arrived - std::mem::replace(&mut pending.arrived, arrived))
-                * pending.block.message.shape.datagram_bytes();
             if need == 0 {
                 self.bytes -= pending.block.bytes();
                 *slot = None;

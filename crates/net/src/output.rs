@@ -7,8 +7,6 @@ use tidewater_rules::PublicKey;
 
 use crate::gate::Hello;
 
-const HEADER_BYTES: usize = 28;
-
 struct Batch {
     to: SocketAddr,
     range: Range<usize>,
@@ -21,8 +19,6 @@ pub struct Output {
     batches: Vec<Batch>,
     /// How much of `wire` the ration does not cover.
     pub unrationed_bytes: usize,
-    /// What the present step has added to `wire`, with the UDP and IP headers. The line is told at its end.
-    pub unspent_bytes: usize,
     /// Strangers' hellos, for [`Endpoint::greet`](crate::endpoint::Endpoint::greet) when there is time.
     pub hellos: Vec<Hello>,
     pub delivered: Vec<(PublicKey, Bytes)>,
@@ -40,7 +36,6 @@ impl Output {
         let start = self.wire.len();
         write(&mut self.wire);
         let (end, bytes) = (self.wire.len(), self.wire.len() - start);
-        self.unspent_bytes += bytes + HEADER_BYTES;
         match self.batches.last_mut() {
             Some(last) if last.to == to && bytes <= last.segment && last.range.len().is_multiple_of(last.segment) => {
                 last.range.end = end;

@@ -5,16 +5,19 @@ use crate::{
     endpoint::Shared,
     inbound::report_delay,
     limits::Bucket,
-    line::Verdict,
+    line::{SHADOW, Verdict},
     redundancy::{Loss, Tally},
 };
 
-const URGENT_WINDOW_BYTES: (usize, usize) = (256 << 10, 4 << 20);
-const BULK_WINDOW_BYTES: (usize, usize) = (128 << 10, 2 << 20);
+/// For `Urgent` and `Bulk`.
+const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
+const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
+/// The least while a line is full, since many links share it. One block may always be on its way.
+const CROWDED_WINDOW_BYTES: usize = 8 << 10;
 /// Queueing delays at which `Bulk` backs off, and at which redundancy stops.
 const QUEUEING: Micros = 25 * MS;
 const CONGESTED: Micros = 150 * MS;
-/// One sample with this much counts toward the node's own line being full.
+/// This much counts toward the node's own line being full.
 const LINE_QUEUEING: Micros = 10 * MS;
 /// What a full queue has dropped is reported up to this long after it has drained.
 const QUEUE_SHADOW: Micros = 200 * MS;
@@ -53,14 +56,14 @@ pub struct Path {
     loss: Loss,
     estimate_at: Micros,
     share_at: Micros,
-    bulk_window: usize,
-    shrink_at: Micros,
+    /// For `Urgent` and `Bulk`: the window, and when it may next shrink.
+    windows: [(usize, Micros); 2],
     /// Until then, losses are put down to a full queue. Only with priority: other links have too few round trip samples.
     queued_until: Micros,
-    urgent_window: usize,
-    halve_at: Micros,
-    pub verdict: Verdict,
+    verdict: Verdict,
     verdict_at: Micros,
+    /// Until then, the node's own line, or the peer's, counts as full.
+    shadow_until: Micros,
     pub pace: Bucket,
     redundancy: Bucket,
     pub repair: Bucket,
@@ -82,13 +85,11 @@ impl Path {
             loss: Loss::default(),
             estimate_at: 0,
             share_at: 0,
-            bulk_window: 512 << 10,
-            shrink_at: 0,
+            windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queued_until: 0,
-            urgent_window: URGENT_WINDOW_BYTES.1,
-            halve_at: 0,
             verdict: Verdict::default(),
             verdict_at: 0,
+            shadow_until: 0,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
             redundancy: allowance(),
             repair: allowance(),
@@ -112,23 +113,20 @@ impl Path {
         if self.priority && self.queueing() >= QUEUEING {
             self.queued_until = now + QUEUE_SHADOW;
         }
-        self.verdict.queued |= self.beyond_jitter(sample) >= LINE_QUEUEING;
+        self.verdict.queued |= self.queueing() >= LINE_QUEUEING;
     }
 
     /// The delay that jitter does not explain. One quick sample ends it, since a link that carries only `Gossip` gets a
     /// sample a second.
     fn queueing(&self) -> Micros {
-        self.beyond_jitter(self.round_trip.min(self.latest_round_trip))
-    }
-
-    fn beyond_jitter(&self, round_trip: Micros) -> Micros {
         let Some(least) = self.least.get() else { return 0 };
         let jitter = 2 * self.calm.get().unwrap_or(least).saturating_sub(least);
-        round_trip.saturating_sub(least + jitter)
+        self.round_trip.min(self.latest_round_trip).saturating_sub(least + jitter)
     }
 
-    pub fn calm_round_trip(&self) -> Micros {
-        self.calm.get().unwrap_or(self.round_trip)
+    /// How long a block and its report take with no queue, and a margin.
+    pub fn calm_timeout(&self, class: Class) -> Micros {
+        self.calm.get().unwrap_or(self.round_trip) + report_delay(class) + QUEUEING
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.
@@ -147,35 +145,45 @@ impl Path {
     }
 
     pub fn window(&self, class: Class) -> usize {
-        if class == Class::Bulk { self.bulk_window } else { self.urgent_window }
+        self.windows.get(class as usize).map_or(usize::MAX, |(window, _)| *window)
     }
 
-    /// Sizes the `Bulk` window by delay, since loss on these links does not mean congestion.
-    pub fn on_bulk_acknowledged(&mut self, now: Micros, bytes: usize) {
-        if self.queueing() < QUEUEING {
-            self.bulk_window = (self.bulk_window + bytes / 4).min(BULK_WINDOW_BYTES.1);
-        } else if now >= self.shrink_at {
-            self.bulk_window = (self.bulk_window * 3 / 4).max(BULK_WINDOW_BYTES.0);
-            self.shrink_at = now + self.round_trip;
+    /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
+    /// So both together halve it, and only `Bulk` gives way to delay.
+    pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
+        let (lane, crowded) = (class as usize, now < self.shadow_until);
+        let full = lost && (crowded || now < self.queued_until);
+        let delayed = class == Class::Bulk && self.queueing() >= QUEUEING;
+        let (window, shrink_at) = &mut self.windows[lane];
+        if !full && !delayed {
+            *window += acknowledged / 4;
+        } else if now >= *shrink_at && (full || acknowledged > 0) {
+            *window = if full { in_flight.min(*window) / 2 } else { *window * 3 / 4 };
+            *shrink_at = now + self.round_trip;
+        }
+        let least = if crowded { CROWDED_WINDOW_BYTES } else { LEAST_WINDOW_BYTES[lane] };
+        *window = least.max(*window).min(MAX_WINDOW_BYTES[lane]);
+    }
+
+    /// Notes a block of so many data shards that needs repair. One that lacks them all may only have been overtaken.
+    pub fn on_hole(&mut self, now: Micros, lacking: usize, shards: usize) {
+        if lacking == shards {
+            return;
+        }
+        self.verdict.lacking += lacking;
+        self.verdict.shards += shards;
+        if now < self.queued_until && self.verdict.is_failing() {
+            self.shadow_until = now + SHADOW;
         }
     }
 
-    /// Sizes the `Urgent` window. It shrinks only for loss and delay together: a busy processor causes delay alone.
-    pub fn on_urgent_report(&mut self, now: Micros, acknowledged: usize, in_flight: usize, lost: bool) {
-        if !lost || now >= self.queued_until {
-            self.urgent_window = (self.urgent_window + acknowledged / 4).min(URGENT_WINDOW_BYTES.1);
-        } else if now >= self.halve_at {
-            self.urgent_window = (self.urgent_window.min(in_flight) / 2).max(URGENT_WINDOW_BYTES.0);
-            self.halve_at = now + self.round_trip;
-        }
-    }
-
-    /// Tells the node's line what this link has met, if that is due. Call it after a report.
+    /// Tells the node's line what this link has met, if that is due, and forgets the losses that the line explains.
     pub fn give_verdict(&mut self, now: Micros, shared: &Shared) {
         if self.priority && now >= self.verdict_at {
-            self.verdict_at = shared.line.hear(now, std::mem::take(&mut self.verdict), &shared.prior);
+            let (due, until) = shared.line.lock().hear(now, std::mem::take(&mut self.verdict));
+            (self.verdict_at, self.shadow_until) = (due, until.max(self.shadow_until));
         }
-        if shared.line.casts_shadow(now) {
+        if now < self.shadow_until {
             (self.own, self.unshared) = Default::default();
         }
     }
@@ -193,14 +201,14 @@ impl Path {
     /// Adds this link's news to the node's prior. Only for peers that the node chose.
     pub fn share(&mut self, now: Micros, shared: &Shared) {
         if now >= self.share_at && self.unshared.datagrams > 0.0 {
-            shared.prior.lock().add(std::mem::take(&mut self.unshared).at_most(PRIOR_SHARE_DATAGRAMS));
+            shared.line.lock().prior.add(std::mem::take(&mut self.unshared).at_most(PRIOR_SHARE_DATAGRAMS));
             self.share_at = now + PRIOR_EVERY;
         }
     }
 
     pub fn loss(&mut self, now: Micros, shared: &Shared) -> Loss {
         if now >= self.estimate_at {
-            let prior = *shared.prior.lock();
+            let prior = shared.line.lock().prior;
             self.loss = Loss::estimate(self.own.aged(now), prior.aged(now));
             self.estimate_at = now + PRIOR_EVERY;
         }

@@ -31,8 +31,6 @@ const STRANGER_DIAL_INTERVAL: Micros = SECOND;
 const DOWN_AFTER: Micros = SECOND;
 /// How soon a message that found the ration used up tries again.
 const RATION_WAIT: Micros = 20 * MS;
-/// A block that is unreported this long after a calm round trip shows that the link is backed up.
-const LATE: Micros = 50 * MS;
 
 struct Dial {
     id: u32,
@@ -58,8 +56,6 @@ pub struct Peer {
     queues: [Queue; 3],
     unreachable_since: Micros,
     rationed_until: Micros,
-    /// Since when it has waited for the node's line, and when it tries again.
-    turn: Option<(Micros, Micros)>,
     /// Set whenever `ids` changes.
     pub ids_changed: bool,
 }
@@ -77,7 +73,6 @@ impl Peer {
             queues: Class::ALL.map(|class| Queue::new(class, &shared.pool)),
             unreachable_since: NEVER,
             rationed_until: 0,
-            turn: None,
             ids_changed: false,
         }
     }
@@ -112,15 +107,12 @@ impl Peer {
     pub fn link_stats(&mut self, now: Micros, shared: &Shared) -> LinkStats {
         let loss = self.path.loss(now, shared);
         let round_trip = Duration::from_micros(self.path.round_trip);
-        let late = |at: usize| self.sessions[at].is_late(now.saturating_sub(self.path.calm_round_trip() + LATE));
-        let backed_up = self.queues.iter().any(|queue| !queue.is_empty()) || self.current(now).is_some_and(late);
-        LinkStats {
-            up: self.usable(now).is_some(),
-            backed_up,
-            round_trip,
-            loss: loss.rate,
-            burst: 1.0 / (1.0 - loss.stay),
-        }
+        LinkStats { up: self.usable(now).is_some(), round_trip, loss: loss.rate, burst: 1.0 / (1.0 - loss.stay) }
+    }
+
+    pub fn is_backed_up(&self, now: Micros, class: Class) -> bool {
+        let is_late = |at: usize| self.sessions[at].is_late(class, now.saturating_sub(self.path.calm_timeout(class)));
+        !self.queues[class as usize].is_empty() || self.current(now).is_some_and(is_late)
     }
 
     pub fn send(&mut self, now: Micros, shared: &Shared, message: &Arc<Outgoing>, out: &mut Output) {
@@ -163,13 +155,6 @@ impl Peer {
                 self.rationed_until = on_tick(now + RATION_WAIT);
                 return;
             }
-            if let Some(until) = shared.line.busy_until(now, step.out.unspent_bytes, false) {
-                // Timers fire in order, so the peer that has waited longest goes first.
-                let since = self.turn.map_or(now, |(since, _)| since);
-                self.turn = Some((since, until + SECOND.saturating_sub(now.saturating_sub(since)) / 1_000));
-                return;
-            }
-            self.turn = None;
             let Some(block) = queue.pop(now, session.id, session.next_sequence(class)) else { return };
             let before = step.out.rationed_bytes();
             let bytes = session.send_block(&mut step, block);
@@ -316,14 +301,11 @@ impl Peer {
         }
         self.resume(now, shared, out);
         self.pump(now, shared, Class::Bulk, out);
-        self.turn.take_if(|(_, at)| *at <= now);
     }
 
     pub fn deadline(&self, now: Micros) -> Micros {
         let mut deadline = self.sessions.iter().map(Session::deadline).min().unwrap_or(NEVER);
         let mut consider = |time: Micros| deadline = deadline.min(time);
-        let turn_at = self.turn.map(|(_, at)| at);
-        consider(turn_at.unwrap_or(NEVER));
         match &self.dial {
             Some(dial) => consider(dial.resend_at),
             None if self.dial_target(now).is_some() => consider(self.dial_at),
@@ -335,7 +317,7 @@ impl Peer {
             }
             let bulk_waits = !self.queues[Class::Bulk as usize].is_empty();
             if bulk_waits && current.is_usable(now) && current.has_room(Class::Bulk, self.path.window(Class::Bulk)) {
-                consider(self.path.pace.refilled_at().max(self.rationed_until).max(turn_at.unwrap_or(0)));
+                consider(self.path.pace.refilled_at().max(self.rationed_until));
             }
         }
         if self.queues.iter().any(|queue| !queue.is_empty()) {

@@ -176,8 +176,8 @@ impl Session {
         self.outbound[class as usize].has_room(window)
     }
 
-    pub fn is_late(&self, time: Micros) -> bool {
-        self.outbound.iter().any(|outbound| outbound.is_late(time))
+    pub fn is_late(&self, class: Class, time: Micros) -> bool {
+        self.outbound[class as usize].is_late(time)
     }
 
     fn departure(&self, now: Micros) -> Departure {
@@ -344,15 +344,9 @@ impl Session {
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
             let acknowledged = self.outbound[lane].on_progress(&report.progress[lane], overdue, &mut lost);
-            step.path.verdict.carried_bytes += std::mem::take(&mut self.outbound[lane].carried);
-            if class == Class::Bulk && acknowledged > 0 {
-                step.path.on_bulk_acknowledged(now, acknowledged);
-            }
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
-            if class == Class::Urgent {
-                step.path.on_urgent_report(now, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
-                self.outbound[lane].keep_within(step.path.window(class), &mut lost);
-            }
+            step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
+            self.outbound[lane].keep_within(step.path.window(class), &mut lost);
             lost.into_iter().for_each(|hole| self.repair(step, lane, hole));
             if let Some(since) = self.outbound[lane].waiting_since() {
                 probe_at = probe_at.min(on_tick((since + step.path.timeout(class)).max(now + HOLE_DELAY)));
@@ -383,11 +377,9 @@ impl Session {
         let departure = self.departure(step.now);
         let burst = self.outbound[lane].repair(hole, departure, |block, needed| {
             let bytes = block.message.shape.datagram_bytes();
-            let long = needed * bytes > SMALL_BYTES;
-            let allowed = step.path.may_send(step.now, step.shared, long)
-                && !(long && step.shared.line.busy_until(step.now, step.out.unspent_bytes, true).is_some())
+            let allowed = step.path.may_send(step.now, step.shared, needed * bytes > SMALL_BYTES)
                 && step.path.repair.admit(step.now, needed * bytes);
-            step.path.verdict.repaired_bytes += if allowed { needed * bytes } else { 0 };
+            step.path.on_hole(step.now, needed, block.data_shards());
             allowed.then(|| step.path.shards(step.now, step.shared, Class::Urgent, needed, bytes))
         });
         if let Some(burst) = burst {

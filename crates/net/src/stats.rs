@@ -77,8 +77,6 @@ counters! {
 pub struct LinkStats {
     /// Whether a session exists and the peer answers.
     pub up: bool,
-    /// Whether earlier messages to the peer still wait to leave, or are overdue there.
-    pub backed_up: bool,
     pub round_trip: Duration,
     /// The estimated share of datagrams lost toward the peer, from 0 to 1.
     pub loss: f32,

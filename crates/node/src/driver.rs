@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use tidewater_api::Answers;
-use tidewater_protocol::{Config, Event, Input, Machine, Node, Now, Output};
+use tidewater_net::Class;
+use tidewater_protocol::{Config, Delivery, Event, Input, Machine, Node, Now, Output};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_settle::Settler;
 use tidewater_store::Writer;
@@ -121,7 +122,8 @@ impl Driver {
     fn carry_out(&mut self, now: Now, output: Output) {
         let (shared, Outlets { writer, answers, server, settler }) = (&self.shared, &self.outlets);
         match output {
-            Output::Send { to, delivery, message } => {
+            Output::Send { mut to, delivery, message } => {
+                to.retain(|peer| delivery != Delivery::Repeat || !shared.network().is_backed_up(peer, Class::Urgent));
                 shared.network().send(&to, wire::class(delivery), wire::encode(&message));
             }
             Output::Store(record) => writer.append(record),

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_net::Class;
 use tidewater_net::{Allowance, Bucket};
+use tidewater_protocol::Message;
 use tidewater_rules::PublicKey;
 
 use crate::{
@@ -111,8 +113,12 @@ fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
             job_bytes += bytes.len() + size_of::<Job>();
             jobs.push(Job::Receive(from, bytes));
         } else if let Some(message) = wire::decode(&bytes) {
-            let backed_up = || shared.network().link_stats(&from).is_some_and(|link| link.backed_up);
-            if matches!(message, tidewater_protocol::Message::Fetch { .. }) && backed_up() {
+            // The answer to its last request is probably among what is still on its way.
+            let backed_up = |class| shared.network().is_backed_up(&from, class);
+            if matches!(message, Message::Fetch { .. })
+                && shared.schedule().id_of(&from).is_some()
+                && [Class::Urgent, Class::Bulk].into_iter().any(backed_up)
+            {
                 shared.metrics.dropped("backed_up");
                 continue;
             }

@@ -61,7 +61,7 @@ pub fn decode(bytes: &[u8]) -> Option<Message> {
 
 pub fn class(delivery: Delivery) -> Class {
     match delivery {
-        Delivery::Urgent => Class::Urgent,
+        Delivery::Urgent | Delivery::Repeat => Class::Urgent,
         Delivery::Bulk => Class::Bulk,
         Delivery::Gossip => Class::Gossip,
     }

@@ -12,7 +12,7 @@ pub(crate) const MS: u64 = 1_000;
 /// Something that may leave the node only once the journal is on disk.
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub(crate) enum Deferred {
-    Send(Vec<GatewayId>, Message),
+    Send(Vec<GatewayId>, Delivery, Message),
     /// The node may now tell its peers of wishes up to this slot.
     Wish(Slot),
 }
@@ -154,7 +154,7 @@ impl Context {
         while let Some((_, began, deferred)) = self.deferred.pop_front_if(|(sync, ..)| *sync <= done) {
             oldest.get_or_insert(began);
             match deferred {
-                Deferred::Send(to, message) => self.send(to, Delivery::Urgent, message),
+                Deferred::Send(to, delivery, message) => self.send(to, delivery, message),
                 Deferred::Wish(slot) => self.synced_wish = self.synced_wish.max(slot),
             }
         }

@@ -64,6 +64,8 @@ pub enum Input {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
     Urgent,
+    /// Urgent, unless earlier messages to the peer are still on their way. Its sender will try again.
+    Repeat,
     Bulk,
     Gossip,
 }

@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use super::{Line, ONE_WAY, World, config};
-use crate::{Class, MAX_MESSAGE_BYTES, MS, Micros, SECOND};
+use super::{ONE_WAY, World, config};
+use crate::{Class, MAX_MESSAGE_BYTES, MS, SECOND};
 
 /// Sends `count` messages from node 0 to node 1, one each 2 ms. Returns how many needed more than one trip.
 fn stream(world: &mut World, class: Class, bytes: usize, count: usize) -> usize {
@@ -191,81 +191,4 @@ fn large_datagrams_are_used_on_clean_links_and_cost_no_more_redundancy_on_lossy_
     assert!(cost(0.0, 16_000).1 < 700);
     let (large, plain) = (cost(0.2, 16_000).0, cost(0.2, 1_200).0);
     assert!(large < 1.1 * plain && plain < 3.2, "{large} against {plain}");
-}
-
-/// A leader whose line has a queue of 50 ms, after two seconds of its stream.
-fn leader_on_a_line(loss: f64, bytes_per_micro: u64) -> World {
-    let mut world = World::gateways(8);
-    world.set_loss(loss, 1.0);
-    world.line = Some(Line { bytes_per_micro, queue: 50 * MS, free_at: 0 });
-    lead(&mut world, 2);
-    world
-}
-
-/// Node 0 sends 10.5 MB a second, in 875 messages to seven witnesses. Returns the latencies of what has arrived.
-fn lead(world: &mut World, seconds: usize) -> Vec<Micros> {
-    for _ in 0..125 * seconds {
-        (1..8).for_each(|to| world.send_stamped(0, to, Class::Urgent, 12_000));
-        world.run(8 * MS);
-    }
-    (1..8).flat_map(|node| world.latencies(node)).collect()
-}
-
-/// 2 MiB for each witness at once, as after a stall.
-fn send_backlog(world: &mut World) {
-    (0..7 * 16).for_each(|n| world.send_stamped(0, 1 + n % 7, Class::Urgent, 128 << 10));
-}
-
-#[test]
-fn a_backlog_does_not_congest_a_clean_line_for_good() {
-    let mut world = leader_on_a_line(0.0, 25);
-    send_backlog(&mut world);
-    lead(&mut world, 3);
-    let latencies = lead(&mut world, 1);
-    let slowest = latencies.iter().max().unwrap();
-    assert!(latencies.len() >= 870 && *slowest < 2 * ONE_WAY, "{} took up to {slowest}", latencies.len());
-    assert_eq!(world.stats(0).redundant_bytes, 0, "the queue's drops were taken for loss");
-}
-
-#[test]
-fn repairs_do_not_flood_a_full_lossy_line() {
-    let mut world = leader_on_a_line(0.2, 35);
-    let before = world.bytes[&0];
-    send_backlog(&mut world);
-    lead(&mut world, 3);
-    let sent = world.bytes[&0] - before;
-    assert!(sent < 2 * 3 * 35_000_000, "{sent} bytes are over twice what the line carries");
-    let prompt = lead(&mut world, 1).iter().filter(|latency| **latency < 3 * ONE_WAY).count();
-    assert!(prompt >= 865, "only {prompt} came without repair");
-}
-
-/// Round trips there are often far above their least, but no queue stands.
-#[test]
-fn a_jittery_lossy_link_is_not_taken_for_a_full_queue() {
-    let mut world = World::gateways(8);
-    world.set_loss(0.2, 1.0);
-    world.jitter = 50 * MS;
-    lead(&mut world, 2);
-    let mut latencies = Vec::new();
-    for _ in 0..4 {
-        send_backlog(&mut world);
-        latencies.extend(lead(&mut world, 1));
-    }
-    let slowest = latencies.iter().max().unwrap();
-    assert!(latencies.len() > 4 * 950 && *slowest < 500 * MS, "{} took up to {slowest}", latencies.len());
-}
-
-/// A gateway that cannot catch up gives no checkpoint vote, and then nothing settles.
-#[test]
-fn jitter_does_not_throttle_catching_up() {
-    let mut world = World::gateways(2);
-    world.set_loss(0.2, 1.0);
-    world.jitter = 100 * MS;
-    let mut arrived = 0;
-    for _ in 0..500 {
-        world.send_stamped(0, 1, Class::Bulk, 64 << 10);
-        world.run(20 * MS);
-        arrived += world.latencies(1).len();
-    }
-    assert!(arrived > 450, "{arrived} of 500");
 }

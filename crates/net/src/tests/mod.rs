@@ -4,6 +4,7 @@ mod delivery;
 mod formats;
 mod guards;
 mod handshakes;
+mod queues;
 mod sessions;
 
 use std::{

@@ -5,7 +5,6 @@ use tidewater_rules::{MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLO
 use super::{Gateway, load::Usage};
 use crate::{
     Output, Ticket,
-    context::MS,
     node::{BEHIND, Base},
 };
 

@@ -22,7 +22,6 @@ const BEAT: u64 = 25 * MS;
 /// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
 const PUBLISH_EVERY: u64 = 115 * MS;
 const PUBLISH_BYTES: usize = 256 * 1024;
-const MAX_RESEND_WAIT: u64 = 400 * MS;
 const CHECKPOINT_EVERY: u64 = 1_000 * MS;
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -256,13 +255,11 @@ impl Leader {
     /// Repeats the newest fragment to the witnesses whose receipt is overdue. They fetch what they lack below it.
     pub fn resend(&mut self, ctx: &mut Context, tally: &Tally) {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
-        // Each wait is as long as all before it, since the cause may be a full line.
-        let waited = self.resent_at.saturating_sub(oldest.signed_at).min(MAX_RESEND_WAIT);
-        if ctx.since(oldest.signed_at.max(self.resent_at)) > waited.max(2 * self.save_time + BEAT) {
+        if ctx.since(oldest.signed_at.max(self.resent_at)) > 2 * self.save_time + BEAT {
             self.resent_at = ctx.now;
             let overdue = self.duty.witnesses.into_iter().filter(|id| !tally.has_receipt(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());
-            ctx.send(overdue, Delivery::Urgent, Message::Propose { fragment, origins });
+            ctx.send(overdue, Delivery::Repeat, Message::Propose { fragment, origins });
         }
     }
 

@@ -12,7 +12,7 @@ use tidewater_rules::{
 
 use super::seen::{Seen, Validity};
 use crate::{
-    Event, Message,
+    Delivery, Event, Message,
     chain::Chain,
     context::{Context, Deferred, Every, MS},
     node::Base,
@@ -159,7 +159,11 @@ impl Voter {
         if let Some(vote) = self.arm_vote.filter(|vote| vote.slot > running)
             && self.repeat_arm.due(ctx.now, REPEAT_EVERY)
         {
-            ctx.after_sync(Deferred::Send(ctx.leader(vote.slot).into_iter().collect(), Message::Arm(vote)));
+            ctx.after_sync(Deferred::Send(
+                ctx.leader(vote.slot).into_iter().collect(),
+                Delivery::Urgent,
+                Message::Arm(vote),
+            ));
         }
         let last_armed = self.votes.armed.last().copied();
         self.votes.armed.retain(|slot| *slot >= root.slot || Some(*slot) == last_armed);
@@ -180,7 +184,8 @@ impl Voter {
                 to.extend(audience);
             }
             let seal = Arc::new(seal.sign(ctx.schedule.chain(), &ctx.key));
-            ctx.after_sync(Deferred::Send(to, Message::Seal(seal)));
+            let delivery = if spreading && !seal.reports.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
+            ctx.after_sync(Deferred::Send(to, delivery, Message::Seal(seal)));
         }
     }
 
@@ -198,7 +203,11 @@ impl Voter {
         let slot = fragment.position.slot;
         if self.may_sign_in(slot) && ctx.schedule.epoch(slot).is_ok_and(|epoch| epoch.member(self.me).is_some()) {
             let vote = Vote::sign(ctx.schedule.chain(), &ctx.key, self.me, VoteKind::Checkpoint, fragment);
-            ctx.after_sync(Deferred::Send(ctx.leader(slot).into_iter().collect(), Message::Vote(vote)));
+            ctx.after_sync(Deferred::Send(
+                ctx.leader(slot).into_iter().collect(),
+                Delivery::Urgent,
+                Message::Vote(vote),
+            ));
         }
     }
 

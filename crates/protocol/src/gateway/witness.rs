@@ -153,7 +153,7 @@ impl Witness {
             _ => {}
         }
         let vote = Vote::sign(ctx.schedule.chain(), &ctx.key, me, VoteKind::Receipt, id);
-        ctx.after_sync(Deferred::Send(to, Message::Vote(vote)));
+        ctx.after_sync(Deferred::Send(to, Delivery::Urgent, Message::Vote(vote)));
     }
 }
 
