@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
-use crate::{Delivery, Event, Message, Now, Output};
+use crate::{Delivery, Event, Message, Now, Output, pace::Distance};
 
 /// One millisecond on the clock of [`Now::micros`].
 pub(crate) const MS: u64 = 1_000;
@@ -27,6 +27,7 @@ pub(crate) struct Context {
     pub outputs: Vec<Output>,
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
+    pub distance: Distance,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Each with the number of the sync that releases it, and when it began to wait.
@@ -47,6 +48,7 @@ impl Context {
             unix_ms,
             outputs,
             loopback,
+            distance: Distance::default(),
             synced_wish: 0,
             deferred,
             syncs: 0,
@@ -184,47 +186,5 @@ impl Every {
 
     pub fn next(&self, period: u64) -> u64 {
         self.0.map_or(0, |last| last + period)
-    }
-}
-
-/// Counts something over the last whole period and the current one.
-#[derive(Default)]
-pub(crate) struct Throughput {
-    last: usize,
-    pub current: usize,
-    period_end: u64,
-}
-
-impl Throughput {
-    /// Begins a period of this length, if the current one is over.
-    pub fn turn(&mut self, now: u64, period: u64) {
-        if now >= self.period_end {
-            *self = Throughput { last: self.current, current: 0, period_end: now + period };
-        }
-    }
-
-    /// The larger of the two counts.
-    pub fn lately(&self) -> usize {
-        self.last.max(self.current)
-    }
-}
-
-/// A rate, averaged over about two seconds, so that bursts and stalls even out.
-#[derive(Default)]
-pub(crate) struct Fading {
-    sum: u64,
-    at: u64,
-}
-
-impl Fading {
-    const OVER: u64 = 2_000 * MS;
-
-    pub fn add(&mut self, now: u64, amount: usize) {
-        *self = Fading { sum: (self.within(now, Self::OVER) + amount) as u64, at: now };
-    }
-
-    /// The amount that this rate gives in `span`.
-    pub fn within(&self, now: u64, span: u64) -> usize {
-        (self.sum * span / (Self::OVER + now.saturating_sub(self.at))) as usize
     }
 }

@@ -12,6 +12,7 @@ mod io;
 mod message;
 mod node;
 mod outline;
+mod pace;
 mod recent;
 mod repair;
 mod watch;

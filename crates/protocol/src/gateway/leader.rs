@@ -145,14 +145,14 @@ impl Leader {
             // An opening also waits for the handoff, which says nothing about the slot.
             if done.fragment.header().sequence > 0 {
                 ctx.stage("save", done.signed_at);
-                window.saved(done.fragment.size(), ctx.since(done.signed_at));
+                window.saved(ctx, done.fragment.size(), ctx.since(done.signed_at));
                 self.save_time = (7 * self.save_time + ctx.since(done.signed_at)) / 8;
             }
         }
         self.next_cut = u64::MAX;
         let unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum();
         let longest_wait = self.unsaved.front().map_or(0, |oldest| ctx.since(oldest.signed_at)).max(self.save_time);
-        let room = window.bytes(ctx.now, longest_wait).saturating_sub(unsaved_bytes);
+        let room = window.bytes(ctx, longest_wait).saturating_sub(unsaved_bytes);
         let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || room == 0;
         if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
             return;

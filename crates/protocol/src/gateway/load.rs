@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use tidewater_rules::{Hash, PublicKey, Transaction};
 
-use crate::context::{MS, Throughput};
+use crate::{context::MS, pace::Throughput};
 
 const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
@@ -154,6 +154,11 @@ impl Load {
             self.repeats = REPEATS[0];
         }
         self.calm = trip < self.usual + self.usual / 8 + 2 * MS;
+    }
+
+    /// No trip can be quicker than this, refusals or not.
+    pub fn expect_at_least(&mut self, trip: u64) {
+        self.usual = self.usual.max(trip);
     }
 
     pub fn refuse(&mut self, now: u64, transaction: &Transaction) {

@@ -28,7 +28,8 @@ use super::{
 use crate::{
     Message, Output, Ticket,
     chain::Chain,
-    context::{Context, Fading, MS, Throughput},
+    context::{Context, MS},
+    pace::{Fading, Throughput},
 };
 
 /// Submissions of one transaction that may wait at once.
@@ -203,6 +204,11 @@ impl Outbox {
         let tree = Tree::from_run(header.count as usize, *first as usize, ids, path);
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
         if let Some(certificate) = certificate {
+            // Only here, since the log also shows what another gateway forwarded earlier.
+            if let Some(offset) = ids.last().and_then(|id| self.waiting.get(id)).copied() {
+                ctx.distance.note(ctx.now, ctx.since(self.item(offset).submitted_at));
+                self.load.expect_at_least(ctx.distance.get());
+            }
             let tickets = self.save(ctx, header.id(), *first, ids);
             let (header, backing) = (*header, Backing::Certificate { links: Vec::new(), certificate });
             return ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Saved {

@@ -11,6 +11,7 @@ mod links;
 mod proofs;
 mod streams;
 mod takeovers;
+mod windows;
 
 use super::{intake::Piece, *};
 use crate::{Now, Origin, Output, Presence, Status, chain::Chain, gateway::outbox::WINDOW_BYTES};

@@ -3,19 +3,22 @@
 //! Once saving is slow, more in flight only queues on the links, and leaves a long tail for a takeover. For the rest of the
 //! slot the window then follows the delay: it shrinks to fit a slow line, and doubles each trip on a fast one.
 
-use crate::context::{Fading, MS};
+use crate::{
+    context::{Context, MS},
+    pace::Fading,
+};
 
 const MAX_BYTES: usize = 6 << 20;
-const MAX_SLOW_BYTES: usize = 2 << 20;
+/// The most while a fragment takes over `LONG`. Much less could not carry the peak rate at such a delay.
+const MAX_LONG_BYTES: usize = 2 << 20;
+const LONG: u64 = 100 * MS;
 const LEAST_BYTES: usize = 8 << 10;
-/// Saving is slow from this wait on.
-pub(super) const SLOW: u64 = 100 * MS;
 
 #[derive(Default)]
 pub(super) struct Window {
     /// What the log has taken, under any leader.
     pub logged: Fading,
-    /// The slot's quickest save, which stands for the part of the delay that a smaller window cannot mend.
+    /// The slot's quickest save. A smaller window cannot mend that much, which may be a slow disk's.
     quickest: Option<u64>,
     /// Set once saving has been slow in this slot.
     bytes: Option<usize>,
@@ -27,19 +30,21 @@ impl Window {
     }
 
     /// A fragment of this leader took so long to save.
-    pub fn saved(&mut self, size: usize, took: u64) {
+    pub fn saved(&mut self, ctx: &mut Context, size: usize, took: u64) {
+        ctx.distance.note(ctx.now, took);
         let quickest = *self.quickest.insert(self.quickest.map_or(took, |quickest| quickest.min(took)));
-        let aim = SLOW.max(2 * quickest);
+        let aim = ctx.distance.slow().max(quickest + LONG);
         if let Some(bytes) = &mut self.bytes {
-            let gain = if took <= aim { 2 * size } else { (size as u64 * aim / took) as usize };
+            let gain = (size as u64 * aim / took.max(aim / 2)) as usize;
             *bytes = (*bytes + gain).saturating_sub(size).clamp(LEAST_BYTES, MAX_BYTES);
         }
     }
 
-    pub fn bytes(&mut self, now: u64, longest_wait: u64) -> usize {
-        if longest_wait < SLOW {
-            return self.bytes.unwrap_or(MAX_BYTES);
+    pub fn bytes(&mut self, ctx: &Context, longest_wait: u64) -> usize {
+        let slow = ctx.distance.slow();
+        if longest_wait >= slow {
+            self.bytes.get_or_insert_with(|| LEAST_BYTES + self.logged.within(ctx.now, slow));
         }
-        MAX_SLOW_BYTES.min(*self.bytes.get_or_insert_with(|| LEAST_BYTES + self.logged.within(now, SLOW)))
+        self.bytes.unwrap_or(MAX_BYTES).min(if longest_wait < LONG { MAX_BYTES } else { MAX_LONG_BYTES })
     }
 }

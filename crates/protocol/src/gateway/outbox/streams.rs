@@ -8,7 +8,6 @@ use super::{Outbox, State};
 use crate::{
     Delivery, Message,
     context::{Context, MS},
-    gateway::window::SLOW,
 };
 
 /// What all gateways together may send a leader beyond what it has taken, whatever they sent before. After a stall each
@@ -111,7 +110,7 @@ impl Outbox {
     fn window(&self, ctx: &Context, slot: Slot) -> usize {
         let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
         let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace.lately());
-        if self.save_time < SLOW {
+        if self.save_time < ctx.distance.slow() {
             window
         } else {
             window.min(LEAST_WINDOW_BYTES + self.long_pace.within(ctx.now, 1_000 * MS))

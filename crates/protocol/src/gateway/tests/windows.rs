@@ -1,0 +1,62 @@
+//! What is let into the pipeline while saving is slow.
+
+use super::*;
+
+/// Fills the window for a slot, on a line that saves `bytes_per_ms` after `trip`. Gives the last window and wait.
+fn lead(rig: &mut Rig, bytes_per_ms: usize, trip: u64, mut wait: u64) -> (usize, u64) {
+    let (ctx, window) = (&mut rig.base.ctx, &mut rig.gateway.window);
+    let end = ctx.now + 2_000 * MS;
+    window.begin_slot();
+    while ctx.now < end {
+        let bytes = window.bytes(ctx, wait);
+        wait = trip.max((bytes / bytes_per_ms) as u64 * MS);
+        ctx.now += wait;
+        window.logged.add(ctx.now, bytes);
+        window.saved(ctx, bytes, wait);
+    }
+    (window.bytes(ctx, wait), wait)
+}
+
+#[test]
+fn a_leaders_window_fits_a_slow_line_and_opens_on_a_fast_one() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.distance.note(0, 10 * MS);
+    for _slot in 0..5 {
+        let (bytes, wait) = lead(&mut rig, 200, 10 * MS, 300 * MS);
+        assert!(bytes >= 20_000 && wait <= 500 * MS, "{bytes} bytes wait {wait}");
+    }
+    assert!(lead(&mut rig, 100_000, 10 * MS, 300 * MS).0 >= 2 << 20);
+}
+
+#[test]
+fn distance_alone_does_not_narrow_a_leaders_window() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.distance.note(0, 250 * MS);
+    assert_eq!(rig.gateway.window.bytes(&rig.base.ctx, 400 * MS), 2 << 20);
+    assert!(rig.gateway.window.bytes(&rig.base.ctx, 600 * MS) < 16 << 10);
+}
+
+#[test]
+fn a_new_leader_is_sent_little_of_a_backlog_while_saving_is_slow() {
+    let forwarded = |save_time| {
+        let mut rig = Rig::voting();
+        for transaction in rig.transactions(400, 1_000) {
+            rig.gateway.outbox.push(&rig.base.ctx, None, transaction);
+        }
+        rig.gateway.outbox.save_time = save_time;
+        rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None, false);
+        let count = |message| if let Message::Forward { entries, .. } = message { entries.len() } else { 0 };
+        rig.sent().map(count).sum::<usize>()
+    };
+    assert_eq!((forwarded(20 * MS), forwarded(300 * MS)), (400, 8));
+}
+
+#[test]
+fn a_stall_makes_room_unless_the_queue_was_long_before_it() {
+    let mut rig = Rig::voting();
+    let (transactions, Rig { base, gateway, .. }) = (rig.transactions(300, 0), &mut rig);
+    transactions.iter().for_each(|transaction| gateway.outbox.push(&base.ctx, None, transaction.clone()));
+    base.ctx.now += 3_000 * MS;
+    let has_room = |ms| gateway.outbox.has_room_for(&base.ctx, &transactions[0], &Default::default(), ms * MS);
+    assert_eq!([3_000, 2_100, 1_900, 0].map(has_room), [true, true, false, false]);
+}
