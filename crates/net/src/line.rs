@@ -1,7 +1,7 @@
 //! Noticing that the node's own line is full, so that its drops are not taken for loss that redundancy could mend.
 //!
 //! Each link would notice too late by itself, since a quiet one measures its delay once a second. Neither loss nor delay alone
-//! shows it: links may lose a fifth of their datagrams when calm, and a busy processor delays them all. No one peer decides it.
+//! shows it: links may lose a fifth of their datagrams when calm, and a busy processor delays them all.
 
 use crate::{MS, Micros, redundancy::Tally};
 
