@@ -21,7 +21,7 @@ use crate::{
 /// How long a reported chain may take to arrive before the seals that report it are set aside.
 const FETCH_WAIT: u64 = 120 * MS;
 /// How long a takeover by sign-off waits for the seals beyond a quorum. One of them may report the only copy that is left.
-const SIGN_OFF_WAIT: u64 = 1_000 * MS;
+pub(super) const SIGN_OFF_WAIT: u64 = 1_000 * MS;
 /// An honest seal is far smaller, and a quorum of larger ones would not fit in an opening.
 const MAX_SEAL_BYTES: usize = 64 * 1024;
 

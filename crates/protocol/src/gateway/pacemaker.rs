@@ -9,6 +9,8 @@ use std::ops::Range;
 use tidewater_rules::{GatewayId, MAX_EARLY_SLOTS, RECEIPTS, Slot, walk::LATE_WITNESSES};
 
 use super::{
+    candidate::SIGN_OFF_WAIT,
+    impasse,
     roster::{ALIVE_FOR, PRESENCE_EVERY, Roster},
     voter::Voter,
 };
@@ -202,7 +204,7 @@ impl Pacemaker {
     /// The slot that it wants next, and the one that it would seal for. `None` while it cannot reach a quorum.
     fn wishes(&mut self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) -> Option<(Slot, Slot)> {
         let (clock_ms, started_at) = (roster.clock_ms(&base.ctx), *self.started_at.get_or_insert(base.ctx.now));
-        let failure = self.failure(base, health);
+        let (failure, remains) = (self.failure(base, health), impasse::remains(base, roster, voter));
         let Base { ctx, chain, accuser, .. } = base;
         if let Some(reason) = failure.filter(|_| !self.failed) {
             ctx.event(Event::GaveUp { slot: self.running, reason });
@@ -221,8 +223,9 @@ impl Pacemaker {
         let reached = |count: usize| wishing.get(count - 1).is_some_and(|slot| *slot > self.running);
         self.round_since = reached(blocking).then(|| self.round_since.unwrap_or(ctx.now));
         self.quorum_since = reached(quorum).then(|| self.quorum_since.unwrap_or(ctx.now));
-        giving_up.get(quorum - 1)?;
+        let given_up = *giving_up.get(quorum - 1)?;
 
+        let signed_off = self.running < voter.votes.signed_off_below;
         if let Some((slot, since)) = self.attempt {
             // No leader can take over before the grace period ends if too few can speak for the running slot.
             let can_speak = |id: GatewayId| roster.is_fit(id, self.running, self.fresh_since(ctx));
@@ -235,6 +238,7 @@ impl Pacemaker {
                 (true, MAX_BACKOFF) => usual.max(grace + 4 * ATTEMPT),
                 (true, _) => usual,
             };
+            let allowed = allowed + if signed_off { SIGN_OFF_WAIT } else { 0 };
             let working = ctx.since(self.worked_at(slot..Slot::MAX)) < self.patience();
             if ctx.since(since) > allowed + if working { FORBEARANCE } else { 0 } {
                 self.passed = slot;
@@ -261,12 +265,12 @@ impl Pacemaker {
         let settled_in = ctx.since(started_at) > ALIVE_FOR / 2;
         let early = if settled_in { EARLY_SLOTS[usize::from(self.failed)] } else { 2 };
         let last = (due + early).max(bound).max(joined);
-        // No leader gets past a slot with so few witnesses. Trying each in turn would use up the slots that can run.
+        // No leader gets past a slot with so few witnesses, or with a saved fragment that nobody holds. Trying each in turn
+        // would use up the slots that can run.
         let witnesses = ctx.duty(self.running)?.witnesses;
-        let blocked = self.failed
-            && !chain.best.header.closing
-            && self.running >= voter.votes.signed_off_below
+        let unheard = !chain.best.header.closing
             && roster.heard_since(since).filter(|(id, _)| witnesses.contains(id)).count() < LATE_WITNESSES;
+        let blocked = self.failed && !signed_off && (unheard || remains.is_some());
         let mut slots = attempted.into_iter().chain(first.max(due)..=last).filter(|_| !blocked);
         // The first slot that a takeover needs a quorum to speak for.
         let unresolved = (self.running + Slot::from(chain.best.header.closing)).max(voter.votes.signed_off_below);
@@ -275,15 +279,19 @@ impl Pacemaker {
             let mut needed = armed.map(|slot| (slot, true)).chain([(unresolved, false)]);
             self.failed && needed.any(|(slot, armed)| roster.is_overshot(ctx, slot, armed, target))
         };
+        // Operators who sign at nearly the same time can leave the signers bound to different slots.
+        let needs_signers = signed_off && roster.has_signers(ctx, self.running, last);
         let can_follow = |slot: &Slot| {
             honest(*slot)
-                && roster.can_run(ctx, *slot, since)
+                && roster.can_run(ctx, *slot, since, remains)
                 && roster.can_arm(ctx, self.running, *slot)
                 && !is_overshot(*slot)
+                && (!needs_signers || roster.has_signers(ctx, self.running, *slot))
         };
         let Some(wish) = slots.find(can_follow) else {
             // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.
-            let next = (self.running + 1).max(bound).max(joined);
+            // It follows a quorum that has signed off, since a coming set may have none without it.
+            let next = (self.running + 1).max(bound).max(joined).max(if blocked { given_up } else { 0 });
             return Some(if self.failed && next < ctx.schedule.end_slot() { (next, next) } else { (bound, sealed) });
         };
         Some((wish, if self.failed { wish } else { sealed }))
@@ -353,6 +361,7 @@ impl Pacemaker {
     }
 
     fn act(&mut self, base: &mut Base, roster: &Roster, voter: &mut Voter) {
+        let remains = impasse::remains(base, roster, voter);
         let Base { ctx, accuser, .. } = base;
         if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish.min(presence.give_up)) {
             voter.seal(ctx, slot);
@@ -363,7 +372,7 @@ impl Pacemaker {
         }
         if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish)
             && ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
-            && roster.can_run(ctx, slot, self.fresh_since(ctx))
+            && roster.can_run(ctx, slot, self.fresh_since(ctx), remains)
         {
             voter.arm(ctx, slot);
         }

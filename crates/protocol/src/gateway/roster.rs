@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_rules::{
-    Epoch, GatewayId, RECEIPTS, Slot,
+    Epoch, GatewayId, Position, RECEIPTS, Slot,
     walk::{LATE_WITNESSES, Unresolved},
 };
 
@@ -107,11 +107,22 @@ impl Roster {
     }
 
     /// Whether the slot's leader and five of its witnesses are fit for it, and have been heard from since `since`.
-    pub fn can_run(&self, ctx: &Context, slot: Slot, since: u64) -> bool {
+    ///
+    /// If the log is lost beyond `remains`, a gateway that holds that much can witness, though it thinks itself behind.
+    /// Until its operator signs off it cannot lead, and its seals are set aside. So the fit witnesses must be enough to
+    /// speak for the slot, should it fail.
+    pub fn can_run(&self, ctx: &Context, slot: Slot, since: u64, remains: Option<Position>) -> bool {
         // One that is bound to a later slot may have sealed this one.
-        let fit = |id: &GatewayId| self.is_fit(*id, slot, since) && self.peers[id].presence.bound <= slot;
-        ctx.duty(slot)
-            .is_some_and(|duty| fit(&duty.leader) && duty.witnesses.into_iter().filter(fit).count() >= RECEIPTS)
+        let free =
+            |id: &GatewayId| self.peers.get(id).filter(|peer| peer.heard_since(since) && peer.presence.bound <= slot);
+        let fit = |peer: &Peer| peer.presence.fit_from <= slot;
+        let level =
+            |peer: &Peer| peer.presence.arms_from <= slot && remains.is_some_and(|end| peer.presence.held >= end);
+        let Some(duty) = ctx.duty(slot) else { return false };
+        let witnesses = || duty.witnesses.iter().filter_map(free);
+        free(&duty.leader).is_some_and(fit)
+            && witnesses().filter(|peer| fit(peer) || level(peer)).count() >= RECEIPTS
+            && witnesses().filter(|peer| fit(peer)).count() >= LATE_WITNESSES
     }
 
     /// Whether each set from `running`'s to `slot`'s has a quorum that has not passed `slot`, and does not sit it out after
@@ -146,6 +157,13 @@ impl Roster {
         slot < target
             && self.lacks(ctx, slot, armed, target).is_some()
             && self.lacks(ctx, slot, armed, Slot::MAX).is_none()
+    }
+
+    /// Whether a quorum that can have signed `slot` off is free to seal for `target`. Signers sit that slot out, and are fit.
+    pub fn has_signers(&self, ctx: &Context, slot: Slot, target: Slot) -> bool {
+        let Ok(epoch) = ctx.schedule.epoch(slot) else { return false };
+        let free_from = |said: &Presence| if said.arms_from > slot { said.fit_from.max(said.bound) } else { Slot::MAX };
+        self.ranked(ctx, epoch, free_from).into_iter().filter(|from| *from <= target).count() >= epoch.quorum()
     }
 
     /// Sets the clock to the median of the live gateways' clocks, so that a few wrong ones move nothing.

@@ -58,7 +58,9 @@ impl Standby {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));
-        let Some(next) = (first..first + LOOK_AHEAD).find(|slot| roster.can_run(ctx, *slot, since)) else { return };
+        let Some(next) = (first..first + LOOK_AHEAD).find(|slot| roster.can_run(ctx, *slot, since, None)) else {
+            return;
+        };
         if self.told.replace((next, tip)) != Some((next, tip)) {
             let to = ctx.duty(next).into_iter().flat_map(|duty| duty.witnesses.into_iter().chain([duty.leader]));
             ctx.send(to, Delivery::Urgent, Message::Tail { tip });

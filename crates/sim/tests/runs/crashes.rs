@@ -115,6 +115,21 @@ fn a_sign_off_restarts_a_chain_whose_leader_and_all_witnesses_are_destroyed() {
     each_seed(10, |seed| destroyed(seed).with(8_000, Gateways(22), SignOffAsTold, None));
 }
 
+/// The others still wait for the lost fragments. In the last two runs some operators sign ahead of the rest.
+#[test]
+fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
+    let runs = [(16, 7, 0), (24, 12, 0), (24, 17, 0), (24, 74, 0), (24, 9, 3), (24, 131, 3)];
+    let outcomes = each_seed(runs.len() as u64, |n| {
+        let (gateways, seed, early_groups) = runs[n as usize];
+        let plan = Plan { heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, gateways) };
+        let plan = plan.with(3_800 + seed % 25, LeaderAndWitnesses(7), Wipe, Some(200));
+        let plan =
+            (0..early_groups).fold(plan, |plan, n| plan.with(7_000 + 2_000 * n, Gateways(4), SignOffHighest, None));
+        plan.with(12_800, Gateways(gateways / 2 + 2), SignOffHighest, None)
+    });
+    assert!(outcomes.iter().all(|outcome| (9_000..14_000).contains(&outcome.longest_gap_ms)), "{outcomes:?}");
+}
+
 #[test]
 fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
     each_seed(3, |seed| short(seed, 12).with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOff, None));

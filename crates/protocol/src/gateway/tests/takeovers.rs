@@ -1,6 +1,6 @@
 //! Handoffs and takeovers that wait: for operators, for a tail, for the ledger, or for room in the opening.
 
-use tidewater_rules::{ArmVote, Epoch, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
+use tidewater_rules::{ArmVote, Epoch, MAX_OPENING_BYTES, MAX_REPORT_HEADERS, Position, Report, Seal, SignedSeal};
 
 use super::*;
 
@@ -149,6 +149,16 @@ impl Rig {
         rig
     }
 
+    /// The same, with receipts for a further fragment that nobody holds.
+    fn bereft() -> Rig {
+        let mut rig = Rig::stopped();
+        let (_, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+        let Base { ctx, chain, repair, .. } = &mut rig.base;
+        chain.certify(ctx, receipts);
+        repair.poll(ctx, chain, |_| Vec::new());
+        rig
+    }
+
     /// Its wish after a time in which its peers wish whatever it does. `fit_from` gives nothing for those that are down.
     fn wish_after(&mut self, ms: std::ops::Range<u64>, fit_from: impl Fn(GatewayId) -> Option<Slot>) -> Slot {
         for unix_ms in ms.step_by(10) {
@@ -230,6 +240,46 @@ fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
         let first = (10..).find(runs).unwrap();
         assert_eq!(rig.wish_after(20_000..20_100, |id| up(id).then_some(0)), first);
     }
+}
+
+#[test]
+fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum_and_names_its_slot() {
+    let mut rig = Rig::bereft();
+    assert_eq!(rig.wish_after(3_000..20_000, |_| Some(0)), 2);
+    let said = Presence { serial: 20_000, wish: 12, give_up: 12, ..rig.gateway.pacemaker.said() };
+    let me = rig.me;
+    (0..24).filter(|peer| *peer != me).for_each(|peer| rig.hear(peer, Message::Presence(said)));
+    rig.gateway.poll(&mut rig.base);
+    assert_eq!(rig.gateway.voter().map(|voter| voter.votes.wished), Some(12));
+    let mut status = Status::default();
+    rig.gateway.describe(&rig.base, &mut status);
+    assert!(status.waiting_for.is_some_and(|why| why.ends_with("sign-off of slot 12")));
+}
+
+#[test]
+fn those_who_have_not_signed_off_can_be_four_of_a_slots_witnesses_but_not_its_leader() {
+    let remains = Position { slot: 1, sequence: 5 };
+    for (leader, witnesses, sequence, runs) in
+        [(false, 4, 5, true), (false, 4, 4, false), (false, 5, 5, false), (true, 0, 5, false)]
+    {
+        let mut rig = Rig::among(24);
+        let duty = rig.base.ctx.duty(9).unwrap();
+        for id in 0..24 {
+            let unsigned = duty.witnesses[..witnesses].contains(&id) || (leader && id == duty.leader);
+            let (fit_from, held) = (if unsigned { Slot::MAX } else { 2 }, Position { sequence, ..remains });
+            rig.hear(id, Message::Presence(Presence { fit_from, held, ..Presence::default() }));
+        }
+        let can_run = |remains| rig.gateway.roster.can_run(&rig.base.ctx, 9, 0, remains);
+        assert_eq!([can_run(Some(remains)), can_run(None)], [runs, false]);
+    }
+}
+
+#[test]
+fn an_attempt_after_a_sign_off_outlasts_the_grace_period_and_the_wait_for_the_last_seals() {
+    let mut rig = Rig::bereft();
+    rig.gateway.handle(&mut rig.base, Input::SignOff(1));
+    let enough_ms = rig.base.ctx.schedule.genesis().grace_ms + candidate::SIGN_OFF_WAIT / MS + 200;
+    assert_eq!(rig.wish_after(3_000..3_000 + enough_ms, |_| Some(2)), 2);
 }
 
 #[test]
