@@ -192,15 +192,15 @@ to get the lies. In the repeat one liar's slot had started early, under the cap,
 **Under the cap the chain all but stopped, and the gateways sent far more than before.** In calm they had sent 8 to 64 Mbit/s each on average, so the cap was below the load and some refusals were due. But at
 20 Mbit/s they sent 73 to 435, of which up to 82% was redundancy, and after the first 4 s hardly a transaction was saved. The queue was not too short to notice: in the one run that measured it, a TCP
 handshake between two of the machines took about 100 ms, against 10 before. So the rule that [losses at a queue add no redundancy](../docs/network.md#full-queues) did not stop the storm here, in three runs of
-three. The cause was not traced, and no earlier commit was run under this cap. No promise was broken: saving resumed within 1 s of the cap's end.
+three. [The causes](slow-lines.md) were found later. No promise was broken: saving resumed within 1 s of the cap's end.
 
 ## Jitter, and a slow return after a sign-off
 
 No scenario had over 20 ms of jitter. `jittery-handoffs` has 100 ms and 20% loss, with 14 faults, and was committed before its first run. On `9abc976`, seed 7501, it had 195,254 transactions and no
 violation. Both liars were slashed, and the longest stall was 2.9 s.
 
-In the same whole run `old-and-blank` passed by 0.6 s. After a bare quorum had signed slot 4 off, no gateway logged a seal for 7.9 s. Then all sealed for slot 29, which opened 1.4 s later. The cause of
-the wait was not traced, and the run was not repeated.
+In the same whole run `old-and-blank` passed by 0.6 s. After a bare quorum had signed slot 4 off, no gateway logged a seal for 7.9 s. Then all sealed for slot 29, which opened 1.4 s later. [The cause](sign-off.md#when-only-a-bare-quorum-signs)
+was found later, in the simulator.
 
 ## Whole runs
 

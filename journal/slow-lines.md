@@ -1,0 +1,55 @@
+# Lines slower than the load
+
+## The problem
+
+In [an audit on 13 machines](audit.md#capped-links-on-13-machines), each gateway's line was capped at 20 Mbit/s, where a leader needed about 75. Gateways sent up to 435 into it, and saved
+almost nothing for 28 s of 30. The lab had no slow line, so the first step was the `throttle` fault and the scenario `throttled`. It showed the same at once. By arithmetic such a
+line should carry about 1,200 of the 4,500 transactions a second.
+
+Redundancy was the suspect, since it was up to 82% of what was sent. With redundancy switched off, the chain did little better. There were five causes, and each hid the next.
+
+1. **Every limit was sized for one fast link.** A leader could have 2 MiB unsaved, which is 6 s of this line for seven witnesses. Eleven least windows of 256 KiB each round trip are 230 Mbit/s.
+2. **Quiet links learned of the queue too late.** They measure a round trip once a second, so they took its drops for bursty loss, and sent each vote up to 27 times.
+3. **The protocol's retries went on top of the transport's.** A count by kind of message showed 82 Mbit/s of answers to requests for the log, and 18 of fragments. A node asked again every 40 to 80 ms, and
+   each request was answered in full. At 6 Mbit/s a takeover's opening, with its seals, was repeated until it could not arrive within the takeover's time, and nothing was saved for 16 s.
+4. **Each new leader was sent every backlog**, 4 MiB in all, and cut it at once.
+5. **Saving in fits looked like a takeover**, during which gateways take everything. So 35,000 users waited over 10 s, and 68 were refused.
+
+## The runs
+
+Each row is one run of `throttled`, with 12 gateways on six threads of a busy machine. The rate is the mean over the 16 s of the cap. The variants between commits were switches.
+
+| Variant | Saved a second | Longest gap, ms | No answer in 10 s | A gateway's mean, Mbit/s |
+| --- | --: | --: | --: | --: |
+| Before | 164 | 9,764 | 34,759 | 56 |
+| The protocol's windows follow the log's rate (`cb0f2ea`) | 453 | 4,940 | 23,682 | 35 |
+| and no redundancy at all | 611 | 2,628 | 21,689 | 35 |
+| or links' windows down to 8 KiB | 418 | 2,670 | 26,902 | 45 |
+| or both | 743 | 1,496 | 19,178 | 20 |
+| Small windows, and a full line noticed by the whole node | 666 | 1,459 | 18,837 | 18 |
+| and windows that follow the delay, and no answers on a backed-up link | 949 | 916 | 14,098 | 15 |
+| and refusals behind a backlog | 1,013 | 317 | 1,165 | 12 |
+
+## Pacing against windows
+
+The textbook answer is to measure the line and pace to it, short messages first. It was built (`eca0e68`): the pace was what had arrived in the best of four periods of 100 ms, and grew while blocks waited and no queue showed.
+The rival only lets each link's window shrink further. Both had all of the table's other changes.
+
+| Saved a second; longest gap in ms | Pacing | Windows | Windows, and no repeats on a backed-up link (`1fa3fec`) |
+| --- | --- | --- | --- |
+| 20 Mbit/s | 843; 1,317 | 1,013; 317 | 857; 536 |
+| 6 Mbit/s, with copies to the witnesses | 3; 16,873 | 3; 16,001 | 145; 3,570 |
+| 50 Mbit/s and 20% loss | 1,144; 748 | 1,473; 605 | 1,418; 392 |
+| 20 Mbit/s, a queue of 10 ms | 250; 3,189 | 308; 2,582 | 578; 1,388 |
+| 20 Mbit/s, a queue of 500 ms | 1,116; 664 | 1,170; 733 | 1,064; 710 |
+
+Pacing lost or drew everywhere, with more code. A gateway leads for 2 s in 24, so it has to measure its line anew each time, from traffic that comes in bursts. The first estimate, bytes sent less
+bytes repaired, once gave 1 Mbit/s for a line of 20, and took 1.2 s to recover. And what a node's own queue drops costs the line nothing, since any shard that gets through counts. The waste was in what arrived twice.
+
+## Wrong turns
+
+- **"What was saved in the last 100 ms" as the window** never shrank. Saves come in lumps of one window, so each lump justified the next.
+- **Calling a line full when several links need repair and show delay** failed the test with 50 ms of jitter: 98 messages of 3,900 arrived. Overtaken blocks passed for lost ones, the node stopped learning the loss, and then
+  repairs really were needed. Only blocks that arrive in part count now, and only if most of their shards are missing, which 20% of loss does not cause.
+- **A fixed 100 ms as "slow"** would have narrowed every slot's window between distant cities. It is measured from the quickest save now.
+- **Doubling the window below the aim** overshot it twice over in a model of the line. It now scales by aim over delay, in both directions.
