@@ -120,13 +120,16 @@ impl Path {
     /// sample a second.
     fn queueing(&self) -> Micros {
         let Some(least) = self.least.get() else { return 0 };
-        let jitter = 2 * self.calm.get().unwrap_or(least).saturating_sub(least);
-        self.round_trip.min(self.latest_round_trip).saturating_sub(least + jitter)
+        self.round_trip.min(self.latest_round_trip).saturating_sub(least + self.jitter())
+    }
+
+    fn jitter(&self) -> Micros {
+        self.calm.get().zip(self.least.get()).map_or(0, |(calm, least)| 2 * calm.saturating_sub(least))
     }
 
     /// How long a block and its report take with no queue, and a margin.
     pub fn calm_timeout(&self, class: Class) -> Micros {
-        self.calm.get().unwrap_or(self.round_trip) + report_delay(class) + QUEUEING
+        self.calm.get().unwrap_or(self.round_trip) + self.jitter() + report_delay(class) + QUEUEING
     }
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.
@@ -217,7 +220,9 @@ impl Path {
 
     /// How many shards of `bytes` each to send for `needed` to arrive, as far as the caps allow.
     pub fn shards(&mut self, now: Micros, shared: &Shared, class: Class, needed: usize, bytes: usize) -> usize {
-        let wanted = self.loss(now, shared).shards(class, needed) - needed;
+        // At a full line a repair delays a long message less than its redundancy would delay the rest.
+        let is_waiting = needed > 1 && now < self.shadow_until.min(self.queued_until);
+        let wanted = self.loss(now, shared).shards(if is_waiting { Class::Bulk } else { class }, needed) - needed;
         if wanted == 0 {
             return needed;
         }

@@ -379,8 +379,10 @@ impl Session {
             let bytes = block.message.shape.datagram_bytes();
             let allowed = step.path.may_send(step.now, step.shared, needed * bytes > SMALL_BYTES)
                 && step.path.repair.admit(step.now, needed * bytes);
-            step.path.on_hole(step.now, needed, block.data_shards());
-            allowed.then(|| step.path.shards(step.now, step.shared, Class::Urgent, needed, bytes))
+            allowed.then(|| {
+                step.path.on_hole(step.now, needed, block.data_shards());
+                step.path.shards(step.now, step.shared, Class::Urgent, needed, bytes)
+            })
         });
         if let Some(burst) = burst {
             step.shared.counters.repairs.add(1);

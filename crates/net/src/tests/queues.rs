@@ -123,3 +123,17 @@ fn a_link_is_backed_up_while_a_long_message_is_overdue() {
     world.run(150 * MS);
     assert!(world.latencies(1).len() == 1 && !is_backed_up(&world, Class::Urgent));
 }
+
+#[test]
+fn jitter_seldom_makes_a_link_look_backed_up() {
+    let mut world = World::gateways(2);
+    world.set_loss(0.2, 1.0);
+    world.jitter = 50 * MS;
+    let mut send = |_: &usize| {
+        world.send_stamped(0, 1, Class::Urgent, 12_000);
+        world.run(8 * MS);
+        world.nodes[0].endpoint.is_backed_up(world.now, &world.key(1), Class::Urgent)
+    };
+    let [_, backed_up] = [250, 500].map(|count| (0..count).filter(&mut send).count());
+    assert!(backed_up < 50, "{backed_up} times of 500");
+}
