@@ -53,3 +53,14 @@ bytes repaired, once gave 1 Mbit/s for a line of 20, and took 1.2 s to recover. 
   repairs really were needed. Only blocks that arrive in part count now, and only if most of their shards are missing, which 20% of loss does not cause.
 - **A fixed 100 ms as "slow"** would have narrowed every slot's window between distant cities. It is measured from the quickest save now.
 - **Doubling the window below the aim** overshot it twice over in a model of the line. It now scales by aim over delay, in both directions.
+- **A review found four more**, each now a test. The leader served streams in turn by pieces and moved on by one stream a fragment, which starves most of 64 gateways once a fragment holds only twelve pieces. Each slot's
+  window began at 120 ms of the log's rate, so that saves of 400 ms, as on slow disks, shrank the rate slot after slot: to 0.2 MB/s in a model, against 5.2 now. Jitter of 50 ms made a link look backed up 37% of the time.
+  And a liar with large pieces could have had most of a slow line.
+- **Full redundancy while crowded** left the test of a backlog on a lossy line at its edge, and one of those fixes tipped it over. With the lighter coding, 504 to 820 messages of the third second came promptly, on eight seeds,
+  against 292 to 650.
+
+## Left
+
+- Takeovers still come every 3 to 5 s under the cap, and some cost seconds.
+- Over 160 s of the cap the rate fell from about 850 a second to about 550, and the wire bytes for each of payload doubled. Drops that no rule notices probably creep into the estimate of the loss.
+- With a queue of 10 ms, gateways still send 4 bytes for each of payload.

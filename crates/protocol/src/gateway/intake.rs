@@ -1,4 +1,4 @@
-//! A leader's queues of forwarded transactions: one stream from each gateway, kept in order and served in turn.
+//! A leader's queues of forwarded transactions: one stream from each gateway, kept in order and served evenly.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -32,6 +32,8 @@ struct Stream {
     /// Pieces beyond a gap, by the offset of their start.
     early: BTreeMap<u64, (u64, Piece)>,
     bytes: usize,
+    /// What has been taken from its gateway in this slot.
+    served: usize,
 }
 
 fn cost(piece: &Piece) -> usize {
@@ -50,7 +52,7 @@ pub(super) struct Share {
 #[derive(Default)]
 pub(super) struct Intake {
     streams: BTreeMap<(GatewayId, Slot), Stream>,
-    /// The gateway that is served first next time.
+    /// The gateway that comes first in the next fragment.
     turn: GatewayId,
 }
 
@@ -66,7 +68,7 @@ impl Intake {
             return;
         }
         if stream.id != id {
-            *stream = Stream { id, ..Stream::default() };
+            *stream = Stream { id, served: stream.served, ..Stream::default() };
         }
         stream.wants_signed = signed;
         if from <= stream.received && stream.bytes > WINDOW_BYTES {
@@ -118,7 +120,8 @@ impl Intake {
         self.streams.iter().any(|((_, of), stream)| *of == slot && stream.queue.iter().any(|(_, piece)| piece.copied))
     }
 
-    /// Takes a piece from each stream in turn, until they fill `room` bytes or a fragment. `seen` is at the leader's tip.
+    /// Takes pieces, each from the gateway that has had least, until they fill `room` bytes or a fragment. `seen` is at the
+    /// leader's tip.
     pub fn take(&mut self, slot: Slot, room: usize, seen: &Seen) -> Vec<Share> {
         let mut bytes = 0;
         let ready = self.streams.iter_mut().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());
@@ -129,22 +132,20 @@ impl Intake {
         let first = streams.partition_point(|(share, _)| share.origin < self.turn);
         streams.rotate_left(first);
         self.turn = streams.first().map_or(self.turn, |(share, _)| share.origin.wrapping_add(1));
-        let mut took = true;
-        while std::mem::take(&mut took) {
-            for (share, stream) in &mut streams {
-                let fits =
-                    |piece: &Piece| bytes < room && bytes + piece.entries.bytes().len() <= MAX_FRAGMENT_BYTES / 2;
-                if let Some((end, piece)) = stream.queue.pop_front_if(|(_, piece)| fits(piece)) {
-                    if !piece.relies_on.iter().all(|fragment| seen.includes(fragment)) {
-                        **stream = Stream { id: stream.id, broken: true, ..Stream::default() };
-                        continue;
-                    }
-                    bytes += piece.entries.bytes().len();
-                    stream.bytes -= cost(&piece);
-                    share.pieces.push(piece);
-                    (share.end, share.wants_signed, took) = (end, stream.wants_signed, true);
-                }
+        while bytes < room {
+            let fits = |(_, piece): &(u64, Piece)| bytes + piece.entries.bytes().len() <= MAX_FRAGMENT_BYTES / 2;
+            let open = streams.iter_mut().filter(|(_, stream)| stream.queue.front().is_some_and(fits));
+            let Some((share, stream)) = open.min_by_key(|(_, stream)| stream.served) else { break };
+            let Some((end, piece)) = stream.queue.pop_front() else { break };
+            if !piece.relies_on.iter().all(|fragment| seen.includes(fragment)) {
+                **stream = Stream { id: stream.id, served: stream.served, broken: true, ..Stream::default() };
+                continue;
             }
+            bytes += piece.entries.bytes().len();
+            stream.bytes -= cost(&piece);
+            stream.served += cost(&piece);
+            share.pieces.push(piece);
+            (share.end, share.wants_signed) = (end, stream.wants_signed);
         }
         streams.into_iter().map(|(share, _)| share).filter(|share| !share.pieces.is_empty()).collect()
     }

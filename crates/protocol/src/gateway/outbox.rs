@@ -34,6 +34,8 @@ use crate::{
 
 /// Submissions of one transaction that may wait at once.
 const MAX_TICKETS: usize = 64;
+/// A longer trip counts as this in the average, so that one stall does not linger there.
+const MAX_TRIP: u64 = 500 * MS;
 /// With no new saved fragment for this long, a takeover is near, and transactions wait for it rather than be refused.
 const STALLED: u64 = 80 * MS;
 /// That does not hold if the queue was this long before the stall, as when a slow line saves in fits.
@@ -186,7 +188,7 @@ impl Outbox {
             let Some(offset) = self.waiting.get(id).copied() else { continue };
             if !std::mem::replace(&mut measured, true) {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
-                self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(500 * MS)) / 8;
+                self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(MAX_TRIP)) / 8;
                 ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.load.tick(ctx.now, self.save_time);
                 self.progress_at = ctx.now;
@@ -206,7 +208,8 @@ impl Outbox {
         if let Some(certificate) = certificate {
             // Only here, since the log also shows what another gateway forwarded earlier.
             if let Some(offset) = ids.last().and_then(|id| self.waiting.get(id)).copied() {
-                ctx.distance.note(ctx.now, ctx.since(self.item(offset).submitted_at));
+                let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
+                ctx.distance.note(ctx.now, ctx.since(forwarded_at.max(submitted_at)));
                 self.load.expect_at_least(ctx.distance.get());
             }
             let tickets = self.save(ctx, header.id(), *first, ids);

@@ -179,13 +179,13 @@ impl Voter {
         if self.repeat_seal.due(ctx.now, if spreading { 2 * REPEAT_EVERY } else { REPEAT_EVERY }) {
             let seal = self.make_seal(base, seen, receipts);
             let ctx = &mut base.ctx;
-            let mut to: Vec<GatewayId> = ctx.leader(seal.slot).into_iter().collect();
-            if spreading && !seal.reports.is_empty() {
-                to.extend(audience);
-            }
+            let leader = ctx.leader(seal.slot);
             let seal = Arc::new(seal.sign(ctx.schedule.chain(), &ctx.key));
-            let delivery = if spreading && !seal.reports.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
-            ctx.after_sync(Deferred::Send(to, delivery, Message::Seal(seal)));
+            ctx.after_sync(Deferred::Send(leader.into_iter().collect(), Delivery::Urgent, Message::Seal(seal.clone())));
+            if spreading && !seal.reports.is_empty() {
+                let others = audience.iter().copied().filter(|id| Some(*id) != leader).collect();
+                ctx.after_sync(Deferred::Send(others, Delivery::Repeat, Message::Seal(seal)));
+            }
         }
     }
 

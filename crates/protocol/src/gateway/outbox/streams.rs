@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_rules::{MAX_GATEWAYS, Slot};
 
-use super::{Outbox, State};
+use super::{MAX_TRIP, Outbox, State};
 use crate::{
     Delivery, Message,
     context::{Context, MS},
@@ -44,6 +44,8 @@ pub(super) struct Stream {
 /// Which pieces go to the witnesses too.
 enum Copying {
     None,
+    /// None either, and the leader has been sent this part before.
+    Repeat,
     /// Those of this size or more.
     From(usize),
     /// The same, if no leader has been sent any part of them.
@@ -110,7 +112,7 @@ impl Outbox {
     fn window(&self, ctx: &Context, slot: Slot) -> usize {
         let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
         let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace.lately());
-        if self.save_time < ctx.distance.slow() {
+        if self.save_time < ctx.distance.slow().min(MAX_TRIP * 7 / 8) {
             window
         } else {
             window.min(LEAST_WINDOW_BYTES + self.long_pace.within(ctx.now, 1_000 * MS))
@@ -122,7 +124,7 @@ impl Outbox {
         let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
         let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
         while from < to && left > 0 {
-            let (end, bytes) = self.send_piece(ctx, slot, from, to, Copying::None);
+            let (end, bytes) = self.send_piece(ctx, slot, from, to, Copying::Repeat);
             (from, left) = (end, left.saturating_sub(bytes));
         }
         self.streams.entry(slot).and_modify(|stream| stream.resend_bytes = left);
@@ -160,7 +162,7 @@ impl Outbox {
             }
         }
         let copied = match copying {
-            Copying::None => false,
+            Copying::None | Copying::Repeat => false,
             Copying::From(least) => bytes >= least,
             Copying::FreshFrom(least) => fresh && bytes >= least,
         };
@@ -170,7 +172,7 @@ impl Outbox {
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
         ctx.send(
             witnesses.chain(ctx.leader(slot)),
-            Delivery::Urgent,
+            if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent },
             Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied },
         );
         if let Some(oldest) = oldest {

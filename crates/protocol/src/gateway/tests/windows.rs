@@ -60,3 +60,28 @@ fn a_stall_makes_room_unless_the_queue_was_long_before_it() {
     let has_room = |ms| gateway.outbox.has_room_for(&base.ctx, &transactions[0], &Default::default(), ms * MS);
     assert_eq!([3_000, 2_100, 1_900, 0].map(has_room), [true, true, false, false]);
 }
+
+/// As when the witnesses' disks slow down.
+#[test]
+fn a_delay_that_no_queue_causes_does_not_shrink_the_window_slot_after_slot() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.distance.note(0, 10 * MS);
+    lead(&mut rig, 100_000, 10 * MS, 0);
+    let windows: Vec<usize> = (0..15).map(|_| lead(&mut rig, 100_000, 450 * MS, 450 * MS).0).collect();
+    assert_eq!(windows, [2 << 20; 15]);
+}
+
+#[test]
+fn gateways_share_a_small_window_evenly_whatever_the_size_of_their_pieces() {
+    let mut rig = Rig::voting();
+    let pieces = [rig.transactions(1, 2_000), rig.transactions(10, 2_000)];
+    let (Gateway { intake, seen, .. }, mut taken) = (&mut rig.gateway, [0; 64]);
+    for (origin, n) in (0..64).flat_map(|origin| (0..20).map(move |n| (origin, n))) {
+        let entries = pieces[usize::from(origin == 0)].iter().collect();
+        intake.add(origin, 1, 0, (n, n + 1), Piece { entries, relies_on: Vec::new(), copied: false }, false);
+    }
+    for share in (0..40).flat_map(|_| intake.take(1, 32_000, seen)) {
+        taken[share.origin as usize] += share.pieces.iter().map(|piece| piece.entries.len()).sum::<usize>();
+    }
+    assert!(taken.iter().all(|count| (9..=11).contains(count)), "{taken:?}");
+}
