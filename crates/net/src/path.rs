@@ -58,7 +58,7 @@ pub struct Path {
     share_at: Micros,
     /// For `Urgent` and `Bulk`: the window, and when it may next shrink.
     windows: [(usize, Micros); 2],
-    /// Until then, losses are put down to a full queue. Only with priority: other links have too few round trip samples.
+    /// Until then, losses are put down to a full queue.
     queued_until: Micros,
     verdict: Verdict,
     verdict_at: Micros,
@@ -96,12 +96,12 @@ impl Path {
         }
     }
 
-    pub fn on_round_trip(&mut self, now: Micros, sample: Micros) {
+    pub fn on_round_trip(&mut self, now: Micros, measured: Micros) {
         if self.samples == 0 {
-            (self.round_trip, self.deviation) = (sample, sample / 8);
+            (self.round_trip, self.deviation) = (measured, measured / 8);
         }
         // A sample that spans a pause of either process says little about the next.
-        let sample = sample.min(4 * self.round_trip + 100 * MS);
+        let sample = measured.min(4 * self.round_trip + 100 * MS);
         self.latest_round_trip = sample;
         self.deviation = (3 * self.deviation + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (7 * self.round_trip + sample) / 8;
@@ -110,7 +110,9 @@ impl Path {
         if self.samples >= 8 {
             self.calm.add(now, self.round_trip);
         }
-        if self.priority && self.queueing() >= QUEUEING {
+        // Links without priority have too few samples to notice a short queue, or to wait for their average.
+        let queued = if self.priority { self.queueing() >= QUEUEING } else { self.beyond_calm(measured) >= CONGESTED };
+        if queued {
             self.queued_until = now + QUEUE_SHADOW;
         }
         self.verdict.queued |= self.queueing() >= LINE_QUEUEING;
@@ -119,8 +121,12 @@ impl Path {
     /// The delay that jitter does not explain. One quick sample ends it, since a link that carries only `Gossip` gets a
     /// sample a second.
     fn queueing(&self) -> Micros {
+        self.beyond_calm(self.round_trip.min(self.latest_round_trip))
+    }
+
+    fn beyond_calm(&self, round_trip: Micros) -> Micros {
         let Some(least) = self.least.get() else { return 0 };
-        self.round_trip.min(self.latest_round_trip).saturating_sub(least + self.jitter())
+        round_trip.saturating_sub(least + self.jitter())
     }
 
     fn jitter(&self) -> Micros {
@@ -175,7 +181,7 @@ impl Path {
         }
         self.verdict.lacking += lacking;
         self.verdict.shards += shards;
-        if now < self.queued_until && self.verdict.is_failing() {
+        if self.priority && now < self.queued_until && self.verdict.is_failing() {
             self.shadow_until = now + SHADOW;
         }
     }
@@ -230,7 +236,9 @@ impl Path {
         // Only `Urgent` messages to peers with priority may use the last half of the node's allowance.
         let reserved = if self.priority && class == Class::Urgent { 0 } else { shared.redundancy_reserve() };
         let allowed = self.redundancy.available(now).min(node.available(now).saturating_sub(reserved));
-        let extra = if self.queueing() < CONGESTED { wanted.min(allowed / bytes) } else { 0 };
+        // A peer that is short of processor time looks congested too. Followers live on `Gossip`, which is never
+        // repaired, so their links keep the redundancy that they had before the delay.
+        let extra = if self.priority && self.queueing() >= CONGESTED { 0 } else { wanted.min(allowed / bytes) };
         node.spend(extra * bytes);
         self.redundancy.spend(extra * bytes);
         shared.counters.redundant_bytes.add(extra * bytes);

@@ -1,6 +1,7 @@
 //! The core in virtual time.
 
 mod delivery;
+mod followers;
 mod formats;
 mod guards;
 mod handshakes;

@@ -1,0 +1,41 @@
+//! Links without priority, whose far end is slow.
+
+use super::{Line, World, config};
+use crate::{Class, MS};
+
+/// Node 0 sends node 1, which has no priority, a shard of 15 KB every 100 ms. Returns the percentage that arrived.
+fn feed(world: &mut World, seconds: usize) -> usize {
+    for _ in 0..10 * seconds {
+        world.send_stamped(0, 1, Class::Gossip, 15_000);
+        world.run(100 * MS);
+    }
+    world.latencies(1).len() * 10 / seconds
+}
+
+fn followers(loss: f64) -> World {
+    let mut world = World::new([0, 1].map(config));
+    world.introduce(0, 1, false);
+    world.set_loss(loss, 1.0);
+    feed(&mut world, 30);
+    world
+}
+
+#[test]
+fn a_follower_that_answers_late_keeps_its_redundancy() {
+    let mut world = followers(0.2);
+    world.delay = 300 * MS;
+    feed(&mut world, 8);
+    let arrived = feed(&mut world, 8);
+    assert!(arrived > 90, "{arrived}%");
+}
+
+#[test]
+fn the_drops_of_a_long_queue_to_a_follower_bring_no_redundancy() {
+    let mut world = followers(0.0);
+    world.line = Some(Line { bytes_per_micro: 1, queue: 300 * MS, free_at: 0 });
+    for _ in 0..2_000 {
+        world.send_stamped(0, 1, Class::Gossip, 15_000);
+        world.run(10 * MS);
+    }
+    assert_eq!(world.stats(0).redundant_bytes, 0);
+}
