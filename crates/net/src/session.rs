@@ -31,7 +31,8 @@ const REPORT_AFTER_BYTES: [usize; 2] = [1 << 20, 96 << 10];
 const RIDE_EVERY: (Micros, Micros) = (8 * MS, 150 * MS);
 /// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
 const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
-const MAX_PROBE_INTERVAL: Micros = 200 * MS;
+/// For a peer with priority, and for any other. That is often late because it is overloaded, and each probe wakes it.
+const MAX_PROBE_INTERVAL: (Micros, Micros) = (200 * MS, SECOND);
 /// How long a peer may leave us unanswered before we stop sending messages, and before the session ends.
 const SILENT_AFTER: Micros = SECOND;
 const DEAD_AFTER: Micros = 10 * SECOND;
@@ -402,8 +403,11 @@ impl Session {
             Some(burst) => self.transmit(step, &burst, true),
             None => self.ping(step),
         }
-        let interval = (step.path.loss_delay() + 5 * MS) << (self.probes / 2).min(8);
-        self.probe_at = on_tick(now + interval.min(MAX_PROBE_INTERVAL));
+        let (doublings, longest) = match step.path.priority {
+            true => (self.probes / 2, MAX_PROBE_INTERVAL.0),
+            false => (self.probes, MAX_PROBE_INTERVAL.1),
+        };
+        self.probe_at = on_tick(now + ((step.path.loss_delay() + 5 * MS) << doublings.min(8)).min(longest));
     }
 
     pub fn on_timer(&mut self, step: &mut Step) {

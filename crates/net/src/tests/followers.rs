@@ -1,7 +1,7 @@
 //! Links without priority, whose far end is slow.
 
 use super::{Line, World, config};
-use crate::{Class, MS};
+use crate::{Class, MS, SECOND};
 
 /// Node 0 sends node 1, which has no priority, a shard of 15 KB every 100 ms. Returns the percentage that arrived.
 fn feed(world: &mut World, seconds: usize) -> usize {
@@ -38,4 +38,15 @@ fn the_drops_of_a_long_queue_to_a_follower_bring_no_redundancy() {
         world.run(10 * MS);
     }
     assert_eq!(world.stats(0).redundant_bytes, 0);
+}
+
+#[test]
+fn a_silent_follower_is_probed_about_once_a_second() {
+    let mut world = followers(0.0);
+    world.nodes[1].running = false;
+    world.send_stamped(0, 1, Class::Bulk, 100);
+    let before = world.stats(0).probes;
+    world.run(8 * SECOND);
+    let probes = world.stats(0).probes - before;
+    assert!((8..16).contains(&probes), "{probes}");
 }
