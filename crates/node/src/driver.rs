@@ -1,6 +1,9 @@
 //! Drives the protocol: gives it inputs, and carries out what it asks for.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow};
 use tidewater_api::Answers;
@@ -191,6 +194,9 @@ impl Turns for Driver {
         if self.shared.gateway && started.micros >= self.backlog_at {
             self.backlog_at = started.micros + BACKLOG_MICROS;
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
+        }
+        if !self.shared.gateway {
+            self.machine.handle(started, Input::ReadDelay(self.shared.read_delay.load(Relaxed)));
         }
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.answers.wants_signed()));

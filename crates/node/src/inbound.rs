@@ -1,6 +1,6 @@
 //! Sorts what the network receives into lanes, so that slow work never holds up urgent work.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use crate::{
     queue::Bounds,
     relaying::Job,
     shared::Shared,
+    starvation::Starvation,
     wire::{self, Channel},
 };
 
@@ -42,6 +43,7 @@ pub struct Inbound {
     /// Everything else from nodes that are not gateways.
     strangers: Arc<Lane<Bytes>>,
     allowance: Allowance,
+    starvation: Mutex<Starvation>,
 }
 
 impl Inbound {
@@ -65,6 +67,7 @@ impl Inbound {
             strangers_proofs: Mutex::new(Bucket::new(PROOF_BYTES_PER_S, PROOF_BYTES_PER_S / 2)),
             strangers: lane("strangers", yielding, 1, 16 * MIB, 4 * MIB, 16 << 10),
             allowance: Allowance::default(),
+            starvation: Mutex::default(),
         }
     }
 
@@ -75,6 +78,11 @@ impl Inbound {
     /// Runs on the network's receiving thread.
     pub fn receive(&self, from: PublicKey, bytes: Bytes) {
         let (shared, relayed) = (&self.shared, is_relayed(&bytes));
+        if !shared.gateway
+            && let Some(delay) = self.starvation.lock().look(shared.clocks.micros())
+        {
+            shared.read_delay.store(delay, Relaxed);
+        }
         let (lane, inline_bytes) = match Channel::claimed(&bytes) {
             // Relaying is a follower's main job, and it has no votes that this could hold up.
             None if relayed && !shared.gateway => return process(shared, vec![(from, bytes)]),

@@ -23,6 +23,7 @@ mod replica;
 mod sequencer;
 mod serving;
 mod shared;
+mod starvation;
 mod wire;
 
 pub use config::{Config, Role};

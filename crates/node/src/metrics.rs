@@ -1,6 +1,6 @@
 //! Metrics, in Prometheus's text format.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use prometheus::{
     Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry,
@@ -183,6 +183,9 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared) {
         sheet.gauge("pending_transactions", "Submissions that are not saved yet", status.pending as u64);
         sheet.gauge("gateways_alive", "Gateways heard from lately", status.gateways_alive as u64);
         sheet.gauge("quorum", "Gateways that a handoff needs", quorum as u64);
+    } else {
+        let ms = shared.read_delay.load(Relaxed) / 1_000;
+        sheet.seconds("read_delay", "About how late datagrams are read, for want of a core", ms);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Drives the relay, which takes the leader's stream to every node.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use tidewater_protocol::{Input, Message, Now};
@@ -113,6 +113,7 @@ impl Turns for Relayer {
         if now.micros >= self.refresh_at {
             self.refresh(now);
         }
+        self.relay.set_read_delay(self.shared.read_delay.load(Relaxed));
         jobs.into_iter().for_each(|job| self.handle(now, job));
         self.relay.tick(now);
         self.flush();

@@ -120,6 +120,7 @@ fn start(
         clocks,
         log,
         metrics: Metrics::new(),
+        read_delay: Default::default(),
         failures,
     });
     let listener = shared.clone();

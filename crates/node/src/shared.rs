@@ -1,6 +1,6 @@
 //! What all threads of a gateway or follower have in common.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 
 use anyhow::Error;
 use parking_lot::RwLock;
@@ -30,6 +30,8 @@ pub struct Shared {
     pub relay: Arc<Pump<Relayer>>,
     pub log: Log,
     pub metrics: Metrics,
+    /// About how many microseconds late a follower reads its datagrams, for want of a core.
+    pub read_delay: AtomicU64,
     pub failures: mpsc::Sender<Error>,
 }
 

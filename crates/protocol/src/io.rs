@@ -52,6 +52,8 @@ pub enum Input {
     Replay(Arc<Fragment>),
     /// How many bytes of the log are saved but not settled.
     Backlog(u64),
+    /// About how many microseconds late the node reads what arrives, for want of a core. It fetches that much later.
+    ReadDelay(u64),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
     Peers(Vec<PublicKey>),
     /// The node is about to stop: take no new duty and no new transaction. See [`Status::safe_to_stop`].

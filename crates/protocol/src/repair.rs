@@ -108,6 +108,8 @@ pub(crate) struct Repair {
     ask_at: u64,
     /// What is added to the waits, and when that was set.
     caution: (u64, u64),
+    /// See [`crate::Input::ReadDelay`].
+    pub read_delay: u64,
     /// When the end of the log will be overdue, if nothing arrives.
     overdue_at: Option<u64>,
     /// A saved fragment that has not arrived, and since when it is known.
@@ -160,7 +162,7 @@ impl Repair {
         let (caution, silent_at) = (self.caution(ctx), if is_new { 0 } else { chain.progress_at + SILENCE });
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
         let stuck_at = self.awaited.map_or(u64::MAX, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
-        let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution);
+        let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution) + self.read_delay;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging &= is_old || best > held;
@@ -189,7 +191,7 @@ impl Repair {
             };
             let Some(source) = source else { continue };
             if tip.is_none() {
-                want.next_at += if far { caution.max(PAGE_WAIT) } else { caution };
+                want.next_at += if far { caution.max(PAGE_WAIT) } else { caution } + 2 * self.read_delay;
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));

@@ -134,7 +134,9 @@ impl Bundles {
 
     pub fn expire(&mut self, io: &mut Io) {
         while let Some(oldest) = self.passing.front()
-            && (oldest.first_seen + KEEP <= io.now || self.passing.len() >= MAX_KEPT || self.bytes > MAX_KEPT_BYTES)
+            && (oldest.first_seen + KEEP <= io.read_until()
+                || self.passing.len() >= MAX_KEPT
+                || self.bytes > MAX_KEPT_BYTES)
         {
             io.stats.incomplete += u64::from(!oldest.delivered);
             self.bytes -= oldest.bundle.manifest.length as usize;

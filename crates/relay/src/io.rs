@@ -68,6 +68,8 @@ pub struct Stats {
 pub(crate) struct Io {
     pub me: PublicKey,
     pub now: u64,
+    /// See [`crate::Relay::set_read_delay`].
+    pub read_delay: u64,
     pub rng: Xoshiro256PlusPlus,
     pub stats: Stats,
     pub outputs: VecDeque<Output>,
@@ -75,7 +77,19 @@ pub(crate) struct Io {
 
 impl Io {
     pub fn new(me: PublicKey, seed: u64, now: u64) -> Io {
-        Io { me, now, rng: SeedableRng::seed_from_u64(seed), stats: Stats::default(), outputs: VecDeque::new() }
+        Io {
+            me,
+            now,
+            read_delay: 0,
+            rng: SeedableRng::seed_from_u64(seed),
+            stats: Stats::default(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// The time up to which the node has read what has arrived. Whatever peers owe is overdue by this clock.
+    pub fn read_until(&self) -> u64 {
+        self.now.saturating_sub(self.read_delay)
     }
 
     pub fn send(&mut self, to: Vec<PublicKey>, delivery: Delivery, message: Bytes) {

@@ -152,7 +152,7 @@ impl Parents {
         let now = io.now;
         let new = Parent { key: from, path, since: now, heard: now, renewed: now, lateness: 0 };
         if let Some(old) = feed.parent.replace(new) {
-            if old.is_failing(now) {
+            if old.is_failing(io.read_until()) {
                 self.shunned.insert(old.key, now + SHUN);
             }
             io.tell(old.key, Message::Leave { stripe });
@@ -194,18 +194,18 @@ impl Parents {
             self.climb_at = io.in_about(CLIMB);
         }
         for (feed, stripe) in self.feeds.iter_mut().zip(0..) {
-            feed.parent.take_if(|parent| io.now >= parent.heard + LEASE);
+            feed.parent.take_if(|parent| io.read_until() >= parent.heard + LEASE);
             if let Some(parent) = &mut feed.parent
-                && io.now >= (parent.renewed + RENEW).min(parent.renewed.max(parent.heard) + QUIET)
+                && io.now >= (parent.renewed + RENEW).min(parent.renewed.max(parent.heard) + QUIET + io.read_delay)
             {
                 parent.renewed = io.now;
-                if io.now >= parent.heard + QUIET {
+                if io.read_until() >= parent.heard + QUIET {
                     io.tell(parent.key, Message::Subscribe { stripe });
                 } else {
                     io.mention(parent.key, Message::Renew { stripe });
                 }
             }
-            match feed.parent.as_ref().filter(|parent| !parent.is_failing(io.now)) {
+            match feed.parent.as_ref().filter(|parent| !parent.is_failing(io.read_until())) {
                 None => feed.search.get_or_insert_default().climbing = false,
                 Some(parent) if climb && stripe == home_stripe(&io.me) && !parent.path.is_empty() => {
                     feed.search = Some(Search { climbing: true, ..Search::default() });
@@ -235,7 +235,7 @@ impl Parents {
             }
             search.tries += 1;
             search.asked.drain(..search.asked.len().saturating_sub(6));
-            search.next_at = io.now + if search.tries < EAGER_TRIES { PATIENCE } else { SLOW_TRY };
+            search.next_at = io.now + io.read_delay + if search.tries < EAGER_TRIES { PATIENCE } else { SLOW_TRY };
             self.feeds[at].search = Some(search);
         }
     }

@@ -102,6 +102,12 @@ impl Relay {
         self.gateways.set_alive(ids);
     }
 
+    /// About how many microseconds late the node reads what arrives, for want of a core. It gives its peers that much
+    /// longer before it asks again or gives up on them.
+    pub fn set_read_delay(&mut self, delay: u64) {
+        self.io.read_delay = delay;
+    }
+
     /// As leader of `slot`, sends `bytes` to every node but `holders`, the gateways that have them already.
     pub fn publish(&mut self, now: Now, slot: Slot, bytes: Bytes, holders: &[GatewayId]) -> Result<(), Invalid> {
         self.advance(now);
@@ -200,7 +206,8 @@ impl Relay {
         // While bundles pass, their shards bring calls enough, and a review needs no wake-up of its own.
         let review_at = self.review_at + if self.bundles.passing.is_empty() { 0 } else { REVIEW };
         let asks = asks.chain(self.bundles.passing.iter().filter_map(|passing| passing.look_back_at));
-        asks.chain(self.parents.deadline()).fold(review_at, u64::min).max(self.io.now)
+        let overdue = asks.map(|due| due + self.io.read_delay);
+        overdue.chain(self.parents.deadline()).fold(review_at, u64::min).max(self.io.now)
     }
 
     /// Does what is due. It is cheap when nothing is, so call it after each batch of messages too.
@@ -225,7 +232,7 @@ impl Relay {
         self.bundles.expire(io);
         self.bundles.gauge();
         self.bundles.retain_slots(|slot| present.is_near(slot));
-        self.children.expire(io.now);
+        self.children.expire(io.read_until());
         self.sample.tick(io, &self.gateways);
         self.sample.announce(io, &self.gateways, self.parents.keys());
         if self.gateways.seated() {

@@ -151,12 +151,12 @@ impl Sample {
     }
 
     pub fn tick(&mut self, io: &mut Io, gateways: &Gateways) {
-        for (key, _) in self.pending.extract_if(.., |(_, sent)| io.now >= *sent + ANSWER) {
+        for (key, _) in self.pending.extract_if(.., |(_, sent)| io.read_until() >= *sent + ANSWER) {
             self.members.retain(|member| member.contact.key != key);
             self.meet_at = self.meet_at.min(io.now + MEET_SOON);
         }
         if io.now >= self.check_at {
-            self.check_at = io.now + CHECK;
+            self.check_at = io.now + CHECK + io.read_delay;
             let idle =
                 self.members.iter().filter(|member| self.pending.iter().all(|(key, _)| *key != member.contact.key));
             if let Some(member) = idle.min_by_key(|member| member.heard) {
@@ -187,7 +187,7 @@ impl Sample {
                 self.greet(io, *key, true);
             }
         }
-        self.meet_at = io.in_about(if hurry { MEET_SOON } else { MEET });
+        self.meet_at = io.in_about(io.read_delay + if hurry { MEET_SOON } else { MEET });
     }
 
     /// Gives out the sample when it has changed. A gateway fills it up from the gateways that it hears, and a new

@@ -111,7 +111,7 @@ impl Relay {
         }
         let carried = (0..STRIPES).filter(|stripe| passing.bundle.index_on(*stripe) == Some(index));
         let fed = parent_of & carried.map(|stripe| 1 << stripe).sum::<u8>();
-        if self.io.now <= passing.first_seen + passing.allow(LATE) {
+        if self.io.read_until() <= passing.first_seen + passing.allow(LATE) {
             passing.punctual |= fed;
         }
         self.bundles.fed(self.io.now, at, fed);
@@ -205,7 +205,7 @@ impl Relay {
     /// Asks for the shards of each overdue bundle: first for just enough, then for all that are missing.
     pub(crate) fn ask_for_missing(&mut self) {
         for at in 0..self.bundles.passing.len() {
-            if self.bundles.passing[at].ask_at.is_none_or(|due| due > self.io.now) {
+            if self.bundles.passing[at].ask_at.is_none_or(|due| due > self.io.read_until()) {
                 continue;
             }
             let helpers = self.helpers(at);
@@ -226,7 +226,8 @@ impl Relay {
     pub(crate) fn ask_for_previous(&mut self) {
         for at in 0..self.bundles.passing.len() {
             let passing = &mut self.bundles.passing[at];
-            let due = passing.look_back_at.take_if(|due| *due <= self.io.now).and(passing.bundle.manifest.previous);
+            let due =
+                passing.look_back_at.take_if(|due| *due <= self.io.read_until()).and(passing.bundle.manifest.previous);
             if let Some(bundle) = due.filter(|previous| self.bundles.find(previous).is_none()) {
                 for (helper, index) in self.bundles.passing[at].sources.iter().zip(0..2) {
                     self.io.stats.repairs_asked += 1;
@@ -257,7 +258,7 @@ impl Relay {
     /// Scores the parents on each bundle whose shards should all have come.
     pub(crate) fn judge_parents(&mut self) {
         for passing in &mut self.bundles.passing {
-            if !passing.judged && self.io.now > passing.first_seen + passing.allow(LATE) {
+            if !passing.judged && self.io.read_until() > passing.first_seen + passing.allow(LATE) {
                 passing.judged = true;
                 for stripe in (0..STRIPES).filter(|stripe| passing.bundle.index_on(*stripe).is_some()) {
                     self.parents.judge(stripe, passing.first_seen, passing.punctual & 1 << stripe != 0);

@@ -178,6 +178,22 @@ fn a_follower_whose_parents_are_all_slow_stops_asking_and_keeps_them() {
 }
 
 #[test]
+fn a_follower_that_reads_late_gives_its_peers_that_much_longer() {
+    let ((mut bench, parents), bytes) = (Bench::follower(), payload(1, 100_000));
+    let shards = cut(leader(SLOT), SLOT, &bytes);
+    let asks = |bench: &mut Bench, tenths| {
+        let sent = (0..tenths).flat_map(|_| bench.wait(100).sent);
+        sent.filter(|(_, sent)| matches!(sent, Message::Want { .. } | Message::Subscribe { .. })).count()
+    };
+    bench.relay.set_read_delay(2_000 * MS);
+    bench.give(parents[0], [&shards[0]]);
+    assert_eq!(asks(&mut bench, 19), 0);
+    assert!(bench.relay.deadline() > bench.now.micros);
+    assert_eq!(bench.give(parents[1], &shards[1..4]).delivered, [bytes]);
+    assert!(asks(&mut bench, 19) > 0, "parents that stay silent are still replaced");
+}
+
+#[test]
 fn a_renewal_is_answered_only_if_the_lease_is_unknown() {
     let (mut bench, child) = Bench::gateway();
     for _ in 0..5 {

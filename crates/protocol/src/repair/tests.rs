@@ -267,3 +267,28 @@ fn a_fragment_of_a_slot_to_come_misdirects_one_request_at_most() {
     }
     assert_eq!(asked[1..], [follower.chain.held.position(); 2]);
 }
+
+/// When a follower sends its first two requests, in milliseconds. `then` plays the peer that is asked.
+fn first_requests(follower: &mut Follower, mut then: impl FnMut(&mut Follower, PublicKey)) -> Vec<u64> {
+    let mut times = Vec::new();
+    while times.len() < 2 {
+        follower.repair.poll(&mut follower.ctx, &follower.chain, |_| vec![key(111).public()]);
+        for (to, _) in follower.sent() {
+            times.push(follower.ctx.now / MS);
+            then(follower, to);
+        }
+        follower.ctx.now += 10 * MS;
+    }
+    times
+}
+
+#[test]
+fn a_follower_that_reads_late_fetches_and_retries_that_much_later() {
+    let times = [0, 500 * MS].map(|read_delay| {
+        let mut follower = Follower::holding(1);
+        follower.repair = Repair { started: true, read_delay, ..Repair::default() };
+        follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held);
+        first_requests(&mut follower, |_, _| {})
+    });
+    assert_eq!(times, [[70, 150], [570, 1_650]]);
+}
