@@ -100,7 +100,7 @@ pub(crate) struct Repair {
     frontier: Option<Hash>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
     astray: bool,
-    /// A follower's last answer was one page of more, so the next is wanted without waiting for the relay.
+    /// A follower has just started, or its last answer was one page of more. It asks without waiting for the relay.
     paging: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
     asked: VecDeque<(PublicKey, u64)>,
@@ -165,7 +165,7 @@ impl Repair {
         let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution) + self.read_delay;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
-        self.paging &= is_old || best > held;
+        self.paging = (self.paging || is_new) && (is_old || best > held);
         let catching_up = self.paging || self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
         if ctx.now >= overdue_at || catching_up {
             let next_at = if self.asked.is_empty() { ctx.now } else { self.ask_at };

@@ -292,3 +292,10 @@ fn a_follower_that_reads_late_fetches_and_retries_that_much_later() {
     });
     assert_eq!(times, [[70, 150], [570, 1_650]]);
 }
+
+#[test]
+fn a_restarted_follower_that_is_declined_does_not_wait_for_the_relay() {
+    let mut follower = Follower::holding(1);
+    follower.ctx.unix_ms = 10_000;
+    assert_eq!(first_requests(&mut follower, |follower, from| follower.take(from, &Segment::default())), [0, 10]);
+}
