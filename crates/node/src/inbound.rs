@@ -62,7 +62,7 @@ impl Inbound {
             transactions: lane("transactions", Lengthy, checking, 96 * MIB, 32 * MIB, 64 << 10),
             // One thread each, since these are cheapest for the protocol in the order in which they came.
             log: lane("log", Lengthy, 1, 32 * MIB, 8 * MIB, 256 << 10),
-            shards: lane("shards", Background, 1, 32 * MIB, 16 * MIB, 256 << 10),
+            shards: lane("shards", yielding, 1, 32 * MIB, 16 * MIB, 256 << 10),
             proofs: lane("proofs", Brief, 1, 4 * MIB, 64 << 10, 16 << 10),
             strangers_proofs: Mutex::new(Bucket::new(PROOF_BYTES_PER_S, PROOF_BYTES_PER_S / 2)),
             strangers: lane("strangers", yielding, 1, 16 * MIB, 4 * MIB, 16 << 10),
@@ -91,7 +91,6 @@ impl Inbound {
                 (&self.proofs, 0)
             }
             Some(Channel::Proofs) => (&self.strangers, 0),
-            Some(Channel::Log) if !shared.gateway && bytes.len() > 200_000 => (&self.shards, 0),
             _ if !shared.peers.is_gateway(&from) => (&self.strangers, 0),
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return process(shared, vec![(from, bytes)]),

@@ -28,7 +28,7 @@ impl Server {
     pub fn new(shared: &Arc<Shared>) -> Server {
         let lane = |name| {
             let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES }, shared.clone());
-            let priority = Priority::Background;
+            let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
             Lane::new(Spec { name, threads: 1, bounds, batch_bytes: 0, priority }, move |requests| {
                 requests.into_iter().for_each(|(to, after)| serve(&shared, to, after));
             })
