@@ -118,16 +118,74 @@ At peak a follower takes a page every 33 ms, 27 MB/s, with one request under way
 
 ## A storm after restarts
 
-This is open. `followers` with seed 31 on `9abc976` broke `proof_late`: five of 500 followers had the proof after more than a slot, the last after 3,848 ms. The lag's p99 was
-10 s, and followers took 0.031 core each against the usual 0.022. The machine was in a slow spell, and users' waits first rose when the 100 followers restarted, 7 s before the lie.
+On a machine in a slow spell, `followers` broke `proof_late` and had a lag p99 of 10 s. The first suspects were recent changes to the transport, but an
+older build stormed too. The next guess was that catching up uses up the processor. That is only the trigger.
 
-The first suspects were that day's changes to the transport and to catching up. So both builds ran that seed in turn, with shorter claim windows, on an idle 32-thread AMD EPYC:
+All runs here are on a shared 32-thread AMD EPYC VM, pinned to some of its threads, with `--set genesis.claim_blocks=1`. Its speed drifted from minute to minute.
 
-| | `9eac2e1` | `e099dff` |
+### The trace
+
+A profile of all threads was set beside a log of each request and answer. On 22 threads, in one second:
+
+| | Calm | Restart that passed | Storm |
+| --- | --: | --: | --: |
+| Cores: 400 level followers, 100 restarted | 6.5, 1.3 | 7.6, 9.4 | 11.3, 2.3 |
+| Level followers' fetches | 3 | 12 | 489 |
+| MB that those brought, and that they held already | 0, 0 | 0, 0 | 43, 38 |
+| Requests for shards | 12 | 167 | 647, and 4,500 at the onset |
+| Handshakes | 330 | 807, then 5,381 | 1,181 |
+| Bundles rebuilt, of about 5,000 | all | all | 307 |
+
+That storm began before the restart, when a build took 7 of the cores, and it went on after the build had ended. So any overload starts it, and it feeds itself.
+
+In a storm on 16 threads, the median follower's receiving thread waited for a core 93% of the time. It ran for 7 ms a second, which is about what the calm stream
+needs. Its unread datagrams grew seconds old, and a proof waits among them, before it reaches its own thread. The follower took them for lost:
+
+- It asked for shards, fetched pages of which three quarters were needless, and changed parents.
+- Followers sent each other 15,000 to 25,000 probes a second, against a few hundred when calm.
+- They took its late reports for a congested line and stopped redundancy. At 20% loss a shard of 13 datagrams then arrives 5 times in 100.
+
+The followers' low priority makes it sharper: the kernel packed nine tenths of the runnable threads on four cores, and two cores' worth stood idle.
+
+A restart cost about 140 ms of processor time. A fifth of that was a random generator gathering entropy for the first session id.
+
+### What was tried
+
+The first four rows add up, on 16 threads. In the others one part is left out, on 14 threads, with seeds 31 and 32.
+
+| | Lag p99, ms | Proof, ms |
 | --- | --- | --- |
-| Lag p99, ms | 12,255, 1,249, 1,757 | 393, 625, 573 |
-| Proof everywhere, ms | **4,503**, 133, 78 | 117, 272, 334 |
-| Cores a follower | 0.032, 0.023, 0.024 | 0.022, 0.023, 0.023 |
+| Before | 14,123 | 11,367 |
+| Redundancy kept for late followers | 13,206 | 5,291 |
+| Cheaper session ids, and fewer probes on idle links only | 12,878, 13,697 | 5,696, 7,176 |
+| Fewer probes on all followers' links, and [waits that follow the read delay](../docs/relay.md#short-of-processor-time) | 922 | 612 |
+| All of it, on 14 threads | 3,178, 3,531 | 950, 869 |
+| Without the read delay | 13,533, 13,402 | 5,484, 4,130 |
+| Without the kept redundancy | 9,011, 10,748 | 1,997, 2,402 |
+| Without the fewer probes | 3,416, 8,454 | 755, 3,129 |
 
-The storm is older than those changes, which if anything shorten the tail. The likely loop, not traced: catching up uses up the shared processor, followers that were level miss
-bundles and start to fetch, and that keeps it used up. In the quiet hour a follower took 0.016 core, and the lag's p99 was 164. On machines of their own, 124 restarts among 620 followers did not spread.
+The lost redundancy looked like the whole cause, and mending it alone changed nothing. The read delay is what breaks the loop. The waits that
+existed learn from late answers, so they grew only after the requests had done their harm.
+
+- **Short turns for a follower's threads** did not help: 14,025 and 5,089 ms beside the third row.
+- **Pages at low priority** ("Try checking and serving a follower's pages at low priority") was removed. In five pairs the lag's p99 went from 3,178, 3,531,
+  2,761, 2,810 and 2,818 to 2,728, 7,995, 2,253, 1,970 and 8,372. The last of those was overloaded before the restart, so a small gain is possible but not shown.
+- **Judging a follower's line by its average round trip** was too slow. A clean line that filled gained 120% of redundancy, and kept it. One late sample now stops the counting.
+  The price remains on a line that is both lossy and full: it keeps its redundancy, where it used to lose it for half a minute.
+
+### The result
+
+The builds ran in turn during a slow spell. The first two pairs on 22 threads and the first on 18 also shared the machine with builds and tests. Bold figures broke `proof_late`.
+
+| Threads | | Lag p99, ms | Proof, ms |
+| --: | --- | --- | --- |
+| 22 | before | 11,698, 11,928, 12,026, 12,550, 11,633, 12,452, 11,403 | **3,389, 2,432, 4,254, 4,598, 3,373, 7,030, 4,273** |
+| 22 | after | 4,407, 1,040, 1,126, 1,118, 218, 354, 257 | 1,325, 266, 255, 240, 248, 253, 144 |
+| 18 | before | 13,271, 13,042, 13,763 | **3,766, 5,158, 7,208** |
+| 18 | after | 8,847, 3,973, 4,522 | **3,010**, 1,616, **2,135** |
+
+In the traced runs that had room for the calm stream, level followers now recovered about 5 s after the restart. But the lag's target is still missed on a slow machine. It
+allows about 190 late samples, and 100 followers that take 1.5 s to catch up give 150. Where the calm stream alone nearly fills the cores, proofs can still be late.
+
+Not built: followers that are still behind when a block comes read the ledger while they fetch, and about half of their pages are then needless. A restart also
+hashes the journal's last segment again, and makes some 25 handshakes.
