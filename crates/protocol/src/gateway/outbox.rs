@@ -258,8 +258,7 @@ impl Outbox {
             return;
         }
         self.saved_in.clear();
-        self.streams.clear();
-        self.stream_id = self.stream_id.wrapping_add(1);
+        self.start_streams_again();
         for offset in self.front..self.end() {
             let State::Saved(fragment) = self.item(offset).state else { continue };
             let transaction = self.item(offset).transaction.clone();

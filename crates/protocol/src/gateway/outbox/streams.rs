@@ -20,6 +20,8 @@ const LEAST_WINDOW_BYTES: usize = 8 << 10;
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
 const MAX_PROBE_WAIT: u64 = 200 * MS;
+/// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
+const MAX_PROBES: u32 = 10;
 const PIECE_BYTES: usize = 32 * 1024;
 /// The least piece that is worth seven more messages: between machines, and on one.
 const DIRECT_BYTES: [usize; 2] = [400, 4 * 1024];
@@ -65,6 +67,9 @@ impl Outbox {
     /// Unless that one is `leaving`, it will order most of what goes to both, so the next one's witnesses need no copy.
     pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>, leaving: bool) {
         self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
+        if self.streams.values().any(|stream| stream.probes > MAX_PROBES) {
+            self.start_streams_again();
+        }
         self.next_flush = None;
         self.release();
         if self.waiting.is_empty() {
@@ -106,6 +111,12 @@ impl Outbox {
             }
             self.streams.insert(slot, stream);
         }
+    }
+
+    /// Leaders forget what they have not taken, and are sent all that is waiting.
+    pub(super) fn start_streams_again(&mut self) {
+        self.streams.clear();
+        self.stream_id = self.stream_id.wrapping_add(1);
     }
 
     /// How much may be sent to the leader of `slot` beyond what it has taken.

@@ -66,3 +66,25 @@ fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
         assert_eq!(taken(&mut gateway, &mut leader), all[kept..]);
     }
 }
+
+/// A slot that starts early can last half a minute, so the next leader is too long to wait for.
+#[test]
+fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
+    let (mut gateway, mut leader) = (Rig::voting(), Rig::voting());
+    let all = gateway.transactions(2, 0);
+    all.iter().for_each(|transaction| gateway.gateway.outbox.push(&gateway.base.ctx, None, transaction.clone()));
+    let mut spoilt = false;
+    for _ in 0..300 {
+        gateway.base.ctx.now += 10 * MS;
+        gateway.gateway.outbox.forward(&mut gateway.base.ctx, Some(1), None, false);
+        for message in gateway.sent() {
+            let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message else { continue };
+            let is_first = !std::mem::replace(&mut spoilt, true);
+            let (to, entries) = if is_first { (u64::MAX, Default::default()) } else { (to, entries) };
+            leader.gateway.intake.add(0, 1, stream, (from, to), Piece { entries, relies_on, copied }, false);
+        }
+    }
+    let shares = leader.gateway.intake.take(1, usize::MAX, &leader.gateway.seen);
+    let pieces = shares.iter().flat_map(|share| &share.pieces);
+    assert_eq!(pieces.flat_map(|piece| piece.entries.transactions()).collect::<Vec<_>>(), all);
+}
