@@ -202,6 +202,55 @@ violation. Both liars were slashed, and the longest stall was 2.9 s.
 In the same whole run `old-and-blank` passed by 0.6 s. After a bare quorum had signed slot 4 off, no gateway logged a seal for 7.9 s. Then all sealed for slot 29, which opened 1.4 s later. [The cause](sign-off.md#when-only-a-bare-quorum-signs)
 was found later, in the simulator.
 
+## Capped links again
+
+The run on 13 machines was repeated once, as shipped, on `cf954a5` with seed 7602. Of the 4,500 transactions a second, 3,000 went to one gateway; the earlier runs' split
+was not recorded. Each cap lasted 15 s. The record was judged once, with the faults' true times and the liars' notes. It had 990,649 transactions, 9 faults and no violation. No saved
+promise lost, and 1,811 signed ones did. Both lies were told, both liars were slashed, and 66 claims were paid. The longest stall after a fault was 2.7 s.
+
+| Line | Saved a second | Longest stall, s | A gateway's mean output, Mbit/s | Highest in one second | Redundancy | Bytes sent for each of payload |
+| --- | --: | --: | --: | --: | --: | --: |
+| No cap, before the first fault | about 4,300 | under 0.5 | 6 to 93 | 114 | 0% | 1.06 |
+| 20 Mbit/s | 886 | 0.8 | 11 to 42 | 112 | 40% | 2.6 |
+| 6 Mbit/s | 0 | 15.4 | 21 to 46 | 113 | 76% | 17 |
+| The 10 s after the caps | | | 31 to 146 | 409 | 59% | 2.7 |
+
+At 20 Mbit/s the chain now goes on, with three takeovers. Of 144,329 submissions, retries included, 112,076 were refused as `overloaded`, and the median wait of those saved was 2.8 s.
+At 6 Mbit/s the gateways sealed for each of slots 70 to 76, and no takeover completed until 0.1 s after the cap's end. They sent three to eight times what the line carried.
+Traffic between these machines goes through tunnels, and their processors differ, so the rates are rough.
+
+## Faults on slow lines
+
+`throttled-handoffs` and `throttled-flood` were committed before their first run (`cf954a5`, seed 7601). The audit needed no change, since it takes any action that is not a lie or a restart for a disturbance.
+
+| Scenario | Transactions | Faults | Claims paid | Violations | Longest stall, s | It began |
+| --- | --: | --: | --: | --: | --: | --- |
+| `throttled-handoffs`, 5 Mbit/s | 121,246 | 15 | 100 | 0 | 31.0 | when a leader and four witnesses lost power for 0.5 s |
+| `throttled-flood`, 10 Mbit/s | 250,128 | 19 | 0 | 0 | 22.7 | about 1.4 s into the throttle, before any other fault |
+
+In both, gateways sealed for slot after slot and leaders opened, but no takeover completed until the throttle ended. No check fired, as none asks for progress during a fault.
+
+The stalls also blunted the scenarios. Faults aimed at the leader kept hitting that of the stalled slot, and neither `equivocate-saved` was told, though both are counted as faults. So a connection's
+order and saved promises met small windows for only about 12 s of the first scenario, and in the second's last 18 s of throttle, on eight or nine lines of fourteen. No saved promise lost in either.
+
+## A bare quorum's sign-off that revived nothing
+
+On `cf954a5`, seed 7601, `lost-holders` had 17,160 violations of six checks, all from one stop. The leader of slot 1 and its seven witnesses were wiped, with 4,282 entries saved and 3,445 final.
+The statuses named slot 2, and ten of sixteen operators signed it off within 65 ms, five of them on wiped gateways.
+
+| Time from the last sign-off | The logs show |
+| --- | --- |
+| 3 ms before | Gateways seal for slot 2. Six of the wiped ones vote again from slot 3 at about this time. |
+| 40 and 130 ms | The other two, both signers, vote again from slot 8. |
+| 130 ms | All sixteen seal for slot 7, and 4 ms later for slot 8. |
+| From 4.7 s on | All seal for a new slot every 5.6 s, up to slot 122. Each has a signer as its leader, and none opens. |
+
+The run ended 231 s after the sign-off, with every node up and none ready. The 837 entries were not settled, and their claims stayed `pending`.
+
+The likely cause, from the logs and the documents alone, is that the two late horizons lie above the slot that was signed off. If the other operators' seals are set aside, only eight signers
+have a record of slot 7, and a quorum is ten. The record does not keep `waiting_for`, and the audit signs off only once, so it is not known whether the statuses then named a higher slot, or whether
+more signers would have helped. The scenario was neither changed nor run again.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -218,6 +267,8 @@ was found later, in the simulator.
 | `2709cb6` | 7401 | 22 scenarios | 4,061,136 | 794 | 793 | 0 |
 | `9abc976` | 7502 | 13 machines, three chains | 2,936,117 | 24 | 555 | 0 |
 | `9abc976` | 7501 | 23 scenarios | 3,849,715 | 754 | 1,186 | 0 |
+| `cf954a5` | 7602 | 13 machines | 990,649 | 9 | 66 | 0 |
+| `cf954a5` | 7601 | 25 scenarios | 4,534,421 | 775 | 1,033 | 17,160, from one stopped chain |
 
 The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
 ordered again after a later one of its connection. `b81531f` fixed it.
