@@ -90,3 +90,11 @@ The leader's wait of 1 s is most of the median. It is also the time in which a h
 
 Of the runs that still take 3 to 4 s, those traced had armed a slot that failed, so the next needed the grace period, or had split their seals. One cause is a
 leader that has not signed and first learns of the lost fragment from the seals.
+
+### A blank signer that rejoins late
+
+The audit of that fix (`cf954a5`, seed 7601) found the chain dead after a bare quorum's sign-off, in `lost-holders`. Eight signers saw no quorum of signers yet, and went by the older rule to slot 7. Two blank
+signers took their horizons 40 and 130 ms later, so they had no record of the slots up to 7. With the other six seals set aside, no quorum could ever speak for those.
+
+The simulator had missed it because its blank gateways all rejoin at the same moment. With three gateways paused for 40 to 240 ms at the sign-off, 33 of 512 seeds failed. While the last saved fragment is
+missing, signers now try no slot until they see a quorum of signers. Then none of the 512 failed, nor any of 1,024 new seeds with loss, 24 gateways and early signers. Of those, 12 took over 3 s and none over 5.

@@ -18,7 +18,7 @@ fn last_forgotten(ctx: &Context, roster: &Roster, top: Slot) -> impl Iterator<It
 }
 
 /// Whether a gateway that is up holds the last saved fragment.
-fn is_held(Base { ctx, chain, .. }: &Base, roster: &Roster) -> bool {
+pub(super) fn is_held(Base { ctx, chain, .. }: &Base, roster: &Roster) -> bool {
     let mut held = roster.alive(ctx.now).map(|(_, presence)| presence.held).chain([chain.held.position()]);
     held.any(|held| held >= chain.best.position())
 }

@@ -205,6 +205,7 @@ impl Pacemaker {
     fn wishes(&mut self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) -> Option<(Slot, Slot)> {
         let (clock_ms, started_at) = (roster.clock_ms(&base.ctx), *self.started_at.get_or_insert(base.ctx.now));
         let (failure, remains) = (self.failure(base, health), impasse::remains(base, roster, voter));
+        let is_held = impasse::is_held(base, roster);
         let Base { ctx, chain, accuser, .. } = base;
         if let Some(reason) = failure.filter(|_| !self.failed) {
             ctx.event(Event::GaveUp { slot: self.running, reason });
@@ -270,7 +271,9 @@ impl Pacemaker {
         let witnesses = ctx.duty(self.running)?.witnesses;
         let unheard = !chain.best.header.closing
             && roster.heard_since(since).filter(|(id, _)| witnesses.contains(id)).count() < LATE_WITNESSES;
-        let blocked = self.failed && !signed_off && (unheard || remains.is_some());
+        // Only signers' seals will count, and a blank one that rejoins after a slot was tried could not speak for it.
+        let needs_signers = signed_off && roster.has_signers(ctx, self.running, last);
+        let blocked = self.failed && if signed_off { !is_held && !needs_signers } else { unheard || remains.is_some() };
         let mut slots = attempted.into_iter().chain(first.max(due)..=last).filter(|_| !blocked);
         // The first slot that a takeover needs a quorum to speak for.
         let unresolved = (self.running + Slot::from(chain.best.header.closing)).max(voter.votes.signed_off_below);
@@ -279,13 +282,12 @@ impl Pacemaker {
             let mut needed = armed.map(|slot| (slot, true)).chain([(unresolved, false)]);
             self.failed && needed.any(|(slot, armed)| roster.is_overshot(ctx, slot, armed, target))
         };
-        // Operators who sign at nearly the same time can leave the signers bound to different slots.
-        let needs_signers = signed_off && roster.has_signers(ctx, self.running, last);
         let can_follow = |slot: &Slot| {
             honest(*slot)
                 && roster.can_run(ctx, *slot, since, remains)
                 && roster.can_arm(ctx, self.running, *slot)
                 && !is_overshot(*slot)
+                // Operators who sign at nearly the same time can leave the signers bound to different slots.
                 && (!needs_signers || roster.has_signers(ctx, self.running, *slot))
         };
         let Some(wish) = slots.find(can_follow) else {

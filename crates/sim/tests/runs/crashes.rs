@@ -130,6 +130,18 @@ fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
     assert!(outcomes.iter().all(|outcome| (9_000..14_000).contains(&outcome.longest_gap_ms)), "{outcomes:?}");
 }
 
+/// Half of the gateways are blank, and can rejoin only once the others have signed. Some of them are a moment late.
+#[test]
+fn a_bare_quorum_tries_no_slot_before_all_its_blank_signers_have_rejoined() {
+    let seeds = [25, 74, 80, 90];
+    each_seed(seeds.len() as u64, |n| {
+        let seed = seeds[n as usize];
+        let plan = Plan { heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, 16) };
+        let plan = plan.with(3_800, LeaderAndWitnesses(7), Wipe, Some(200));
+        plan.with(12_790, Gateways(3), Pause, Some(40 + seed)).with(12_800, Gateways(10), SignOffHighest, None)
+    });
+}
+
 #[test]
 fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
     each_seed(3, |seed| short(seed, 12).with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOff, None));
