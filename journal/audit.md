@@ -251,6 +251,47 @@ The likely cause, from the logs and the documents alone, is that the two late ho
 have a record of slot 7, and a quorum is ten. The record does not keep `waiting_for`, and the audit signs off only once, so it is not known whether the statuses then named a higher slot, or whether
 more signers would have helped. The scenario was neither changed nor run again.
 
+## The whole audit again, after that fix
+
+`988ebb5` has [the fix](sign-off.md#a-blank-signer-that-rejoins-late). Seed 7601 was run again on it, with no scenario, check or limit changed. Since that failure depended on timing, the two
+scenarios with a bare quorum's sign-off then ran with four new seeds, all eight at once. Each run was made once, and none had a violation.
+
+| Scenario | Seed | Transactions | Saved promises lost | Claims paid | Longest stall, s | Longest with no fault in force, s |
+| --- | --: | --: | --: | --: | --: | --: |
+| `lost-holders` | 7601 | 19,933 | 58 | 58 | 15.9 | 2.5 |
+| | 7603 | 32,365 | 0 | 0 | 12.5 | 1.0 |
+| | 7604 | 33,443 | 13 | 13 | 12.3 | 0.7 |
+| | 7605 | 32,617 | 30 | 43 | 14.1 | 1.8 |
+| | 7606 | 32,212 | 0 | 0 | 15.3 | 1.3 |
+| `old-and-blank` | 7601 | 24,397 | 3 | 48 | 13.6 | 1.7 |
+| | 7603 | 29,996 | 150 | 214 | 13.3 | 1.3 |
+| | 7604 | 27,106 | 0 | 0 | 13.9 | 1.9 |
+| | 7605 | 30,219 | 0 | 0 | 13.9 | 1.6 |
+| | 7606 | 33,970 | 130 | 133 | 13.7 | 1.4 |
+
+The stalls include the 11 s that the audit waits before it signs off. In the five runs of `lost-holders` the eight wiped gateways rejoined over 60 to 153 ms, against about 130 in the failure. Each
+time all eight voted again from the slot after the one signed off. The logs do not show whether the old rule would have failed in any of them, so the simulator's test is the stronger evidence.
+
+The 25 scenarios had under half the transactions of the run on `cf954a5`. The machine's load average reached 183, and the run on 13 machines lost no throughput, so a lack of processor time is the
+likely cause. The longest stall with no fault in force was 5.0 s, in `hot-partitions`.
+
+`throttled-handoffs` had 56,241 transactions and stalled for 26.8 s. `throttled-flood` had 79,121 and stalled for 14.9 s. In both, the logs show no takeover for about that long, until about 1 s after a throttle's
+end. None of their three orders to equivocate forked a slot, though they are counted as faults. No saved promise lost in either.
+
+The run on 13 machines was repeated with seed 7602, the same load and the same timetable. The partitions' sides and the times of partitions and caps were rebuilt from the earlier run's metrics, so the halves may have differed.
+The cuts came 0.2 to 1.8 s after the freezes. It had 997,255 transactions, 9 faults and no violation. No saved promise lost, and 974 signed ones did. Both lies were told, both liars were slashed, and 85 claims
+were paid. The longest stall after a fault was 2.6 s, and the longest across a power cut 5.6 s.
+
+| Line | Saved a second | Longest stall, s | A gateway's mean output, Mbit/s | Highest in one second | Redundancy | Bytes sent for each of payload |
+| --- | --: | --: | --: | --: | --: | --: |
+| No cap, before the first fault | about 4,300 | under 0.5 | 7 to 85 | 106 | 0% | 1.06 |
+| 20 Mbit/s | 829 | 1.3 | 12 to 29 | 82 | 39% | 2.6 |
+| 6 Mbit/s | 3 | 14.9 | 26 to 51 | 144 | 72% | 20 |
+| The 10 s after the caps | | | 26 to 194 | 437 | 61% | 2.9 |
+
+At 20 Mbit/s there were three takeovers. Of 149,876 submissions, 121,935 were refused as `overloaded`, and the median wait of those saved was 3.5 s. At 6 Mbit/s saving stopped within a second, and no takeover
+completed until 0.5 s after the cap's end.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -269,6 +310,9 @@ more signers would have helped. The scenario was neither changed nor run again.
 | `9abc976` | 7501 | 23 scenarios | 3,849,715 | 754 | 1,186 | 0 |
 | `cf954a5` | 7602 | 13 machines | 990,649 | 9 | 66 | 0 |
 | `cf954a5` | 7601 | 25 scenarios | 4,534,421 | 775 | 1,033 | 17,160, from one stopped chain |
+| `988ebb5` | 7601 | 25 scenarios | 2,099,048 | 772 | 477 | 0 |
+| `988ebb5` | 7602 | 13 machines | 997,255 | 9 | 85 | 0 |
+| `988ebb5` | 7603 to 7606 | 2 scenarios, four times each | 251,928 | 72 | 403 | 0 |
 
 The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
 ordered again after a later one of its connection. `b81531f` fixed it.
