@@ -189,3 +189,6 @@ allows about 190 late samples, and 100 followers that take 1.5 s to catch up giv
 
 Not built: followers that are still behind when a block comes read the ledger while they fetch, and about half of their pages are then needless. A restart also
 hashes the journal's last segment again, and makes some 25 handshakes.
+
+On all 32 threads of an idle machine, with seed 31 and the builds in turn, the lag's p99 was 13,468, 299 and 274 on `a016961`, and 189, 201 and 186 on `cf954a5`. Proofs took **6,213**, 147 and 133, and then 108, 112 and 205.
+The host took time from the first old run, and hardly any from the others. Users' p99 rose a little: 40 and 41 in the calm old runs, and 47 to 50 in the new.

@@ -43,5 +43,4 @@ A jittery link notices a real queue later, by its allowance.
 
 ## Left
 
-With round trips of 200 ms and 20% loss, about 2% of the peak load is refused, before these changes and after. The limits on what is forwarded and unsaved are sized
-for nearer cities, which is the likely cause, and was not traced.
+With round trips of 200 ms and 20% loss, about 2% of the peak load is refused, before these changes and after. [A later change](slow-lines.md#the-result) lessened that.

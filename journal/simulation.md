@@ -319,3 +319,11 @@ whole on c969d6c, with seeds from 3,000,000 on: 100,000 each of `crashes` and `l
 
 On b19a0ef `scripts/mutants` caught 18 of 19. `no-proof-for-callers` passed, since in the simulator's test the proof now arrives some other way too. A unit test
 catches it, and the script runs those as a third stage.
+
+## Two campaigns compared
+
+`c969d6c` passed 100,000 seeds each of `crashes` and `liars`, and 2,000 of `losses`, from seed 3,000,000. Four saved fragments were lost with all five holders, which is an exception to the promise. On `cf954a5`
+there were 48 in 35,000 seeds of `liars`. All lay between seeds 9,030,000 and 9,032,499, so they are probably one run's. The exception's condition held for each.
+
+A fixed test failed on the way there, when the order of a fragment's pieces changed. A liar had sent a piece with a false end, the slot had started 16 early, and after the lie its own users waited half a minute
+for the next leader. A gateway now starts its stream again after 2 s in which nothing is taken.

@@ -59,8 +59,30 @@ bytes repaired, once gave 1 Mbit/s for a line of 20, and took 1.2 s to recover. 
 - **Full redundancy while crowded** left the test of a backlog on a lossy line at its edge, and one of those fixes tipped it over. With the lighter coding, 504 to 820 messages of the third second came promptly, on eight seeds,
   against 292 to 650.
 
+## The result
+
+Builds in turn on an idle 32-thread AMD EPYC, three runs each. `throttled` compares `94e7c26` with `988ebb5`, and the others, of 8 s, `a016961` with `dcf9a8c`.
+
+| | Before | After |
+| --- | --- | --- |
+| `throttled`: saved a second under the cap | 227, 39, 39 | 945, 890, 781 |
+| longest gap, ms | 5,638, 14,398, 14,285 | 1,429, 1,797, 1,332 |
+| no answer in 10 s | 24,293, 28,425, 28,984 | 3,554, 6,881, 4,638 |
+| refused for good | 501, 220, 413 | 15,592, 14,180, 16,296 |
+| a gateway's mean, Mbit/s | 57, 66, 59 | 17, 16, 14 |
+| `lossy`, p99 | 43, 45, 40 | 39, 40, 40 |
+| `peak`, p99 | 149, 184, 69 | 71, 80, 74 |
+| `capacity` at 150,000, p99 | 100, 483, 123 | 105, 117, 139 |
+| `lossy` with 100 ms of jitter, p99 | 196, 211, 199 | 200, 207, 198 |
+| `lossy` with 200 ms round trips: refused | 9,193, 9,804, 8,370 | 5,506, 3,488, 1,873 |
+| its p50, and longest gap | 381, 403, 435; 595, 331, 522 | 447, 519, 413; 1,300, 500, 759 |
+
+The host took time from the second run of the old build. Ordinary links show no cost, and no clear gain. Distant ones refuse less, since the usual trip is never taken for less than the quickest, but their gaps grew.
+
 ## Left
 
+- At 5 or 6 Mbit/s, and at 10 with a short queue and loss, [the audit](audit.md) found takeovers failing until the cap ended, on real machines too. The likely cause is that an opening with its seals cannot reach five witnesses
+  within the longest attempt, 2.6 s. Attempts that go on growing were not tried.
 - Takeovers still come every 3 to 5 s under the cap, and some cost seconds.
 - Over 160 s of the cap the rate fell from about 850 a second to about 550, and the wire bytes for each of payload doubled. Drops that no rule notices probably creep into the estimate of the loss.
 - With a queue of 10 ms, gateways still send 4 bytes for each of payload.
