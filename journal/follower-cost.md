@@ -168,7 +168,7 @@ The lost redundancy looked like the whole cause, and mending it alone changed no
 existed learn from late answers, so they grew only after the requests had done their harm.
 
 - **Short turns for a follower's threads** did not help: 14,025 and 5,089 ms beside the third row.
-- **Pages at low priority** ("Try checking and serving a follower's pages at low priority") was removed. In five pairs the lag's p99 went from 3,178, 3,531,
+- **Pages at low priority** (`234acfa`) was removed. In five pairs the lag's p99 went from 3,178, 3,531,
   2,761, 2,810 and 2,818 to 2,728, 7,995, 2,253, 1,970 and 8,372. The last of those was overloaded before the restart, so a small gain is possible but not shown.
 - **Judging a follower's line by its average round trip** was too slow. A clean line that filled gained 120% of redundancy, and kept it. One late sample now stops the counting.
   The price remains on a line that is both lossy and full: it keeps its redundancy, where it used to lose it for half a minute.

@@ -86,3 +86,5 @@ The host took time from the second run of the old build. Ordinary links show no 
 - Takeovers still come every 3 to 5 s under the cap, and some cost seconds.
 - Over 160 s of the cap the rate fell from about 850 a second to about 550, and the wire bytes for each of payload doubled. Drops that no rule notices probably creep into the estimate of the loss.
 - With a queue of 10 ms, gateways still send 4 bytes for each of payload.
+- In a slow spell, `overload` on `988ebb5` refused 5%, where earlier runs had refused nothing. In turn in that spell, a 6 s flood had 45,994 and 16,451 refused before these changes, and 114 and 757 after, so the
+  machine is the likelier cause. `capacity` at 400,000 was not compared in turn, and its p99.9 of 3 s is the worst yet.
