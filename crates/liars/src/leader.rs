@@ -3,9 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tidewater_protocol::{Message, Output};
-use tidewater_rules::{
-    Duty, Entries, Fragment, GatewayId, Header, PublicKey, RECEIPTS, Segment, SignedHeader, Slot, VoteKind,
-};
+use tidewater_rules::{Duty, Entries, Fragment, GatewayId, Header, PublicKey, Segment, SignedHeader, Slot, VoteKind};
 
 use crate::{
     Lie, Signed,
@@ -170,7 +168,9 @@ impl Leader {
         let Some(plot) = &mut self.plot else { return };
         let (first, now) = (plot.first.clone(), stage.now.micros);
         match &mut plot.scheme {
-            Scheme::Bait { others, receipts, .. } if receipts.len() >= RECEIPTS => {
+            Scheme::Bait { others, receipts, .. }
+                if stage.duty(first.header().slot).is_some_and(|duty| receipts.len() >= duty.rule.receipts) =>
+            {
                 let (branch, others) = (Branch::against(stage, &first), std::mem::take(others));
                 stage.report(Lie::EquivocateSaved, plot.slot(), signed(&[&first, &branch.tip]));
                 plot.replace(stage, branch, Some(others.clone()));
@@ -206,7 +206,7 @@ fn halves(stage: &mut Stage, honest: &Arc<Fragment>) -> Scheme {
     let mut rest: Vec<_> = stage.peers().into_iter().filter(|peer| !witnesses.contains(peer)).collect();
     stage.rng.shuffle(&mut witnesses);
     stage.rng.shuffle(&mut rest);
-    witnesses.truncate(stage.rng.usize(3..=4));
+    witnesses.truncate((witnesses.len() + stage.rng.usize(0..=1)) / 2);
     let (one_half, other_half) = rest.split_at(rest.len() / 2);
     for (half, fragment) in [(one_half, honest), (other_half, &branch.tip)] {
         let segment = Segment { fragments: vec![fragment.clone()], certificates: Vec::new() };
@@ -226,15 +226,16 @@ fn close_early(stage: &mut Stage, honest: &Fragment, next: Duty) {
     stage.send(to, Message::Propose { fragment, origins: Vec::new() });
 }
 
-/// The next leader, and the two witnesses that the slot can best do without.
+/// The next leader, and the witnesses that the slot can best do without.
 fn kept_in_the_dark(stage: &mut Stage, slot: Slot) -> Vec<PublicKey> {
-    let Some(mut witnesses) = stage.duty(slot).map(|duty| duty.witnesses) else { return Vec::new() };
+    let Some(duty) = stage.duty(slot) else { return Vec::new() };
+    let mut witnesses = duty.witnesses.to_vec();
     let mut leaders = (slot + 1..slot + 8).filter_map(|next| stage.duty(next)).map(|duty| duty.leader);
     let successor = leaders.find(|leader| stage.alive.contains(leader));
     stage.rng.shuffle(&mut witnesses);
     witnesses.sort_by_key(|id| (!stage.alive.contains(id), Some(*id) == successor));
-    let successor = successor.filter(|id| !witnesses[..RECEIPTS].contains(id));
-    stage.keys(witnesses[RECEIPTS..].iter().copied().chain(successor))
+    let successor = successor.filter(|id| !witnesses[..duty.rule.receipts].contains(id));
+    stage.keys(witnesses[duty.rule.receipts..].iter().copied().chain(successor))
 }
 
 impl Plot {

@@ -166,7 +166,9 @@ impl Driver {
             Event::Handoff { slot, leader, skipped, adopted, .. } => {
                 tracing::info!(slot, leader, skipped, adopted, "takeover");
             }
-            Event::Opened { slot, takeover, late, adopted } => tracing::info!(slot, takeover, late, adopted, "leading"),
+            Event::Opened { slot, takeover, signed_off, adopted } => {
+                tracing::info!(slot, takeover, signed_off, adopted, "leading");
+            }
             Event::GaveUp { slot, reason } => tracing::info!(slot, reason, "gave up on the running slot"),
             Event::Sealed { slot } => tracing::info!(slot, "sealed the earlier slots"),
             Event::Rejected { position, reason } => {

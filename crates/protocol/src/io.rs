@@ -134,11 +134,11 @@ pub enum Event {
         skipped: u64,
         adopted: u32,
     },
-    /// This node has opened its slot. `late` if it had to do without some witnesses.
+    /// This node has opened its slot. `signed_off` if only a sign-off let it.
     Opened {
         slot: Slot,
         takeover: bool,
-        late: bool,
+        signed_off: bool,
         adopted: bool,
     },
     /// This node has given up on the running slot.

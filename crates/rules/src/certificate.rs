@@ -5,8 +5,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, ChainId, FragmentId, GatewayId, Header, Invalid, Position, Purpose, RECEIPTS, Schedule, SecretKey,
-    Signature, SignedHeader, Slot, Verify, encode,
+    Batch, ChainId, FragmentId, GatewayId, Header, Invalid, Position, Purpose, Schedule, SecretKey, Signature,
+    SignedHeader, Slot, Verify, encode,
     error::{require, require_count},
 };
 
@@ -32,7 +32,7 @@ impl VoteKind {
     /// How many votes make a certificate in `slot`.
     pub fn needed(self, schedule: &Schedule, slot: Slot) -> Result<usize, Invalid> {
         Ok(match self {
-            VoteKind::Receipt => RECEIPTS,
+            VoteKind::Receipt => schedule.duty(slot)?.rule.receipts,
             VoteKind::Checkpoint => schedule.epoch(slot)?.quorum(),
         })
     }
@@ -69,7 +69,7 @@ impl Verify for Vote {
     }
 }
 
-/// Five receipts, which make a fragment saved, or a quorum of checkpoint votes, which make it final.
+/// Enough receipts, which make a fragment saved, or a quorum of checkpoint votes, which make it final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Certificate {
     pub kind: VoteKind,

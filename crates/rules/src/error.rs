@@ -13,7 +13,7 @@ pub enum Invalid {
     Signature,
     #[error("{have} signatures where {need} are needed")]
     TooFewSignatures { have: usize, need: usize },
-    #[error("the takeover is incomplete: {0}")]
+    #[error("the takeover lacks {0}")]
     Takeover(#[from] Unresolved),
     #[error("{0}")]
     Malformed(&'static str),

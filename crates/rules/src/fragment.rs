@@ -114,8 +114,7 @@ impl Fragment {
     fn judge_contents(&self, schedule: &Schedule, entry_signatures: bool) -> Result<(), Invalid> {
         let mut batch = Batch::default();
         if let Some(opening) = &self.opening {
-            let parent = opening.collect(self.header.slot, schedule, &mut batch)?;
-            require(parent.hash == self.header.parent, "the opening leads to another parent")?;
+            opening.collect(&self.header, schedule, &mut batch)?;
         }
         let in_time = self.entries.iter().all(|(_, entry)| entry.is_valid_in(self.header.slot));
         require(in_time, "an entry's expiry does not fit the slot")?;

@@ -20,7 +20,7 @@ pub struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// 1 or 2. They differ only in how the schedule is drawn.
+    /// 1 to 3. Version 2 draws the schedule differently, and version 3 has more witnesses and other penalties.
     pub version: u32,
     pub name: String,
     /// When slot 0 starts, in Unix milliseconds.
@@ -30,7 +30,8 @@ pub struct Genesis {
     pub epoch_slots: u64,
     /// How far ahead the ledger keeps the schedule, and so how long it can stall unnoticed.
     pub lookahead_slots: u64,
-    /// How long a takeover waits for missing witnesses before it makes do with three.
+    /// Has no effect. It is part of the id of the chains that name it.
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub grace_ms: u64,
     /// How many blocks victims have for their claims.
     pub claim_blocks: u64,
@@ -42,17 +43,21 @@ pub struct Genesis {
     pub balances: Vec<(PublicKey, u64)>,
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
 impl Genesis {
     /// A genesis with the default settings.
     pub fn new(name: &str, time_ms: u64, ledger: Vec<Replica>, gateways: Vec<Member>) -> Genesis {
         Genesis {
-            version: 2,
+            version: 3,
             name: name.into(),
             time_ms,
             block_ms: 12_000,
             epoch_slots: 32,
             lookahead_slots: 150,
-            grace_ms: 2_000,
+            grace_ms: 0,
             claim_blocks: 5,
             stake: 1_000_000_000,
             ledger,
@@ -69,7 +74,7 @@ impl Genesis {
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
-        require(matches!(self.version, 1 | 2), "the genesis version is not 1 or 2")?;
+        require(matches!(self.version, 1..=3), "the genesis version is not 1, 2 or 3")?;
         require(!self.ledger.is_empty(), "the ledger has no replica")?;
         let replicas: BTreeSet<_> = self.ledger.iter().map(|replica| replica.key).collect();
         require(replicas.len() == self.ledger.len(), "two ledger replicas share a key")?;
@@ -79,7 +84,6 @@ impl Genesis {
         require((1..=10_000).contains(&self.epoch_slots), "epoch_slots must be from 1 to 10000")?;
         require((1..=100_000).contains(&self.lookahead_slots), "lookahead_slots must be from 1 to 100000")?;
         require(self.lookahead_slots * SLOT_MS > self.block_ms, "lookahead_slots must cover more than one block")?;
-        require(self.grace_ms <= 600_000, "grace_ms must be at most 600000")?;
         require((1..=1_000_000).contains(&self.claim_blocks), "claim_blocks must be from 1 to 1000000")?;
         require(self.supply().is_some(), "the stakes and balances add up to more than 64 bits hold")?;
         self.first_epoch().validate()

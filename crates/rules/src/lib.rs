@@ -7,6 +7,7 @@ mod arming;
 mod block;
 mod certificate;
 mod crypto;
+mod duty;
 pub mod ed25519;
 mod error;
 mod fragment;
@@ -30,6 +31,7 @@ pub use arming::ArmVote;
 pub use block::{Block, LedgerSigned, LedgerStatement, SignedBlock, SignedEpoch};
 pub use certificate::{Certificate, Vote, VoteKind};
 pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signature, SignatureCheck, Verify};
+pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};
 pub use error::Invalid;
 pub use fragment::{Fragment, MAX_FRAGMENT_BYTES, Segment};
 pub use genesis::{Genesis, Replica};
@@ -42,7 +44,7 @@ pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};
 pub use record::{Record, Recovered, Votes};
 pub use refusal::Refusal;
-pub use schedule::{Draw, Duty, Epoch, GatewayId, Member, Schedule, Slot, quorum};
+pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, Slot, quorum};
 pub use seal::{MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
 pub use transaction::{Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS};
 
@@ -50,11 +52,9 @@ pub use transaction::{Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction,
 pub const SLOT_MS: u64 = 2_000;
 /// After a failure, a slot may start this many slots before its time.
 pub const MAX_EARLY_SLOTS: Slot = 16;
-/// Witnesses of each slot.
-pub const WITNESSES: usize = 7;
-/// Receipts that save a fragment. Two such sets share three witnesses, so one is honest even if two lie.
-pub const RECEIPTS: usize = 5;
+/// The promises hold while at most this many gateways lie in a slot, besides its leader.
+pub const MAX_LIARS: usize = 2;
 /// The smallest gateway set: a leader and its witnesses.
-pub const MIN_GATEWAYS: usize = WITNESSES + 1;
+pub const MIN_GATEWAYS: usize = WitnessRule::SMALL.witnesses + 1;
 /// The largest gateway set.
 pub const MAX_GATEWAYS: usize = 256;

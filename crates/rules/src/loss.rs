@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Backing, Basis, Batch, Certificate, GatewayId, Invalid, Level, Offence, Opening, Promise, Schedule, Seal,
-    SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require, walk::count,
+    ArmVote, Backing, Basis, Batch, Certificate, FragmentId, GatewayId, Invalid, Level, Offence, Opening, Promise,
+    Schedule, Seal, SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require, walk::Counting,
 };
 
 /// A saved promise, and the final or settled entry that has its index instead.
@@ -70,7 +70,8 @@ impl LostPromise {
 
     pub(crate) fn require_sign_off(&self, takeover: &FinalOpening, schedule: &Schedule) -> Result<(), Invalid> {
         let slot = self.saved.fragment.slot;
-        require(count(schedule.epoch(slot)?, slot, &takeover.seals()).signed_off, "no quorum signed the slot off")
+        let counted = Counting::Current.count(schedule.epoch(slot)?, slot, &takeover.seals());
+        require(counted.signed_off, "no quorum signed the slot off")
     }
 
     /// Checks that the takeover rule went back below the promise, and in its slot relied on the seal that it gives.
@@ -81,9 +82,9 @@ impl LostPromise {
         schedule: &Schedule,
     ) -> Result<&'a SignedSeal, Invalid> {
         let seal = takeover.seal_of(denied.signer()).ok_or(Invalid::WrongSigner(denied.signer()))?;
-        let built_on = takeover.opening.parent(takeover.header.slot, schedule)?.position;
+        let (FragmentId { position: built_on, .. }, counting) = takeover.opening.justify(&takeover.header, schedule)?;
         let slot = self.saved.fragment.slot;
-        let counted = count(schedule.epoch(slot)?, slot, &takeover.seals());
+        let counted = counting.count(schedule.epoch(slot)?, slot, &takeover.seals());
         let mattered = match denied {
             // A rival that reaches as far can win whatever the holders say, and then its leader answers.
             Statement::Vote(_) => built_on < self.saved.fragment.position(),

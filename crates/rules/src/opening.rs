@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ArmVote, Batch, Certificate, FragmentId, Hash, Header, Invalid, Schedule, Seal, SignedSeal, Slot, Verify,
     error::{require, require_count},
-    walk::walk,
+    walk::Counting,
 };
 
 /// The largest opening, so that a fragment always fits in a message.
@@ -49,6 +49,24 @@ impl Opening {
 
     /// The parent that it gives `slot`, taking its signatures as checked.
     pub fn parent(&self, slot: Slot, schedule: &Schedule) -> Result<FragmentId, Invalid> {
+        self.parent_by(Counting::Current, slot, schedule)
+    }
+
+    /// Checks that it leads to the parent of `first`, its slot's first fragment. Gives that parent, and how the seals
+    /// were counted: on a chain that an earlier version may have run, first as that version did.
+    pub(crate) fn justify(&self, first: &Header, schedule: &Schedule) -> Result<(FragmentId, Counting), Invalid> {
+        let by = |counting| {
+            let parent = self.parent_by(counting, first.slot, schedule)?;
+            require(parent.hash == first.parent, "the opening leads to another parent")?;
+            Ok((parent, counting))
+        };
+        match schedule.genesis().version {
+            1 | 2 => by(Counting::WithLateSeals).or_else(|_| by(Counting::Current)),
+            _ => by(Counting::Current),
+        }
+    }
+
+    fn parent_by(&self, counting: Counting, slot: Slot, schedule: &Schedule) -> Result<FragmentId, Invalid> {
         require(self.size() <= MAX_OPENING_BYTES, "the opening is too large")?;
         require(self.votes.is_sorted_by(|a, b| a.signer < b.signer), "arming votes must be in order of signer")?;
         require(self.votes.iter().all(|vote| vote.slot == slot), "an arming vote is for another slot")?;
@@ -64,7 +82,7 @@ impl Opening {
                 require(seals.is_sorted_by(|a, b| a.signer < b.signer), "seals must be in order of signer")?;
                 require(seals.iter().all(|seal| seal.slot == slot), "a seal is for another slot")?;
                 let seals: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
-                Ok(walk(schedule, slot, &floor.header, &seals)?.parent)
+                Ok(counting.walk(schedule, slot, &floor.header, &seals)?.parent)
             }
         }
     }
@@ -77,12 +95,12 @@ impl Opening {
         })
     }
 
-    /// Like [`Opening::parent`], and adds every signature to `batch`.
-    pub fn collect(&self, slot: Slot, schedule: &Schedule, batch: &mut Batch) -> Result<FragmentId, Invalid> {
+    /// Checks that it leads to the parent of `first`, its slot's first fragment, and adds every signature to `batch`.
+    pub fn collect(&self, first: &Header, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         self.votes.iter().try_for_each(|vote| vote.collect(schedule, batch))?;
         if let Basis::Takeover { floor, seals } = &self.basis {
             floor.collect(schedule, batch)?;
-            // Most seals have one of a few floors, and a floor has six times the signatures of the seal itself.
+            // Most seals have one of a few floors, and a floor has many times the signatures of the seal itself.
             let mut checked = vec![floor];
             for seal in seals {
                 seal.collect_but_floor(schedule, batch)?;
@@ -92,6 +110,6 @@ impl Opening {
                 }
             }
         }
-        self.parent(slot, schedule)
+        self.justify(first, schedule).map(drop)
     }
 }

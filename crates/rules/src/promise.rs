@@ -16,7 +16,7 @@ use crate::{
 pub enum Level {
     /// The leader promised a position.
     Signed,
-    /// Five witnesses have synced it, or a checkpoint covers it.
+    /// Enough of its slot's witnesses have synced it, or a checkpoint covers it.
     Saved,
     /// A quorum holds it, and no handoff can drop it.
     Final,

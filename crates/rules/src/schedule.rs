@@ -8,7 +8,10 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainId, Genesis, Hash, Invalid, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey, WITNESSES, error::require};
+use crate::{
+    ChainId, Duty, Genesis, Hash, Invalid, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey, WitnessRule, Witnesses,
+    error::require,
+};
 
 pub type Slot = u64;
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
@@ -43,18 +46,6 @@ pub struct Epoch {
     pub seed: Hash,
     /// In order of id.
     pub members: Vec<Member>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Duty {
-    pub leader: GatewayId,
-    pub witnesses: [GatewayId; WITNESSES],
-}
-
-impl Duty {
-    pub fn involves(&self, id: GatewayId) -> bool {
-        self.leader == id || self.witnesses.contains(&id)
-    }
 }
 
 /// The size of a quorum in a set of `gateways`. Any two quorums share four gateways.
@@ -93,6 +84,7 @@ impl Epoch {
 #[derive(Debug)]
 pub struct Draw {
     epoch: Epoch,
+    rule: WitnessRule,
     /// The members' places, in the order in which they lead.
     leaders: OnceLock<Vec<usize>>,
     /// By turn. An epoch with more slots repeats them.
@@ -104,12 +96,13 @@ pub struct Draw {
 impl Draw {
     pub fn new(genesis: &Genesis, epoch: Epoch) -> Draw {
         let members = epoch.members.len();
+        let rule = WitnessRule::of(genesis.version, members);
         let (rounds, spacing) = match genesis.version {
             1 => (1, 0),
-            _ => (ROUNDS, (members.saturating_sub(MIN_GATEWAYS) / 4).min(MAX_SPACING)),
+            _ => (ROUNDS, (members.saturating_sub(rule.witnesses + 1) / 4).min(MAX_SPACING)),
         };
         let turns = epoch.end_slot.saturating_sub(epoch.first_slot).min((rounds * members) as u64);
-        Draw { epoch, leaders: OnceLock::new(), duties: vec![OnceLock::new(); turns as usize], spacing }
+        Draw { epoch, rule, leaders: OnceLock::new(), duties: vec![OnceLock::new(); turns as usize], spacing }
     }
 
     pub fn spacing(&self) -> Slot {
@@ -132,8 +125,10 @@ impl Draw {
         let mut drawn = self.epoch.drawn("witnesses", turn);
         drawn.sort_by_cached_key(is_near);
         let (leader, mut chosen) = (members[leader_of(turn)].id, Vec::<&Member>::new());
-        for (cap, member) in (2..=WITNESSES).flat_map(|cap| drawn.iter().map(move |place| (cap, &members[*place]))) {
-            if chosen.len() == WITNESSES {
+        for (cap, member) in
+            (2..=self.rule.witnesses).flat_map(|cap| drawn.iter().map(move |place| (cap, &members[*place])))
+        {
+            if chosen.len() == self.rule.witnesses {
                 break;
             }
             let free = member.id != leader && chosen.iter().all(|other| other.id != member.id);
@@ -141,7 +136,9 @@ impl Draw {
                 chosen.push(member);
             }
         }
-        Duty { leader, witnesses: std::array::from_fn(|n| chosen[n].id) }
+        let mut witnesses = Witnesses::default();
+        chosen.iter().for_each(|member| witnesses.push(member.id));
+        Duty { leader, witnesses, rule: self.rule }
     }
 }
 

@@ -59,7 +59,7 @@ pub struct Seal {
     pub covers_from: Slot,
     /// The signer has restarted since the slots below this one, so its disk may be out of date about them.
     pub restarted_below: Slot,
-    /// The signer sealed the slots below this one at least a grace period ago.
+    /// Zero, but in the late seals that versions before 0.2.0 stored.
     pub late_below: Slot,
     /// Its operator has signed off the slots below this one.
     pub signed_off_below: Slot,
@@ -69,7 +69,7 @@ pub struct Seal {
     pub armed: Vec<Slot>,
     /// For each slot in which it gave receipts, the last fragment that it gave one for.
     pub reports: Vec<Report>,
-    /// Chains that others reported and that it can serve.
+    /// Empty, but in those late seals: chains that others had reported.
     pub passed_on: Vec<Report>,
 }
 

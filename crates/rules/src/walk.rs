@@ -1,18 +1,21 @@
 //! The takeover rule: which fragment a set of seals obliges a new leader to build on.
+//!
+//! The walk goes down from the slot being opened to the highest fragment known to be saved, the *floor*. A slot that a
+//! quorum did not arm is empty. In any other, enough witnesses must have sealed that an honest one holds whatever was
+//! saved, and the longest chain that they report is the parent.
+
+mod late;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::{Epoch, FragmentId, Header, Invalid, RECEIPTS, Report, Schedule, Seal, Slot, WITNESSES};
-
-/// After the grace period, this many witnesses that have not restarted are enough: one of them holds whatever was saved.
-pub const LATE_WITNESSES: usize = WITNESSES - RECEIPTS + 1;
+use crate::{Epoch, FragmentId, Header, Invalid, Report, Schedule, Seal, Slot, WitnessRule};
 
 /// What a takeover is still waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unresolved {
-    #[error("no quorum of seals speaks for slot {0}")]
+    #[error("seals from a quorum of gateways, for slot {0}")]
     Quorum(Slot),
-    #[error("too few witnesses of slot {0} have been heard")]
+    #[error("seals from more witnesses of slot {0}")]
     Witnesses(Slot),
 }
 
@@ -21,33 +24,23 @@ pub struct Outcome {
     pub parent: FragmentId,
     /// The parent lies above the floor, so it is not known to be saved.
     pub adopted: bool,
-    /// Some slot was resolved only by late seals or a sign-off.
-    pub late: bool,
+    /// Only a sign-off let it past some slot.
+    pub signed_off: bool,
     /// The reports of the parent's slot disagree, and not all of its witnesses have been heard.
     pub contested: bool,
+}
+
+/// Which seals count. See [`late`] for the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Counting {
+    Current,
+    WithLateSeals,
 }
 
 /// The parent of the opening of `slot`. The seals are verified, are for `slot`, and have distinct signers; `floor` is a
 /// saved fragment below `slot`, which counts beside the seals' own floors.
 pub fn walk(schedule: &Schedule, slot: Slot, floor: &Header, seals: &[&Seal]) -> Result<Outcome, Invalid> {
-    let floors = seals.iter().map(|seal| &seal.floor.header.header);
-    let floor = floors.fold(floor, |best, other| if other.position() > best.position() { other } else { best });
-    let mut outcome = Outcome { parent: floor.id(), adopted: false, late: false, contested: false };
-    for looked_at in turning_points(schedule, slot, floor.slot, seals)?.into_iter().rev() {
-        let floor = (looked_at == floor.slot).then_some(floor);
-        if floor.is_some_and(|floor| floor.closing) {
-            break;
-        }
-        let Some(heard) = hear(schedule, looked_at, floor.is_some(), seals)? else { continue };
-        outcome.late |= heard.late;
-        if let Some(tip) = heard.longest(floor.map(Header::id)) {
-            outcome.contested = heard.witnesses < WITNESSES && heard.disagree();
-            outcome.adopted = tip != outcome.parent;
-            outcome.parent = tip;
-            break;
-        }
-    }
-    Ok(outcome)
+    Counting::Current.walk(schedule, slot, floor, seals)
 }
 
 /// The slots from `lowest` up to `slot` that the walk must look at. Any other is empty if the one above it was passed,
@@ -66,77 +59,113 @@ fn turning_points(schedule: &Schedule, slot: Slot, lowest: Slot, seals: &[&Seal]
 /// The seals that count for one slot.
 pub(crate) struct Counted<'a> {
     pub seals: Vec<&'a Seal>,
-    late: bool,
     pub signed_off: bool,
     /// A quorum of them did not arm it.
     pub unarmed: bool,
 }
 
-pub(crate) fn count<'a>(epoch: &Epoch, slot: Slot, seals: &[&'a Seal]) -> Counted<'a> {
-    let members = || seals.iter().copied().filter(|seal| epoch.member(seal.signer).is_some());
-    let signed_off = members().filter(|seal| slot < seal.signed_off_below).count() >= epoch.quorum();
-    let speaking = || members().filter(|seal| slot >= seal.covers_from);
-    let late = signed_off || speaking().filter(|seal| slot < seal.late_below).count() >= epoch.quorum();
-    let seals: Vec<&Seal> = speaking().filter(|seal| late || slot >= seal.restarted_below).collect();
-    let unarmed = seals.iter().filter(|seal| !seal.armed.contains(&slot)).count() >= epoch.quorum();
-    Counted { seals, late, signed_off, unarmed }
+impl Counting {
+    pub(crate) fn walk(
+        self,
+        schedule: &Schedule,
+        slot: Slot,
+        floor: &Header,
+        seals: &[&Seal],
+    ) -> Result<Outcome, Invalid> {
+        let floors = seals.iter().map(|seal| &seal.floor.header.header);
+        let floor = floors.fold(floor, |best, other| if other.position() > best.position() { other } else { best });
+        let mut outcome = Outcome { parent: floor.id(), adopted: false, signed_off: false, contested: false };
+        for looked_at in turning_points(schedule, slot, floor.slot, seals)?.into_iter().rev() {
+            let floor = (looked_at == floor.slot).then_some(floor);
+            if floor.is_some_and(|floor| floor.closing) {
+                break;
+            }
+            let Some(heard) = self.hear(schedule, looked_at, floor.is_some(), seals)? else { continue };
+            outcome.signed_off |= heard.signed_off;
+            if let Some(tip) = heard.longest(floor.map(Header::id)) {
+                outcome.contested = heard.witnesses.len() < heard.rule.witnesses && heard.disagree();
+                outcome.adopted = tip != outcome.parent;
+                outcome.parent = tip;
+                break;
+            }
+        }
+        Ok(outcome)
+    }
+
+    pub(crate) fn count<'a>(self, epoch: &Epoch, slot: Slot, seals: &[&'a Seal]) -> Counted<'a> {
+        let members = || seals.iter().copied().filter(|seal| epoch.member(seal.signer).is_some());
+        let mut counted = Counted {
+            seals: members().filter(|seal| slot >= seal.covers_from).collect(),
+            signed_off: members().filter(|seal| slot < seal.signed_off_below).count() >= epoch.quorum(),
+            unarmed: false,
+        };
+        if self == Counting::WithLateSeals {
+            late::narrow(epoch, slot, &mut counted);
+        }
+        counted.unarmed = counted.seals.iter().filter(|seal| !seal.armed.contains(&slot)).count() >= epoch.quorum();
+        counted
+    }
+
+    /// Gathers the witnesses' seals for `slot`, or gives `None` if a quorum did not arm it.
+    fn hear<'a>(
+        self,
+        schedule: &Schedule,
+        slot: Slot,
+        has_floor: bool,
+        seals: &[&'a Seal],
+    ) -> Result<Option<Heard<'a>>, Invalid> {
+        let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
+        let counted = self.count(epoch, slot, seals);
+        let has_quorum = counted.seals.len() >= epoch.quorum();
+        if !has_quorum && !counted.signed_off {
+            return Err(Unresolved::Quorum(slot).into());
+        }
+        if !has_floor && counted.unarmed {
+            return Ok(None);
+        }
+        let witnesses = counted.seals.iter().copied().filter(|seal| duty.witnesses.contains(&seal.signer)).collect();
+        let mut heard = Heard { slot, rule: duty.rule, witnesses, passed_on: Vec::new(), signed_off: false };
+        let mut has_witnesses = heard.witnesses.len() >= duty.rule.seals;
+        if self == Counting::WithLateSeals {
+            has_witnesses |= late::widen(epoch, duty, &counted, seals, &mut heard);
+        }
+        if !has_witnesses && !counted.signed_off {
+            return Err(Unresolved::Witnesses(slot).into());
+        }
+        heard.signed_off = !(has_quorum && has_witnesses);
+        Ok(Some(heard))
+    }
 }
 
 /// What the seals say about a slot that may have run.
 struct Heard<'a> {
-    witnesses: usize,
-    late: bool,
-    /// The witnesses' own reports.
-    held: Vec<&'a Report>,
-    passed_on: Vec<&'a Report>,
-}
-
-/// Gathers the reports about `slot`, or gives `None` if a quorum did not arm it.
-fn hear<'a>(
-    schedule: &Schedule,
     slot: Slot,
-    has_floor: bool,
-    seals: &[&'a Seal],
-) -> Result<Option<Heard<'a>>, Invalid> {
-    let (epoch, duty) = (schedule.epoch(slot)?, schedule.duty(slot)?);
-    let Counted { seals: counted, late, signed_off, unarmed } = count(epoch, slot, seals);
-    if counted.len() < epoch.quorum() && !signed_off {
-        return Err(Unresolved::Quorum(slot).into());
-    }
-    if !has_floor && unarmed {
-        return Ok(None);
-    }
-    let witnesses: Vec<&Seal> = counted.iter().copied().filter(|seal| duty.witnesses.contains(&seal.signer)).collect();
-    let not_restarted = witnesses.iter().filter(|seal| slot >= seal.restarted_below).count();
-    let prompt = not_restarted >= RECEIPTS;
-    if !(prompt || signed_off || (late && (not_restarted >= LATE_WITNESSES || witnesses.len() >= RECEIPTS))) {
-        return Err(Unresolved::Witnesses(slot).into());
-    }
-    let members = seals.iter().filter(|seal| epoch.member(seal.signer).is_some());
-    let passed_on = members.filter(|_| !prompt).flat_map(|seal| &seal.passed_on);
-    Ok(Some(Heard {
-        witnesses: witnesses.len(),
-        late: !prompt,
-        held: witnesses.iter().filter_map(|seal| seal.report(slot)).collect(),
-        passed_on: passed_on.filter(|report| report.tip.slot == slot).collect(),
-    }))
+    rule: WitnessRule,
+    witnesses: Vec<&'a Seal>,
+    /// Empty, but in an opening with late seals.
+    passed_on: Vec<&'a Report>,
+    signed_off: bool,
 }
 
 impl Heard<'_> {
+    fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.witnesses.iter().filter_map(|seal| seal.report(self.slot))
+    }
+
     fn holders(&self, header: &Header) -> usize {
-        self.held.iter().filter(|report| report.at(header.sequence) == Some(header)).count()
+        self.reports().filter(|report| report.at(header.sequence) == Some(header)).count()
     }
 
     /// The tip of the longest chain that extends the floor, if the slot has the floor or any report.
     fn longest(&self, floor: Option<FragmentId>) -> Option<FragmentId> {
-        // Five seals that hold a fragment are as good as its receipts.
-        let held_by_five = |report: &&Report| report.headers().rfind(|h| self.holders(h) >= RECEIPTS).map(Header::id);
-        let raised = self.held.iter().filter_map(held_by_five).max();
-        let floor = match (floor, raised) {
+        // So many holders leave too few honest witnesses for a rival to have been saved.
+        let has_no_saved_rival = |header: &&Header| self.holders(header) >= self.rule.seals;
+        let raised = self.reports().filter_map(|report| report.headers().rfind(has_no_saved_rival));
+        let floor = match (floor, raised.map(Header::id).max()) {
             (Some(floor), Some(raised)) if raised.position <= floor.position => Some(floor),
             (floor, raised) => raised.or(floor),
         };
-        let reports = self.held.iter().chain(&self.passed_on);
+        let reports = self.reports().chain(self.passed_on.iter().copied());
         let candidates = reports.filter(|report| floor.is_none_or(|floor| report.extends(&floor)));
         let best = candidates.max_by_key(|r| (r.tip.sequence, self.holders(&r.tip), Reverse(r.tip.hash())));
         best.map(|report| report.tip.id()).or(floor)
@@ -144,6 +173,6 @@ impl Heard<'_> {
 
     fn disagree(&self) -> bool {
         let differs = |a: &Report, b: &Report| b.at(a.tip.sequence).is_some_and(|header| *header != a.tip.header);
-        self.held.iter().any(|a| self.held.iter().any(|b| differs(a, b)))
+        self.reports().any(|a| self.reports().any(|b| differs(a, b)))
     }
 }

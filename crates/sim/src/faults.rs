@@ -25,7 +25,8 @@ impl World<'_> {
     fn choose(&mut self, target: Target) -> Vec<usize> {
         let running = self.oracle.highest_saved.slot;
         let duty = self.duty(running);
-        let (leader, witnesses) = (self.host_of(duty.leader), duty.witnesses.map(|id| self.host_of(id)));
+        let (leader, witnesses) =
+            (self.host_of(duty.leader), Vec::from_iter(duty.witnesses.iter().map(|id| self.host_of(*id))));
         let (hosts, gateways) = (0..self.plan.gateways + self.plan.spares + self.plan.followers, self.plan.gateways);
         match target {
             Target::Leader => vec![leader],
@@ -35,7 +36,7 @@ impl World<'_> {
             Target::Witnesses(count) => self.rng.choose_multiple(witnesses, count),
             Target::LeaderAndWitnesses(count) => [self.rng.choose_multiple(witnesses, count), vec![leader]].concat(),
             Target::Holders(count) => {
-                let holders = self.oracle.last_holders().iter().map(|id| self.host_of(*id));
+                let holders = self.oracle.last_holders(&self.ledger.schedule).iter().map(|id| self.host_of(*id));
                 let honest: Vec<usize> = holders.filter(|host| !self.hosts[*host].lied).collect();
                 self.rng.choose_multiple(honest, count)
             }

@@ -93,18 +93,6 @@ impl Host {
         self.troubles_in(span).any(|(action, _)| *action == Action::Wipe)
     }
 
-    /// The longest stretch of `span` in which both hosts could sign, send and receive.
-    pub fn longest_contact(&self, other: &Host, span: Range<u64>) -> u64 {
-        let troubles = self.troubles_in(span.clone()).chain(other.troubles_in(span.clone()));
-        let mut cuts: Vec<_> = troubles.filter(|(action, _)| action.silences()).map(|(_, cut)| cut.clone()).collect();
-        cuts.sort_by_key(|cut| cut.start);
-        let (mut since, mut longest) = (span.start, 0);
-        for cut in cuts {
-            (longest, since) = (longest.max(cut.start.saturating_sub(since)), since.max(cut.end));
-        }
-        longest.max(span.end.saturating_sub(since))
-    }
-
     pub fn hides_seals(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.machine.hides_seals())
     }

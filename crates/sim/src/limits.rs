@@ -1,12 +1,9 @@
 //! The cases in which the chain may stop or lose a saved fragment, told from what really happened.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewater_protocol::Message;
-use tidewater_rules::{
-    Basis, FragmentId, GatewayId, Header, RECEIPTS, Seal, Slot,
-    walk::{LATE_WITNESSES, walk},
-};
+use tidewater_rules::{Basis, FragmentId, GatewayId, Seal, Slot};
 
 use crate::{
     Action,
@@ -14,9 +11,7 @@ use crate::{
     world::{SECOND, World},
 };
 
-/// A holder that is within reach for this long must be heard: it has to seal, spread its report and serve its fragments.
-const TIME_TO_BE_HEARD: u64 = SECOND / 2;
-/// How long liars keep up an impasse, so that the grace period ends during it.
+/// How long liars keep up an impasse.
 const IMPASSE_FOR: u64 = 3 * SECOND;
 
 /// What gateways have said about handoffs.
@@ -25,23 +20,17 @@ pub struct Handoffs {
     pub highest_wish: Slot,
     /// Each slot with each host that has voted to arm it.
     pub armed_by: BTreeSet<(Slot, usize)>,
-    /// When each gateway first sent a seal that is late below each slot.
-    late_at: BTreeMap<(GatewayId, Slot), u64>,
 }
 
 impl Handoffs {
-    pub fn sent(&mut self, time: u64, message: &Message) {
-        match message {
-            Message::Presence(presence) => self.highest_wish = self.highest_wish.max(presence.wish),
-            Message::Seal(seal) => _ = self.late_at.entry((seal.signer, seal.late_below)).or_insert(time),
-            _ => {}
+    pub fn sent(&mut self, message: &Message) {
+        if let Message::Presence(presence) = message {
+            self.highest_wish = self.highest_wish.max(presence.wish);
         }
     }
 }
 
 struct Takeover<'a> {
-    slot: Slot,
-    floor: &'a Header,
     seals: Vec<&'a Seal>,
     opened_at: u64,
 }
@@ -84,25 +73,24 @@ impl World<'_> {
             let (Ok(epoch), Ok(duty)) = (schedule.epoch(slot), schedule.duty(slot)) else { return false };
             let speaker = |id: GatewayId| Some(&self.hosts[self.host_of(id)]).filter(|host| host.can_speak_for(slot));
             let witnesses = || duty.witnesses.into_iter().filter_map(speaker);
-            let steady = witnesses().filter(|host| host.restarted_below <= slot).count();
             let no_quorum = epoch.members.iter().filter_map(|member| speaker(member.id)).count() < epoch.quorum();
             let voters = epoch.members.iter().filter(|m| handoffs.armed_by.contains(&(slot, self.host_of(m.id))));
             let is_armed = slot == running || voters.count() >= epoch.quorum();
-            is_armed && (no_quorum || (witnesses().count() < RECEIPTS && steady < LATE_WITNESSES))
+            is_armed && (no_quorum || witnesses().count() < duty.rule.seals)
         })
     }
 
     /// The takeover by which the log left `slot` behind.
     fn takeover_after(&self, slot: Slot) -> Option<Takeover<'_>> {
         let next = self.ledger.log.iter().find(|next| next.header().slot > slot)?;
-        let Basis::Takeover { floor, seals } = &next.opening()?.basis else { return None };
+        let Basis::Takeover { seals, .. } = &next.opening()?.basis else { return None };
         let (seals, opened_at) = (seals.iter().map(|signed| &signed.seal).collect(), self.witnessed_at(&next.id()));
-        Some(Takeover { slot: next.header().slot, floor: &floor.header, seals, opened_at })
+        Some(Takeover { seals, opened_at })
     }
 
     /// Whether each holder of a fragment has since lied or lost its disk, or had a fault and is not in the takeover.
     pub fn holders_missed_sign_off(&self, id: &FragmentId, holders: &[GatewayId], signed_at: u64) -> bool {
-        let Some(Takeover { seals, opened_at, .. }) = self.takeover_after(id.position.slot) else { return false };
+        let Some(Takeover { seals, opened_at }) = self.takeover_after(id.position.slot) else { return false };
         holders.iter().all(|id| {
             let (host, span) = (&self.hosts[self.host_of(*id)], signed_at..opened_at);
             let is_absent = !host.is_sound_in(span.clone()) && seals.iter().all(|seal| seal.signer != *id);
@@ -121,32 +109,5 @@ impl World<'_> {
         let leaders = (slot + 1..=next.header().slot).filter_map(|slot| Some(schedule.duty(slot).ok()?.leader));
         let is_sound = |id| self.hosts[self.host_of(id)].is_sound_in(signed_at..self.witnessed_at(&next.id()));
         self.justice.suspects.contains(&duty.leader) && !duty.witnesses.into_iter().chain(leaders).all(is_sound)
-    }
-
-    /// Whether all five holders of a fragment failed at once: the takeover that passed it was late and rested on a lying
-    /// holder's seal, and each honest holder had lost its disk or was out of reach of each honest sealer through that
-    /// sealer's grace period.
-    pub fn all_holders_failed(&self, id: &FragmentId, holders: &[GatewayId], signed_at: u64) -> bool {
-        let (schedule, slot) = (&self.ledger.schedule, id.position.slot);
-        let Some(Takeover { slot: next, floor, mut seals, opened_at }) = self.takeover_after(slot) else {
-            return false;
-        };
-        let late = walk(schedule, next, floor, &seals).is_ok_and(|outcome| outcome.late);
-        seals.retain(|seal| seal.covers_from <= slot);
-
-        let lies = |id: &GatewayId| self.justice.false_witnesses.contains(id);
-        let (liars, honest): (Vec<GatewayId>, Vec<GatewayId>) = holders.iter().partition(|id| lies(id));
-        let denied = seals.iter().any(|seal| liars.contains(&seal.signer));
-        let is_unheard = |holder: GatewayId, seal: &Seal| {
-            let late_seals = self.oracle.handoffs.late_at.range((seal.signer, slot + 1)..=(seal.signer, Slot::MAX));
-            // The new leader need send its own seal to nobody.
-            let end = late_seals.map(|(_, at)| *at).fold(opened_at, u64::min);
-            let [holder, sealer] = [holder, seal.signer].map(|id| &self.hosts[self.host_of(id)]);
-            let grace = end.saturating_sub(schedule.genesis().grace_ms * 1_000)..end;
-            holder.was_wiped_in(signed_at..end) || holder.longest_contact(sealer, grace) < TIME_TO_BE_HEARD
-        };
-        let sealers = || seals.iter().filter(|seal| slot < seal.late_below && !lies(&seal.signer));
-        let unheard = honest.into_iter().all(|holder| sealers().all(|seal| is_unheard(holder, seal)));
-        late && denied && unheard && !self.justice.lies.is_empty()
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use tidewater_protocol::{Message, Ticket};
 use tidewater_rules::{
-    ChainId, Fragment, FragmentId, GatewayId, Hash, Header, Position, RECEIPTS, Refusal, Slot, Transaction, VoteKind,
+    ChainId, Fragment, FragmentId, GatewayId, Hash, Header, Position, Refusal, Schedule, Slot, Transaction, VoteKind,
 };
 
 use crate::{
@@ -61,6 +61,10 @@ pub fn has_contraband(fragment: &Fragment, chain: &ChainId) -> bool {
         || entries.iter().map(Transaction::id).collect::<HashSet<Hash>>().len() < entries.len()
 }
 
+fn receipts_needed(schedule: &Schedule, id: &FragmentId) -> usize {
+    VoteKind::Receipt.needed(schedule, id.position.slot).unwrap_or(usize::MAX)
+}
+
 impl Oracle {
     pub fn violation(&mut self, text: String) {
         self.outcome.violations.push(text);
@@ -76,12 +80,12 @@ impl Oracle {
         }
     }
 
-    pub fn sent(&mut self, time: u64, message: &Message) {
+    pub fn sent(&mut self, schedule: &Schedule, time: u64, message: &Message) {
         let vote = match message {
             Message::Vote(vote) => vote,
             Message::Outline(_) => return self.count("outline"),
             Message::Lacking { .. } => return self.count("copy lacking"),
-            other => return self.handoffs.sent(time, other),
+            other => return self.handoffs.sent(other),
         };
         if vote.kind != VoteKind::Receipt {
             return;
@@ -89,7 +93,7 @@ impl Oracle {
         let (signers, _) = self.receipts.entry(vote.fragment).or_insert((Vec::new(), time));
         if !signers.contains(&vote.signer) {
             signers.push(vote.signer);
-            if signers.len() == RECEIPTS {
+            if signers.len() == receipts_needed(schedule, &vote.fragment) {
                 self.highest_saved = self.highest_saved.max(vote.fragment.position);
                 self.judge_stall(time);
                 let gap = time - self.last_saved_at.replace(time).unwrap_or(time);
@@ -99,12 +103,11 @@ impl Oracle {
     }
 
     /// Who has sent a receipt for the highest saved fragment.
-    pub fn last_holders(&self) -> &[GatewayId] {
+    pub fn last_holders(&self, schedule: &Schedule) -> &[GatewayId] {
         self.receipts
-            .values()
-            .map(|(signers, _)| &signers[..])
-            .rfind(|signers| signers.len() >= RECEIPTS)
-            .unwrap_or(&[])
+            .iter()
+            .rfind(|(id, (signers, _))| signers.len() >= receipts_needed(schedule, id))
+            .map_or(&[], |(_, (signers, _))| signers)
     }
 
     /// How long no fault has been in force and nothing has been saved.
@@ -164,7 +167,11 @@ impl World<'_> {
     fn judge_saved(&mut self, due: Position) -> BTreeSet<Slot> {
         let settled = &self.ledger.log[..self.ledger.settled];
         let at: HashMap<Position, Hash> = settled.iter().map(|f| (f.id().position, f.id().hash)).collect();
-        let saved = self.oracle.receipts.iter().filter(|(id, (by, _))| by.len() >= RECEIPTS && id.position <= due);
+        let saved = self
+            .oracle
+            .receipts
+            .iter()
+            .filter(|(id, (by, _))| by.len() >= receipts_needed(&self.ledger.schedule, id) && id.position <= due);
         let lost: Vec<_> = saved.map(|(id, _)| *id).filter(|id| at.get(&id.position) != Some(&id.hash)).collect();
         for id in &lost {
             let (holders, signed_at) = &self.oracle.receipts[id];
@@ -173,8 +180,6 @@ impl World<'_> {
                 self.oracle.count("saved fragment signed off");
             } else if at.contains_key(&id.position) && self.rival_could_win(id, *signed_at) {
                 self.oracle.count("saved fragment lost to its signer's other one");
-            } else if self.all_holders_failed(id, holders, *signed_at) {
-                self.oracle.count("saved fragment lost with all five holders");
             } else {
                 self.oracle.violation(format!("saved fragment {id:?} did not settle"));
             }

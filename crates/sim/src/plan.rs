@@ -78,14 +78,6 @@ pub enum Action {
     Twin,
 }
 
-impl Action {
-    /// Whether it keeps a gateway from taking any part in a takeover.
-    pub(crate) fn silences(self) -> bool {
-        use Action::*;
-        matches!(self, PowerLoss | Wipe | Rollback | Pause | Isolate | Mute | Deafen | FullDisk)
-    }
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
     pub at_ms: u64,

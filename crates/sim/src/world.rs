@@ -334,7 +334,7 @@ impl<'a> World<'a> {
         let host = &mut self.hosts[index];
         match output {
             Output::Send { to, message, .. } => {
-                self.oracle.sent(self.time, &message);
+                self.oracle.sent(&self.ledger.schedule, self.time, &message);
                 if let Some(offence) = (!host.lied).then(|| host.statements.add(&message)).flatten() {
                     self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
                 }
@@ -351,7 +351,9 @@ impl<'a> World<'a> {
                 if let Record::Certificate(certificate) = &record
                     && host.lied
                 {
-                    certificate.votes().for_each(|vote| self.oracle.sent(self.time, &Message::Vote(vote)));
+                    certificate
+                        .votes()
+                        .for_each(|vote| self.oracle.sent(&self.ledger.schedule, self.time, &Message::Vote(vote)));
                 }
                 if let Record::Votes(votes) = &record {
                     self.oracle.handoffs.armed_by.extend(votes.armed.iter().map(|slot| (*slot, index)));
@@ -407,8 +409,13 @@ impl<'a> World<'a> {
     fn note(&mut self, index: usize, event: Event) {
         let paths = match event {
             Event::Stage { .. } => return,
-            Event::Opened { takeover, late, adopted, .. } => {
-                vec![(true, "slots opened"), (takeover, "takeover"), (late, "late seals"), (adopted, "adopted tail")]
+            Event::Opened { takeover, signed_off, adopted, .. } => {
+                vec![
+                    (true, "slots opened"),
+                    (takeover, "takeover"),
+                    (signed_off, "sign-off"),
+                    (adopted, "adopted tail"),
+                ]
             }
             Event::Handoff { skipped, leader, .. } => {
                 vec![(skipped > 0 && self.host_of(leader) == index, "skipped slot")]

@@ -76,7 +76,8 @@ async fn one_claim_convicts_the_witnesses_that_lost_a_saved_promise_and_is_paid(
         assert_eq!(client.balance(user().public()).await.unwrap().1, before + amount);
         let convictions = client.offences().await.unwrap();
         assert!(
-            convictions.len() == RECEIPTS && convictions.iter().all(|conviction| conviction.offence.kind() == kind)
+            convictions.len() == WitnessRule::SMALL.receipts
+                && convictions.iter().all(|conviction| conviction.offence.kind() == kind)
         );
     }
 }
@@ -109,7 +110,10 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
         Offence::SignedOff { witness, loss, takeover }.verify(&schedule).is_ok()
     };
     let witnesses = schedule.duty(1).unwrap().witnesses;
-    assert_eq!(witnesses.map(|id| convicts(id, &loss, &takeover)), [true, true, true, true, true, false, false]);
+    assert_eq!(
+        Vec::from_iter(witnesses.iter().map(|id| convicts(*id, &loss, &takeover))),
+        [true, true, true, true, true, false, false]
+    );
     let kept = LostPromise { winner: loss.saved.clone(), ..loss.clone() };
     let only_signed = LostPromise { saved: Promise { backing: Backing::None, ..loss.saved.clone() }, ..loss.clone() };
     assert!([kept, only_signed].iter().all(|loss| !convicts(witnesses[0], loss, &takeover)));
@@ -161,7 +165,7 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
         });
         let proofs = loss.proofs(&schedule, &takeover, &[]).unwrap();
         assert_eq!(proofs.iter().any(|proof| proof.offender(&schedule) == Ok(witness)), backup_convicted);
-        assert_eq!(proofs.len(), RECEIPTS - 1 + usize::from(backup_convicted));
+        assert_eq!(proofs.len(), WitnessRule::SMALL.receipts - 1 + usize::from(backup_convicted));
     }
 
     // The leader signed a rival, which the other two witnesses report.

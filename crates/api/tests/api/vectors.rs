@@ -42,7 +42,7 @@ fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
 }
 
 fn duty(schedule: &Schedule, slot: Slot) -> Value {
-    schedule.duty(slot).map(|d| json!({ "slot": slot, "leader": d.leader, "witnesses": d.witnesses })).unwrap()
+    schedule.duty(slot).map(|d| json!({ "slot": slot, "leader": d.leader, "witnesses": d.witnesses[..] })).unwrap()
 }
 
 /// Entries 0 to 4 are settled in epoch 0. In slot 8, entries 5 to 11 are settled, 12 to 17 final, and 18 to 20 saved.
@@ -163,7 +163,7 @@ fn promises() {
         pack(Promise { backing: Backing::Certificate { links: Vec::new(), certificate }, ..saved.clone() })
     };
     let votes = |kind, signers: &[GatewayId]| world.sign_votes(kind, &saved.fragment, signers.to_vec());
-    let Duty { leader, witnesses: w } = *world.schedule().duty(8).unwrap();
+    let Duty { leader, witnesses: w, .. } = *world.schedule().duty(8).unwrap();
     let edited = |promise: &Promise, pointer: &str, value: Value| {
         changed(&pack(promise.clone()), |json| *json.pointer_mut(pointer).unwrap() = value)
     };

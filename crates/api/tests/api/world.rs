@@ -40,7 +40,16 @@ pub fn genesis() -> Genesis {
     let plain =
         Genesis::new("vectors", 1_700_000_000_000, (0..3).map(replica).collect(), (0..11).map(member).collect());
     let balances = vec![(user().public(), 5_000_000_000)];
-    Genesis { version: 1, block_ms: 1_000, epoch_slots: 4, lookahead_slots: 4, claim_blocks: 2, balances, ..plain }
+    Genesis {
+        version: 1,
+        grace_ms: 2_000,
+        block_ms: 1_000,
+        epoch_slots: 4,
+        lookahead_slots: 4,
+        claim_blocks: 2,
+        balances,
+        ..plain
+    }
 }
 
 pub fn open_store(chain: &ChainId) -> (Writer, Log, TempDir) {
@@ -111,7 +120,9 @@ impl World {
 
     pub fn certify(&self, kind: VoteKind, header: &SignedHeader) -> Arc<Certificate> {
         let signers = match kind {
-            VoteKind::Receipt => self.schedule().duty(header.slot).unwrap().witnesses[..RECEIPTS].to_vec(),
+            VoteKind::Receipt => {
+                self.schedule().duty(header.slot).map(|d| d.witnesses[..d.rule.receipts].to_vec()).unwrap()
+            }
             VoteKind::Checkpoint => (0..self.schedule().epoch(header.slot).unwrap().quorum() as u32).collect(),
         };
         self.sign_votes(kind, header, signers)

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_inbox::{Outcome, State};
-use tidewater_rules::{ArmVote, Duty, Genesis, Offence, RECEIPTS, Schedule, Slot};
+use tidewater_rules::{ArmVote, Duty, Genesis, Offence, Schedule, Slot};
 
 use crate::world::{REPORTER, World, key};
 
@@ -31,9 +31,21 @@ fn nearby_leaders_are_not_witnesses_even_across_epochs() {
 #[test]
 fn no_zone_of_four_has_three_witnesses_whatever_the_size_of_the_set() {
     for gateways in (8..=40).chain([64, 256]) {
-        for Duty { leader, witnesses } in duties(&long_epoch(2, gateways), 300) {
-            assert!(!witnesses.contains(&leader) && BTreeSet::from(witnesses).len() == 7);
+        for Duty { leader, witnesses, .. } in duties(&long_epoch(2, gateways), 300) {
+            assert!(!witnesses.contains(&leader) && BTreeSet::from_iter(witnesses).len() == 7);
             assert!((0..4).all(|zone| witnesses.iter().filter(|id| *id % 4 == zone).count() <= 2), "{gateways}");
+        }
+    }
+}
+
+#[test]
+fn a_new_chain_saves_and_takes_over_without_any_one_zone_of_four() {
+    for gateways in (8..=40).chain([64, 256]) {
+        for Duty { leader, witnesses, rule } in duties(&long_epoch(3, gateways), 300) {
+            assert_eq!(rule.witnesses, if gateways < 11 { 7 } else { 10 });
+            assert!(!witnesses.contains(&leader) && BTreeSet::from_iter(witnesses).len() == rule.witnesses);
+            let left_without = |zone| witnesses.iter().filter(|id| *id % 4 != zone).count();
+            assert!((0..4).all(|zone| left_without(zone) >= rule.receipts.max(rule.seals)), "{gateways}");
         }
     }
 }
@@ -45,12 +57,13 @@ fn any_15_of_24_gateways_have_slots_that_they_can_run() {
         let sets = (0..1u32 << 24).filter(|set| set.count_ones() == 15);
         let runs = |set: u32, duty: &Duty| {
             let up = |id: &u32| set >> id & 1 == 1;
-            up(&duty.leader) && duty.witnesses.into_iter().filter(up).count() >= RECEIPTS
+            up(&duty.leader) && duty.witnesses.into_iter().filter(up).count() >= duty.rule.receipts
         };
         sets.filter(|set| !duties.iter().any(|duty| runs(*set, duty))).count()
     };
     assert!(stranded(1) > 0);
     assert_eq!(stranded(2), 0);
+    assert_eq!(stranded(3), 0);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{GatewayId, RECEIPTS, Schedule, Slot, walk::LATE_WITNESSES};
+use tidewater_rules::{GatewayId, Schedule, Slot};
 
 use super::History;
 use crate::scenario::Action;
@@ -36,20 +36,19 @@ fn shortage(history: &History, schedule: &Schedule, slot: Slot) -> Option<String
             epoch.quorum()
         ));
     }
-    let restarted =
-        |id: &GatewayId| epoch.member(*id).is_some_and(|member| hit_since(&member.name, Action::ends_process));
     // The slot after the last may have been armed too.
     for armed in slot..slot + 2 {
         let Ok(duty) = schedule.duty(armed) else { break };
-        let witnesses: Vec<&GatewayId> = duty.witnesses.iter().filter(|id| up.contains(id)).collect();
-        let steady = witnesses.iter().filter(|id| !restarted(id)).count();
-        if witnesses.len() < RECEIPTS && steady < LATE_WITNESSES {
-            return Some(format!("only {steady} witnesses of slot {armed} can speak for it"));
+        let witnesses = duty.witnesses.iter().filter(|id| up.contains(id)).count();
+        if witnesses < duty.rule.seals {
+            return Some(format!("only {witnesses} witnesses of slot {armed} can speak for it"));
         }
     }
     let duties = (slot + 1..slot + 16).filter_map(|slot| schedule.duty(slot).ok());
-    let mut staffed = duties.filter(|duty| duty.witnesses.iter().filter(|id| up.contains(id)).count() >= RECEIPTS);
-    (!staffed.any(|duty| up.contains(&duty.leader))).then(|| "no coming slot has its leader and five witnesses".into())
+    let mut staffed =
+        duties.filter(|duty| duty.witnesses.iter().filter(|id| up.contains(id)).count() >= duty.rule.receipts);
+    (!staffed.any(|duty| up.contains(&duty.leader)))
+        .then(|| "no coming slot has its leader and enough witnesses".into())
 }
 
 #[cfg(test)]

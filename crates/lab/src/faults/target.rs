@@ -2,7 +2,7 @@
 
 use rand::{Rng, seq::SliceRandom};
 use tidewater_node::Role;
-use tidewater_rules::{GatewayId, RECEIPTS, Schedule, Slot};
+use tidewater_rules::{GatewayId, Schedule, Slot};
 
 use super::History;
 use crate::{
@@ -55,7 +55,7 @@ impl<'a> Scene<'a> {
         let duties = (first..).map_while(|slot| Some((slot, self.schedule.duty(slot).ok()?)));
         let able = duties.filter(|(_, duty)| {
             let leads = self.is_up(duty.leader) && !self.sighting.convicted.contains(&duty.leader);
-            leads && duty.witnesses.iter().filter(|witness| self.is_up(**witness)).count() >= RECEIPTS
+            leads && duty.witnesses.iter().filter(|witness| self.is_up(**witness)).count() >= duty.rule.receipts
         });
         able.map(|(slot, _)| slot)
     }

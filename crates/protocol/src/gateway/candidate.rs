@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{
-    ArmVote, Basis, Certificate, FragmentId, GatewayId, Hash, Header, MAX_OPENING_BYTES, Opening, Schedule, Seal,
-    SignedSeal, Slot, walk::walk,
+    ArmVote, Basis, Certificate, FragmentId, GatewayId, Hash, Header, Invalid, MAX_OPENING_BYTES, Opening, Schedule,
+    Seal, SignedSeal, Slot,
+    walk::{Outcome, walk},
 };
 
 use super::{
@@ -22,6 +23,9 @@ use crate::{
 const FETCH_WAIT: u64 = 120 * MS;
 /// How long a takeover by sign-off waits for the seals beyond a quorum. One of them may report the only copy that is left.
 pub(super) const SIGN_OFF_WAIT: u64 = 1_000 * MS;
+/// How long a takeover whose seals leave a doubt waits for the other gateways in reach: a round trip and a sync, with room
+/// for loss. No promise rests on it.
+const DOUBT_WAIT: u64 = 150 * MS;
 /// An honest seal is far smaller, and a quorum of larger ones would not fit in an opening.
 const MAX_SEAL_BYTES: usize = 64 * 1024;
 
@@ -37,8 +41,8 @@ pub(super) struct Candidate {
     pub closing: Option<Header>,
     /// Reported tips that have not arrived, and since when they are wanted.
     wanted: BTreeMap<Hash, u64>,
-    /// The slot that a sign-off lets it open, and since when.
-    signed_off_since: (Slot, u64),
+    /// The slot that it could open but for the seals that it still hopes for, and since when.
+    patient_since: Option<(Slot, u64)>,
     pub waiting_for: Option<String>,
     notify: Every,
 }
@@ -56,7 +60,7 @@ impl Candidate {
     }
 
     pub fn seal(&mut self, ctx: &Context, seal: Arc<SignedSeal>) {
-        let progress = |seal: &Seal| (seal.slot, seal.signed_off_below, seal.late_below);
+        let progress = |seal: &Seal| (seal.slot, seal.signed_off_below);
         let newer = self.seals.get(&seal.signer).is_none_or(|old| progress(old) <= progress(&seal));
         if ctx.leads(seal.slot) && newer && borsh::object_length(&*seal).is_ok_and(|bytes| bytes <= MAX_SEAL_BYTES) {
             self.seals.insert(seal.signer, seal);
@@ -68,13 +72,22 @@ impl Candidate {
         self.armed > self.opened.max(running)
     }
 
-    /// The slot that it could open but for fragments that are on their way. With `closing_due`, those of a clean handoff.
+    /// The slot that it could open but for fragments or last seals that are on their way. With `closing_due`, the
+    /// fragments of a clean handoff count.
     pub fn fetching_for(&self, running: Slot, closing_due: bool) -> Option<Slot> {
-        (self.is_due(running) && (closing_due || !self.wanted.is_empty())).then_some(self.armed)
+        let patient = self.patient_since.is_some_and(|(slot, _)| slot == self.armed);
+        (self.is_due(running) && (closing_due || patient || !self.wanted.is_empty())).then_some(self.armed)
     }
 
-    /// The slot to open now, with its parent and the proof. It gives each slot once at most.
-    pub fn poll(&mut self, base: &mut Base, seen: &mut Seen, voter: &Voter) -> Option<(Slot, Header, Opening)> {
+    /// The slot to open now, with its parent and the proof. It gives each slot once at most. `in_reach` are the gateways
+    /// that have been heard from lately.
+    pub fn poll(
+        &mut self,
+        base: &mut Base,
+        seen: &mut Seen,
+        voter: &Voter,
+        in_reach: impl Iterator<Item = GatewayId>,
+    ) -> Option<(Slot, Header, Opening)> {
         let (slot, running) = (self.armed, base.chain.running());
         if !self.is_due(running) || !voter.may_sign_in(slot) {
             self.waiting_for = None;
@@ -82,8 +95,9 @@ impl Candidate {
             return None;
         }
         let votes: Vec<ArmVote> = self.votes.values().filter(|vote| vote.slot == slot).copied().collect();
-        let (parent, opening, event) =
-            self.hand_over(base, voter, slot, &votes).or_else(|| self.take_over(base, seen, voter, slot, votes))?;
+        let (parent, opening, event) = self
+            .hand_over(base, voter, slot, &votes)
+            .or_else(|| self.take_over(base, seen, voter, votes, in_reach.collect()))?;
         self.opened = slot;
         self.wanted.clear();
         base.ctx.event(event);
@@ -115,20 +129,36 @@ impl Candidate {
             repair.want(ctx, missing, ctx.duty(last.slot).into_iter().flat_map(|duty| duty.witnesses), GAP_WAIT);
             return None;
         }
-        Some((last, opening, Event::Opened { slot, takeover: false, late: false, adopted: false }))
+        Some((last, opening, Event::Opened { slot, takeover: false, signed_off: false, adopted: false }))
     }
 
-    /// Whether `slot` would open on a sign-off of `parent_slot` while a gateway may still be about to seal.
-    fn awaits_last_seals(&mut self, ctx: &Context, slot: Slot, seals: &[&Seal], parent_slot: Slot) -> bool {
-        let Ok(epoch) = ctx.schedule.epoch(parent_slot) else { return false };
-        if seals.iter().filter(|seal| seal.signed_off_below > parent_slot).count() < epoch.quorum() {
-            return false;
-        }
-        if self.signed_off_since.0 != slot {
-            self.signed_off_since = (slot, ctx.now);
-        }
-        let is_missing = |id: GatewayId| seals.iter().all(|seal| seal.signer != id);
-        ctx.since(self.signed_off_since.1) < SIGN_OFF_WAIT && epoch.members.iter().any(|member| is_missing(member.id))
+    /// Whether a takeover that could open now does better to wait for seals that may be about to come. They can show which
+    /// of two branches was saved, expose an old disk, or after a sign-off report the only copy that is left.
+    fn awaits_last_seals(
+        &mut self,
+        ctx: &Context,
+        floor: &Header,
+        seals: &[&Seal],
+        outcome: &Outcome,
+        in_reach: &[GatewayId],
+    ) -> bool {
+        let (slot, parent_slot) = (self.armed, outcome.parent.position.slot);
+        let (Ok(epoch), Some(duty)) = (ctx.schedule.epoch(parent_slot), ctx.duty(parent_slot)) else { return false };
+        let is_missing = |id: &GatewayId| self.seals.get(id).is_none_or(|seal| seal.slot != slot);
+        let rests_on_restarted = || {
+            let steady: Vec<&Seal> = seals.iter().copied().filter(|seal| seal.restarted_below <= parent_slot).collect();
+            steady.len() < seals.len() && walk(&ctx.schedule, slot, floor, &steady).is_err()
+        };
+        let (wait, hopes_for_more) = if outcome.signed_off {
+            (SIGN_OFF_WAIT, epoch.members.iter().any(|member| is_missing(&member.id)))
+        } else if rests_on_restarted() {
+            (DOUBT_WAIT, in_reach.iter().any(is_missing))
+        } else {
+            let unheard_witness = |id: &GatewayId| duty.witnesses.contains(id) && is_missing(id);
+            (DOUBT_WAIT, outcome.contested && in_reach.iter().any(unheard_witness))
+        };
+        self.patient_since.take_if(|(of, _)| *of != slot);
+        hopes_for_more && ctx.since(self.patient_since.get_or_insert((slot, ctx.now)).1) < wait
     }
 
     fn take_over(
@@ -136,33 +166,34 @@ impl Candidate {
         base: &mut Base,
         seen: &mut Seen,
         voter: &Voter,
-        slot: Slot,
         votes: Vec<ArmVote>,
+        in_reach: Vec<GatewayId>,
     ) -> Option<(Header, Opening, Event)> {
         let Base { ctx, chain, repair, .. } = base;
+        let slot = self.armed;
         let floor = voter.floor(chain).clone();
         let mut seals: Vec<_> = self.seals.values().filter(|seal| seal.slot == slot).cloned().collect();
         seals.first()?;
         loop {
             let plain: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
             let outcome = walk(&ctx.schedule, slot, &floor.header, &plain);
-            self.waiting_for = Some(outcome.as_ref().map_or_else(ToString::to_string, |_| "fragments".into()));
+            self.waiting_for = Some(match &outcome {
+                Ok(_) => "the fragments that the seals report".into(),
+                Err(Invalid::Takeover(unresolved)) => unresolved.to_string(),
+                Err(other) => format!("a valid takeover ({other})"),
+            });
             let outcome = outcome.ok()?;
             let tip = outcome.parent;
-            // The unheard witnesses may show which of two branches was saved.
-            if outcome.contested && tip.position.slot >= voter.late_below {
-                self.waiting_for = Some("every witness of a slot with two branches".into());
-                return None;
-            }
             match seen.validate(ctx, chain, &tip.hash) {
-                Validity::Valid if outcome.late && self.awaits_last_seals(ctx, slot, &plain, tip.position.slot) => {
-                    self.waiting_for = Some("the last seals after a sign-off".into());
-                    return None;
-                }
                 Validity::Valid => {
+                    if self.awaits_last_seals(ctx, &floor.header, &plain, &outcome, &in_reach) {
+                        self.waiting_for = Some("the last seals of a takeover".into());
+                        return None;
+                    }
                     let opening = fitted(&ctx.schedule, slot, votes, floor, seals, tip);
                     opening.parent(slot, &ctx.schedule).ok()?;
-                    let event = Event::Opened { slot, takeover: true, late: outcome.late, adopted: outcome.adopted };
+                    let Outcome { signed_off, adopted, .. } = outcome;
+                    let event = Event::Opened { slot, takeover: true, signed_off, adopted };
                     return Some((*chain.connected(&tip.hash)?, opening, event));
                 }
                 Validity::NotYet => {
@@ -194,7 +225,7 @@ impl Candidate {
     }
 }
 
-/// The opening with as many of the seals as fit. A late takeover among hundreds of gateways has a long report in each, so
+/// The opening with as many of the seals as fit. Liars can make theirs large, so
 /// the largest of those that the walk to `parent` can do without are left out.
 pub(super) fn fitted(
     schedule: &Schedule,
@@ -224,6 +255,6 @@ pub(super) fn fitted(
 }
 
 fn vouches_for(seal: &Seal, tip: &FragmentId) -> bool {
-    let mut in_slot = seal.all_reports().filter(|report| report.tip.slot == tip.position.slot);
-    in_slot.any(|report| report.at(tip.position.sequence).is_some_and(|header| header.hash() == tip.hash))
+    let reported = seal.report(tip.position.slot).and_then(|report| report.at(tip.position.sequence));
+    reported.is_some_and(|header| header.hash() == tip.hash)
 }

@@ -1,11 +1,11 @@
 //! How receipts reach the users' gateways.
 //!
-//! Seven witnesses that each wrote to every gateway in a fragment would send hundreds of messages for it. So each
-//! gateway is given a collector in its own zone, which gathers the receipts and passes five on in one message.
+//! Witnesses that each wrote to every gateway in a fragment would send hundreds of messages for it. So each
+//! gateway is given a collector in its own zone, which gathers the receipts and passes them on in one message.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, RECEIPTS, Slot, Vote, VoteKind};
+use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Slot, Vote, VoteKind};
 
 use crate::{
     Delivery, Message, Origin,
@@ -23,6 +23,7 @@ const MAX_PENDING: usize = 256;
 /// The leader's choice of collectors.
 pub(super) struct Routes {
     leader: GatewayId,
+    receipts_needed: usize,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, u64)>,
     spans_machines: bool,
@@ -30,8 +31,13 @@ pub(super) struct Routes {
 
 impl Routes {
     pub fn new(ctx: &Context, slot: Slot, duty: Duty) -> Routes {
-        let witnesses = duty.witnesses.map(|id| (id, ctx.now)).to_vec();
-        Routes { leader: duty.leader, witnesses, spans_machines: ctx.spans_machines(slot) }
+        let witnesses = duty.witnesses.into_iter().map(|id| (id, ctx.now)).collect();
+        Routes {
+            leader: duty.leader,
+            receipts_needed: duty.rule.receipts,
+            witnesses,
+            spans_machines: ctx.spans_machines(slot),
+        }
     }
 
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
@@ -50,7 +56,7 @@ impl Routes {
     pub fn are_too_few(&self) -> bool {
         let times = || self.witnesses.iter().map(|(_, heard_at)| *heard_at);
         let latest = times().max().unwrap_or(0);
-        times().filter(|heard_at| heard_at + LOST > latest).count() < RECEIPTS
+        times().filter(|heard_at| heard_at + LOST > latest).count() < self.receipts_needed
     }
 
     pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: u64) -> GatewayId {

@@ -25,7 +25,7 @@ mod voter;
 mod window;
 mod witness;
 
-use tidewater_rules::{FragmentId, GatewayId, PublicKey, RECEIPTS, Slot, Votes};
+use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
 
 pub use self::rejoin::furthest_wish;
 use self::{
@@ -169,7 +169,7 @@ impl Gateway {
             // Many have what it lacks, and users wait for those on duty.
             let on_duty = |id: &GatewayId| ctx.duty(chain.running()).is_some_and(|duty| duty.involves(*id));
             let spare = ctx.keys(ahead.clone().filter(|id| !on_duty(id)));
-            if spare.len() >= RECEIPTS {
+            if spare.len() > 2 * MAX_LIARS {
                 return spare;
             }
         }
@@ -268,8 +268,10 @@ impl Gateway {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }
             self.standby.fetch(base, voter);
-            voter.poll(base, &mut self.seen, &self.witness.receipts, &self.roster.audience);
-            if let Some((slot, parent, opening)) = self.candidate.poll(base, &mut self.seen, voter)
+            voter.poll(base, &self.witness.receipts);
+            let since = self.pacemaker.fresh_since(&base.ctx);
+            let in_reach = self.roster.heard_since(since).map(|(id, _)| id);
+            if let Some((slot, parent, opening)) = self.candidate.poll(base, &mut self.seen, voter, in_reach)
                 && let Some(duty) = base.ctx.duty(slot)
             {
                 if let Some(previous) = &mut self.leader {
@@ -277,7 +279,6 @@ impl Gateway {
                 }
                 self.window.begin_slot();
                 let leader = self.leader.insert(Leader::new(base, slot, duty, parent, opening, self.outbox.save_time));
-                let since = self.pacemaker.fresh_since(&base.ctx);
                 leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
             }
         }
@@ -305,7 +306,7 @@ impl Gateway {
         self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
     }
 
-    /// The slot that it is extending or is about to open. Waiting for lost witnesses would only put off the grace period.
+    /// The slot that it is extending or is about to open. One that has lost too many witnesses does not put off its takeover.
     fn working_on(&self, Base { ctx, chain, .. }: &Base, clock_ms: u64) -> Option<Slot> {
         let running = chain.running();
         let closing_due = clock_ms >= ctx.schedule.genesis().slot_start_ms(running + 1)

@@ -9,10 +9,6 @@ use tidewater_rules::{Fragment, GatewayId, MAX_REPORT_HEADERS, Position, Transac
 
 use crate::{Delivery, Message, Origin, Outline, Reference, context::Context};
 
-/// With this many witnesses short of a copy, saving has waited for it. The leader then carries that gateway's bytes
-/// for the rest of its slot, so a gateway that lies about its copies delays one round trip in each.
-const DELAYING: usize = 3;
-
 struct Sent {
     fragment: Arc<Fragment>,
     origins: Vec<Origin>,
@@ -56,7 +52,9 @@ impl Outliner {
         sent.lacking.insert(witness, from);
         let (fragment, origins) = (sent.fragment.clone(), sent.origins.clone());
         ctx.send([witness], Delivery::Urgent, Message::Propose { fragment, origins });
-        if sent.lacking.len() == DELAYING {
+        // With more witnesses short of a copy than can be spared, saving has waited for it. The leader then carries that
+        // gateway's bytes for the rest of its slot, so a gateway that lies about its copies delays one round trip in each.
+        if ctx.duty(position.slot).is_some_and(|duty| sent.lacking.len() == duty.rule.spare() + 1) {
             self.distrusted.extend(sent.lacking.values());
         }
     }

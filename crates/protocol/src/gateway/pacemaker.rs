@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tidewater_rules::{GatewayId, MAX_EARLY_SLOTS, RECEIPTS, Slot, walk::LATE_WITNESSES};
+use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
 
 use super::{
     candidate::SIGN_OFF_WAIT,
@@ -228,18 +228,7 @@ impl Pacemaker {
 
         let signed_off = self.running < voter.votes.signed_off_below;
         if let Some((slot, since)) = self.attempt {
-            // No leader can take over before the grace period ends if too few can speak for the running slot.
-            let can_speak = |id: GatewayId| roster.is_fit(id, self.running, self.fresh_since(ctx));
-            let prompt = ctx.duty(self.running)?.witnesses.into_iter().filter(|id| can_speak(*id)).count() >= RECEIPTS
-                && epoch.members.iter().filter(|member| can_speak(member.id)).count() >= quorum;
-            let (usual, grace) = (ATTEMPT << self.backoff, ctx.schedule.genesis().grace_ms * MS);
-            let allowed = match (prompt || chain.best.header.closing, self.backoff) {
-                (false, _) => usual + grace,
-                // Some that look able to speak may be keeping their seals back.
-                (true, MAX_BACKOFF) => usual.max(grace + 4 * ATTEMPT),
-                (true, _) => usual,
-            };
-            let allowed = allowed + if signed_off { SIGN_OFF_WAIT } else { 0 };
+            let allowed = (ATTEMPT << self.backoff) + if signed_off { SIGN_OFF_WAIT } else { 0 };
             let working = ctx.since(self.worked_at(slot..Slot::MAX)) < self.patience();
             if ctx.since(since) > allowed + if working { FORBEARANCE } else { 0 } {
                 self.passed = slot;
@@ -255,7 +244,7 @@ impl Pacemaker {
         // Nothing below a slot that a blocking set is bound to can gather a quorum any more.
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking - 1).copied().unwrap_or(0);
         let first = [self.running + 1, self.passed + 1, bound, joined].into_iter().max()?;
-        // An attempt gets its whole time, though the clock moves on: a slot is no longer than the grace period.
+        // An attempt gets its whole time, though the clock moves on.
         let attempted = self.attempt.map(|(slot, _)| slot).filter(|slot| (first..due).contains(slot));
         // Every live gateway speaks up in a round of wishes, so once they have had the time, silence means death.
         let had_time =
@@ -268,9 +257,9 @@ impl Pacemaker {
         let last = (due + early).max(bound).max(joined);
         // No leader gets past a slot with so few witnesses, or with a saved fragment that nobody holds. Trying each in turn
         // would use up the slots that can run.
-        let witnesses = ctx.duty(self.running)?.witnesses;
+        let duty = ctx.duty(self.running)?;
         let unheard = !chain.best.header.closing
-            && roster.heard_since(since).filter(|(id, _)| witnesses.contains(id)).count() < LATE_WITNESSES;
+            && roster.heard_since(since).filter(|(id, _)| duty.witnesses.contains(id)).count() < duty.rule.seals;
         // Only signers' seals will count, and a blank one that rejoins after a slot was tried could not speak for it.
         let needs_signers = signed_off && roster.has_signers(ctx, self.running, last);
         let blocked = self.failed && if signed_off { !is_held && !needs_signers } else { unheard || remains.is_some() };
@@ -291,7 +280,7 @@ impl Pacemaker {
                 && (!needs_signers || roster.has_signers(ctx, self.running, *slot))
         };
         let Some(wish) = slots.find(can_follow) else {
-            // With no slot to turn to, the running leader carries on if it can. Otherwise sealing starts the grace period.
+            // With no slot to turn to, the running leader carries on if it can. Otherwise it seals, and waits.
             // It follows a quorum that has signed off, since a coming set may have none without it.
             let next = (self.running + 1).max(bound).max(joined).max(if blocked { given_up } else { 0 });
             return Some(if self.failed && next < ctx.schedule.end_slot() { (next, next) } else { (bound, sealed) });

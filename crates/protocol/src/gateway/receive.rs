@@ -100,9 +100,6 @@ impl Gateway {
                 }
             }
             Message::Seal(seal) if seal.signer == from => {
-                if let Standing::Voting(voter) = &mut self.standing {
-                    voter.hear_seal(ctx, chain, &seal);
-                }
                 self.candidate.seal(ctx, seal);
                 self.stirred = true;
             }

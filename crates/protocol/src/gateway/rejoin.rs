@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, Position, Slot};
+use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot};
 
 use crate::{
     Delivery, Message,
@@ -13,8 +13,6 @@ use crate::{
     context::{Context, Every, MS},
 };
 
-/// The number of lying or forgetful peers that the answer must bear.
-const LIARS: usize = 2;
 /// How long it waits for enough answers to outvote liars that overstate, and honest peers that wish to skip slots.
 const WAIT_FOR_MORE: u64 = 300 * MS;
 /// The relay takes about this long, so a log that trails the others' by no more has caught up.
@@ -29,7 +27,7 @@ pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
 pub(super) fn credible(ctx: &Context, mut wishes: Vec<Slot>) -> Slot {
     wishes.sort_unstable();
     let by_the_clock = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
-    wishes.into_iter().nth_back(LIARS).unwrap_or(0).max(by_the_clock)
+    wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(0).max(by_the_clock)
 }
 
 pub(super) struct Rejoin {
@@ -53,7 +51,7 @@ impl Rejoin {
 
     /// Whether more peers than can lie have seen a wish above `wished` from this gateway.
     pub fn exposes(&self, wished: Slot) -> bool {
-        self.answers.values().filter(|(_, seen)| *seen > wished).count() > LIARS
+        self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
     /// The highest wish that each peer knows of.
@@ -76,7 +74,7 @@ impl Rejoin {
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
         // Each further answer can only lower the horizon.
         let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));
-        (waited || rank > LIARS && (horizon <= running + 1 || heard_all)).then_some(horizon)
+        (waited || rank > MAX_LIARS && (horizon <= running + 1 || heard_all)).then_some(horizon)
     }
 
     /// The horizon, and the rank among the answers of the one that gave it.
@@ -88,7 +86,7 @@ impl Rejoin {
             let mut wishes: Vec<Slot> = members.map(|(_, (wished, _))| *wished).collect();
             wishes.sort_unstable_by(|a, b| b.cmp(a));
             // At least this many of the answers come from honest members of any quorum that has wished.
-            let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + LIARS)?;
+            let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + MAX_LIARS)?;
             let horizon = wishes[rank.checked_sub(1)?];
             if horizon < epoch.end_slot {
                 return Some((horizon.max(lowest), rank));

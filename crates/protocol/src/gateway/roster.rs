@@ -2,10 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{
-    Epoch, GatewayId, Position, RECEIPTS, Slot,
-    walk::{LATE_WITNESSES, Unresolved},
-};
+use tidewater_rules::{Epoch, GatewayId, MAX_LIARS, Position, Slot, walk::Unresolved};
 
 use crate::{
     Presence,
@@ -106,7 +103,7 @@ impl Roster {
         self.peers.get(&gateway).is_some_and(|peer| peer.heard_since(since) && peer.presence.fit_from <= slot)
     }
 
-    /// Whether the slot's leader and five of its witnesses are fit for it, and have been heard from since `since`.
+    /// Whether the slot's leader and enough of its witnesses are fit for it, and have been heard from since `since`.
     ///
     /// If the log is lost beyond `remains`, a gateway that holds that much can witness, though it thinks itself behind.
     /// Until its operator signs off it cannot lead, and its seals are set aside. So the fit witnesses must be enough to
@@ -121,8 +118,8 @@ impl Roster {
         let Some(duty) = ctx.duty(slot) else { return false };
         let witnesses = || duty.witnesses.iter().filter_map(free);
         free(&duty.leader).is_some_and(fit)
-            && witnesses().filter(|peer| fit(peer) || level(peer)).count() >= RECEIPTS
-            && witnesses().filter(|peer| fit(peer)).count() >= LATE_WITNESSES
+            && witnesses().filter(|peer| fit(peer) || level(peer)).count() >= duty.rule.receipts
+            && witnesses().filter(|peer| fit(peer)).count() >= duty.rule.seals
     }
 
     /// Whether each set from `running`'s to `slot`'s has a quorum that has not passed `slot`, and does not sit it out after
@@ -135,7 +132,7 @@ impl Roster {
         ctx.schedule.epochs_over(running, slot).is_ok_and(|epochs| epochs.into_iter().all(has_quorum))
     }
 
-    /// What a takeover for `target` would lack to get past `slot`, even after the grace period. A gateway that is bound to
+    /// What a takeover for `target` would lack to get past `slot`. A gateway that is bound to
     /// a slot above `target` does not seal for it.
     pub fn lacks(&self, ctx: &Context, slot: Slot, armed: bool, target: Slot) -> Option<Unresolved> {
         let (epoch, duty) = (ctx.schedule.epoch(slot).ok()?, ctx.duty(slot)?);
@@ -143,12 +140,10 @@ impl Roster {
             said.covers_from <= slot && said.bound <= target && epoch.member(*id).is_some()
         };
         let witnesses = || self.alive(ctx.now).filter(speaks).filter(|(id, _)| duty.witnesses.contains(id));
-        let steady = witnesses().filter(|(_, said)| said.arms_from <= slot).count();
         if self.alive(ctx.now).filter(speaks).count() < epoch.quorum() {
             Some(Unresolved::Quorum(slot))
         } else {
-            let too_few = witnesses().count() < RECEIPTS && steady < LATE_WITNESSES;
-            (too_few && armed).then_some(Unresolved::Witnesses(slot))
+            (armed && witnesses().count() < duty.rule.seals).then_some(Unresolved::Witnesses(slot))
         }
     }
 
@@ -170,7 +165,7 @@ impl Roster {
     pub fn set_clock(&mut self, ctx: &Context) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);
         let mut offsets: Vec<i64> = alive.map(|peer| peer.clock_offset).collect();
-        if offsets.len() >= RECEIPTS {
+        if offsets.len() > 2 * MAX_LIARS {
             let middle = offsets.len() / 2;
             self.clock_offset = Some(*offsets.select_nth_unstable(middle).1);
         }

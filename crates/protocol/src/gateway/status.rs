@@ -1,6 +1,6 @@
 //! What a gateway tells its operator.
 
-use tidewater_rules::{RECEIPTS, Refusal, Slot};
+use tidewater_rules::{Refusal, Slot};
 
 use super::{Gateway, Standing, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
 use crate::{
@@ -38,7 +38,7 @@ impl Gateway {
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         status.pending = self.outbox.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
-        // A leader and five witnesses go on saving though no quorum is left to end their slot.
+        // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
         let impasse = stopped.then(|| self.impasse(base)).flatten();
         status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
@@ -48,7 +48,7 @@ impl Gateway {
             };
             let others = duty.witnesses.into_iter().filter(|id| *id != me);
             let since = ctx.now.saturating_sub(ALIVE_FOR);
-            duty.leader != me && others.filter(|id| self.roster.is_fit(*id, slot, since)).count() >= RECEIPTS
+            duty.leader != me && others.filter(|id| self.roster.is_fit(*id, slot, since)).count() >= duty.rule.receipts
         };
         let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
         let free = self.leader.is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);

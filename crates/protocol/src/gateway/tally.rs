@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use foldhash::HashMap;
 use tidewater_rules::{
-    Certificate, FragmentId, GatewayId, Position, Schedule, Signature, SignedHeader, Vote, VoteKind, WITNESSES,
+    Certificate, FragmentId, GatewayId, MAX_WITNESSES, Position, Schedule, Signature, SignedHeader, Vote, VoteKind,
 };
 
 /// Each signer's newest votes are kept, so a liar can only crowd out its own.
@@ -41,7 +41,7 @@ impl Tally {
     /// Counts a vote, and gives the certificate that it completes.
     pub fn vote(&mut self, schedule: &Schedule, vote: &Vote) -> Option<Arc<Certificate>> {
         let key = ballot(vote.fragment, vote.kind);
-        let votes = self.votes.entry(key).or_insert_with(|| Vec::with_capacity(WITNESSES));
+        let votes = self.votes.entry(key).or_insert_with(|| Vec::with_capacity(MAX_WITNESSES));
         let place = votes.binary_search_by_key(&vote.signer, |(signer, _)| *signer).err()?;
         votes.insert(place, (vote.signer, vote.signature));
         let completes = Ok(votes.len()) == vote.kind.needed(schedule, vote.fragment.position.slot);

@@ -10,7 +10,6 @@ use tidewater_rules::{
     VoteKind, Votes,
 };
 
-use super::seen::{Seen, Validity};
 use crate::{
     Delivery, Event, Message,
     chain::Chain,
@@ -20,8 +19,6 @@ use crate::{
 
 /// A takeover is usually over by then, and each repeat costs its leader a round of signature checks.
 const REPEAT_EVERY: u64 = 100 * MS;
-/// When a takeover has taken this long, witnesses show their reports to every gateway, to be passed on.
-const SPREAD_AFTER: u64 = 200 * MS;
 /// Checkpoint votes are spread over this time, so that all gateways do not sync and write to the leader at once.
 const CHECKPOINT_SPREAD: u64 = 300 * MS;
 /// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
@@ -33,11 +30,6 @@ pub(super) struct Voter {
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fit_from: Slot,
     arm_vote: Option<ArmVote>,
-    /// The seals since this start that are not yet late, and when they were made.
-    sealed_at: VecDeque<(Slot, u64)>,
-    pub late_below: Slot,
-    /// The tips that other witnesses have reported.
-    reported: BTreeMap<(Slot, GatewayId), FragmentId>,
     /// Fragments on which a leader has asked for a checkpoint.
     asked: VecDeque<FragmentId>,
     checkpoint_at: Option<u64>,
@@ -52,20 +44,15 @@ impl Voter {
         let horizon = votes.armed.iter().copied().chain([horizon, votes.sealed]).max().unwrap_or(horizon);
         votes.wished = votes.wished.max(horizon);
         votes.signed_off_below = votes.signed_off_below.max(signed_off_below);
-        let (sealed_at, reported, asked, repeat_arm, repeat_seal) = Default::default();
-        let fit_from = horizon + 1;
         let voter = Voter {
             me,
             votes,
-            fit_from,
+            fit_from: horizon + 1,
             arm_vote: None,
-            sealed_at,
-            late_below: 0,
-            reported,
-            asked,
+            asked: VecDeque::new(),
             checkpoint_at: None,
-            repeat_arm,
-            repeat_seal,
+            repeat_arm: Every::default(),
+            repeat_seal: Every::default(),
         };
         voter.store(ctx);
         ctx.after_sync(Deferred::Wish(voter.votes.wished));
@@ -114,7 +101,6 @@ impl Voter {
         if slot > self.votes.sealed {
             self.votes.sealed = slot;
             self.store(ctx);
-            self.sealed_at.push_back((slot, ctx.now));
             self.repeat_seal = Every::default();
             ctx.event(Event::Sealed { slot });
         }
@@ -132,60 +118,20 @@ impl Voter {
         }
     }
 
-    pub fn hear_seal(&mut self, ctx: &Context, chain: &Chain, seal: &Seal) {
-        for tip in seal.reports.iter().map(|report| report.tip.id()).filter(|tip| tip.position > chain.best.position())
-        {
-            let slot = tip.position.slot;
-            if slot <= self.bound() && ctx.duty(slot).is_some_and(|duty| duty.witnesses.contains(&seal.signer)) {
-                self.reported.insert((slot, seal.signer), tip);
-            }
-        }
-    }
-
-    /// `receipts` is the last fragment that it has given a receipt for in each slot.
-    pub fn poll(
-        &mut self,
-        base: &mut Base,
-        seen: &mut Seen,
-        receipts: &BTreeMap<Slot, FragmentId>,
-        audience: &[GatewayId],
-    ) {
-        let (running, root) = (base.chain.running(), base.chain.root().position);
-        let ctx = &mut base.ctx;
-        let grace = ctx.schedule.genesis().grace_ms * MS;
-        while let Some((slot, _)) = self.sealed_at.pop_front_if(|(_, at)| ctx.since(*at) >= grace) {
-            self.late_below = slot;
-        }
+    /// Sends its open votes to their leader, and repeats them. `receipts` is the last fragment that it has given a receipt
+    /// for in each slot.
+    pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>) {
+        let running = chain.running();
         if let Some(vote) = self.arm_vote.filter(|vote| vote.slot > running)
             && self.repeat_arm.due(ctx.now, REPEAT_EVERY)
         {
-            ctx.after_sync(Deferred::Send(
-                ctx.leader(vote.slot).into_iter().collect(),
-                Delivery::Urgent,
-                Message::Arm(vote),
-            ));
+            tell_leader(ctx, vote.slot, Message::Arm(vote));
         }
         let last_armed = self.votes.armed.last().copied();
-        self.votes.armed.retain(|slot| *slot >= root.slot || Some(*slot) == last_armed);
-        self.reported.retain(|_, tip| tip.position > base.chain.best.position());
-        if self.votes.sealed <= running {
-            return;
-        }
-        let spreading = self.late_below > running
-            || self.sealed_at.iter().any(|(slot, at)| *slot > running && ctx.since(*at) > SPREAD_AFTER);
-        for ((_, holder), tip) in self.reported.iter().filter(|_| spreading) {
-            base.repair.want(ctx, tip.hash, [*holder], 0);
-        }
-        if self.repeat_seal.due(ctx.now, if spreading { 2 * REPEAT_EVERY } else { REPEAT_EVERY }) {
-            let seal = self.make_seal(base, seen, receipts);
-            let ctx = &mut base.ctx;
-            let leader = ctx.leader(seal.slot);
-            let seal = Arc::new(seal.sign(ctx.schedule.chain(), &ctx.key));
-            ctx.after_sync(Deferred::Send(leader.into_iter().collect(), Delivery::Urgent, Message::Seal(seal.clone())));
-            if spreading && !seal.reports.is_empty() {
-                let others = audience.iter().copied().filter(|id| Some(*id) != leader).collect();
-                ctx.after_sync(Deferred::Send(others, Delivery::Repeat, Message::Seal(seal)));
-            }
+        self.votes.armed.retain(|slot| *slot >= chain.root().position.slot || Some(*slot) == last_armed);
+        if self.votes.sealed > running && self.repeat_seal.due(ctx.now, REPEAT_EVERY) {
+            let seal = self.make_seal(chain, receipts).sign(ctx.schedule.chain(), &ctx.key);
+            tell_leader(ctx, seal.slot, Message::Seal(Arc::new(seal)));
         }
     }
 
@@ -203,11 +149,7 @@ impl Voter {
         let slot = fragment.position.slot;
         if self.may_sign_in(slot) && ctx.schedule.epoch(slot).is_ok_and(|epoch| epoch.member(self.me).is_some()) {
             let vote = Vote::sign(ctx.schedule.chain(), &ctx.key, self.me, VoteKind::Checkpoint, fragment);
-            ctx.after_sync(Deferred::Send(
-                ctx.leader(slot).into_iter().collect(),
-                Delivery::Urgent,
-                Message::Vote(vote),
-            ));
+            tell_leader(ctx, slot, Message::Vote(vote));
         }
     }
 
@@ -216,8 +158,7 @@ impl Voter {
         if chain.running() < self.votes.signed_off_below { &chain.held } else { &chain.best }
     }
 
-    fn make_seal(&self, base: &mut Base, seen: &mut Seen, receipts: &BTreeMap<Slot, FragmentId>) -> Seal {
-        let Base { ctx, chain, .. } = base;
+    fn make_seal(&self, chain: &Chain, receipts: &BTreeMap<Slot, FragmentId>) -> Seal {
         let (slot, floor) = (self.votes.sealed, self.floor(chain).clone());
         let is_open = |tip: &FragmentId| tip.position > floor.position() && tip.position.slot < slot;
         let mut covers_from = self.votes.covers_from;
@@ -228,31 +169,20 @@ impl Voter {
                 None => covers_from = covers_from.max(tip.position.slot + 1),
             }
         }
-        let mut longest: BTreeMap<Slot, FragmentId> = BTreeMap::new();
-        let passing_on = self.late_below.max(self.votes.signed_off_below);
-        for tip in self.reported.values().chain(receipts.values()).filter(|tip| is_open(tip)) {
-            let in_slot = tip.position.slot;
-            if in_slot < passing_on
-                && longest.get(&in_slot).is_none_or(|other| other.position < tip.position)
-                && (in_slot > floor.header.slot || chain.descends(&tip.hash, &floor.header.id()))
-                && matches!(seen.validate(ctx, chain, &tip.hash), Validity::Valid)
-            {
-                longest.insert(in_slot, *tip);
-            }
-        }
         Seal {
-            slot,
-            signer: self.me,
             covers_from,
             restarted_below: self.fit_from,
-            late_below: self.late_below,
             signed_off_below: self.votes.signed_off_below,
             armed: self.votes.armed.iter().copied().filter(|armed| (floor.header.slot..slot).contains(armed)).collect(),
             reports,
-            passed_on: longest.values().filter_map(|tip| report(chain, &tip.hash, &floor.header)).collect(),
-            floor,
+            ..Seal::blank(slot, self.me, floor)
         }
     }
+}
+
+/// Sends a vote to the leader of `slot`, once the journal is on disk.
+fn tell_leader(ctx: &mut Context, slot: Slot, vote: Message) {
+    ctx.after_sync(Deferred::Send(ctx.leader(slot).into_iter().collect(), Delivery::Urgent, vote));
 }
 
 /// The headers of `tip`'s slot from just above `floor` up to `tip`, if they are all here and are few enough.

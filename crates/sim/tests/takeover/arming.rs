@@ -5,9 +5,11 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Basis, FragmentId, GatewayId, Invalid, MIN_GATEWAYS, Opening, RECEIPTS, Seal, Signature, SignedSeal, Slot,
-    WITNESSES, walk::walk,
+    ArmVote, Basis, FragmentId, GatewayId, Invalid, MIN_GATEWAYS, Opening, Seal, Signature, SignedSeal, Slot,
+    walk::walk,
 };
+
+use crate::{RECEIPTS, WITNESSES};
 
 use crate::{Cluster, report};
 

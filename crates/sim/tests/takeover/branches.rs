@@ -4,7 +4,9 @@
 //! anything, and a liar has signed for everything, so a fragment counts as saved whenever it could be.
 
 use rayon::prelude::*;
-use tidewater_rules::{Header, RECEIPTS, Seal, SignedHeader, WITNESSES, walk::walk};
+use tidewater_rules::{Header, Seal, SignedHeader, walk::walk};
+
+use crate::{RECEIPTS, WITNESSES};
 
 use crate::{Cluster, report};
 

@@ -6,9 +6,12 @@ mod branches;
 use std::sync::Arc;
 
 use tidewater_rules::{
-    Certificate, GatewayId, Genesis, Hash, Header, Member, RECEIPTS, Replica, Report, Schedule, Seal, SecretKey,
-    SignedHeader, Slot, Verify, Vote, VoteKind,
+    Certificate, GatewayId, Genesis, Hash, Header, Member, Replica, Report, Schedule, Seal, SecretKey, SignedHeader,
+    Slot, Verify, Vote, VoteKind,
 };
+
+const WITNESSES: usize = tidewater_rules::WitnessRule::SMALL.witnesses;
+const RECEIPTS: usize = tidewater_rules::WitnessRule::SMALL.receipts;
 
 struct Cluster {
     schedule: Schedule,

@@ -16,14 +16,14 @@ fn a_gateway_that_hears_a_quorum_names_the_slot_to_sign_off() {
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!(status.waiting_for, named.map(|slot| format!("no quorum of seals speaks for {slot}")));
+        assert_eq!(status.waiting_for, named.map(|slot| format!("seals from a quorum of gateways, for {slot}")));
     }
 }
 
 /// The holders are back on old disks that nobody can expose, or on blank ones. Any gateway may be among those who sign off.
 #[test]
 fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_every_forgotten_slot() {
-    let (unheld, unheard) = ("a sign-off of slot 3", "too few witnesses of slot 1 have been heard");
+    let (unheld, unheard) = ("a sign-off of slot 3", "seals from more witnesses of slot 1");
     for (a_peer_holds_it, blank_witnesses, waited, named) in [
         (true, 0, 3 * BEHIND, None),
         (false, 0, BEHIND, None),
@@ -61,7 +61,7 @@ fn a_slot_that_was_signed_off_ahead_of_time_never_runs() {
 }
 
 #[test]
-fn a_late_takeover_among_256_gateways_fits_in_an_opening() {
+fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded() {
     let rig = Rig::among(256);
     let (schedule, mut tip) = (&rig.base.ctx.schedule, rig.base.chain.held.header.header);
     let floor = rig.base.chain.held.clone();
@@ -75,10 +75,10 @@ fn a_late_takeover_among_256_gateways_fits_in_an_opening() {
     let seal = |signer| {
         let reports = Vec::from_iter(witnesses.contains(&signer).then(|| report.clone()));
         let (armed, passed_on) = (vec![1], vec![report.clone()]);
-        let seal = Seal { late_below: 2, armed, reports, passed_on, ..Seal::blank(2, signer, floor.clone()) };
+        let seal = Seal { armed, reports, passed_on, ..Seal::blank(2, signer, floor.clone()) };
         Arc::new(SignedSeal { seal, signature: Signature([0; 64]) })
     };
-    let seals: Vec<_> = (0..256).filter(|id| !witnesses[3..].contains(id)).map(seal).collect();
+    let seals: Vec<_> = (0..256).filter(|id| !witnesses[6..].contains(id)).map(seal).collect();
     let votes: Vec<_> =
         (0..256).map(|signer| ArmVote { slot: 2, previous: 1, signer, signature: Signature([0; 64]) }).collect();
     let whole = Opening { votes: votes.clone(), basis: Basis::Takeover { floor: floor.clone(), seals: seals.clone() } };
@@ -174,23 +174,13 @@ impl Rig {
     }
 }
 
+/// All look able to speak, but seals are slow to come. No timer lets the takeover do without them, so the attempts must grow.
 #[test]
-fn an_attempt_that_needs_the_grace_period_is_not_cut_short_by_the_clock() {
-    let mut rig = Rig::stopped();
-    let restarted = rig.base.ctx.duty(1).unwrap().witnesses[4..].to_vec();
-    let fit_from = |id| Some(if restarted.contains(&id) { 2 } else { 0 });
-    // Slot 3 is due from 5,550 ms on.
-    assert_eq!(rig.wish_after(3_900..6_100, fit_from), 2);
-    assert_eq!(rig.wish_after(6_100..6_500, fit_from), 3);
-}
-
-/// All look able to speak, but a liar keeps its seal back, and the rest are enough only once theirs are late.
-#[test]
-fn repeated_attempts_come_to_outlast_the_grace_period() {
+fn repeated_attempts_come_to_last_two_seconds_whatever_the_clock_says() {
     let mut rig = Rig::stopped();
     let wishes: Vec<Slot> = (20..140).map(|n| rig.wish_after(n * 100..(n + 1) * 100, |_| Some(0))).collect();
     let longest_ms = 100 * wishes.chunk_by(|a, b| a == b).map(<[Slot]>::len).max().unwrap() as u64;
-    assert!(longest_ms >= rig.base.ctx.schedule.genesis().grace_ms + 400, "{wishes:?}");
+    assert!(longest_ms >= 2_000, "{wishes:?}");
 }
 
 /// Six of 24 have no record of slot 1, and five have sealed for slot 9. The other 13 are one short of a quorum.
@@ -207,10 +197,10 @@ fn a_slot_is_overshot_if_too_few_with_a_record_can_still_seal_for_it() {
     }
 }
 
-/// Six witnesses have restarted, so five are needed, and three have sealed for slot 9.
+/// Six of the ten witnesses are needed, restarted or not, and five have sealed for slot 9.
 #[test]
 fn a_slot_is_overshot_if_too_few_witnesses_can_still_seal_for_it() {
-    for (ahead, overshot) in [(2, false), (3, true)] {
+    for (ahead, overshot) in [(4, false), (5, true)] {
         let mut rig = Rig::among(24);
         let witnesses = rig.base.ctx.duty(1).unwrap().witnesses;
         for id in 0..24 {
@@ -227,7 +217,7 @@ fn a_slot_is_overshot_if_too_few_witnesses_can_still_seal_for_it() {
 fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
     for signed_off in [false, true] {
         let mut rig = Rig::stopped();
-        let down = rig.base.ctx.duty(1).unwrap().witnesses[2..].to_vec();
+        let down = rig.base.ctx.duty(1).unwrap().witnesses[5..].to_vec();
         assert_eq!(rig.wish_after(3_000..20_000, |id| (!down.contains(&id)).then_some(0)), 2);
         if signed_off {
             rig.gateway.handle(&mut rig.base, Input::SignOff(1));
@@ -235,7 +225,7 @@ fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
         let up = |id| !down.contains(&id) || (!signed_off && id == down[0]);
         let runs = |slot: &Slot| {
             let duty = rig.base.ctx.duty(*slot).unwrap();
-            up(duty.leader) && duty.witnesses.into_iter().filter(|id| up(*id)).count() >= RECEIPTS
+            up(duty.leader) && duty.witnesses.into_iter().filter(|id| up(*id)).count() >= duty.rule.receipts
         };
         let first = (10..).find(runs).unwrap();
         assert_eq!(rig.wish_after(20_000..20_100, |id| up(id).then_some(0)), first);
@@ -275,10 +265,10 @@ fn those_who_have_not_signed_off_can_be_four_of_a_slots_witnesses_but_not_its_le
 }
 
 #[test]
-fn an_attempt_after_a_sign_off_outlasts_the_grace_period_and_the_wait_for_the_last_seals() {
+fn an_attempt_after_a_sign_off_outlasts_the_wait_for_the_last_seals() {
     let mut rig = Rig::bereft();
     rig.gateway.handle(&mut rig.base, Input::SignOff(1));
-    let enough_ms = rig.base.ctx.schedule.genesis().grace_ms + candidate::SIGN_OFF_WAIT / MS + 200;
+    let enough_ms = candidate::SIGN_OFF_WAIT / MS + 200;
     assert_eq!(rig.wish_after(3_000..3_000 + enough_ms, |_| Some(2)), 2);
 }
 
