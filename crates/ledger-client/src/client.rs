@@ -13,6 +13,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_inbox::Rejection;
+use tidewater_names::Names;
 use tidewater_rules::{Genesis, PublicKey, Schedule, encode};
 use tokio::time::{Instant, sleep};
 
@@ -46,6 +47,7 @@ impl From<Rejection> for Error {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
+    names: Names,
     key: Option<PublicKey>,
     gate: Option<Arc<dyn Gate>>,
     timeout: Duration,
@@ -86,7 +88,18 @@ impl Client {
         let first = [(); 2].map(|()| AtomicUsize::new(rand::random_range(0..idle.len())));
         let base = Schedule::new(genesis);
         let shared = Shared { schedule: Mutex::new(base.clone()), base, idle, first };
-        Client { shared: Arc::new(shared), key: None, gate: None, timeout: Duration::from_secs(10) }
+        Client {
+            shared: Arc::new(shared),
+            names: Names::default(),
+            key: None,
+            gate: None,
+            timeout: Duration::from_secs(10),
+        }
+    }
+
+    /// Shares the last known addresses with the rest of a node.
+    pub fn with_names(self, names: Names) -> Client {
+        Client { names, ..self }
     }
 
     /// Makes a new client introduce itself by `key`, and pass its traffic through `gate`.
@@ -110,7 +123,7 @@ impl Client {
             return Ok(link);
         }
         let replica = &self.genesis().ledger[replica];
-        let mut link = Link::connect(&replica.address, patience).await?;
+        let mut link = Link::connect(&self.names, &replica.address, patience).await?;
         link.send(&encode(&Hello::new(self.shared.base.chain(), self.key, None)), &[]).await?;
         link.set_gate(self.gate.clone(), Some(replica.key));
         Ok(link)

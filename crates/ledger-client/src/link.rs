@@ -7,6 +7,7 @@
 use std::{future::Future, io, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
+use tidewater_names::Names;
 use tidewater_rules::PublicKey;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -57,8 +58,10 @@ impl Link {
         Ok(Link { stream, gate: None, patience })
     }
 
-    pub async fn connect(address: &str, patience: Duration) -> io::Result<Link> {
-        Link::new(timeout(patience, TcpStream::connect(address)).await??, patience)
+    pub async fn connect(names: &Names, address: &str, patience: Duration) -> io::Result<Link> {
+        let overdue = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no name server answers for {address}"));
+        let addresses = timeout(patience, names.resolve(address)).await.map_err(overdue)??;
+        Link::new(timeout(patience, TcpStream::connect(&addresses[..])).await??, patience)
     }
 
     pub fn set_gate(&mut self, gate: Option<Arc<dyn Gate>>, peer: Option<PublicKey>) {

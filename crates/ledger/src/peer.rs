@@ -11,6 +11,7 @@ use tidewater_ledger_client::{
     Gate,
     link::{Link, invalid},
 };
+use tidewater_names::Names;
 use tidewater_rules::{Schedule, SecretKey};
 use tokio::time::timeout;
 
@@ -65,12 +66,13 @@ pub struct Peers {
     key: SecretKey,
     me: usize,
     gate: Option<Arc<dyn Gate>>,
+    names: Names,
     idle: Vec<Mutex<Vec<SecureLink>>>,
 }
 
 impl Peers {
-    pub fn new(base: Schedule, key: SecretKey, me: usize, gate: Option<Arc<dyn Gate>>) -> Peers {
-        Peers { idle: base.genesis().ledger.iter().map(|_| Mutex::default()).collect(), base, key, me, gate }
+    pub fn new(base: Schedule, key: SecretKey, me: usize, gate: Option<Arc<dyn Gate>>, names: Names) -> Peers {
+        Peers { idle: base.genesis().ledger.iter().map(|_| Mutex::default()).collect(), base, key, me, gate, names }
     }
 
     pub fn others(&self) -> impl Iterator<Item = usize> + use<> {
@@ -84,7 +86,7 @@ impl Peers {
             return Ok(link);
         }
         let replica = &self.base.genesis().ledger[replica];
-        let mut link = Link::connect(&replica.address, PATIENCE).await?;
+        let mut link = Link::connect(&self.names, &replica.address, PATIENCE).await?;
         link.set_gate(self.gate.clone(), Some(replica.key));
         Handshake { chain: self.base.chain(), key: &self.key, peer: replica.key }.dial(link).await
     }

@@ -14,6 +14,7 @@ use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Clock, Gate, Status, link::invalid, wire::Response};
+use tidewater_names::Names;
 use tidewater_rules::{Genesis, Hash, Schedule, SecretKey, Slot, encode};
 use tidewater_store::Disk;
 use tokio::{
@@ -93,6 +94,7 @@ pub struct Config {
     pub listen: SocketAddr,
     pub clock: Clock,
     pub gate: Option<Arc<dyn Gate>>,
+    pub names: Names,
     pub settings: Settings,
 }
 
@@ -183,7 +185,7 @@ impl Drop for Replica {
 
 impl Shared {
     fn open(config: Config, disk: Arc<dyn Disk>, release: oneshot::Sender<()>) -> io::Result<Shared> {
-        let Config { genesis, key, dir, clock: wall, gate, settings, .. } = config;
+        let Config { genesis, key, dir, clock: wall, gate, names, settings, .. } = config;
         genesis.validate()?;
         settings.validate()?;
         let me = genesis.ledger.iter().position(|replica| replica.key == key.public());
@@ -203,7 +205,7 @@ impl Shared {
         let found_height = archive.highest_block();
         let head = watch::Sender::new(archive.decode(Key::Block(found_height)));
         Ok(Shared {
-            peers: Peers::new(base.clone(), key.clone(), me, gate.clone()),
+            peers: Peers::new(base.clone(), key.clone(), me, gate.clone(), names),
             views: Views { state: watch::Sender::new(State::new(genesis)), head },
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),

@@ -105,7 +105,7 @@ mod tests {
         let (chain, key) = (ChainId::new(Hash::ZERO), |n| SecretKey::from_seed([n; 32]));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let dial = async {
-            let link = Link::connect(&listener.local_addr()?.to_string(), WAIT).await?;
+            let link = Link::connect(&Default::default(), &listener.local_addr()?.to_string(), WAIT).await?;
             Handshake { chain: &chain, key: &key(dialler), peer: key(2).public() }.dial(link).await
         };
         let accept = async {

@@ -2,6 +2,7 @@
 //!
 //! [`run`] is the whole life of a node's process. `docs/architecture.md` shows its threads and queues.
 
+mod address_book;
 mod backend;
 pub mod cluster;
 pub mod config;
@@ -11,6 +12,7 @@ mod files;
 mod first_boot;
 mod inbound;
 mod lane;
+mod locator;
 mod logging;
 mod metrics;
 mod peers;

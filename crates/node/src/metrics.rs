@@ -7,6 +7,7 @@ use prometheus::{
     TextEncoder, core::Collector, proto::MetricFamily,
 };
 use rustix::time::{ClockId, clock_gettime};
+use tidewater_names::Names;
 use tidewater_protocol::Event;
 
 use crate::shared::Shared;
@@ -49,6 +50,11 @@ impl Sheet {
 
     fn seconds(&mut self, name: &str, help: &str, ms: u64) {
         self.level(&format!("tidewater_{name}_seconds"), help, ms as f64 / 1e3);
+    }
+
+    /// Adds what a node of any role knows of its surroundings.
+    pub fn surroundings(&mut self, names: &Names) {
+        self.gauge("failing_names", "Host names that cannot be looked up", names.failing().len() as u64);
     }
 
     pub fn finish(self) -> String {
@@ -147,6 +153,7 @@ impl Metrics {
 pub fn scrape(shared: &Shared, link: tidewater_settle::Status) -> String {
     let mut sheet = Sheet::new();
     add_progress(&mut sheet, shared);
+    sheet.surroundings(&shared.names);
     add_link(&mut sheet, link);
     sheet.0.extend(shared.metrics.registry.gather());
     for (name, value) in shared.network.get().iter().flat_map(|network| network.stats().fields()) {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -26,20 +26,20 @@ pub struct Peers {
     followers: Mutex<Followers>,
 }
 
-/// Looks a `host:port` up, preferring an address that a socket bound to `local` can reach. This may block.
-pub fn resolve(address: &str, local: SocketAddr) -> Option<SocketAddr> {
-    let found = address.to_socket_addrs().inspect_err(|error| tracing::debug!(address, %error, "cannot resolve"));
-    found.ok()?.min_by_key(|found| found.is_ipv4() != local.is_ipv4())
-}
-
 impl Peers {
     pub fn is_gateway(&self, key: &PublicKey) -> bool {
         self.gateways.read().contains_key(key)
     }
 
-    /// Follows the members of the schedule's epochs. A gateway keeps its links to them `warm`. Returns the addresses
-    /// that could not be looked up, which is why this may block.
-    pub fn set_gateways(&self, network: &Network, schedule: &Schedule, local: SocketAddr, warm: bool) -> Vec<String> {
+    /// Follows the members of the schedule's epochs. A gateway keeps its links to them `warm`. One for which
+    /// `address_of` has no answer stays where it was, and can still dial in.
+    pub fn set_gateways(
+        &self,
+        network: &Network,
+        schedule: &Schedule,
+        address_of: impl Fn(&str) -> Option<SocketAddr>,
+        warm: bool,
+    ) {
         let ids: HashSet<_> = schedule.epochs().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
         let members = ids.into_iter().filter_map(|id| schedule.member(id));
         let members: HashMap<_, _> = members.map(|member| (member.key, &member.address)).collect();
@@ -49,20 +49,17 @@ impl Peers {
             network.set_priority(key, false);
             self.remember(network, key);
         }
-        let mut unresolved = Vec::new();
         for (key, name) in members {
-            let known = *self.gateways.write().entry(key).or_default();
-            match resolve(name, local) {
-                Some(address) if known != Some(address) => {
-                    self.gateways.write().insert(key, Some(address));
+            let known = self.gateways.read().get(&key).copied();
+            let address = address_of(name).or(known.flatten());
+            if known != Some(address) {
+                self.gateways.write().insert(key, address);
+                if let Some(address) = address {
                     network.set_address(key, address);
-                    network.set_priority(key, warm);
                 }
-                None if known.is_none() => unresolved.push(name.clone()),
-                _ => {}
+                network.set_priority(key, warm);
             }
         }
-        unresolved
     }
 
     /// Takes another node's word for where a follower is. It never moves a gateway.

@@ -1,6 +1,9 @@
 //! Drives the relay, which takes the leader's stream to every node.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use tidewater_protocol::{Input, Message, Now};
@@ -24,6 +27,7 @@ pub enum Job {
     Receive(PublicKey, Bytes),
     Publish { slot: Slot, segment: Segment, holders: Vec<GatewayId>, alive: Vec<GatewayId> },
     Schedule(Schedule),
+    Seeds(Vec<(PublicKey, SocketAddr)>),
 }
 
 pub struct Relayer {
@@ -69,6 +73,7 @@ impl Relayer {
                 }
             }
             Job::Schedule(schedule) => self.relay.set_schedule(schedule),
+            Job::Seeds(seeds) => self.relay.set_seeds(&seeds),
         }
     }
 

@@ -14,10 +14,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidewater_client::wire::{Cause, RpcError, SlotDuty};
 use tidewater_ledger::{Replica, Status};
+use tidewater_names::Names;
 use tidewater_rules::{Genesis, SecretKey, Slot};
 
 use crate::{
     Config, Environment, Role,
+    address_book::AddressBook,
     metrics::Sheet,
     process::{Signals, bind_api},
 };
@@ -28,6 +30,7 @@ struct Service {
     name: String,
     /// Of all replicas, in the order of the genesis file.
     names: Vec<String>,
+    hosts: Names,
     replica: Replica,
 }
 
@@ -69,8 +72,11 @@ pub async fn run(
     let names = genesis.ledger.iter().map(|replica| replica.name.clone()).collect();
     let Environment { disk, clock, ledger_gate: gate, .. } = environment;
     let (dir, listen, settings) = (config.data_dir, config.network.listen, config.ledger);
-    let replica = Replica::start(tidewater_ledger::Config { genesis, key, dir, listen, clock, gate, settings }, disk);
-    let replica = replica.await.context("cannot start the ledger replica")?;
+    let address_book = AddressBook::open(disk.clone(), &dir);
+    let hosts = address_book.names.clone();
+    let replica = tidewater_ledger::Config { genesis, key, dir, listen, clock, gate, names: hosts.clone(), settings };
+    let replica = Replica::start(replica, disk).await.context("cannot start the ledger replica")?;
+    tokio::spawn(address_book.keep());
     let router = Router::new()
         .route("/", post(call).get(tidewater_api::page::index))
         .route("/page/{file}", get(tidewater_api::page::file))
@@ -79,7 +85,7 @@ pub async fn run(
         .route("/readyz", get(ready))
         .route("/metrics", get(metrics))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .with_state(Arc::new(Service { name: config.name, names, replica }));
+        .with_state(Arc::new(Service { name: config.name, names, hosts, replica }));
     tokio::spawn(axum::serve(bind_api(config.api.listen)?, router).into_future());
     tracing::info!(peers = %listen, api = %config.api.listen, "listening");
     signals.next().await;
@@ -124,5 +130,6 @@ async fn metrics(State(service): State<Arc<Service>>) -> impl IntoResponse {
     sheet.gauge("ledger_posted_entries", "Length of the log that the next block will settle", status.posted);
     sheet.gauge("settled_entries", "Length of the settled log", status.settled);
     sheet.counter("ledger_healed_files", "Files fetched from other replicas", status.healed);
+    sheet.surroundings(&service.hosts);
     ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], sheet.finish())
 }

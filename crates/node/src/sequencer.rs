@@ -1,7 +1,6 @@
 //! The life of a gateway or follower: starting its parts, joining them up, and stopping.
 
 use std::{
-    net::SocketAddr,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -23,12 +22,14 @@ use tokio::{
 
 use crate::{
     Config, Environment, Role, WrapSocket,
+    address_book::AddressBook,
     backend::NodeBackend,
     driver::{Builder, Command, Driver, Outlets},
     environment::Clocks,
     inbound::Inbound,
+    locator::Locator,
     metrics::Metrics,
-    peers::{Peers, resolve},
+    peers::Peers,
     process::{Signals, Stop, bind_api, cannot_listen},
     pump::Pump,
     relaying::{Job, Relayer},
@@ -36,8 +37,6 @@ use crate::{
     shared::Shared,
 };
 
-/// How often gateways' host names are looked up again: while one is unknown, and otherwise.
-const RESOLVE_AGAIN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 /// How long the ledger is tried on a client's behalf.
 const CLIENT_LEDGER_WAIT: Duration = Duration::from_secs(4);
 /// All that a gateway sends to other nodes than gateways, beyond its share of the relay.
@@ -105,7 +104,9 @@ fn start(
             "the disk is empty or damaged, so the gateway recovers from its peers (a new chain needs `init`)"
         );
     }
-    let ledger = tidewater_ledger_client::Client::new(genesis).with_gate(me, ledger_gate);
+    let address_book = AddressBook::open(disk.clone(), &dir);
+    let names = address_book.names.clone();
+    let ledger = tidewater_ledger_client::Client::new(genesis).with_names(names.clone()).with_gate(me, ledger_gate);
     let (clocks, settings) = (Clocks::new(clock.clone()), config.settlement.clone());
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock, settings };
     let settler = Settler::open(settler, ledger.clone());
@@ -114,6 +115,7 @@ fn start(
         gateway,
         schedule: RwLock::new(Arc::new(settler.schedule())),
         peers: Peers::default(),
+        names,
         network: OnceLock::new(),
         protocol: Pump::new(clocks.clone())?,
         relay: Pump::new(clocks.clone())?,
@@ -138,13 +140,15 @@ fn start(
     let listener = bind_api(config.api.listen)?;
     start_network(&shared, config, &key, socket)?;
     on_network(shared.network.wait().clone());
-    let complete = locate_gateways(&shared, config.network.listen);
+    let locator = Locator::new(&config.network, &shared.names);
+    locator.locate(&shared);
     shared.protocol.start("protocol", driver)?;
     start_relay(&shared, config, key)?;
 
     let (updates, updated) = mpsc::channel(1);
     tokio::spawn(settler.clone().run(shared.log.clone(), updates));
-    tokio::spawn(follow_ledger(shared.clone(), updated, config.network.listen, complete));
+    tokio::spawn(follow_ledger(shared.clone(), updated, locator));
+    tokio::spawn(address_book.keep());
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
         shared: shared.clone(),
@@ -179,23 +183,8 @@ fn start_network(shared: &Arc<Shared>, config: &Config, key: &SecretKey, wrap: W
 fn start_relay(shared: &Arc<Shared>, config: &Config, key: SecretKey) -> Result<()> {
     let mut settings = tidewater_relay::Config::new(key, rand::random());
     settings.gateway_fanout = config.network.relay_fanout;
-    for seed in &config.network.seeds {
-        match resolve(&seed.address, config.network.listen) {
-            Some(address) => settings.seeds.push((seed.key, address)),
-            None => tracing::warn!(address = seed.address, "cannot look up a seed"),
-        }
-    }
     let relay = Relay::new(settings, (*shared.schedule()).clone(), shared.clocks.now());
     Ok(shared.relay.start("relay", Relayer::new(shared.clone(), relay))?)
-}
-
-/// Returns whether every gateway has an address.
-fn locate_gateways(shared: &Shared, local: SocketAddr) -> bool {
-    let unresolved = shared.peers.set_gateways(shared.network(), &shared.schedule(), local, shared.gateway);
-    if let Some(first) = unresolved.first() {
-        tracing::warn!(count = unresolved.len(), first, "cannot look up some gateways");
-    }
-    unresolved.is_empty()
 }
 
 fn hear_store(shared: &Shared, notice: Notice) {
@@ -213,25 +202,21 @@ fn hear_store(shared: &Shared, notice: Notice) {
     }
 }
 
-/// Acts on what the ledger has to say, one update at a time.
-async fn follow_ledger(
-    shared: Arc<Shared>,
-    mut updates: mpsc::Receiver<Update>,
-    local: SocketAddr,
-    mut complete: bool,
-) {
+/// Acts on what the ledger has to say, one update at a time, and on changed addresses.
+async fn follow_ledger(shared: Arc<Shared>, mut updates: mpsc::Receiver<Update>, mut locator: Locator) {
     loop {
-        let update = match timeout(if complete { RESOLVE_AGAIN.1 } else { RESOLVE_AGAIN.0 }, updates.recv()).await {
-            Ok(None) => return shared.fail(anyhow!("the link to the ledger has stopped")),
-            outcome => outcome.ok().flatten(),
-        };
-        let shared = shared.clone();
-        let work = move || {
-            let relocate = matches!(update, None | Some(Update::Schedule(_)));
-            update.into_iter().for_each(|update| apply(&shared, update));
-            if relocate { locate_gateways(&shared, local) } else { complete }
-        };
-        complete = spawn_blocking(work).await.unwrap_or(complete);
+        tokio::select! {
+            update = updates.recv() => {
+                let Some(update) = update else { return shared.fail(anyhow!("the link to the ledger has stopped")) };
+                let is_schedule = matches!(update, Update::Schedule(_));
+                let node = shared.clone();
+                _ = spawn_blocking(move || apply(&node, update)).await;
+                if is_schedule {
+                    locator.locate(&shared);
+                }
+            }
+            () = locator.changes.next() => locator.locate(&shared),
+        }
     }
 }
 

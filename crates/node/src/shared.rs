@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 
 use anyhow::Error;
 use parking_lot::RwLock;
+use tidewater_names::Names;
 use tidewater_net::Network;
 use tidewater_protocol::{Input, Message, Status, check};
 use tidewater_rules::{Invalid, PublicKey, Schedule};
@@ -25,6 +26,7 @@ pub struct Shared {
     pub clocks: Clocks,
     pub schedule: RwLock<Arc<Schedule>>,
     pub peers: Peers,
+    pub names: Names,
     pub network: OnceLock<Arc<Network>>,
     pub protocol: Arc<Pump<Driver>>,
     pub relay: Arc<Pump<Relayer>>,

@@ -90,6 +90,11 @@ impl Relay {
         self.update_gateways();
     }
 
+    /// Replaces [`Config::seeds`], whose addresses may be learnt or change after the start.
+    pub fn set_seeds(&mut self, seeds: &[(PublicKey, SocketAddr)]) {
+        self.sample.set_seeds(seeds);
+    }
+
     /// The slot that the protocol takes to be running. It keeps a node with a wrong clock relaying.
     pub fn set_slot(&mut self, slot: Slot) {
         if self.present.running.replace(slot) != Some(slot) {

@@ -63,8 +63,19 @@ pub(crate) struct Sample {
 
 impl Sample {
     pub fn new(seeds: &[(PublicKey, SocketAddr)]) -> Sample {
+        let mut sample = Sample::default();
+        sample.set_seeds(seeds);
+        sample
+    }
+
+    /// Each seed that is new, or has moved, becomes a candidate.
+    pub fn set_seeds(&mut self, seeds: &[(PublicKey, SocketAddr)]) {
         let seeds: Vec<Contact> = seeds.iter().map(|&(key, address)| Contact { key, address }).collect();
-        Sample { candidates: seeds.iter().copied().take(MAX_CANDIDATES).collect(), seeds, ..Sample::default() }
+        for seed in seeds.iter().rev().filter(|seed| !self.seeds.contains(seed)) {
+            self.candidates.push_front(*seed);
+        }
+        self.candidates.truncate(MAX_CANDIDATES);
+        self.seeds = seeds;
     }
 
     pub fn contains(&self, key: &PublicKey) -> bool {

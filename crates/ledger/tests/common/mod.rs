@@ -105,6 +105,7 @@ impl Cluster {
                 listen: genesis.ledger[n as usize].address.parse().unwrap(),
                 clock: Arc::new(move || system_clock()().strict_add_signed(skew.load(Relaxed))),
                 gate: Some(cut.clone()),
+                names: Default::default(),
                 settings: Settings { snapshot_entries: 16, ..Settings::default() },
             };
             Node { replica: None, config, disk: FaultDisk::new(), cut, skew_ms }

@@ -121,7 +121,7 @@ async fn junk_gets_a_refusal_and_harms_nobody() {
     let mut cluster = Cluster::running(1).await;
     let (address, chain) = (cluster.genesis.ledger[0].address.clone(), cluster.genesis.chain());
     let send = async |hello: Hello, head: &[u8], body: &[u8]| {
-        let mut link = Link::connect(&address, WAIT).await?;
+        let mut link = Link::connect(&Default::default(), &address, WAIT).await?;
         link.send(&encode(&hello), &[]).await?;
         link.send(head, body).await?;
         Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await?.0)
