@@ -21,6 +21,8 @@ pub const MAX_REQUEST: Lengths = Lengths { head: 32 << 10, body: 8 << 20 };
 pub const MAX_RESPONSE: Lengths = Lengths { head: 8 << 20, body: MAX_REQUEST.body };
 /// How often a replica shows that it is still working on an answer.
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
+/// The most that passes a [`Gate`] at once.
+const GATED_PIECE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -32,6 +34,16 @@ pub enum Direction {
 pub trait Gate: Send + Sync {
     /// `peer` is a replica's key, or the key by which a client has introduced itself, unproven.
     fn pass(&self, peer: Option<PublicKey>, direction: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>>;
+
+    /// Waits after each piece of a frame, so that a gate can limit the rate.
+    fn carry(
+        &self,
+        _peer: Option<PublicKey>,
+        _direction: Direction,
+        _bytes: usize,
+    ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(async {})
+    }
 }
 
 /// The lengths of a frame whose head and body have not been read yet.
@@ -80,14 +92,26 @@ impl Link {
         }
     }
 
+    fn piece_bytes(&self) -> usize {
+        if self.gate.is_some() { GATED_PIECE_BYTES } else { usize::MAX }
+    }
+
+    async fn carry(&self, direction: Direction, bytes: usize) {
+        if let Some((gate, peer)) = &self.gate {
+            gate.carry(*peer, direction, bytes).await;
+        }
+    }
+
     pub async fn send(&mut self, head: &[u8], body: &[u8]) -> io::Result<()> {
         let length = |part: &[u8]| u32::try_from(part.len()).map(u32::to_le_bytes).map_err(invalid);
         let lengths = [length(head)?, length(body)?].concat();
         self.pass(Direction::Out).await?;
         let mut frame = Buf::chain(&lengths[..], head).chain(body);
         while frame.has_remaining() {
-            if timeout(self.patience, self.stream.write_buf(&mut frame)).await?? == 0 {
-                return Err(io::ErrorKind::WriteZero.into());
+            let mut piece = (&mut frame).take(self.piece_bytes());
+            match timeout(self.patience, self.stream.write_buf(&mut piece)).await?? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => self.carry(Direction::Out, written).await,
             }
         }
         Ok(())
@@ -111,9 +135,10 @@ impl Link {
     pub async fn read(&mut self, length: usize) -> io::Result<Bytes> {
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
-            let missing = length - bytes.len();
-            if timeout(self.patience, self.stream.read_buf(&mut (&mut bytes).limit(missing))).await?? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+            let piece = self.piece_bytes().min(length - bytes.len());
+            match timeout(self.patience, self.stream.read_buf(&mut (&mut bytes).limit(piece))).await?? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                read => self.carry(Direction::In, read).await,
             }
         }
         Ok(bytes.into())

@@ -1,12 +1,12 @@
-//! A [`Socket`] that makes the network worse: delay, jitter, bursts of loss, duplicates, reordering, a slow line and blocked peers.
+//! A [`Socket`] that makes the network worse, by the rules of [`model`], and blocks peers.
 //!
 //! Conditions apply to what the socket sends, so each node of a test wraps its own. A batch stays whole: its lost
 //! datagrams are cut out and the rest share one delay, so it still costs one system call.
 
-mod line;
-mod link;
+mod delay;
+mod lines;
 mod mailbox;
-mod uplink;
+pub mod model;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -19,26 +19,11 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use tidewater_net::Socket;
 
-pub use crate::uplink::Throttle;
-use crate::{line::DelayLine, link::Link, mailbox::Mailbox, uplink::Uplink};
+use crate::{delay::DelayLine, mailbox::Mailbox, model::Link};
+pub use crate::{lines::Lines, model::Conditions};
 
 /// Links are forgotten when there are more than this many.
 const MAX_LINKS: usize = 1 << 16;
-
-/// What happens to datagrams on every link. The default is a perfect network.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Conditions {
-    /// A random extra of up to this much on the round trip, so up to half of it each way.
-    pub jitter: Duration,
-    pub loss_percent: f64,
-    /// The mean number of datagrams lost in a row. Independent loss has runs too, so that is the least: 1 gives it.
-    pub loss_burst: f64,
-    pub duplicate_percent: f64,
-    /// The share of datagrams that are held for 1 to 3 ms more, so that later ones pass them.
-    pub reorder_percent: f64,
-    /// Give each node its own. The nth link that a socket uses meets the same fates for the same seed.
-    pub seed: u64,
-}
 
 /// The addresses that are cut off in one direction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -66,8 +51,8 @@ pub struct Netem {
     conditions: Conditions,
     one_way: Box<dyn Fn(SocketAddr) -> Duration + Send + Sync>,
     links: Mutex<(fastrand::Rng, HashMap<SocketAddr, Link>)>,
-    uplink: Mutex<Option<Uplink>>,
-    line: DelayLine,
+    lines: Arc<Lines>,
+    delayed: DelayLine,
     mailbox: Option<Mailbox>,
     outgoing: RwLock<Blocked>,
     incoming: RwLock<Blocked>,
@@ -86,8 +71,8 @@ impl Netem {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
         }
         Ok(Self {
-            line: DelayLine::start(Arc::downgrade(&inner))?,
-            uplink: Mutex::default(),
+            delayed: DelayLine::start(Arc::downgrade(&inner))?,
+            lines: Arc::default(),
             mailbox: None,
             inner,
             conditions,
@@ -98,15 +83,16 @@ impl Netem {
         })
     }
 
-    /// Makes delays of some milliseconds cheaper, if the socket is a real one at `address` on 127.0.0.1. Every peer there
-    /// that has a delay must do the same.
+    /// Lets a real socket at `address` hold what arrives, which a limited incoming line needs.
+    ///
+    /// On 127.0.0.1 it also makes delays of some milliseconds cheaper. Every peer there that has a delay must do the same.
     pub fn with_mailbox(self, address: SocketAddr) -> io::Result<Self> {
-        Ok(Self { mailbox: Mailbox::open(address)?, ..self })
+        Ok(Self { mailbox: Some(Mailbox::open(address)?), ..self })
     }
 
-    /// From now on, all that is sent shares a line of this speed, or none.
-    pub fn throttle(&self, throttle: Option<Throttle>) {
-        *self.uplink.lock() = throttle.map(Uplink::new);
+    /// Puts the socket behind a node's line.
+    pub fn with_lines(self, lines: Arc<Lines>) -> Self {
+        Self { lines, ..self }
     }
 
     /// From now on, drops what is sent to these addresses. Datagrams already on their way still arrive.
@@ -125,10 +111,13 @@ impl Socket for Netem {
         if self.outgoing.read().covers(&to) {
             return Ok(());
         }
-        let (now, one_way) = (Instant::now(), (self.one_way)(to));
-        let queued = self.uplink.lock().as_mut().map(|uplink| uplink.carry(now, batch, segment));
-        let (batch, wait) = queued.unwrap_or((batch, Duration::ZERO));
-        if (one_way + wait).is_zero() && link::is_harmless(&self.conditions) {
+        let (now, one_way) = (lines::now(), (self.one_way)(to));
+        let model::Carried { bytes, wait } = self.lines.outgoing.lock().send(now, batch.len(), segment);
+        let batch = &batch[..bytes];
+        if batch.is_empty() {
+            return Ok(());
+        }
+        if (one_way + wait).is_zero() && self.conditions.is_harmless() {
             return self.inner.send(to, batch, segment);
         }
         let parts = {
@@ -136,19 +125,20 @@ impl Socket for Netem {
             if links.len() > MAX_LINKS {
                 links.clear();
             }
-            links.entry(to).or_insert_with(|| Link::new(seeds.fork())).carry(&self.conditions, batch, segment)
+            let link = links.entry(to).or_insert_with(|| Link::new(seeds.u64(..)));
+            link.carry(now + wait, &self.conditions, batch, segment)
         };
-        for (extra, part) in parts.into_iter().filter(|(_, part)| !part.is_empty()) {
+        for (extra, part) in parts {
             match one_way + wait + extra {
                 Duration::ZERO => self.inner.send(to, &part, segment)?,
                 delay => match self
                     .mailbox
                     .as_ref()
-                    .filter(|_| !one_way.is_zero())
+                    .filter(|mailbox| mailbox.takes_post() && !one_way.is_zero())
                     .and_then(|_| Mailbox::post(&*self.inner, to, &part, segment, delay))
                 {
                     Some(posted) => posted?,
-                    None => self.line.send_at(now + delay, to, part, segment),
+                    None => self.delayed.send_at(Instant::now() + delay, to, part, segment),
                 },
             }
         }
@@ -162,7 +152,7 @@ impl Socket for Netem {
             }
         };
         match &self.mailbox {
-            Some(mailbox) => mailbox.receive(&*self.inner, &mut unless_blocked),
+            Some(mailbox) => mailbox.receive(&*self.inner, &self.lines.incoming, &mut unless_blocked),
             None => self.inner.receive(&mut unless_blocked),
         }
     }

@@ -1,5 +1,6 @@
-//! Long delays between processes of one machine, with one wake-up for a batch instead of two.
+//! Holds what arrives at a socket until it is due and has crossed the node's incoming line.
 //!
+//! Between processes of one machine it also gives a long delay with one wake-up for a batch instead of two.
 //! The sender stamps each datagram with the time at which it is due, and sends it at once to a second socket of the
 //! receiver. Nothing there is due for [`LEAD`], so a busy receiver need not watch that socket: it empties it when it is
 //! awake anyway, and sleeps until the first batch is due.
@@ -13,13 +14,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
-    time::{ClockId, clock_gettime},
-};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tidewater_net::{Socket, UdpSocket};
 
-use crate::line::{MAX_HELD_BYTES, WAKE_TIME};
+use crate::{
+    delay::{MAX_HELD_BYTES, WAKE_TIME},
+    lines::now,
+    model::Line,
+};
 
 /// The shortest delay that may go this way.
 const LEAD: Duration = Duration::from_millis(4);
@@ -29,11 +31,6 @@ const STAMP_BYTES: usize = 8;
 const MAX_DATAGRAM_BYTES: usize = 65_507 - STAMP_BYTES;
 /// Reads of the socket in a row, after which what is due gets its turn.
 const MAX_READS: usize = 64;
-
-/// The same for all processes of a machine.
-fn now() -> Duration {
-    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
-}
 
 fn mailbox_of(owner: SocketAddr) -> Option<SocketAddr> {
     (owner.ip() == Ipv4Addr::LOCALHOST && owner.port() != 0).then(|| (ADDRESS, owner.port()).into())
@@ -45,38 +42,68 @@ struct Batch {
     segment: usize,
 }
 
+/// Batches by the time at which they are due, then by order of arrival.
 #[derive(Default)]
-struct Held {
-    /// By time due, then by order of arrival.
+struct Queue {
     batches: BTreeMap<(Duration, u64), Batch>,
     arrivals: u64,
     bytes: usize,
-    emptied_at: Duration,
 }
 
-impl Held {
-    fn add(&mut self, from: SocketAddr, batch: &[u8], segment: usize) {
+impl Queue {
+    fn push(&mut self, due: Duration, batch: Batch) {
+        if self.bytes <= MAX_HELD_BYTES && !batch.datagrams.is_empty() {
+            self.bytes += batch.datagrams.len();
+            self.arrivals += 1;
+            self.batches.insert((due, self.arrivals), batch);
+        }
+    }
+
+    fn push_stamped(&mut self, from: SocketAddr, batch: &[u8], segment: usize) {
         let stamped: Vec<_> = batch.chunks(segment.max(1)).filter_map(<[u8]>::split_first_chunk).collect();
         for run in stamped.chunk_by(|one, next| one.0 == next.0) {
             let datagrams = run.iter().map(|(_, datagram)| *datagram).collect::<Vec<_>>().concat();
-            if self.bytes <= MAX_HELD_BYTES && !datagrams.is_empty() {
-                (self.bytes, self.arrivals) = (self.bytes + datagrams.len(), self.arrivals + 1);
-                let due = Duration::from_nanos(u64::from_le_bytes(*run[0].0));
-                self.batches.insert((due, self.arrivals), Batch { from, datagrams, segment: run[0].1.len() });
-            }
+            let due = Duration::from_nanos(u64::from_le_bytes(*run[0].0));
+            self.push(due, Batch { from, datagrams, segment: run[0].1.len() });
         }
     }
 
     fn first_due(&self) -> Option<Duration> {
         self.batches.first_key_value().map(|((due, _), _)| *due)
     }
+
+    fn pop_due(&mut self) -> Option<(Duration, Batch)> {
+        let first = self.batches.first_entry().filter(|first| first.key().0 <= now() + WAKE_TIME)?;
+        let ((due, _), batch) = first.remove_entry();
+        self.bytes -= batch.datagrams.len();
+        Some((due, batch))
+    }
+}
+
+#[derive(Default)]
+struct Held {
+    /// Stamped batches that have not reached the node yet.
+    on_the_way: Queue,
+    /// Batches that wait for the incoming line.
+    in_line: Queue,
+    /// When the second socket was last found empty.
+    emptied_at: Duration,
+    /// When the node's own socket was. What is read from it later may have come at any time since.
+    direct_emptied_at: Duration,
 }
 
 pub struct Mailbox {
-    socket: UdpSocket,
+    /// The second socket, which only a fixed port of 127.0.0.1 has.
+    socket: Option<UdpSocket>,
     held: Mutex<Held>,
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
+}
+
+fn descriptor(socket: &dyn Socket) -> io::Result<BorrowedFd<'_>> {
+    socket
+        .descriptor()
+        .ok_or_else(|| io::Error::new(io::ErrorKind::Unsupported, "a mailbox needs a real socket beside it"))
 }
 
 /// Which of the first `watched` of `sockets` can be read, after waiting up to `timeout` for one.
@@ -92,16 +119,18 @@ fn readable<const N: usize>(
 }
 
 impl Mailbox {
-    /// `None` unless `owner` is a fixed port of 127.0.0.1.
-    pub fn open(owner: SocketAddr) -> io::Result<Option<Mailbox>> {
-        let Some(address) = mailbox_of(owner) else { return Ok(None) };
+    pub fn open(owner: SocketAddr) -> io::Result<Mailbox> {
         let (closed, open) = io::pipe()?;
-        Ok(Some(Mailbox {
-            socket: UdpSocket::bind(address)?,
+        Ok(Mailbox {
+            socket: mailbox_of(owner).map(UdpSocket::bind).transpose()?,
             held: Mutex::default(),
             closed,
             open: Mutex::new(Some(open)),
-        }))
+        })
+    }
+
+    pub fn takes_post(&self) -> bool {
+        self.socket.is_some()
     }
 
     /// Sends a batch through `socket` to the mailbox of `to`, or returns `None` if it cannot go this way.
@@ -118,39 +147,75 @@ impl Mailbox {
         Some(socket.send(mailbox, &stamped, STAMP_BYTES + segment))
     }
 
-    /// Like [`Socket::receive`] on `direct`, and for this mailbox's batches when they are due.
-    pub fn receive(&self, direct: &dyn Socket, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
-        let unwatchable = || io::Error::new(io::ErrorKind::Unsupported, "a mailbox needs a real socket beside it");
-        let own = self.socket.descriptor().ok_or_else(unwatchable)?;
-        let sockets = [direct.descriptor().ok_or_else(unwatchable)?, self.closed.as_fd(), own];
+    /// Like [`Socket::receive`] on `direct`, and for this mailbox's batches when they are due. All cross `line`.
+    pub fn receive(
+        &self,
+        direct: &dyn Socket,
+        line: &Mutex<Line>,
+        each: &mut dyn FnMut(SocketAddr, &mut [u8], usize),
+    ) -> io::Result<()> {
+        let is_limited = line.lock().is_limited();
         let held = &mut *self.held.lock();
-        let wake_at = held.first_due().map(|due| due.min(held.emptied_at + LEAD));
-        let timeout = wake_at.map(|at| at.saturating_sub(now() + WAKE_TIME));
-        let [arrived, _, posted] = readable(sockets, if wake_at.is_some() { 2 } else { 3 }, timeout)?;
-        if arrived {
+        if !is_limited && !self.takes_post() && held.in_line.first_due().is_none() {
+            return direct.receive(each);
+        }
+        let (arrived, posted) = self.wait(direct, held, is_limited)?;
+        self.collect_post(held, posted)?;
+        while let Some((due, mut batch)) = held.on_the_way.pop_due() {
+            let carried = line.lock().receive(due, batch.datagrams.len(), batch.segment);
+            batch.datagrams.truncate(carried.bytes);
+            held.in_line.push(due + carried.wait, batch);
+        }
+        if arrived && is_limited {
+            direct.receive(&mut |from, batch, segment| {
+                let now = now();
+                let carried = line.lock().receive_since(held.direct_emptied_at, now, batch.len(), segment);
+                held.in_line
+                    .push(now + carried.wait, Batch { from, datagrams: batch[..carried.bytes].to_vec(), segment });
+            })?;
+        } else if arrived {
             direct.receive(each)?;
         }
-        let started = now();
-        if posted || started >= held.emptied_at + LEAD / 2 {
-            for _ in 0..MAX_READS {
-                if readable([own], 1, Some(Duration::ZERO))? == [false] {
-                    held.emptied_at = started;
-                    break;
-                }
-                self.socket.receive(&mut |from, batch, segment| held.add(from, batch, segment))?;
-            }
-        }
-        while held.first_due().is_some_and(|due| due <= now() + WAKE_TIME)
-            && let Some((_, mut batch)) = held.batches.pop_first()
-        {
-            held.bytes -= batch.datagrams.len();
+        while let Some((_, mut batch)) = held.in_line.pop_due() {
             each(batch.from, &mut batch.datagrams, batch.segment);
         }
         Ok(())
     }
 
+    /// Sleeps until there is something to do. Returns whether `direct` can be read, and whether the second socket can.
+    fn wait(&self, direct: &dyn Socket, held: &mut Held, is_limited: bool) -> io::Result<(bool, bool)> {
+        let second = self.socket.as_ref().map_or(Ok(self.closed.as_fd()), |socket| descriptor(socket))?;
+        let started = now();
+        let post_at = held.on_the_way.first_due().map(|due| due.min(held.emptied_at + LEAD));
+        // A limited line must not save up its idle time, so the socket is found empty now and then.
+        let look_at = is_limited.then_some(started + LEAD);
+        let wake_at = [post_at, held.in_line.first_due(), look_at].into_iter().flatten().min();
+        let timeout = wake_at.map(|at| at.saturating_sub(started + WAKE_TIME));
+        let watched = if post_at.is_some() { 2 } else { 3 };
+        let [arrived, _, posted] = readable([descriptor(direct)?, self.closed.as_fd(), second], watched, timeout)?;
+        if !arrived || now() > started + WAKE_TIME {
+            held.direct_emptied_at = started;
+        }
+        Ok((arrived, posted))
+    }
+
+    fn collect_post(&self, held: &mut Held, posted: bool) -> io::Result<()> {
+        let started = now();
+        let Some(socket) = self.socket.as_ref().filter(|_| posted || started >= held.emptied_at + LEAD / 2) else {
+            return Ok(());
+        };
+        for _ in 0..MAX_READS {
+            if readable([descriptor(socket)?], 1, Some(Duration::ZERO))? == [false] {
+                held.emptied_at = started;
+                break;
+            }
+            socket.receive(&mut |from, batch, segment| held.on_the_way.push_stamped(from, batch, segment))?;
+        }
+        Ok(())
+    }
+
     pub fn overflows(&self) -> u32 {
-        self.socket.overflows()
+        self.socket.as_ref().map_or(0, Socket::overflows)
     }
 
     pub fn close(&self) {

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use tidewater_net::{Class, Config, MAX_MESSAGE_BYTES, Network, Socket, UdpSocket};
-use tidewater_netem::{Blocked, Conditions, Netem};
+use tidewater_netem::{Blocked, Conditions, Lines, Netem, model::Capacity};
 use tidewater_rules::{ChainId, Hash, PublicKey, SecretKey};
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -62,7 +62,7 @@ fn every_size_arrives_once_over_a_bad_network() {
         loss_burst: 3.0,
         duplicate_percent: 5.0,
         reorder_percent: 5.0,
-        seed: 0,
+        ..Conditions::default()
     };
     for datagram_bytes in [512, 1200, 60_000] {
         let sender = node(1, bad, datagram_bytes);
@@ -149,4 +149,30 @@ fn mailboxes_deliver_whole_batches_when_they_are_due() {
     assert!(got.iter().all(|datagrams| datagrams.iter().eq(batch.chunks(1200))));
     receiver.close();
     receiver.receive(&mut |_, _, _| panic!("nothing more was sent")).unwrap();
+}
+
+#[test]
+fn an_incoming_line_holds_and_drops_what_senders_bring_together() {
+    // With a delay the batches come by post, and without one straight to the socket.
+    for delay in [Duration::from_millis(20), Duration::ZERO] {
+        let open = |lines| {
+            let socket = loopback();
+            let address = socket.local_addr().unwrap();
+            let netem = Netem::new(Arc::new(socket), Conditions::default(), move |_| delay).unwrap();
+            (netem.with_lines(lines).with_mailbox(address).unwrap(), address)
+        };
+        // A datagram takes a tenth of a second, and the queue has room for three.
+        let lines = Arc::new(Lines::default());
+        lines.set_incoming(Some(Capacity { mbit_s: 0.08, queue: Duration::from_millis(250) }));
+        let ((receiver, to), (sender, _)) = (open(lines.clone()), open(Arc::default()));
+        let start = Instant::now();
+        receiver.receive(&mut |_, _, _| panic!("nothing was sent yet")).unwrap();
+        (0..40).for_each(|_| sender.send(to, &[0; 972], 972).unwrap());
+        let mut arrived = 0;
+        while arrived + lines.dropped() < 40 {
+            receiver.receive(&mut |_, batch, segment| arrived += batch.chunks(segment).len() as u64).unwrap();
+        }
+        assert!(arrived >= 4 && lines.dropped() > 0, "{arrived} arrived");
+        assert!(start.elapsed() + Duration::from_millis(1) >= Duration::from_millis(100) * (arrived as u32 - 1));
+    }
 }

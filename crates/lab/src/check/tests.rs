@@ -38,6 +38,7 @@ impl Story {
                 gateway: 0,
                 copy_to: None,
                 flaw: None,
+                hog: None,
             };
             Sent { sends: 1, ..Sent::new(transaction.id(), offer) }
         };

@@ -7,7 +7,7 @@ use std::{
     process::{Child, Command, Stdio},
     sync::{Arc, Mutex, mpsc},
     thread::JoinHandle,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_node::{Role, cluster::NodeEntry};
 
 use super::{Layout, folders};
-use crate::{scenario::Action, system, wrapped::Switches};
+use crate::{faults::Stutter, scenario::Action, system, wrapped::Switches};
 
 /// How often a keeper looks whether its process has ended, and how often while it is being stopped.
 const LOOK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(10));
@@ -28,7 +28,7 @@ const CROWD_NICENESS: i32 = 15;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Wanted {
     pub actions: BTreeSet<Action>,
-    /// All the nodes that are isolated, if this one is.
+    /// The nodes that it still reaches, if it is isolated.
     pub isolated: Vec<String>,
 }
 
@@ -83,6 +83,8 @@ impl Keepers {
                 switches: Switches::default(),
                 child: None,
                 twin: None,
+                stutter: Stutter::new(layout.scenario.seed, &node.name),
+                spell_ends: None,
                 stopping: false,
                 died: false,
             };
@@ -168,6 +170,9 @@ struct Keeper {
     switches: Switches,
     child: Option<Child>,
     twin: Option<Child>,
+    stutter: Stutter,
+    /// While it stutters: when to freeze or wake it next.
+    spell_ends: Option<Instant>,
     /// The process has been asked to stop, and has not yet.
     stopping: bool,
     /// The process has ended by itself. Only the end of a fault starts it again.
@@ -179,7 +184,8 @@ struct Keeper {
 impl Keeper {
     fn run(mut self, orders: &mpsc::Receiver<Order>) {
         loop {
-            let outcome = match orders.recv_timeout(if self.stopping { LOOK.1 } else { LOOK.0 }) {
+            let look = if self.stopping { LOOK.1 } else { LOOK.0 };
+            let outcome = match orders.recv_timeout(self.stutter().unwrap_or(look)) {
                 Ok(order) => self.obey(order),
                 Err(mpsc::RecvTimeoutError::Timeout) => self.reconcile(),
                 Err(mpsc::RecvTimeoutError::Disconnected) => break,
@@ -192,6 +198,21 @@ impl Keeper {
         }
         kill(&mut self.child);
         kill(&mut self.twin);
+    }
+
+    /// Freezes or wakes a process that stutters, if its spell is over. Returns how long the spell still lasts.
+    fn stutter(&mut self) -> Option<Duration> {
+        let (actions, now) = (&self.wanted.actions, Instant::now());
+        if actions.contains(&Action::Pause) {
+            self.spell_ends = None;
+        } else if !actions.contains(&Action::Stutter) {
+            self.spell_ends.take().inspect(|_| self.signal(Signal::CONT));
+        } else if self.spell_ends.is_none_or(|end| end <= now) {
+            let spell = self.stutter.next_spell();
+            self.signal(if spell.frozen { Signal::STOP } else { Signal::CONT });
+            self.spell_ends = Some(now + spell.length);
+        }
+        self.spell_ends.map(|end| end - now)
     }
 
     fn obey(&mut self, order: Order) -> Result<()> {

@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, ops::Range};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::Slot;
 
-use crate::scenario::{Action, Target};
+use crate::{
+    cluster::Wanted,
+    scenario::{Action, Target},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fired {
@@ -34,6 +37,23 @@ impl History {
     /// The actions in force on a node.
     pub fn active(&self, node: &str) -> BTreeSet<Action> {
         self.on(node).filter(|fired| fired.ended_us.is_none()).map(|fired| fired.action).collect()
+    }
+
+    /// The nodes on which an action is in force.
+    pub fn under(&self, action: Action) -> BTreeSet<&str> {
+        let in_force = self.0.iter().filter(|fired| fired.action == action && fired.ended_us.is_none());
+        in_force.flat_map(|fired| &fired.nodes).map(String::as_str).collect()
+    }
+
+    /// The state that the faults in force ask of a node. One that straddles is on both sides of a partition.
+    pub fn wanted(&self, node: &str) -> Wanted {
+        let mut actions = self.active(node);
+        if actions.contains(&Action::Straddle) {
+            actions.remove(&Action::Isolate);
+        }
+        let inside = &self.under(Action::Isolate) | &self.under(Action::Straddle);
+        let isolated = inside.into_iter().filter(|_| actions.contains(&Action::Isolate)).map(String::from).collect();
+        Wanted { actions, isolated }
     }
 
     pub fn is_silent(&self, node: &str) -> bool {

@@ -4,6 +4,7 @@
 
 mod history;
 mod progress;
+mod stutter;
 mod target;
 
 use std::{collections::BTreeSet, sync::Mutex, time::Duration};
@@ -12,6 +13,7 @@ use anyhow::{Context, Result};
 pub use history::{Fired, History};
 pub use progress::too_few_nodes;
 use rand::Rng;
+pub use stutter::Stutter;
 use target::Scene;
 use tidewater_inbox::Action as Order;
 use tidewater_node::Role;
@@ -19,7 +21,7 @@ use tidewater_node::Role;
 use crate::{
     chain::Chain,
     clock::Clock,
-    cluster::{Keepers, Layout, Node, Wanted},
+    cluster::{Keepers, Layout, Node},
     load::seeded,
     scenario::{Action, Firing, Target},
 };
@@ -116,7 +118,8 @@ impl Player<'_> {
         let mut aimed = Vec::new();
         for &Firing { fault: n, round, .. } in firings {
             let fault = &scenario.faults[n];
-            let nodes = scene.choose(fault, round, &mut seeded(scenario.seed, "lab targets", (n << 32 | round) as u64));
+            let nodes =
+                scene.choose(fault, round, &aimed, &mut seeded(scenario.seed, "lab targets", (n << 32 | round) as u64));
             if nodes.is_empty() {
                 failures.push(format!("fault {} found no {} to {}", n + 1, fault.target, fault.action));
                 continue;
@@ -165,12 +168,10 @@ impl Player<'_> {
     /// Tells the nodes that a fault's start or end concerns what is now in force on them.
     fn apply(&self, fired: &Fired) {
         let history = self.history.lock().unwrap();
-        let isolations = history.0.iter().filter(|other| other.action == Action::Isolate && other.ended_us.is_none());
-        let isolated: BTreeSet<&String> = isolations.flat_map(|other| &other.nodes).collect();
-        let others = isolated.iter().copied().filter(|_| fired.action == Action::Isolate);
-        for node in fired.nodes.iter().chain(others) {
-            let isolated = isolated.iter().filter(|_| isolated.contains(node)).map(|name| name.to_string()).collect();
-            self.keepers.set(node, Wanted { actions: history.active(node), isolated });
+        let moves_the_cut = matches!(fired.action, Action::Isolate | Action::Straddle);
+        let others = history.under(Action::Isolate).into_iter().filter(|_| moves_the_cut);
+        for node in fired.nodes.iter().map(String::as_str).chain(others) {
+            self.keepers.set(node, history.wanted(node));
         }
     }
 

@@ -4,7 +4,7 @@ use rand::{Rng, seq::SliceRandom};
 use tidewater_node::Role;
 use tidewater_rules::{GatewayId, Schedule, Slot};
 
-use super::History;
+use super::{Fired, History};
 use crate::{
     chain::Sighting,
     cluster::{Layout, Node},
@@ -72,11 +72,22 @@ impl<'a> Scene<'a> {
         self.history.on(&node.name).any(|fired| fired.action == action)
     }
 
-    pub fn choose(&self, fault: &Fault, round: usize, rng: &mut impl Rng) -> Vec<String> {
+    /// `aimed` are the faults that fire at the same moment and have their targets already.
+    pub fn choose(&self, fault: &Fault, round: usize, aimed: &[Fired], rng: &mut impl Rng) -> Vec<String> {
+        // Those that a partition cuts off and those that straddle it are different nodes, if there are enough.
+        let has_the_other_part = |name: &str| {
+            let in_force = self.history.0.iter().filter(|fired| fired.ended_us.is_none());
+            in_force.chain(aimed).filter(|fired| fired.nodes.iter().any(|node| node == name)).any(|fired| {
+                matches!(
+                    (fault.action, fired.action),
+                    (Action::Isolate, Action::Straddle) | (Action::Straddle, Action::Isolate)
+                )
+            })
+        };
         // Nodes that are up come first, so that a fault is not spent on one that is already down.
         let mut some_of = |mut names: Vec<&'a str>| {
             names.shuffle(rng);
-            names.sort_by_key(|name| self.history.is_silent(name));
+            names.sort_by_key(|name| (has_the_other_part(name), self.history.is_silent(name)));
             names.into_iter().take(fault.count).collect()
         };
         let gateways =

@@ -63,6 +63,8 @@ pub struct Outcome {
 pub struct Lane<'a> {
     setting: &'a Setting,
     traffic: Arc<Signed>,
+    /// A hog has a lane to itself. It sends each transaction once, to its own gateway.
+    hog: Option<u8>,
     gateways: Vec<Gateway>,
     poller: Poller,
     attempts: Vec<Attempt>,
@@ -88,6 +90,7 @@ impl<'a> Lane<'a> {
             timers: BTreeMap::new(),
             // Moving the answers when they grow would stall the sending.
             outcome: Outcome { answers: Vec::with_capacity(2 * sent.len()), sent, lateness: Histogram::default() },
+            hog: traffic.offers.first().and_then(|offer| offer.hog),
             oldest: 0,
             in_time: 0,
             next: 0,
@@ -141,6 +144,10 @@ impl<'a> Lane<'a> {
             let n = self.next;
             self.next += 1;
             let gateway = self.route(n, None).unwrap_or(offer.gateway.into());
+            if self.hog.is_some() && self.gateways[gateway].link.as_ref().is_some_and(Link::is_full) {
+                self.attempts[n].done = true;
+                continue;
+            }
             let send = self.send(n, gateway);
             self.attempts[n] = Attempt { send, gateway: Some(gateway as u16), retries: 0, done: offer.flaw.is_some() };
             if let Some(second) = offer.copy_to.map(usize::from).filter(|n| self.gateways[*n].probe_us.is_none()) {
@@ -160,7 +167,8 @@ impl<'a> Lane<'a> {
 
     fn dial(&mut self, gateway: usize) {
         if self.gateways[gateway].link.is_none() {
-            self.gateways[gateway].link = Link::dial(self.setting.gateways[gateway], self.setting.signed_notices).ok();
+            self.gateways[gateway].link =
+                Link::dial(self.setting.gateways[gateway], self.setting.signed_notices, self.hog).ok();
         }
     }
 
@@ -196,6 +204,11 @@ impl<'a> Lane<'a> {
     }
 
     fn retry(&mut self, n: usize, gateway: usize) {
+        if self.hog.is_some() {
+            // One that no gateway is working on will never be answered.
+            self.attempts[n].done |= self.attempts[n].gateway.is_none();
+            return;
+        }
         if self.gateways[gateway].link.as_ref().is_some_and(Link::is_congested) {
             return self.wake(n, 2 * PROBE_US);
         }
@@ -227,7 +240,9 @@ impl<'a> Lane<'a> {
     }
 
     fn bench(&mut self, gateway: usize) {
-        self.gateways[gateway].probe_us.get_or_insert(self.now_us + PROBE_US);
+        if self.hog.is_none() {
+            self.gateways[gateway].probe_us.get_or_insert(self.now_us + PROBE_US);
+        }
     }
 
     fn waiting_on(&self, gateway: usize) -> Vec<usize> {
@@ -274,7 +289,9 @@ impl<'a> Lane<'a> {
         if let Some((n, _)) = self.answered(gateway, tag).filter(|(n, _)| !self.attempts[*n].done) {
             self.attempts[n].done = true;
             self.gateways[gateway].newest_saved = n.max(self.gateways[gateway].newest_saved);
-            self.setting.live.note_saved(self.now_us - self.traffic.offers[n].due_us);
+            if self.hog.is_none() {
+                self.setting.live.note_saved(self.now_us - self.traffic.offers[n].due_us);
+            }
         }
     }
 
@@ -296,6 +313,9 @@ impl<'a> Lane<'a> {
     fn chores(&mut self) {
         while self.oldest < self.next && !self.is_open(self.oldest) {
             self.oldest += 1;
+        }
+        if self.hog.is_some() {
+            return;
         }
         let overdue = |offer: &super::Offer| offer.due_us + RETRY_US + self.setting.slack_us < self.now_us;
         let end = self.traffic.offers[..self.next].partition_point(overdue);

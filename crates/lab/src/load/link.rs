@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind, Read, Write},
-    net::{SocketAddr, TcpStream},
+    net::{Ipv4Addr, SocketAddr, TcpStream},
     os::fd::{AsRawFd, OwnedFd},
     sync::atomic::{AtomicU32, Ordering},
     time::Duration,
@@ -42,8 +42,14 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
 
 impl Link {
     /// Starts to connect. Transactions can be queued at once.
-    pub fn dial(address: SocketAddr, signed_notices: bool) -> io::Result<Link> {
+    ///
+    /// Gateways trust the lab's address, since it stands for many clients. So a hog, which sits beside its gateway, comes
+    /// from a loopback address of its own.
+    pub fn dial(address: SocketAddr, signed_notices: bool, hog: Option<u8>) -> io::Result<Link> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        if let Some(hog) = hog.filter(|_| address.is_ipv4()) {
+            socket.bind(&SocketAddr::from((Ipv4Addr::new(127, 84, 88, 1 + hog), 0)).into())?;
+        }
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
         // The machine's default may be BBR, which paces a connection and now and then cuts its window to four packets.

@@ -75,6 +75,7 @@ pub fn round_us(scenario: &Scenario) -> u64 {
 }
 
 /// Deals the offers out to threads, gateway by gateway, so that the threads have about equal shares.
+/// Each hog has a thread to itself.
 pub fn deal(scenario: &Scenario, draw: Draw, local: &[bool]) -> Vec<Vec<Offer>> {
     let mut gateways: Vec<usize> = (0..local.len()).filter(|gateway| local[*gateway]).collect();
     let share = draw.offers.len() as f64 / draw.by_gateway.iter().sum::<u64>().max(1) as f64;
@@ -87,9 +88,11 @@ pub fn deal(scenario: &Scenario, draw: Draw, local: &[bool]) -> Vec<Vec<Offer>> 
         lane_of[gateway] = (0..loads.len()).min_by_key(|lane| loads[*lane]).expect("a gateway makes a lane");
         loads[lane_of[gateway]] += draw.by_gateway[gateway];
     }
-    let offers_of =
-        |lane| draw.offers.iter().filter(|offer| lane_of[usize::from(offer.gateway)] == lane).copied().collect();
-    (0..loads.len()).into_par_iter().map(offers_of).collect()
+    let lane =
+        |offer: &Offer| offer.hog.map_or(lane_of[usize::from(offer.gateway)], |hog| loads.len() + usize::from(hog));
+    let offers_of = |wanted| draw.offers.iter().filter(|offer| lane(offer) == wanted).copied().collect::<Vec<_>>();
+    let lanes = (0..loads.len() + scenario.hogs.len()).into_par_iter().map(|n| (n, offers_of(n)));
+    lanes.filter(|(n, offers)| *n < loads.len() || !offers.is_empty()).map(|(_, offers)| offers).collect()
 }
 
 /// Runs each lane on a thread of its own, until all its transactions are saved or given up.

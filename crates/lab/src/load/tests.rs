@@ -74,8 +74,16 @@ fn send_to(manner: Manner) -> Record {
     let gateways = vec![listen(manner), listen(Manner::Saves)];
     let setting =
         Setting { gateways, slack_us: 0, round_us: 60, signed_notices: false, keeper: None, live: Arc::default() };
-    let offer =
-        |nonce| Offer { due_us: nonce, nonce, sender: 0, payload_bytes: 9, gateway: 0, copy_to: None, flaw: None };
+    let offer = |nonce| Offer {
+        due_us: nonce,
+        nonce,
+        sender: 0,
+        payload_bytes: 9,
+        gateway: 0,
+        copy_to: None,
+        flaw: None,
+        hog: None,
+    };
     let genesis = schedule().genesis().clone();
     let signed = Signer::new(&small("", &[]).unwrap(), 0).sign(&genesis, 0, (0..5).map(offer).collect());
     let outcomes = run(vec![Lane::new(&setting, Arc::new(signed))], Clock::starting_at(unix_micros() - 10));

@@ -41,7 +41,7 @@ pub enum Flaw {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
     pub due_us: u64,
-    /// Unique in the run.
+    /// Unique among the users, and for each hog.
     pub nonce: u64,
     pub sender: u32,
     pub payload_bytes: u32,
@@ -50,9 +50,18 @@ pub struct Offer {
     /// A second gateway that gets it too.
     pub copy_to: Option<u16>,
     pub flaw: Option<Flaw>,
+    /// Which of the scenario's hogs sends it, if one does. It has senders of its own, and never tries again.
+    pub hog: Option<u8>,
 }
 
-/// The offers to some of the gateways, and how many each of all the gateways gets.
+impl Offer {
+    /// Whether it is a user's valid transaction, whose wait counts.
+    pub fn is_timed(&self) -> bool {
+        self.flaw.is_none() && self.hog.is_none()
+    }
+}
+
+/// The offers to some of the gateways, and how many each of all the gateways gets from users.
 pub struct Draw {
     pub offers: Vec<Offer>,
     pub by_gateway: Vec<u64>,
@@ -66,17 +75,7 @@ pub fn draw(scenario: &Scenario, time: Range<u64>, keep: &[bool]) -> Draw {
     let sizes = WeightedIndex::new(traffic.payload_bytes.iter().map(|size| size.1)).expect("the scenario is valid");
     let home_seed = seeded(scenario.seed, "lab homes", 0).next_u64();
     let invalid = traffic.invalid_percent / 100.0;
-    let split = |step: Step| {
-        let starts = (step.from_us..step.to_us).step_by(PIECE_US as usize);
-        starts.map(move |from_us| Step { from_us, to_us: step.to_us.min(from_us + PIECE_US), ..step })
-    };
-    let pieces: Vec<Step> = scenario
-        .steps()
-        .into_iter()
-        .filter(|step| step.rate > 0.0)
-        .flat_map(split)
-        .filter(|piece| time.contains(&piece.from_us))
-        .collect();
+    let pieces: Vec<Step> = scenario.steps().into_iter().flat_map(|step| pieces(step, &time)).collect();
     let draw_piece = |piece: &Step| {
         let mut rng = seeded(scenario.seed, "lab arrivals", piece.from_us);
         let gaps = Exp::new(piece.rate * (1.0 + invalid) / 1e6).expect("the rate is above zero");
@@ -97,14 +96,43 @@ pub fn draw(scenario: &Scenario, time: Range<u64>, keep: &[bool]) -> Draw {
             drawn.by_gateway[home] += 1;
             if keep[home] {
                 let (due_us, gateway) = (time as u64, home as u16);
-                drawn.offers.push(Offer { due_us, nonce, sender, payload_bytes, gateway, copy_to, flaw });
+                drawn.offers.push(Offer { due_us, nonce, sender, payload_bytes, gateway, copy_to, flaw, hog: None });
             }
         }
         drawn
     };
     let drawn: Vec<Draw> = pieces.par_iter().map(draw_piece).collect();
     let by_gateway = (0..gateways).map(|n| drawn.iter().map(|piece| piece.by_gateway[n]).sum()).collect();
-    Draw { offers: drawn.into_iter().flat_map(|piece| piece.offers).collect(), by_gateway }
+    let mut offers: Vec<Offer> = drawn.into_iter().flat_map(|piece| piece.offers).collect();
+    offers.extend((0..scenario.hogs.len()).flat_map(|hog| draw_hog(scenario, hog, &time, keep)));
+    offers.par_sort_by_key(|offer| offer.due_us);
+    Draw { offers, by_gateway }
+}
+
+/// The pieces of a step that start in `time`.
+fn pieces(step: Step, time: &Range<u64>) -> impl Iterator<Item = Step> {
+    let starts = (step.from_us..step.to_us).step_by(PIECE_US as usize);
+    let starts = starts.filter(move |from_us| step.rate > 0.0 && time.contains(from_us));
+    starts.map(move |from_us| Step { from_us, to_us: step.to_us.min(from_us + PIECE_US), ..step })
+}
+
+/// A hog sends at an even pace, to one gateway that the seed chooses.
+fn draw_hog(scenario: &Scenario, number: usize, time: &Range<u64>, keep: &[bool]) -> Vec<Offer> {
+    let (hog, step) = (&scenario.hogs[number], scenario.hogs[number].step(scenario));
+    let gateway = seeded(scenario.seed, "lab hogs", number as u64).random_range(0..scenario.cluster.gateways);
+    let sent_before = |at_us: u64| ((at_us - step.from_us) as f64 * hog.rate / 1e6).ceil() as u64;
+    let offer = |nonce: u64| Offer {
+        due_us: step.from_us + (nonce as f64 * 1e6 / hog.rate) as u64,
+        nonce,
+        sender: if hog.fresh_keys { nonce as u32 } else { 0 },
+        payload_bytes: hog.payload_bytes as u32,
+        gateway: gateway as u16,
+        copy_to: None,
+        flaw: None,
+        hog: Some(number as u8),
+    };
+    let pieces = pieces(step, time).filter(|_| keep[gateway]);
+    pieces.flat_map(|piece| sent_before(piece.from_us)..sent_before(piece.to_us)).map(offer).collect()
 }
 
 /// Signed transactions in a few large buffers.
@@ -165,8 +193,12 @@ impl Signer {
     fn sign_one(&self, chain: &ChainId, offer: &Offer, slot: Slot) -> Transaction {
         let mut payload = vec![0; offer.payload_bytes as usize];
         Xoshiro256PlusPlus::seed_from_u64(self.seed.rotate_right(8) ^ offer.nonce).fill_bytes(&mut payload);
-        let cached = self.keys.get(offer.sender as usize).cloned();
-        let key = cached.unwrap_or_else(|| sender_key(self.seed, offer.sender));
+        let key = match offer.hog {
+            Some(hog) => SecretKey::from_seed(Hash::tagged("lab hog", &(self.seed, hog, offer.sender)).0),
+            None => {
+                self.keys.get(offer.sender as usize).cloned().unwrap_or_else(|| sender_key(self.seed, offer.sender))
+            }
+        };
         let (chain, expiry) = match offer.flaw {
             Some(Flaw::WrongChain) => (ChainId::new(Hash::of(&chain.hash.0)), slot + EXPIRY_SLOTS),
             // Slot 0 is over before the chain starts, so this is in the past however far the chain trails the clock.
@@ -215,6 +247,18 @@ mod tests {
     }
 
     #[test]
+    fn a_hog_sends_its_rate_to_one_gateway() {
+        let hogs = "hog=[{at_s=1, for_s=2, rate=50, fresh_keys=true}, {at_s=9, for_s=5, rate=30}]";
+        let offers = draw(&small("", &[hogs]).unwrap(), 0..u64::MAX, &[true; 8]).offers;
+        for (hog, during, count, senders) in [(0, 5_000_000..7_000_000, 100, 100), (1, 13_000_000..14_000_000, 30, 1)] {
+            let sent: Vec<_> = offers.iter().filter(|offer| offer.hog == Some(hog)).collect();
+            assert_eq!(sent.len(), count);
+            assert!(sent.iter().all(|offer| during.contains(&offer.due_us) && offer.gateway == sent[0].gateway));
+            assert_eq!(sent.iter().map(|offer| offer.sender).collect::<HashSet<_>>().len(), senders);
+        }
+    }
+
+    #[test]
     fn hosts_share_out_the_same_traffic() {
         let scenario = small("", &[]).unwrap();
         let (mut whole, part) = (
@@ -227,7 +271,7 @@ mod tests {
 
     #[test]
     fn stretches_add_up_to_the_same_traffic() {
-        let scenario = small("", &["traffic.stretch_s=2.125"]).unwrap();
+        let scenario = small("", &["traffic.stretch_s=2.125", "hog=[{at_s=1, payload_bytes=9}]"]).unwrap();
         let parts = scenario.stretches().into_iter().map(|stretch| draw(&scenario, stretch, &[true; 8]).offers);
         assert!(parts.len() > 2);
         assert_eq!(parts.flatten().collect::<Vec<_>>(), draw(&scenario, 0..u64::MAX, &[true; 8]).offers);

@@ -78,7 +78,7 @@ impl Tally {
         let handoffs = handoffs(record);
         let tally_group = |group: &[Sent]| {
             let mut tally = Tally::default();
-            for sent in group.iter().filter(|sent| sent.offer.flaw.is_none()) {
+            for sent in group.iter().filter(|sent| sent.offer.is_timed()) {
                 let (due_us, wait_us) = (sent.offer.due_us, sent.wait_us());
                 let end_ms = (due_us + wait_us.unwrap_or(PATIENCE_US)) / 1000;
                 tally.waiting.insert(due_us / 1000..end_ms);
@@ -104,7 +104,7 @@ impl Tally {
     fn count_recoveries(&mut self, record: &Record, measured: &Range<u64>) {
         let outages = self.gaps().into_iter().filter(|gap| gap.end - gap.start >= OUTAGE_MS);
         let ends: Vec<u64> = outages.map(|gap| gap.end * 1000).filter(|end| measured.contains(end)).collect();
-        for sent in record.sent.iter().filter(|sent| sent.offer.flaw.is_none()) {
+        for sent in record.sent.iter().filter(|sent| sent.offer.is_timed()) {
             let earlier = &ends[..ends.partition_point(|end| *end <= sent.offer.due_us)];
             if let Some(end) = earlier.last().filter(|end| sent.offer.due_us < *end + 1_000_000) {
                 self.recoveries.entry(end / 1_000_000).or_default().add_wait(sent.wait_us());
@@ -162,7 +162,8 @@ impl Tally {
 fn handoffs(record: &Record) -> Vec<u64> {
     let mut last_due: BTreeMap<u64, u64> = BTreeMap::new();
     for promises in record.promises.iter().filter(|promises| promises.saved) {
-        let dues = promises.entries.iter().map(|(sent, _)| record.sent[*sent as usize].offer.due_us);
+        let offers = promises.entries.iter().map(|(sent, _)| record.sent[*sent as usize].offer);
+        let dues = offers.filter(|offer| offer.is_timed()).map(|offer| offer.due_us);
         let last = last_due.entry(promises.header.slot).or_default();
         *last = dues.fold(*last, u64::max);
     }

@@ -118,7 +118,8 @@ impl Run {
         let gateway = self.layout.gateways().position(|gateway| gateway.is_local()).unwrap_or(0) as u16;
         let due_us = self.clock.now_us().max(self.layout.scenario.measured().end);
         let nonce = u64::MAX - u64::from(gateway);
-        let offer = Offer { due_us, nonce, sender: u32::MAX, payload_bytes: 0, gateway, copy_to: None, flaw: None };
+        let offer =
+            Offer { due_us, nonce, sender: u32::MAX, payload_bytes: 0, gateway, copy_to: None, flaw: None, hog: None };
         let signed = self.signer.sign(&self.layout.genesis, self.clock.unix_ms(0), vec![offer]);
         load::run(vec![Lane::new(&self.setting(None), Arc::new(signed))], self.clock)
     }

@@ -1,16 +1,24 @@
 //! Scenario files: a cluster, a network, traffic and faults.
 
 mod fault;
+mod hog;
+mod network;
+mod overrides;
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 pub use fault::{Action, Fault, Firing, Target};
+pub use hog::Hog;
+pub use network::Network;
+pub use overrides::overlay;
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{MAX_GATEWAYS, MAX_PAYLOAD_BYTES, MIN_GATEWAYS};
 
 /// Traffic is signed beforehand and kept in memory.
 const MAX_TRAFFIC_BYTES: f64 = 64e9;
+/// Each has a thread and a loopback address of its own.
+const MAX_HOGS: usize = 250;
 const MAX_SECONDS: f64 = 86_400.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +34,8 @@ pub struct Scenario {
     #[serde(default)]
     pub network: Network,
     pub traffic: Traffic,
+    #[serde(default, rename = "hog")]
+    pub hogs: Vec<Hog>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
     #[serde(default)]
@@ -57,72 +67,6 @@ pub struct Size {
 impl Default for Size {
     fn default() -> Size {
         Size { gateways: 64, followers: 0, ledger_replicas: 3, zones: 4, spare_gateways: 0 }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged, expecting = "zone_rtt_ms must be a number or a matrix of numbers")]
-pub enum RoundTrips {
-    /// Between any two zones. There is no delay inside a zone.
-    Uniform(f64),
-    Matrix(Vec<Vec<f64>>),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Network {
-    pub zone_rtt_ms: RoundTrips,
-    pub jitter_ms: f64,
-    pub loss_percent: f64,
-    pub loss_burst: f64,
-    pub duplicate_percent: f64,
-    pub reorder_percent: f64,
-    pub datagram_bytes: usize,
-    pub clock_skew_ms: f64,
-    pub throttle_mbit_s: f64,
-    pub throttle_queue_ms: f64,
-}
-
-impl Default for Network {
-    fn default() -> Network {
-        Network {
-            zone_rtt_ms: RoundTrips::Uniform(0.0),
-            jitter_ms: 0.0,
-            loss_percent: 0.0,
-            loss_burst: 1.0,
-            duplicate_percent: 0.0,
-            reorder_percent: 0.0,
-            datagram_bytes: 1200,
-            clock_skew_ms: 0.0,
-            throttle_mbit_s: 20.0,
-            throttle_queue_ms: 50.0,
-        }
-    }
-}
-
-impl Network {
-    pub fn round_trip(&self, from_zone: usize, to_zone: usize) -> Duration {
-        millis(match &self.zone_rtt_ms {
-            RoundTrips::Uniform(_) if from_zone == to_zone => 0.0,
-            RoundTrips::Uniform(ms) => *ms,
-            RoundTrips::Matrix(rows) => rows[from_zone][to_zone],
-        })
-    }
-
-    pub fn longest_round_trip(&self) -> Duration {
-        millis(self.round_trips().into_iter().fold(0.0, f64::max) + self.jitter_ms)
-    }
-
-    fn round_trips(&self) -> Vec<f64> {
-        match &self.zone_rtt_ms {
-            RoundTrips::Uniform(ms) => vec![*ms],
-            RoundTrips::Matrix(rows) => rows.concat(),
-        }
-    }
-
-    fn is_perfect(&self) -> bool {
-        let harms = [self.loss_percent, self.duplicate_percent, self.reorder_percent, self.clock_skew_ms];
-        self.longest_round_trip().is_zero() && harms == [0.0; 4]
     }
 }
 
@@ -184,6 +128,16 @@ pub struct Step {
     pub rate: f64,
 }
 
+impl Step {
+    pub fn seconds(self) -> f64 {
+        (self.to_us - self.from_us) as f64 / 1e6
+    }
+
+    fn transactions(self) -> f64 {
+        self.seconds() * self.rate
+    }
+}
+
 impl Scenario {
     /// Reads a file and applies overrides of the form `KEY=VALUE`.
     pub fn load(path: &Path, overrides: &[String]) -> Result<Scenario> {
@@ -194,7 +148,7 @@ impl Scenario {
     pub fn parse(text: &str, overrides: &[String]) -> Result<Scenario> {
         let mut table: toml::Table = text.parse()?;
         for setting in overrides {
-            overlay(&mut table, &parse_override(setting)?);
+            overrides::apply(&mut table, setting).with_context(|| format!("bad --set {setting}"))?;
         }
         let scenario: Scenario = table.try_into()?;
         scenario.validate()?;
@@ -202,7 +156,7 @@ impl Scenario {
     }
 
     fn validate(&self) -> Result<()> {
-        let (size, network, traffic) = (&self.cluster, &self.network, &self.traffic);
+        let (size, traffic) = (&self.cluster, &self.traffic);
         within("duration_s", self.duration_s, 0.001, MAX_SECONDS)?;
         within("warmup_s", self.warmup_s, 0.0, MAX_SECONDS)?;
         within("cluster.gateways", size.gateways as f64, MIN_GATEWAYS as f64, MAX_GATEWAYS as f64)?;
@@ -210,19 +164,7 @@ impl Scenario {
         within("cluster.followers", size.followers as f64, 0.0, 60_000.0)?;
         within("cluster.ledger_replicas", size.ledger_replicas as f64, 1.0, 9.0)?;
         within("cluster.zones", size.zones as f64, 1.0, MAX_GATEWAYS as f64)?;
-        if let RoundTrips::Matrix(rows) = &network.zone_rtt_ms {
-            let square = rows.len() == size.zones && rows.iter().all(|row| row.len() == size.zones);
-            ensure!(square, "network.zone_rtt_ms must have a row and a column for each of the {} zones", size.zones);
-        }
-        network.round_trips().into_iter().try_for_each(|ms| within("network.zone_rtt_ms", ms, 0.0, 60_000.0))?;
-        within("network.jitter_ms", network.jitter_ms, 0.0, 60_000.0)?;
-        within("network.loss_percent", network.loss_percent, 0.0, 100.0)?;
-        within("network.loss_burst", network.loss_burst, 1.0, 1e6)?;
-        within("network.duplicate_percent", network.duplicate_percent, 0.0, 100.0)?;
-        within("network.reorder_percent", network.reorder_percent, 0.0, 100.0)?;
-        within("network.clock_skew_ms", network.clock_skew_ms, 0.0, MAX_SECONDS * 1e3)?;
-        within("network.throttle_mbit_s", network.throttle_mbit_s, 0.01, 1e6)?;
-        within("network.throttle_queue_ms", network.throttle_queue_ms, 0.0, 60_000.0)?;
+        self.network.validate(size.zones)?;
         ensure!(!traffic.rate.is_empty(), "traffic.rate is required, with at least one step");
         ensure!(traffic.rate.is_sorted_by(|a, b| a.0 < b.0), "the steps of traffic.rate must be in order of time");
         for (from, rate) in &traffic.rate {
@@ -241,8 +183,14 @@ impl Scenario {
         within("traffic.resend_percent", traffic.resend_percent, 0.0, 100.0)?;
         within("traffic.invalid_percent", traffic.invalid_percent, 0.0, 10_000.0)?;
         traffic.stretch_s.map_or(Ok(()), |seconds| within("traffic.stretch_s", seconds, 2.0, MAX_SECONDS))?;
+        ensure!(self.hogs.len() <= MAX_HOGS, "a scenario can have at most {MAX_HOGS} hogs");
+        let mut bytes = 0.0;
+        for (n, hog) in self.hogs.iter().enumerate() {
+            hog.validate().with_context(|| format!("in hog {}", n + 1))?;
+            bytes += hog.step(self).transactions() * (hog.payload_bytes as f64 + 300.0);
+        }
         let at_once = traffic.stretch_s.map_or(f64::MAX, |seconds| 3.0 * seconds * self.peak_rate());
-        let bytes = self.transactions().min(at_once) * (self.mean_payload_bytes() + 300.0);
+        bytes += self.transactions().min(at_once) * (self.mean_payload_bytes() + 300.0);
         ensure!(
             bytes <= MAX_TRAFFIC_BYTES,
             "the traffic needs {:.0} GB of memory; the limit is 64; see traffic.stretch_s",
@@ -261,7 +209,7 @@ impl Scenario {
 
     /// How many transactions to expect, the invalid ones included.
     pub fn transactions(&self) -> f64 {
-        let valid: f64 = self.steps().iter().map(|step| (step.to_us - step.from_us) as f64 / 1e6 * step.rate).sum();
+        let valid: f64 = self.steps().iter().map(|step| step.transactions()).sum();
         valid * (1.0 + self.traffic.invalid_percent / 100.0)
     }
 
@@ -311,30 +259,6 @@ fn within(key: &str, value: f64, least: f64, most: f64) -> Result<()> {
     Ok(())
 }
 
-/// `KEY` is a dotted path or one of a few short names.
-fn parse_override(setting: &str) -> Result<toml::Table> {
-    let Some((key, value)) = setting.split_once('=') else { bail!("--set {setting} is not of the form KEY=VALUE") };
-    let (key, value) = match key.trim() {
-        "rate" | "traffic.rate" if !value.contains('[') => ("traffic.rate", format!("[[0, {value}]]")),
-        "rate" => ("traffic.rate", value.into()),
-        "duration" => ("duration_s", value.into()),
-        "gateways" => ("cluster.gateways", value.into()),
-        "followers" => ("cluster.followers", value.into()),
-        key => (key, value.into()),
-    };
-    format!("{key} = {value}").parse().with_context(|| format!("--set {setting} is not TOML"))
-}
-
-/// Replaces the values of `base` that `top` has too, table by table.
-pub fn overlay(base: &mut toml::Table, top: &toml::Table) {
-    for (key, value) in top {
-        match (base.get_mut(key), value) {
-            (Some(toml::Value::Table(below)), toml::Value::Table(above)) => overlay(below, above),
-            _ => drop(base.insert(key.clone(), value.clone())),
-        }
-    }
-}
-
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
@@ -361,6 +285,8 @@ pub(crate) mod tests {
             ("network.loss_percent=101", "network.loss_percent"),
             ("network.jitter_ms=nan", "network.jitter_ms"),
             ("network.zone_rtt_ms=[[0, 1], [1, 0]]", "4 zones"),
+            ("network.line_mbit_s=-1", "network.line_mbit_s"),
+            ("hog=[{payload_bytes=9999999}]", "in hog 1"),
             ("gateways=7", "cluster.gateways"),
             ("rate=[]", "traffic.rate"),
             ("fault=[{at_s=1, target='leader', action='maim'}]", "maim"),
@@ -384,5 +310,6 @@ pub(crate) mod tests {
         let needs = |setting| small("", &[setting]).unwrap().needs_injection();
         assert!(!needs("fault=[{at_s=1, target='leader', action='kill'}]") && !needs("network.datagram_bytes=9000"));
         assert!(needs("fault=[{at_s=1, target='leader', action='power-loss'}]") && needs("network.zone_rtt_ms=0.5"));
+        assert!(needs("network.line_mbit_s=1000"));
     }
 }

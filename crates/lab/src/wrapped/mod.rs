@@ -22,17 +22,19 @@ use tidewater_faultdisk::{FaultDisk, drop_unsynced_appends};
 use tidewater_ledger_client::{Direction, Gate};
 use tidewater_liars::Liar;
 use tidewater_net::{self as net, Socket};
-use tidewater_netem::{Blocked, Conditions, Netem, Throttle};
+use tidewater_netem::{Blocked, Lines, Netem};
 use tidewater_node::{Config, Environment, Role};
 use tidewater_rules::PublicKey;
 use tokio::sync::watch;
 
 use crate::{
     load::seeded,
-    scenario::{Action, Network, millis},
+    scenario::{Action, Network},
 };
 
 const CLOCK_JUMP_MS: u64 = 3_600_000;
+/// A stream offers its next piece when the last is this near to being through, since a sleep may run over by as much.
+const STREAM_LEAD: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peer {
@@ -65,6 +67,7 @@ struct Rig {
     me: Peer,
     switches: watch::Sender<Switches>,
     disk: Arc<FaultDisk>,
+    lines: Arc<Lines>,
     netem: Mutex<Option<Arc<Netem>>>,
     network: OnceLock<Arc<net::Network>>,
 }
@@ -86,6 +89,7 @@ pub fn run(config_file: &Path) -> Result<()> {
         me,
         switches,
         disk: FaultDisk::with_early_appends(),
+        lines: Arc::default(),
         netem: Mutex::default(),
         network: OnceLock::new(),
     });
@@ -117,6 +121,8 @@ impl Rig {
         self.disk.set_volatile(self.surroundings.power_loss && !switches.write_through);
         self.disk.set_slow(switches.has(Action::SlowDisk));
         self.disk.set_full(switches.has(Action::FullDisk));
+        self.lines.set_outgoing(self.surroundings.network.outgoing_line(switches.has(Action::Throttle)));
+        self.lines.set_incoming(self.surroundings.network.line());
         self.switches.send_replace(switches);
         self.set_links();
     }
@@ -129,10 +135,13 @@ impl Rig {
             true => Blocked::AllBut(fellows.map(|peer| peer.address).collect()),
             false => Blocked::Nobody,
         };
-        let Network { throttle_mbit_s: mbit_s, throttle_queue_ms, .. } = self.surroundings.network;
-        netem.throttle(switches.has(Action::Throttle).then(|| Throttle { mbit_s, queue: millis(throttle_queue_ms) }));
         netem.block_incoming(cut.clone());
         netem.block_outgoing(if switches.has(Action::Mute) { Blocked::AllBut(HashSet::new()) } else { cut });
+    }
+
+    /// Whoever is not a node is a client, which faults of the network leave alone.
+    fn node_with(&self, key: Option<PublicKey>) -> Option<&Peer> {
+        self.surroundings.peers.iter().find(|known| Some(known.key) == key)
     }
 
     fn one_way(&self, peer: &Peer) -> Duration {
@@ -140,26 +149,23 @@ impl Rig {
     }
 
     fn wrap(&self, socket: Arc<dyn Socket>, listen: SocketAddr) -> std::io::Result<Arc<dyn Socket>> {
-        let Network { jitter_ms, loss_percent, loss_burst, duplicate_percent, reorder_percent, .. } =
-            self.surroundings.network;
-        let (jitter, seed) = (millis(jitter_ms), seeded(self.surroundings.seed, &self.me.name, 2).next_u64());
-        let conditions = Conditions { jitter, loss_percent, loss_burst, duplicate_percent, reorder_percent, seed };
+        let seed = seeded(self.surroundings.seed, &self.me.name, 2).next_u64();
+        let conditions = self.surroundings.network.conditions(seed);
         let delays: HashMap<_, _> =
             self.surroundings.peers.iter().map(|peer| (peer.address, self.one_way(peer))).collect();
         let netem = Netem::new(socket, conditions, move |to| delays.get(&to).copied().unwrap_or_default())?;
-        let netem = Arc::new(netem.with_mailbox(listen)?);
+        let netem = Arc::new(netem.with_lines(self.lines.clone()).with_mailbox(listen)?);
         *self.netem.lock().unwrap() = Some(netem.clone());
         self.set_links();
         Ok(netem)
     }
 }
 
-/// The ledger's traffic is TCP, so it is cut and delayed frame by frame, and loses nothing.
+/// The ledger's traffic is TCP, so it is cut and delayed frame by frame, shares the line, and loses nothing.
 impl Gate for Rig {
     fn pass(&self, peer: Option<PublicKey>, direction: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
         Box::pin(async move {
-            // Whoever is not a node is a client, which faults of the network leave alone.
-            let Some(peer) = self.surroundings.peers.iter().find(|known| Some(known.key) == peer) else { return };
+            let Some(peer) = self.node_with(peer) else { return };
             let is_open = |switches: &Switches| {
                 let muted = direction == Direction::Out && switches.has(Action::Mute);
                 !muted && (!switches.has(Action::Isolate) || switches.isolated.contains(&peer.name))
@@ -167,6 +173,23 @@ impl Gate for Rig {
             _ = self.switches.subscribe().wait_for(is_open).await;
             if direction == Direction::Out && !self.one_way(peer).is_zero() {
                 tokio::time::sleep(self.one_way(peer)).await;
+            }
+        })
+    }
+
+    fn carry(
+        &self,
+        peer: Option<PublicKey>,
+        direction: Direction,
+        bytes: usize,
+    ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        let wait = self.node_with(peer).map(|_| match direction {
+            Direction::Out => self.lines.stream_out(bytes),
+            Direction::In => self.lines.stream_in(bytes),
+        });
+        Box::pin(async move {
+            if let Some(sleep) = wait.and_then(|wait| wait.checked_sub(STREAM_LEAD)) {
+                tokio::time::sleep(sleep).await;
             }
         })
     }
