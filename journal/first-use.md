@@ -47,3 +47,18 @@ with a snapshot. The gateway and the follower are started with no ledger and no 
 
 A wrong guess: the test first expected the follower to have settled all 147 entries. It had been stopped at 145, as 0.1.0 itself
 says of that folder. Each node's folder now comes with that version's own status.
+
+That fixture has no takeover by late seals, and is too few nodes to go on. `genesis-2.tar.xz` (434 kB) was added before the late path
+was taken out. The programs of `7de8819` wrote it in 16 s, as `tidewater-lab cluster` with 16 gateways, a follower, three replicas and
+blocks of 500 ms. The faults were ordered by hand:
+
+| slot | what was done | what the folders hold |
+| --- | --- | --- |
+| 1 | three witnesses were cut off | an opening on ten late seals, after the grace period |
+| 4 | the leader and five witnesses were cut off and saved a transaction; the other ten signed the slot off | an opening on ten seals that sign it off |
+| 6 | the holder claimed | five `signed_off` proofs on that opening, and a paid claim |
+| 9 | every node was killed, just after one more answer | an entry that is saved and not final, on 7 of the 16 gateways |
+
+The old programs were then started on a copy, each node alone, to record its status, the log and the ledger's state. Seven preconfirmations
+are as `send` printed them. The run had its clock set back to May 2025, so that the test finds the genesis in the past on any machine. The
+chain therefore also goes on across a gap of millions of slots. No `lost_by_seal` proof is in it.
