@@ -17,7 +17,7 @@ use tidewater_protocol::{Event, Output, Ticket};
 use tidewater_rules::{Backing, Hash, MAX_GATEWAYS, Offence, Promise, Refusal, SignedHeader, merkle::Tree};
 use tokio::sync::mpsc;
 
-use crate::stream::Stream;
+use crate::{recent::Recent, stream::Stream};
 
 /// Longer than any refusal tells a client to wait.
 const PRESSURE_MICROS: u64 = 3_000_000;
@@ -100,9 +100,10 @@ pub struct Answers {
     /// When the node last had no room, in Unix microseconds.
     pressed_at: Arc<AtomicU64>,
     pub(crate) history: Arc<Mutex<History>>,
+    pub(crate) recent: Arc<Recent>,
 }
 
-fn unix_us() -> u64 {
+pub(crate) fn unix_us() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
 
@@ -120,12 +121,12 @@ impl Answers {
             Output::Signed { tickets, header, tree } => {
                 self.place(tickets, Placement { fragment: header, backing: Backing::None, tree });
             }
-            Output::Found { ticket, index } => self.send(ticket, Reply::Found(ticket as u32, index)),
+            Output::Found { ticket, index } => self.dismiss(ticket, Reply::Found(ticket as u32, index)),
             Output::Refused { ticket, refusal } => {
                 if refusal.retry_after_ms().is_some() {
                     self.note_pressure();
                 }
-                self.send(ticket, Reply::Refused(ticket as u32, refusal));
+                self.dismiss(ticket, Reply::Refused(ticket as u32, refusal));
             }
             _ => {}
         }
@@ -176,6 +177,7 @@ impl Answers {
     fn place(&self, mut tickets: Vec<(Ticket, u32)>, placement: Placement) {
         tickets.sort_unstable_by_key(|&(ticket, offset)| (session_of(ticket), offset));
         let (signed_only, placement) = (placement.backing == Backing::None, Arc::new(placement));
+        self.recent.placed(&tickets, &placement);
         let groups = tickets.chunk_by(|a, b| session_of(a.0) == session_of(b.0));
         let at_once = tickets.len() <= AT_ONCE_TICKETS && groups.clone().count() <= AT_ONCE_SESSIONS;
         for group in groups {
@@ -186,7 +188,9 @@ impl Answers {
         }
     }
 
-    fn send(&self, ticket: Ticket, reply: Reply) {
+    /// Answers a submission that the protocol has not taken.
+    fn dismiss(&self, ticket: Ticket, reply: Reply) {
+        self.recent.dismissed([ticket]);
         if let Some(sink) = self.sink(ticket, false) {
             sink.post(reply, false);
         }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_client::wire::{
-    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, Report, RpcError, SignOff, Slots, Submit,
-    Subscribe, Unsubscribe,
+    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, OutcomeOf, Report, RpcError, SignOff, Slots,
+    Submit, Subscribe, Unsubscribe,
 };
 use tidewater_inbox::Query;
 
@@ -49,6 +49,7 @@ macro_rules! methods {
 methods! {
     "tw_submit" => Submit(Submit),
     "tw_lookup" => Lookup(Lookup),
+    "tw_outcome" => Outcome(OutcomeOf),
     "tw_promise" => Promise(At),
     "tw_read" => Read(At),
     "tw_lengths" => Lengths(At),
@@ -79,6 +80,7 @@ impl Call {
         peer.quota.admit_read(if light { 0 } else { HEAVY_CALL_BYTES })?;
         match self {
             Call::Lookup(Lookup { id }) => json(peer, peer.lookup(id).await?),
+            Call::Outcome(asked) => json(peer, peer.outcome(asked).await?),
             Call::Promise(at) => json(peer, peer.await_promise(at).await?),
             Call::Read(at) => peer.read(at, Format::Json).await,
             Call::Lengths(at) => json(peer, peer.await_lengths(at).await?),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_client::wire::{At, Cause, Lengths, Page, PageFragment, RpcError};
-use tidewater_rules::{Fragment, Hash, Header, Level, Promise, encode};
+use tidewater_rules::{Fragment, Header, Level, Promise, encode};
 use tidewater_store::{Log, ReadError};
 
 use crate::{
@@ -146,14 +146,5 @@ impl Peer {
             Err(ReadError::NotYet) => Ok(None),
             Err(ReadError::NotHeld) => self.ledger_promise(at.index).await,
         }
-    }
-
-    /// The strongest promise for a transaction that the node holds.
-    pub async fn lookup(&self, id: Hash) -> Result<Option<Promise>, RpcError> {
-        let Ok(Some(index)) = self.blocking(move |backend| backend.log().find(&id)).await else { return Ok(None) };
-        let lengths = self.lengths();
-        let level = [Level::Settled, Level::Final].into_iter().find(|level| index < lengths.at(*level));
-        let promise = self.await_promise(At { index, level: level.unwrap_or(Level::Saved), timeout_ms: 0 }).await?;
-        Ok(promise.filter(|promise| promise.id == id))
     }
 }

@@ -30,6 +30,10 @@ pub(crate) struct Server {
 impl Server {
     pub fn new(identity: Identity, limits: Limits, backend: Arc<dyn Backend>, answers: Answers) -> io::Result<Server> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        if identity.gateway {
+            let (recent, log) = (answers.recent.clone(), backend.log().clone());
+            tokio::spawn(async move { recent.follow(&log).await });
+        }
         Ok(Server {
             identity,
             chain: *backend.schedule().chain(),

@@ -19,7 +19,7 @@ use tidewater_client::{
     wire::Cause,
 };
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Backing, Hash, Promise, Refusal, Transaction};
+use tidewater_rules::{Backing, Hash, Promise, Refusal, Slot, Transaction};
 use tokio::{
     io::{Interest, unix::AsyncFd},
     sync::Notify,
@@ -55,6 +55,7 @@ pub(crate) struct Stream {
 }
 
 struct Pending {
+    expiry: Slot,
     tag: u64,
     id: Hash,
     bytes: u32,
@@ -260,10 +261,15 @@ impl Stream {
             && state.keeps_up()
             && let Some((number, index)) = state.repeats.pop_front()
         {
-            if let Some(&Pending { id, .. }) = state.pending.get(&number) {
+            if let Some(&Pending { id, expiry, .. }) = state.pending.get(&number) {
                 let peer = self.peer.clone();
-                lookups
-                    .spawn(async move { (number, peer.find_repeat(id, index).await.map_err(|error| error.cause())) });
+                lookups.spawn(async move {
+                    let found = match index {
+                        Some(index) => peer.find_repeat(id, index).await,
+                        None => peer.find_expired(id, expiry).await,
+                    };
+                    (number, found.map_err(|error| error.cause()))
+                });
             }
         }
     }
@@ -282,7 +288,8 @@ impl State {
     fn admit(&mut self, tag: u64, transaction: &Transaction) -> Option<u32> {
         let (length, number) = (transaction.bytes().len(), self.next);
         self.lease.hold(length).inspect_err(|_| self.fail(tag, Cause::Refused(Refusal::Overloaded))).ok()?;
-        self.pending.insert(number, Pending { tag, id: transaction.id(), bytes: length as u32, sweeps: 0 });
+        let expiry = transaction.fields().expiry();
+        self.pending.insert(number, Pending { expiry, tag, id: transaction.id(), bytes: length as u32, sweeps: 0 });
         self.next = number.wrapping_add(1);
         Some(number)
     }

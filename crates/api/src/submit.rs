@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_client::wire::{At, Cause, RpcError};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Hash, Level, Promise, Refusal, Transaction};
+use tidewater_rules::{Level, Promise, Refusal, Transaction};
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
@@ -15,7 +15,7 @@ use crate::{
     jsonrpc::{Message, Work, to_json},
     listener::Peer,
     methods::Call,
-    quota::{HEAVY_CALL_BYTES, Leased, Quota},
+    quota::{Leased, Quota},
     reads::{MAX_WAIT_MS, wait_time},
     server::Server,
 };
@@ -57,9 +57,12 @@ impl Server {
             quota_at(*place).requests.spend(BAD_SIGNATURE_COST);
         }
         self.metrics.submitted(passed.len());
+        self.answers.recent.received(&passed);
+        let tickets: Vec<Ticket> = passed.iter().map(|(ticket, _)| *ticket).collect();
         if !passed.is_empty()
             && let Err(refusal) = self.backend.submit(passed)
         {
+            self.answers.recent.dismissed(tickets);
             let own =
                 |place| refused.binary_search_by_key(&place, |(place, _)| *place).map_or(refusal, |at| refused[at].1);
             return (0..count).map(|place| (place, own(place))).collect();
@@ -83,21 +86,6 @@ impl Server {
     /// Reads a submission.
     pub fn parse(&self, bytes: bytes::Bytes) -> Result<Transaction, Refusal> {
         if self.identity.gateway { Transaction::parse(bytes) } else { Err(Refusal::NotAGateway) }
-    }
-}
-
-impl Peer {
-    /// The evidence for a repeated submission. The protocol knows its `index` unless it has expired since.
-    pub async fn find_repeat(&self, id: Hash, index: Option<u64>) -> Result<Promise, RpcError> {
-        let found = match index {
-            Some(index) => self.await_promise(At { index, level: Level::Saved, timeout_ms: 10_000 }).await,
-            None if self.quota.admit_read(HEAVY_CALL_BYTES).is_err() => return Err(Refusal::Overloaded.into()),
-            None => match self.lookup(id).await {
-                Ok(None) => return Err(Refusal::Expired.into()),
-                found => found,
-            },
-        };
-        found.ok().flatten().filter(|promise| promise.id == id).ok_or_else(|| unknown("the evidence is not at hand"))
     }
 }
 
@@ -143,8 +131,8 @@ pub(crate) struct Waiting {
     wait: Duration,
 }
 
-fn unknown(why: &str) -> RpcError {
-    RpcError::new(Cause::Unknown, format!("outcome unknown: {why}; look the transaction up or send it again"))
+pub(crate) fn unknown(why: impl std::fmt::Display) -> RpcError {
+    RpcError::new(Cause::Unknown, format!("outcome unknown: {why}; ask for its outcome, or send the same bytes again"))
 }
 
 impl Waiting {
@@ -158,8 +146,10 @@ impl Waiting {
         let id = self.transaction.id();
         let promise = match self.replies.recv().await {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
-            Some(Reply::Found(_, index)) => Box::pin(peer.find_repeat(id, Some(index))).await?,
-            Some(Reply::Refused(_, Refusal::Expired)) => Box::pin(peer.find_repeat(id, None)).await?,
+            Some(Reply::Found(_, index)) => Box::pin(peer.find_repeat(id, index)).await?,
+            Some(Reply::Refused(_, Refusal::Expired)) => {
+                Box::pin(peer.find_expired(id, self.transaction.fields().expiry())).await?
+            }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             None => return Err(unknown("the node is stopping")),
         };

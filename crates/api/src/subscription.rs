@@ -56,7 +56,12 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
             Ok(Ok(now)) => now,
             Ok(Err(_)) => return,
             Err(_) => {
-                slot.send((number, small(Notice::Idle { ready: peer.backend.status().ready })));
+                let now = log.lengths();
+                // After a rewind that has yet to be announced, the final log would vouch for entries that have lost.
+                if now.rewinds == rewinds {
+                    let idle = Notice::Idle { ready: peer.backend.status().ready, finalized: now.finalized };
+                    slot.send((number, small(idle)));
+                }
                 continue;
             }
         };

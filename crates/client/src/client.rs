@@ -10,10 +10,10 @@ use std::{
 };
 
 use tidewater_rules::{Genesis, Hash, Invalid, Level, Promise, SignedBlock, SignedEpoch, Slot, Transaction, Verify};
-use tokio::time::Instant;
 
 use crate::{
     Error, Preconfirmation, Rpc, Subscription, Verifier,
+    clock::Reading,
     error::require,
     rpc::CALL_TIME,
     wire::{At, BlockAt, Conviction, EpochOf, Evidence, Lookup, Page, Status},
@@ -30,8 +30,7 @@ pub struct Client {
     verifier: Arc<Verifier>,
     nodes: Arc<[Rpc]>,
     current: Arc<AtomicUsize>,
-    /// The chain's slot as a node last reported it.
-    pub(crate) slot: Arc<Mutex<Option<(Instant, Slot)>>>,
+    pub(crate) reading: Arc<Mutex<Option<Reading>>>,
     pub(crate) patience: Duration,
     pub(crate) timeout: Duration,
 }
@@ -49,7 +48,7 @@ impl Client {
             verifier: Arc::new(Verifier::new(genesis)),
             nodes: nodes.into(),
             current: Arc::default(),
-            slot: Arc::default(),
+            reading: Arc::default(),
             patience: Duration::from_secs(1),
             timeout: Duration::from_secs(60),
         })
@@ -60,7 +59,7 @@ impl Client {
         Client { patience, ..self }
     }
 
-    /// How long a submission or a claim may take in all. One minute by default.
+    /// How long a submission or a claim may take in all, and each step of [`Client::outcome`]. One minute by default.
     pub fn with_timeout(self, timeout: Duration) -> Client {
         Client { timeout, ..self }
     }
@@ -151,7 +150,8 @@ impl Client {
         if same { Ok(status) } else { Err(Error::WrongChain { url: node.url(), chain: status.chain }) }
     }
 
-    /// The strongest promise for a transaction. `None` is a node's word that it holds none, which nothing can prove.
+    /// The strongest promise for a transaction. `None` is only a node's word that it holds none: to learn whether the
+    /// transaction went through, call [`Client::outcome`].
     pub async fn lookup(&self, id: Hash) -> Result<Option<Promise>, Error> {
         self.ask(|node| async move {
             let Some(promise) = node.call::<Option<Promise>>("tw_lookup", Lookup { id }).await? else {
@@ -166,26 +166,34 @@ impl Client {
 
     /// The promise for whichever entry has `index`, if it reaches `level` within `wait`.
     pub async fn promise_at(&self, index: u64, level: Level, wait: Duration) -> Result<Option<Promise>, Error> {
+        self.ask(|node| async move { self.promise_from(&node, index, level, wait).await }).await
+    }
+
+    pub(crate) async fn promise_from(
+        &self,
+        node: &Rpc,
+        index: u64,
+        level: Level,
+        wait: Duration,
+    ) -> Result<Option<Promise>, Error> {
         let at = At { index, level, timeout_ms: wait.as_millis() as u64 };
-        self.ask(|node| async move {
-            let promise: Option<Promise> = node.call_within("tw_promise", at, wait + CALL_TIME).await?;
-            let Some(promise) = promise else { return Ok(None) };
-            require(promise.index == index, "the promise is for another index")?;
-            self.verify_promise(&promise, level).await?;
-            Ok(Some(promise))
-        })
-        .await
+        let promise: Option<Promise> = node.call_within("tw_promise", at, wait + CALL_TIME).await?;
+        let Some(promise) = promise else { return Ok(None) };
+        require(promise.index == index, "the promise is for another index")?;
+        self.verify_promise(&promise, level).await?;
+        Ok(Some(promise))
     }
 
     /// The verified page that holds entry `from`. `None` if the node's log at `level` ends before it.
     pub async fn read(&self, from: u64, level: Level) -> Result<Option<Page>, Error> {
-        self.ask(|node| async move {
-            let Some(page) = node.read(from, level).await? else { return Ok(None) };
-            page.answers(from, level)?;
-            self.verify(&page).await?;
-            Ok(Some(page))
-        })
-        .await
+        self.ask(|node| async move { self.page_from(&node, from, level).await }).await
+    }
+
+    pub(crate) async fn page_from(&self, node: &Rpc, from: u64, level: Level) -> Result<Option<Page>, Error> {
+        let Some(page) = node.read(from, level).await? else { return Ok(None) };
+        page.answers(from, level)?;
+        self.verify(&page).await?;
+        Ok(Some(page))
     }
 
     /// The log at `level` from index `from` on, through any number of disconnections.

@@ -8,10 +8,11 @@ use crate::wire::{Cause, RpcError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// No gateway took the transaction.
+    /// No gateway took the transaction. [`Refusal::Expired`] is proved: it is not in the log, and never can be.
     #[error("refused: {0}")]
     Refused(Refusal),
-    /// The transaction may or may not be in the log. Sending the same bytes again is safe.
+    /// The transaction may or may not be in the log. Sending the same bytes again is safe, and
+    /// [`crate::Client::outcome`] settles it.
     #[error("the outcome of transaction {id} is unknown: {last}")]
     Unknown { id: Hash, last: Box<Error> },
     /// Another entry took the promised position, and the transaction could not be ordered again.

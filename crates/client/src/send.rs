@@ -2,20 +2,17 @@
 
 use std::time::Duration;
 
-use tidewater_rules::{Level, Promise, Refusal, SLOT_MS, SecretKey, Slot, Transaction};
+use tidewater_rules::{Level, Promise, Refusal, SecretKey, Slot, Transaction};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{
-    Client, Error, Rpc,
+    Client, Error, Outcome, Rpc,
     error::require,
-    unix_ms,
     wire::{Cause, Hex, Submit},
 };
 
 /// How far ahead of the chain an expiry is set. Of the 30 slots allowed, 10 are left for gateways that trail.
 const EXPIRY_SLOTS: Slot = 20;
-/// How long a node's word on the slot is used.
-const SLOT_AGE: Duration = Duration::from_secs(4);
 /// The least pause between two rounds of the nodes.
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long one wait for a higher level lasts, before the next node is asked.
@@ -41,28 +38,11 @@ impl Client {
         Transaction::sign(self.verifier().chain(), key, nonce, expiry, payload).map_err(Error::Refused)
     }
 
-    /// The local clock alone will not do: it may be wrong, and the chain runs ahead of it when leaders fail.
-    async fn current_slot(&self) -> Result<Slot, Error> {
-        let known = self.slot.lock().unwrap().filter(|(at, _)| at.elapsed() < SLOT_AGE);
-        if let Some((at, slot)) = known {
-            return Ok(slot + at.elapsed().as_millis() as u64 / SLOT_MS);
-        }
-        let genesis = self.verifier().genesis();
-        let clock = genesis.slot_at(unix_ms());
-        let slot = match self.ask(|node| self.status_of(node, self.patience)).await {
-            // The cap keeps a node from obtaining a transaction that it can hold back for long.
-            Ok(status) => status.slot.max(status.clock_slot).min(clock + genesis.lookahead_slots),
-            Err(error @ Error::WrongChain { .. }) => return Err(error),
-            Err(_) => return Ok(clock),
-        };
-        *self.slot.lock().unwrap() = Some((Instant::now(), slot));
-        Ok(slot)
-    }
-
     /// Submits a signed transaction, and returns a verified promise of at least `level`.
     ///
     /// [`Error::Refused`] means that every gateway tried said no. If any attempt went unanswered, the error is
-    /// [`Error::Unknown`] instead, and submitting the same transaction again is safe.
+    /// [`Error::Unknown`] instead, and submitting the same transaction again is safe. A transaction that has expired gets
+    /// its promise if it was ever ordered, from the ledger if need be.
     pub async fn submit(&self, transaction: &Transaction, level: Level) -> Result<Promise, Error> {
         let (id, deadline) = (transaction.id(), Instant::now() + self.timeout);
         let mut promise = self.place(transaction, level.min(Level::Saved), deadline).await?;
@@ -94,6 +74,7 @@ impl Client {
     /// Goes round the gateways until one promises a position.
     async fn place(&self, transaction: &Transaction, level: Level, deadline: Instant) -> Result<Promise, Error> {
         let (mut uncertain, mut failure, mut patience) = (false, None::<Error>, self.patience);
+        let mut said_expired = false;
         loop {
             let mut pause = None::<u64>;
             for (place, node) in self.round() {
@@ -109,6 +90,7 @@ impl Client {
                     _ => false,
                 };
                 uncertain |= !not_taken;
+                said_expired |= is_too_late(&error);
                 // A gateway that went down while it held the transaction may come back with the answer.
                 let returning = uncertain && matches!(error, Error::Unreachable { .. });
                 pause = pause.into_iter().chain(error.retry_after_ms()).chain(returning.then_some(250)).min();
@@ -119,6 +101,16 @@ impl Client {
                 }
                 if Instant::now() >= deadline {
                     break;
+                }
+            }
+            if std::mem::take(&mut said_expired) {
+                uncertain = true;
+                let outcome = self.outcome_now(transaction.id(), transaction.fields().expiry());
+                match timeout_at(deadline, outcome).await {
+                    Ok(Ok(Outcome::Ordered(promise))) => return Ok(*promise),
+                    Ok(Ok(Outcome::NeverOrdered)) => return Err(Error::Refused(Refusal::Expired)),
+                    Ok(Err(error)) => failure = Some(error),
+                    Err(_) => failure = Some(Error::timed_out("the search of the log has timed out")),
                 }
             }
             let resume = pause.map(|ms| Instant::now() + Duration::from_millis(ms.min(5_000)).max(PAUSE));
@@ -149,5 +141,14 @@ impl Client {
         require(promise.id == transaction.id(), "the promise is for another transaction")?;
         self.verify_promise(&promise, level).await?;
         Ok(promise)
+    }
+}
+
+/// Whether a gateway says that the transaction has expired, or that it has and may have been ordered before.
+fn is_too_late(error: &Error) -> bool {
+    match error {
+        Error::Refused(refusal) => *refusal == Refusal::Expired,
+        Error::Rpc(error) => error.cause() == Cause::Unknown && error.data.retry_after_ms.is_none(),
+        _ => false,
     }
 }

@@ -104,12 +104,12 @@ impl Subscription {
             Some(Notice::Page(page)) => connection.page = Some(page),
             Some(Notice::Rewind(index)) => self.cursor.expect(index)?,
             // The node lacks the last fragment delivered, so a shorter history may have replaced it.
-            Some(Notice::Idle { ready: true }) if self.cursor.step_back() => {
+            Some(Notice::Idle { ready: true, .. }) if self.cursor.step_back() => {
                 self.connection = None;
                 return Ok(());
             }
-            Some(Notice::Idle { ready: true }) => (connection.stale_notices, self.failures) = (0, 0),
-            Some(Notice::Idle { ready: false }) => connection.stale_notices += 1,
+            Some(Notice::Idle { ready: true, .. }) => (connection.stale_notices, self.failures) = (0, 0),
+            Some(Notice::Idle { ready: false, .. }) => connection.stale_notices += 1,
             Some(Notice::Error(error)) => return Err(error.into()),
             None => {}
         }

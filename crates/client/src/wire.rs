@@ -2,6 +2,7 @@
 
 mod error;
 mod ledger;
+mod outcome;
 mod page;
 mod status;
 
@@ -10,6 +11,7 @@ use std::{borrow::Cow, sync::Arc};
 use bytes::Bytes;
 pub use error::{Cause, ErrorData, RpcError};
 pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState};
+pub use outcome::{Finding, OutcomeOf, Progress, Stage, StageTime};
 pub use page::{Entry, Page, PageFragment};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 pub use status::{KnownOffence, NextDuty, SlotDuty, Status};
@@ -19,9 +21,17 @@ use tidewater_rules::{
     encode,
 };
 
-/// Bytes that JSON shows as hex.
+/// Bytes that JSON shows as hex. Like a [`Hash`](struct@Hash), they are read in either case, with or without `0x`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hex(pub Bytes);
+
+impl std::str::FromStr for Hex {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Hex, String> {
+        const_hex::decode(text).map(|bytes| Hex(bytes.into())).map_err(|error| format!("expected hex: {error}"))
+    }
+}
 
 impl Serialize for Hex {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -33,8 +43,7 @@ impl<'de> Deserialize<'de> for Hex {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Hex, D::Error> {
         #[derive(Deserialize)]
         struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-        let bytes = const_hex::decode(Text::deserialize(deserializer)?.0.as_bytes());
-        Ok(Hex(bytes.map_err(|error| D::Error::custom(format!("expected hex: {error}")))?.into()))
+        Text::deserialize(deserializer)?.0.parse().map_err(D::Error::custom)
     }
 }
 
@@ -104,6 +113,9 @@ pub enum Notice {
     /// Nothing new, each second.
     Idle {
         ready: bool,
+        /// The length of the final log. Of the entries sent so far, those below it will never be taken back.
+        #[serde(default, rename = "final")]
+        finalized: u64,
     },
     /// The subscription is over.
     Error(RpcError),

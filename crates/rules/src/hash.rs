@@ -12,7 +12,7 @@ pub(crate) type ManySha256 = commonware_cryptography::Sha256;
 /// Fewer messages than this gain nothing from it.
 pub(crate) const MANY_MESSAGES: usize = 8;
 
-/// Defines a fixed-size byte string that reads and prints as hex.
+/// Defines a fixed-size byte string that prints as hex, and reads it in either case, with or without `0x`.
 macro_rules! hex_bytes {
     ($(#[$doc:meta])* $name:ident, $len:expr) => {
         $(#[$doc])*
@@ -36,7 +36,8 @@ macro_rules! hex_bytes {
 
             fn from_str(text: &str) -> Result<Self, String> {
                 let mut bytes = [0; $len];
-                hex::decode_to_slice(text, &mut bytes).map_err(|e| format!("expected {} hex digits: {e}", 2 * $len))?;
+                let digits = text.strip_prefix("0x").unwrap_or(text);
+                hex::decode_to_slice(digits, &mut bytes).map_err(|e| format!("expected {} hex digits: {e}", 2 * $len))?;
                 Ok(Self(bytes))
             }
         }

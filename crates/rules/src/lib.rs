@@ -46,7 +46,9 @@ pub use record::{Record, Recovered, Votes};
 pub use refusal::Refusal;
 pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, Slot, quorum};
 pub use seal::{MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
-pub use transaction::{Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS};
+pub use transaction::{
+    Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS, first_valid_slot,
+};
 
 /// Length of a slot.
 pub const SLOT_MS: u64 = 2_000;

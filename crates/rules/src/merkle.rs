@@ -79,6 +79,12 @@ impl Tree {
         self.nodes[self.nodes.len() - 1]
     }
 
+    /// Where `leaf` is, if it is one of the leaves that the tree holds.
+    pub fn offset_of(&self, leaf: &Hash) -> Option<usize> {
+        let (first, held) = self.levels.first().cloned().unwrap_or((0, 0..self.count));
+        self.nodes[held].iter().position(|held| held == leaf).map(|place| first + place)
+    }
+
     /// The siblings that lead from a run of leaves to the root: bottom up, and left before right on each level.
     ///
     /// # Panics

@@ -20,6 +20,11 @@ const VERSION: u8 = 1;
 const HEAD_BYTES: usize = 61;
 const SIGNATURE_BYTES: usize = 64;
 
+/// The first slot in which a transaction with this expiry may be ordered.
+pub fn first_valid_slot(expiry: Slot) -> Slot {
+    expiry.saturating_sub(VALIDITY_SLOTS)
+}
+
 /// The fields of a well-formed transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct TransactionRef<'a>(&'a [u8]);
@@ -71,7 +76,7 @@ impl<'a> TransactionRef<'a> {
 
     /// Whether its expiry lets it be ordered in `slot`.
     pub fn is_valid_in(&self, slot: Slot) -> bool {
-        (slot..=slot.saturating_add(VALIDITY_SLOTS)).contains(&self.expiry())
+        (first_valid_slot(self.expiry())..=self.expiry()).contains(&slot)
     }
 
     /// `buffer` is the allocation that this transaction lies in.

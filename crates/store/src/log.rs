@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tidewater_rules::{Certificate, Fragment, Hash, Level, Position, Segment};
+use tidewater_rules::{Certificate, Fragment, Hash, Header, Level, Position, Segment};
 use tokio::sync::watch;
 
 use crate::{
@@ -52,9 +52,14 @@ impl Log {
         self.journal.state.lock().view.rewound_since(rewinds)
     }
 
+    /// The fragment just before the oldest that is held.
+    pub fn last_unheld(&self) -> Header {
+        self.journal.state.lock().view.oldest_span().from.header
+    }
+
     /// No entry below this index is held.
     pub fn first_index(&self) -> u64 {
-        self.journal.state.lock().view.oldest_span().from.header.end_index()
+        self.last_unheld().end_index()
     }
 
     /// The size of what is saved but not settled.

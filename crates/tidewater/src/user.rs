@@ -2,6 +2,7 @@
 
 mod ledger;
 mod log;
+mod outcome;
 mod promise;
 mod status;
 
@@ -25,7 +26,9 @@ pub enum Command {
     /// Check a preconfirmation against the genesis file.
     Verify(promise::Verify),
     /// Find a transaction by its id, or tell the fate of a preconfirmation.
-    Lookup(promise::Lookup),
+    Lookup(outcome::Lookup),
+    /// Settle whether a transaction went through: ordered, or never to be.
+    Outcome(outcome::Settle),
     /// Print verified entries of the log, one a line.
     Log(log::Log),
     /// Show what a node says about itself.
@@ -64,6 +67,7 @@ impl Command {
                 Command::Send(command) => command.run().await,
                 Command::Verify(command) => command.run().await,
                 Command::Lookup(command) => command.run().await,
+                Command::Outcome(command) => command.run().await,
                 Command::Log(command) => command.run().await,
                 Command::Status(command) => command.run().await,
                 Command::Claim(command) => command.run().await,

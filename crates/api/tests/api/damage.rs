@@ -35,6 +35,7 @@ pub fn examples(world: &World) -> Vec<Value> {
     vec![
         call("tw_submit", json!({ "transaction": fresh, "wait": "saved", "timeout_ms": 5_000 })),
         call("tw_lookup", json!({ "id": first.entries().ids()[0] })),
+        call("tw_outcome", json!({ "id": first.entries().ids()[0], "expiry": 30 })),
         call("tw_promise", at.clone()),
         call("tw_read", at.clone()),
         call("tw_lengths", at),

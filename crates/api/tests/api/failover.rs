@@ -34,15 +34,30 @@ async fn a_client_moves_past_every_kind_of_bad_gateway() {
 async fn a_refusal_is_reported_only_if_no_gateway_may_have_taken_it() {
     let world = World::new();
     let [ignoring, refusing] =
-        [Conduct::Ignoring, Conduct::Refusing(Refusal::Expired)].map(|c| Node::start(&world).acting(c));
+        [Conduct::Ignoring, Conduct::Refusing(Refusal::ExpiryTooFar)].map(|c| Node::start(&world).acting(c));
     let transaction = &world.transactions(1, 0)[0];
     let refused = client(&[&refusing]).submit(transaction, Level::Saved).await;
-    assert!(matches!(refused, Err(Error::Refused(Refusal::Expired))), "{refused:?}");
+    assert!(matches!(refused, Err(Error::Refused(Refusal::ExpiryTooFar))), "{refused:?}");
     let both = client(&[&ignoring, &refusing]).with_patience(SHORT).with_timeout(4 * SHORT);
     assert!(matches!(both.submit(transaction, Level::Saved).await, Err(Error::Unknown { .. })));
 
     world.save(std::slice::from_ref(transaction));
+    refusing.set_conduct(Conduct::Refusing(Refusal::Expired));
     assert_eq!(client(&[&refusing]).submit(transaction, Level::Saved).await.unwrap().index, 0, "expired, but ordered");
+}
+
+#[tokio::test]
+async fn one_wrong_clock_does_not_choose_the_expiry() {
+    let world = World::new();
+    let nodes = [(); 3].map(|()| Node::start(&world));
+    // This machine's clock is years from the chain's, so only the nodes can agree.
+    for wrong_slot in [115, 80, 5_000] {
+        for (node, slot) in nodes.iter().zip([wrong_slot, 100, 100]) {
+            *node.backend.clock_ms.lock().unwrap() = Some(genesis().slot_start_ms(slot));
+        }
+        let transaction = client(&nodes.each_ref()).sign(&user(), 1, b"").await.unwrap();
+        assert_eq!(transaction.fields().expiry(), 120, "with a clock at slot {wrong_slot}");
+    }
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ mod failover;
 mod limits;
 mod losses;
 mod node;
+mod outcomes;
 mod reading;
 mod streaming;
 mod vectors;

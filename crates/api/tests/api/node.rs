@@ -29,6 +29,8 @@ pub struct StandIn {
     pub answers: Answers,
     pub conduct: Mutex<Conduct>,
     pub signed_off: Mutex<Option<Slot>>,
+    /// What its clock shows, if not the time.
+    pub clock_ms: Mutex<Option<u64>>,
 }
 
 impl StandIn {
@@ -128,6 +130,10 @@ impl Backend for StandIn {
         *self.signed_off.lock().unwrap() = Some(slot);
     }
 
+    fn unix_ms(&self) -> u64 {
+        self.clock_ms.lock().unwrap().unwrap_or_else(tidewater_client::unix_ms)
+    }
+
     fn metrics(&self) -> String {
         "tidewater_up 1\n".into()
     }
@@ -146,8 +152,9 @@ impl Node {
     }
 
     pub fn with(world: &Arc<World>, log: Log, limits: Limits) -> Node {
-        let (answers, conduct, signed_off) = <(Answers, _, _)>::default();
-        let backend = Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, signed_off });
+        let (answers, conduct, signed_off, clock_ms) = <(Answers, _, _, _)>::default();
+        let backend =
+            Arc::new(StandIn { world: world.clone(), log, answers: answers.clone(), conduct, signed_off, clock_ms });
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let listener = (runtime.enter(), tidewater_api::bind(([127, 0, 0, 1], 0).into()).unwrap()).1;
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -159,8 +166,16 @@ impl Node {
     }
 
     pub fn acting(self, conduct: Conduct) -> Node {
-        *self.backend.conduct.lock().unwrap() = conduct;
+        self.set_conduct(conduct);
         self
+    }
+
+    pub fn set_conduct(&self, conduct: Conduct) {
+        *self.backend.conduct.lock().unwrap() = conduct;
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.backend.log
     }
 
     pub fn rpc(&self) -> Rpc {

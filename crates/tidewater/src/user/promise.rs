@@ -1,4 +1,4 @@
-//! `send`, `verify` and `lookup`.
+//! `send` and `verify`.
 
 use std::{
     ffi::OsString,
@@ -9,13 +9,13 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use serde_json::json;
-use tidewater_client::{Client, Error, Level, Preconfirmation, Verifier, keys, read_genesis};
-use tidewater_rules::{Hash, MAX_PAYLOAD_BYTES};
+use tidewater_client::{Client, Error, Level, Preconfirmation, Verifier, keys, read_genesis, wire::Hex};
+use tidewater_rules::MAX_PAYLOAD_BYTES;
 
-use super::{LevelName, Network, Output, ledger::describe, level_name, read_preconfirmation};
+use super::{LevelName, Network, Output, level_name};
 
 #[derive(Args)]
 pub struct Send {
@@ -52,8 +52,11 @@ impl Send {
                 File::open(path).and_then(|file| file.take(MAX_PAYLOAD_BYTES as u64 + 1).read_to_end(&mut bytes));
             return read.map(|_| bytes).with_context(|| format!("cannot read {}", path.display()));
         }
-        let typed = self.payload.clone().into_vec();
-        if self.hex { hex::decode(typed).context("the payload is not hex") } else { Ok(typed) }
+        if self.hex {
+            let parsed = self.payload.to_string_lossy().parse::<Hex>();
+            return parsed.map(|bytes| bytes.0.into()).map_err(|why| anyhow!("the payload is not hex: {why}"));
+        }
+        Ok(self.payload.clone().into_vec())
     }
 
     pub async fn run(self) -> Result<()> {
@@ -66,6 +69,10 @@ impl Send {
             Ok(promise) => (promise, Ok(())),
             // Printed all the same, since a claim needs it.
             Err(Error::Lost(promise)) => (*promise.clone(), Err(Error::Lost(promise))),
+            Err(error @ Error::Unknown { id, .. }) => {
+                let expiry = transaction.fields().expiry();
+                bail!("{error}\nSending again could pay twice. First run `tidewater outcome {id} --expiry {expiry}`.")
+            }
             Err(error) => return Err(error.into()),
         };
         print(&self.output, &client.preconfirmation(promise, Some(&transaction)).await?)?;
@@ -74,7 +81,7 @@ impl Send {
 }
 
 /// Without `--json` it is the same document, laid out with one field a line.
-fn print(output: &Output, preconfirmation: &Preconfirmation) -> Result<()> {
+pub fn print(output: &Output, preconfirmation: &Preconfirmation) -> Result<()> {
     let fields = json!(preconfirmation);
     let order = ["id", "index", "slot", "level", "sender", "chain", "version", "transaction", "evidence", "epochs"];
     let lines = order.iter().filter_map(|name| Some(format!("  \"{name}\": {}", fields.get(name)?)));
@@ -116,32 +123,5 @@ impl Verify {
         self.output.print(&json!({ "valid": true, "id": id, "index": index, "slot": slot, "level": level }), || {
             format!("valid: transaction {id} is {} at index {index}, in slot {slot}", level_name(level))
         })
-    }
-}
-
-#[derive(Args)]
-pub struct Lookup {
-    #[command(flatten)]
-    network: Network,
-    #[command(flatten)]
-    output: Output,
-    /// A transaction's id, for its strongest preconfirmation, or a preconfirmation's file, for its fate.
-    #[arg(value_name = "ID|PRECONFIRMATION.json")]
-    what: String,
-}
-
-impl Lookup {
-    pub async fn run(self) -> Result<()> {
-        let client = self.network.client()?;
-        let Ok(id) = self.what.parse::<Hash>() else {
-            let promise = read_preconfirmation(self.what.as_ref(), client.verifier())?.evidence;
-            let fate = client.fate(&promise).await?;
-            return self.output.print(&fate, || describe(fate));
-        };
-        let Some(promise) = client.lookup(id).await? else { bail!("the node holds no transaction {id}") };
-        let page = client.read(promise.index, Level::Saved).await?;
-        let transaction = page.and_then(|page| page.entries(promise.index).next()).map(|entry| entry.transaction);
-        let transaction = transaction.filter(|transaction| transaction.id() == id);
-        print(&self.output, &client.preconfirmation(promise, transaction.as_ref()).await?)
     }
 }

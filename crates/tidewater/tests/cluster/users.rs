@@ -25,7 +25,7 @@ async fn a_user_sends_verifies_and_reads_back() {
 
     let send = format!("send {gateway} {genesis} --key user.key");
     let saved = succeeds(dir, &format!("{send} hello"));
-    let settled = parse(&succeeds(dir, &format!("{send} --wait settled --json --hex 00ff")));
+    let settled = parse(&succeeds(dir, &format!("{send} --wait settled --json --hex 0x00fF")));
     assert_eq!(
         [&parse(&saved)["index"], &settled["index"], &settled["level"]],
         [&json!(0), &json!(1), &json!("settled")]
@@ -40,6 +40,14 @@ async fn a_user_sends_verifies_and_reads_back() {
     fails(dir, &format!("claim {gateway} {genesis} saved.json"), "nothing to claim");
     let found = succeeds(dir, &format!("lookup {gateway} {genesis} --json {}", settled["id"].as_str().unwrap()));
     assert_eq!(parse(&found), settled);
+    let outcome = format!("outcome {follower} {genesis} --json");
+    let ordered = parse(&succeeds(dir, &format!("{outcome} 0x{}", settled["transaction"].as_str().unwrap())));
+    assert_eq!((&ordered["outcome"], &ordered["preconfirmation"]["index"]), (&json!("ordered"), &json!(1)));
+    let unsent = "AB".repeat(32);
+    assert_eq!(parse(&succeeds(dir, &format!("{outcome} {unsent} --expiry 1")))["outcome"], "never_ordered");
+    fails(dir, &format!("{outcome} {unsent}"), "needs --expiry");
+    fails(dir, &format!("lookup {gateway} {genesis} {unsent}"), "cannot tell");
+    fails(dir, &format!("lookup {gateway} {genesis} abc"), "neither a transaction's id");
 
     let log = succeeds(dir, &format!("log {follower} {genesis} --level saved --json"));
     let entries: Vec<Value> = log.lines().map(parse).map(|e| json!([e["index"], e["sender"], e["payload"]])).collect();

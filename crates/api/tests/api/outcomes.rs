@@ -1,0 +1,211 @@
+//! "Did my payment go through?", put to nodes that hold all, part or none of the log.
+
+use std::{sync::Arc, time::Duration};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_api::Limits;
+use tidewater_client::{
+    Client, Error, Outcome, Rpc, stream,
+    wire::{Cause, Finding, Hex, OutcomeOf, Progress, Stage, Submit},
+};
+use tidewater_rules::{Level, Promise, Record, Refusal, Slot, Transaction};
+use tidewater_store::Writer;
+
+use crate::{
+    node::{Conduct, Node, client},
+    world::{World, open_store, user},
+};
+
+const SHORT: Duration = Duration::from_millis(300);
+/// The first slot in which a transaction with this expiry is valid is 8.
+const EXPIRY: Slot = 40;
+const EXPIRED: Conduct = Conduct::Refusing(Refusal::Expired);
+
+fn payment(world: &World, nonce: u64, expiry: Slot) -> Transaction {
+    Transaction::sign(&world.chain, &user(), nonce, expiry, b"pay").unwrap()
+}
+
+/// Runs the chain up to `end`, with `entries` of each slot in it, and settles all.
+fn run_to(world: &World, end: Slot, entries: impl Fn(Slot) -> Vec<Transaction>) {
+    for slot in world.tip().slot + 1..=end {
+        world.save_in(slot, &entries(slot));
+        world.settle();
+    }
+}
+
+/// A gateway whose log starts at the world's present checkpoint.
+struct Latecomer {
+    node: Node,
+    writer: Writer,
+    _folder: TempDir,
+}
+
+impl Latecomer {
+    fn start(world: &Arc<World>) -> Latecomer {
+        let (writer, log, _folder) = open_store(&world.chain);
+        writer.start_from(world.finalize()).unwrap();
+        Latecomer { node: Node::with(world, log, Limits::default()).acting(EXPIRED), writer, _folder }
+    }
+
+    fn catch_up(&self, world: &World) {
+        let after = self.node.log().checkpoint().position();
+        let segment = world.log.batch_after(after, usize::MAX).unwrap();
+        segment.fragments.into_iter().for_each(|fragment| self.writer.append(Record::Fragment(fragment)));
+        segment.certificates.into_iter().for_each(|certificate| self.writer.append(Record::Certificate(certificate)));
+    }
+}
+
+async fn progress(rpc: &Rpc, transaction: &Transaction) -> Progress {
+    let asked = OutcomeOf { id: transaction.id(), expiry: Some(transaction.fields().expiry()) };
+    rpc.call("tw_outcome", asked).await.unwrap()
+}
+
+async fn offer(rpc: &Rpc, transaction: &Transaction, timeout_ms: u64) -> Result<Promise, Error> {
+    let transaction = Hex(transaction.bytes().clone());
+    rpc.call("tw_submit", Submit { transaction, wait: Level::Saved, timeout_ms: Some(timeout_ms) }).await
+}
+
+async fn ordered_at(client: &Client, transaction: &Transaction) -> Option<u64> {
+    match client.outcome(transaction).await.unwrap() {
+        Outcome::Ordered(promise) => {
+            assert!(promise.id == transaction.id() && promise.level() >= Level::Final);
+            Some(promise.index)
+        }
+        Outcome::NeverOrdered => None,
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_the_stretch_cannot_tell_and_the_client_settles_it_from_the_ledger() {
+    let world = World::new();
+    let [first, last, unsent] = [1, 2, 3].map(|nonce| payment(&world, nonce, EXPIRY));
+    run_to(&world, EXPIRY + 3, |slot| match slot {
+        8 => vec![first.clone(), payment(&world, 100, slot)],
+        EXPIRY => vec![payment(&world, 100, slot), last.clone()],
+        _ => vec![payment(&world, 100, slot)],
+    });
+    let wiped = Latecomer::start(&world);
+    let (rpc, client) = (wiped.node.rpc(), client(&[&wiped.node]));
+    for transaction in [&first, &last, &unsent] {
+        assert!(matches!(progress(&rpc, transaction).await.finding, Finding::Unknown { .. }));
+        let Err(Error::Rpc(error)) = offer(&rpc, transaction, 5_000).await else { panic!("it claims to know") };
+        assert_eq!((error.cause(), error.data.retry_after_ms), (Cause::Unknown, None));
+        let (mut sender, mut answers) = stream::connect(&wiped.node.url, false).await.unwrap();
+        sender.push(7, transaction.bytes());
+        sender.flush().await.unwrap();
+        assert!(matches!(answers.next().await.unwrap(), Some(stream::Answer::Unknown { tag: 7 })));
+    }
+    assert_eq!(ordered_at(&client, &first).await, Some(7));
+    assert_eq!(ordered_at(&client, &last).await, Some(41));
+    assert_eq!(ordered_at(&client, &unsent).await, None);
+    assert_eq!(client.submit(&last, Level::Settled).await.unwrap().index, 41);
+    assert!(matches!(client.submit(&unsent, Level::Saved).await, Err(Error::Refused(Refusal::Expired))));
+}
+
+#[tokio::test]
+async fn a_node_says_never_only_past_the_expiry_and_with_every_slot_in_hand() {
+    let world = World::new();
+    let (unsent, filler) = (payment(&world, 1, EXPIRY), |slot| vec![payment(&world, 100, slot)]);
+    run_to(&world, 7, filler);
+    let holds_all = Latecomer::start(&world);
+    run_to(&world, 8, filler);
+    let lacks_one = Latecomer::start(&world);
+    let findings = async || {
+        [&holds_all, &lacks_one].iter().for_each(|latecomer| latecomer.catch_up(&world));
+        [progress(&holds_all.node.rpc(), &unsent).await.finding, progress(&lacks_one.node.rpc(), &unsent).await.finding]
+    };
+    run_to(&world, EXPIRY, filler);
+    assert!(matches!(findings().await, [Finding::Unknown { .. }, Finding::Unknown { .. }]));
+    run_to(&world, EXPIRY + 1, |_| Vec::new());
+    assert!(matches!(findings().await, [Finding::NeverOrdered, Finding::Unknown { .. }]));
+    assert!(matches!(offer(&holds_all.node.rpc(), &unsent, 5_000).await, Err(Error::Refused(Refusal::Expired))));
+    let by_id: Value = holds_all.node.rpc().call("tw_outcome", json!([payment(&world, 2, 1).id()])).await.unwrap();
+    assert_eq!(by_id["outcome"], "unknown", "an id does not say where to look");
+}
+
+#[tokio::test]
+async fn the_client_waits_for_finality_or_expiry_and_believes_no_early_refusal() {
+    let world = World::new();
+    let [saved, unsent] = [1, 2].map(|nonce| payment(&world, nonce, 3));
+    world.save(std::slice::from_ref(&saved));
+    let node = Node::start(&world).acting(EXPIRED);
+    let hasty = client(&[&node]).with_timeout(SHORT);
+    for transaction in [&saved, &unsent] {
+        assert!(matches!(hasty.outcome(transaction).await, Err(Error::Unknown { .. })));
+    }
+    assert!(matches!(hasty.submit(&unsent, Level::Saved).await, Err(Error::Unknown { .. })));
+
+    let patient = client(&[&node]);
+    let chain_goes_on = async {
+        tokio::time::sleep(SHORT).await;
+        run_to(&world, 4, |_| Vec::new());
+    };
+    let (found, absent, ()) = tokio::join!(ordered_at(&patient, &saved), ordered_at(&patient, &unsent), chain_goes_on);
+    assert_eq!((found, absent), (Some(0), None));
+}
+
+#[tokio::test]
+async fn a_gateway_stands_by_its_own_answer_until_the_final_log_has_another_entry() {
+    let world = World::new();
+    let (first, _) = world.save(&world.transactions(1, 0));
+    let behind = Latecomer::start(&world);
+    behind.node.set_conduct(Conduct::Honest);
+    let client = client(&[&behind.node]);
+    for transaction in world.transactions(2, 0) {
+        let promise = client.submit(&transaction, Level::Saved).await.unwrap();
+        assert!(behind.node.log().lengths().saved <= promise.index, "its log lacks the fragment");
+        assert_eq!(client.lookup(promise.id).await.unwrap(), Some(promise));
+    }
+    let lost = world.log.fragment_at(1).unwrap().entries().ids()[0];
+    world.fork(first.header(), &world.transactions(1, 0));
+    behind.catch_up(&world);
+    assert_eq!(client.lookup(lost).await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_gateway_shows_the_stage_of_what_it_has_taken_and_when_each_was_reached() {
+    let world = World::new();
+    let node = Node::start(&world).acting(Conduct::Refusing(Refusal::Overloaded));
+    let (rpc, transaction) = (node.rpc(), payment(&world, 1, 30));
+    let stages = |progress: &Progress| Vec::from_iter(progress.stages.iter().map(|time| time.stage));
+    offer(&rpc, &transaction, 5_000).await.unwrap_err();
+    assert!(
+        matches!(progress(&rpc, &transaction).await.finding, Finding::Unknown { .. }),
+        "a refused one is not pending"
+    );
+
+    node.set_conduct(Conduct::Ignoring);
+    offer(&rpc, &transaction, 20).await.unwrap_err();
+    let other = Node::start(&world);
+    let pending = client(&[&other, &node]).progress(transaction.id()).await.unwrap();
+    assert_eq!((&pending.finding, stages(&pending)), (&Finding::Pending, vec![Stage::Received]));
+    assert_eq!(client(&[&node]).lookup(transaction.id()).await.unwrap(), None);
+
+    node.set_conduct(Conduct::Honest);
+    offer(&rpc, &transaction, 5_000).await.unwrap();
+    world.settle();
+    let settled = async {
+        loop {
+            let now = progress(&rpc, &transaction).await;
+            if stages(&now).contains(&Stage::Settled) {
+                return now;
+            }
+        }
+    };
+    let settled = tokio::time::timeout(Duration::from_secs(30), settled).await.unwrap();
+    assert_eq!(stages(&settled), [Stage::Received, Stage::Signed, Stage::Saved, Stage::Final, Stage::Settled]);
+    assert!(settled.stages.is_sorted_by_key(|time| time.unix_us));
+    assert_eq!(settled.stages[0], pending.stages[0], "the wait counts from the first submission");
+}
+
+#[tokio::test]
+async fn hex_is_read_in_either_case_with_or_without_a_prefix() {
+    let world = World::new();
+    let (node, transaction) = (Node::start(&world), payment(&world, 1, 30));
+    let spell = |digits: String| [format!("0x{digits}"), digits.to_uppercase(), digits];
+    for (bytes, id) in spell(hex::encode(transaction.bytes())).into_iter().zip(spell(transaction.id().to_string())) {
+        let promise: Promise = node.rpc().call("tw_submit", [bytes]).await.unwrap();
+        assert_eq!(node.rpc().call::<Promise>("tw_lookup", [id]).await.unwrap(), promise);
+    }
+}

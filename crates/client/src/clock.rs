@@ -1,0 +1,70 @@
+//! Which slot the chain is in, for choosing an expiry.
+//!
+//! No clock is believed alone while there is a second opinion. A wrong one, here or at a node, would get every
+//! transaction refused, and a lying node could have one signed that it can hold back for days.
+
+use std::time::Duration;
+
+use tidewater_rules::{SLOT_MS, Slot};
+use tokio::time::Instant;
+
+use crate::{Client, Error, unix_ms};
+
+/// How long a reading is used.
+const READING_AGE: Duration = Duration::from_secs(4);
+/// Opinions this near agree. An expiry leaves twice as much room on either side.
+const TOLERANCE_SLOTS: Slot = 5;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    slot: Slot,
+    at: Instant,
+}
+
+fn agree(one: Slot, other: Slot) -> bool {
+    one.abs_diff(other) <= TOLERANCE_SLOTS
+}
+
+impl Client {
+    pub(crate) async fn current_slot(&self) -> Result<Slot, Error> {
+        let known = self.reading.lock().unwrap().filter(|reading| reading.at.elapsed() < READING_AGE);
+        if let Some(Reading { slot, at }) = known {
+            return Ok(slot + at.elapsed().as_millis() as u64 / SLOT_MS);
+        }
+        let slot = self.ask_for_slot().await?;
+        *self.reading.lock().unwrap() = Some(Reading { slot, at: Instant::now() });
+        Ok(slot)
+    }
+
+    /// The local clock alone will not do: it may be wrong, and the chain runs ahead of it when leaders fail.
+    async fn ask_for_slot(&self) -> Result<Slot, Error> {
+        let genesis = self.verifier().genesis();
+        let own_clock = || genesis.slot_at(unix_ms());
+        let mut opinions: Vec<(String, Slot)> = Vec::new();
+        let mut wrong_chain = None;
+        for (place, node) in self.round() {
+            let url = node.url();
+            match self.status_of(node, self.patience).await {
+                // The node's log bears out this machine's clock, so the node's own clock is not needed.
+                Ok(status) if agree(status.slot, own_clock()) => return Ok(status.slot.max(own_clock())),
+                Ok(status) => {
+                    let slot = status.slot.max(status.clock_slot);
+                    let backs = |(other_url, other): &(String, Slot)| *other_url != url && agree(*other, slot);
+                    if agree(own_clock(), slot) || opinions.iter().any(backs) {
+                        return Ok(slot);
+                    }
+                    opinions.push((url, slot));
+                }
+                Err(error @ Error::WrongChain { .. }) => wrong_chain = Some(error),
+                Err(_) => {}
+            }
+            self.leave(place);
+        }
+        match (opinions.first(), wrong_chain) {
+            // The chain cannot run further ahead than its schedule.
+            (Some((_, slot)), _) => Ok((*slot).min(own_clock() + genesis.lookahead_slots)),
+            (None, Some(error)) => Err(error),
+            (None, None) => Ok(own_clock()),
+        }
+    }
+}

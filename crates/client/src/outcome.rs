@@ -1,0 +1,165 @@
+//! Settles whether a transaction was ordered.
+//!
+//! A promise proves that it was. That it was not takes a checkpoint past its expiry, and every entry of the slots in which
+//! it was valid. The client reads those itself, from any nodes, which fetch from the ledger what they no longer hold.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use tidewater_rules::{Certificate, Hash, Level, Promise, Slot, Transaction, first_valid_slot};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::{
+    Client, Error, Rpc,
+    error::require,
+    wire::{Finding, OutcomeOf, Progress},
+};
+
+/// The pause between two rounds of the nodes.
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// What has become of a transaction for good.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// With a promise that is final or settled.
+    Ordered(Box<Promise>),
+    /// It is not in the log and has expired, so its payload can safely be signed again.
+    NeverOrdered,
+}
+
+/// What one node can prove at once.
+enum Proof {
+    Ordered(Box<Promise>),
+    Expired(Arc<Certificate>),
+}
+
+impl Client {
+    /// Whether a transaction went through, on no node's word. It waits until the transaction is final or has expired.
+    ///
+    /// [`Error::Unknown`] if the nodes bring the answer no nearer for as long as the client's timeout.
+    pub async fn outcome(&self, transaction: &Transaction) -> Result<Outcome, Error> {
+        self.outcome_of(transaction.id(), transaction.fields().expiry()).await
+    }
+
+    /// The same for a caller that has kept only the id and the expiry, which must be the transaction's own.
+    pub async fn outcome_of(&self, id: Hash, expiry: Slot) -> Result<Outcome, Error> {
+        let outcome = async {
+            let proof = self.persist(|node| self.proof_from(node, id, expiry)).await?;
+            self.conclude(proof, id, expiry).await
+        };
+        outcome.await.map_err(|last| Error::Unknown { id, last: last.into() })
+    }
+
+    /// The outcome of a transaction that is said to have expired. It does not wait for that to come true.
+    pub(crate) async fn outcome_now(&self, id: Hash, expiry: Slot) -> Result<Outcome, Error> {
+        let proof = self.ask(|node| self.proof_from(node, id, expiry)).await?;
+        self.conclude(proof, id, expiry).await
+    }
+
+    /// Where a transaction is and when it reached each stage, from the first node that can tell. Only a promise in it is
+    /// verified.
+    pub async fn progress(&self, id: Hash) -> Result<Progress, Error> {
+        let mut best = None;
+        for (_, node) in self.round() {
+            match self.progress_at(&node, OutcomeOf { id, expiry: None }).await {
+                Ok(progress) if !matches!(progress.finding, Finding::Unknown { .. }) => return Ok(progress),
+                answer if !matches!(best, Some(Ok(_))) => best = Some(answer),
+                _ => {}
+            }
+        }
+        best.expect("a client has at least one node")
+    }
+
+    async fn progress_at(&self, node: &Rpc, asked: OutcomeOf) -> Result<Progress, Error> {
+        let progress: Progress = node.call("tw_outcome", asked).await?;
+        if let Finding::Ordered { promise } = &progress.finding {
+            require(promise.id == asked.id, "the promise is for another transaction")?;
+            self.verify_promise(promise, Level::Saved).await?;
+        }
+        Ok(progress)
+    }
+
+    async fn proof_from(&self, node: Rpc, id: Hash, expiry: Slot) -> Result<Proof, Error> {
+        let Progress { finding, checkpoint, .. } =
+            self.progress_at(&node, OutcomeOf { id, expiry: Some(expiry) }).await?;
+        let final_slot = checkpoint.header.slot;
+        match finding {
+            Finding::Ordered { promise } if promise.level() >= Level::Final => Ok(Proof::Ordered(promise)),
+            _ if final_slot > expiry => {
+                require(checkpoint.is_checkpoint(), "receipts do not make the log final")?;
+                self.verify(&*checkpoint).await?;
+                Ok(Proof::Expired(checkpoint))
+            }
+            Finding::Ordered { promise } => {
+                Err(Error::timed_out(format!("it is saved at index {}, and not final yet", promise.index)))
+            }
+            _ => Err(Error::timed_out(format!("it can still be ordered: the final log is at slot {final_slot}"))),
+        }
+    }
+
+    async fn conclude(&self, proof: Proof, id: Hash, expiry: Slot) -> Result<Outcome, Error> {
+        let end = match proof {
+            Proof::Ordered(promise) => return Ok(Outcome::Ordered(promise)),
+            Proof::Expired(checkpoint) => checkpoint.header.first_index,
+        };
+        let mut next = self.first_entry_from(first_valid_slot(expiry), 0..end).await?;
+        while next < end {
+            let page =
+                self.persist(|node| async move { held(&node, self.page_from(&node, next, Level::Final).await?) });
+            let page = page.await?;
+            for entry in page.entries(next) {
+                if entry.transaction.id() == id {
+                    let promise = self.final_promise(entry.index).await?;
+                    require(promise.id == id, "two final entries have one index")?;
+                    return Ok(Outcome::Ordered(promise.into()));
+                }
+                if entry.slot > expiry {
+                    return Ok(Outcome::NeverOrdered);
+                }
+            }
+            next = page.end_index();
+        }
+        Ok(Outcome::NeverOrdered)
+    }
+
+    /// The first of these final entries that lies in `slot` or later, or else their end. Slots never fall along the log.
+    async fn first_entry_from(&self, slot: Slot, mut indexes: Range<u64>) -> Result<u64, Error> {
+        while !indexes.is_empty() {
+            let fragment = self.final_promise(indexes.start.midpoint(indexes.end)).await?.fragment;
+            if fragment.slot < slot {
+                indexes.start = fragment.end_index();
+            } else {
+                indexes.end = fragment.first_index;
+            }
+        }
+        Ok(indexes.end)
+    }
+
+    async fn final_promise(&self, index: u64) -> Result<Promise, Error> {
+        self.persist(
+            |node| async move { held(&node, self.promise_from(&node, index, Level::Final, Duration::ZERO).await?) },
+        )
+        .await
+    }
+
+    /// Goes round the nodes until one answers, or the client's timeout has passed.
+    async fn persist<T, F: Future<Output = Result<T, Error>>>(&self, question: impl Fn(Rpc) -> F) -> Result<T, Error> {
+        let deadline = Instant::now() + self.timeout;
+        let mut failure = Error::timed_out("no node has answered in time");
+        while let Ok(answer) = timeout_at(deadline, self.ask(&question)).await {
+            match answer {
+                Ok(answer) => return Ok(answer),
+                Err(error) => failure = error,
+            }
+            if Instant::now() + PAUSE >= deadline {
+                break;
+            }
+            sleep(PAUSE).await;
+        }
+        Err(failure)
+    }
+}
+
+/// A node that lacks a part of the log that is known to be final has failed, so that the next one is asked.
+fn held<T>(node: &Rpc, answer: Option<T>) -> Result<T, Error> {
+    answer.ok_or_else(|| node.no_answer("its final log is behind"))
+}
