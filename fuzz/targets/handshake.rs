@@ -15,7 +15,7 @@ mod wire;
 
 use std::sync::LazyLock;
 
-use handshake::{Handshake, Identity};
+use handshake::{Entropy, Handshake, Identity};
 use message::Class;
 use tidewater_rules::{ChainId, Hash, SecretKey};
 
@@ -24,7 +24,7 @@ const MS: Micros = 1_000;
 const SECOND: Micros = 1_000_000;
 
 static PAIR: LazyLock<[Identity; 2]> =
-    LazyLock::new(|| [0, 1].map(|n| Identity::new(&SecretKey::from_seed([n; 32]), ChainId::new(Hash::ZERO))));
+    LazyLock::new(|| [0, 1].map(|n| Identity::new(&SecretKey::from_seed([n; 32]), ChainId::new(Hash::ZERO), Entropy::system())));
 
 /// Each edit is a place, a length and a byte to fill them with.
 fn edited(mut message: Handshake, edits: &[u8]) -> Handshake {

@@ -1,10 +1,11 @@
 //! Settings.
 
-use std::{io, ops::RangeInclusive, thread};
+use std::{io, ops::RangeInclusive};
 
 use tidewater_rules::{ChainId, SecretKey};
+use tidewater_runtime::Runtime;
 
-use crate::handshake::Identity;
+use crate::handshake::{Entropy, Identity};
 
 /// The allowed values of [`Config::datagram_bytes`].
 pub const DATAGRAM_BYTES: RangeInclusive<usize> = 512..=60_000;
@@ -15,6 +16,7 @@ pub const PLAIN_DATAGRAM_BYTES: usize = 1200;
 #[derive(Clone)]
 pub struct Config {
     pub(crate) identity: Identity,
+    pub(crate) runtime: Runtime,
     /// The largest UDP payload sent. It must fit the path's MTU. Peers may use different sizes.
     pub datagram_bytes: usize,
     /// How many peers without a configured address or priority may hold sessions.
@@ -37,11 +39,17 @@ pub struct Config {
 impl Config {
     /// The defaults. `secret` signs a fresh link key and is not kept.
     pub fn new(secret: &SecretKey, chain: ChainId) -> Self {
+        Self::on(Runtime::system(), Entropy::system(), secret, chain)
+    }
+
+    /// The defaults, with threads, time and randomness from elsewhere than the system.
+    pub fn on(runtime: Runtime, entropy: Entropy, secret: &SecretKey, chain: ChainId) -> Self {
         Self {
-            identity: Identity::new(secret, chain),
+            identity: Identity::new(secret, chain, entropy),
+            runtime,
             datagram_bytes: PLAIN_DATAGRAM_BYTES,
             max_strangers: 1024,
-            send_threads: thread::available_parallelism().map_or(1, |cores| cores.get().min(4)),
+            send_threads: runtime.cores().min(4),
             bulk_bytes_per_s: 100_000_000,
             link_redundancy_bytes_per_s: 64_000_000,
             node_redundancy_bytes_per_s: 500_000_000,

@@ -1,4 +1,4 @@
-//! The threads and the clock around the core.
+//! The threads around the core.
 //!
 //! One thread receives. One runs timers and sends `Bulk` and `Gossip`. The rest send `Urgent` messages: small ones on
 //! the first half of them, large ones from the other end, so that a vote seldom waits for a fragment to be coded.
@@ -12,16 +12,17 @@ use std::{
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, SyncSender},
     },
-    thread::{self, JoinHandle, Thread},
-    time::{Duration, Instant},
+    thread,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_rules::PublicKey;
+use tidewater_runtime::{Allowance, Next, Priority, Runtime, Thread};
 
 use crate::{
-    Allowance, Class, Config, Micros, NEVER, Socket,
+    Class, Config, Micros, NEVER, Socket,
     endpoint::Endpoint,
     gate::Hello,
     message::{Outgoing, SMALL_BYTES},
@@ -65,22 +66,37 @@ struct Worker {
     spaced: Mutex<Spacer<Job>>,
     /// The weight of the jobs that are not finished.
     backlog: AtomicUsize,
-    thread: OnceLock<Thread>,
+    thread: OnceLock<Arc<dyn Thread>>,
 }
 
 impl Worker {
     fn wake(&self) {
         if let Some(thread) = self.thread.get() {
-            thread.unpark();
+            thread.wake();
         }
     }
+}
+
+/// The thread that answers strangers' hellos.
+struct Greeter {
+    waiting: SyncSender<Box<Hello>>,
+    thread: Arc<dyn Thread>,
+}
+
+/// What the receiving thread keeps between its steps.
+struct Reception<H> {
+    handler: Arc<H>,
+    greeter: Option<Greeter>,
+    out: Output,
+    overflows: u32,
+    look_at: Micros,
 }
 
 pub struct Driver {
     pub endpoint: Endpoint,
     socket: Arc<dyn Socket>,
     workers: Vec<Worker>,
-    started: Instant,
+    runtime: Runtime,
     stopping: AtomicBool,
     warned: AtomicBool,
     allowance: Allowance,
@@ -90,9 +106,9 @@ impl Driver {
     pub fn new(config: Config, socket: Arc<dyn Socket>) -> Self {
         Self {
             workers: (0..=config.send_threads).map(|_| Worker::default()).collect(),
+            runtime: config.runtime,
             endpoint: Endpoint::new(config),
             socket,
-            started: Instant::now(),
             stopping: AtomicBool::new(false),
             warned: AtomicBool::new(false),
             allowance: Allowance::default(),
@@ -101,34 +117,48 @@ impl Driver {
 
     pub fn spawn(
         self: &Arc<Self>,
-        handler: impl Fn(PublicKey, Bytes) + Send + 'static,
-        threads: &mut Vec<JoinHandle<()>>,
+        handler: impl Fn(PublicKey, Bytes) + Send + Sync + 'static,
+        threads: &mut Vec<Arc<dyn Thread>>,
     ) -> io::Result<()> {
         for (index, worker) in self.workers.iter().enumerate() {
             let name = if index == BACKGROUND { "net-timer".to_owned() } else { format!("net-send-{index}") };
-            let driver = self.clone();
-            let handle = thread::Builder::new().name(name).spawn(move || driver.work(index))?;
-            worker.thread.get_or_init(|| handle.thread().clone());
-            threads.push(handle);
+            let mut out = Output::default();
+            let thread = self.start(&name, Priority::Inherited, move |driver| driver.work(index, &mut out))?;
+            threads.push(worker.thread.get_or_init(|| thread).clone());
         }
-        let (greeter, hellos) = mpsc::sync_channel(MAX_WAITING_HELLOS);
+        let mut greeter = None;
         if self.endpoint.shared.config.ration_bytes_per_s.is_some() {
-            let driver = self.clone();
-            threads.push(thread::Builder::new().name("net-greet".into()).spawn(move || driver.greet(hellos))?);
+            let (waiting, hellos) = mpsc::sync_channel(MAX_WAITING_HELLOS);
+            let thread = self.start("net-greet", Priority::Background, move |driver| driver.greet(&hellos))?;
+            threads.push(thread.clone());
+            greeter = Some(Greeter { waiting, thread });
         }
-        let (driver, name) = (self.clone(), "net-receive".into());
-        threads.push(thread::Builder::new().name(name).spawn(move || driver.receive(handler, greeter))?);
+        let handler = Arc::new(handler);
+        let mut reception = Reception { handler, greeter, out: Output::default(), overflows: 0, look_at: 0 };
+        threads.push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&mut reception))?);
         Ok(())
     }
 
+    /// Starts a thread that takes steps until the network stops.
+    fn start(
+        self: &Arc<Self>,
+        name: &str,
+        priority: Priority,
+        mut step: impl FnMut(&Driver) -> Next + Send + 'static,
+    ) -> io::Result<Arc<dyn Thread>> {
+        let driver = self.clone();
+        let step = move || if driver.stopping.load(Relaxed) { Next::Never } else { step(&driver) };
+        self.runtime.spawn(name, priority, step)
+    }
+
+    /// Each thread ends when it is next woken.
     pub fn stop(&self) {
         self.stopping.store(true, Relaxed);
         self.socket.close();
-        self.workers.iter().for_each(Worker::wake);
     }
 
     pub fn now(&self) -> Micros {
-        self.started.elapsed().as_micros() as Micros
+        self.runtime.micros()
     }
 
     /// Sends what the core produced. No lock is held here, so a thread that is preempted holds up no other.
@@ -175,10 +205,10 @@ impl Driver {
         let worker_of = |key: &PublicKey| workers.start + usize::from(key.0[0]) % workers.len();
         let idle = to.iter().all(|key| self.workers[worker_of(key)].backlog.load(Relaxed) == 0);
         if to.len() <= INLINE_PEERS && class != Class::Bulk && bytes <= SMALL_BYTES && idle {
-            let send =
-                |()| self.inline(|out| to.iter().for_each(|key| self.endpoint.send(self.now(), key, message, out)));
-            if self.allowance.spend(|| self.now(), (), send).is_none() {
-                return;
+            let started = self.now();
+            if self.allowance.admits(started) {
+                self.inline(|out| to.iter().for_each(|key| self.endpoint.send(self.now(), key, message, out)));
+                return self.allowance.pay(started, self.now());
             }
         }
         for worker in workers.clone() {
@@ -239,47 +269,49 @@ impl Driver {
         }
     }
 
-    fn work(&self, index: usize) {
-        let (worker, mut out) = (&self.workers[index], Output::default());
-        while !self.stopping.load(Relaxed) {
-            let busy = self.send_round(worker, &mut out);
-            let timer = if index == BACKGROUND { self.run_timers(&mut out) } else { NEVER };
-            let next = timer.min(worker.spaced.lock().deadline());
-            match next {
-                _ if busy => {}
-                NEVER => thread::park(),
-                next => thread::park_timeout(Duration::from_micros(next.saturating_sub(self.now()))),
-            }
+    fn work(&self, index: usize, out: &mut Output) -> Next {
+        let worker = &self.workers[index];
+        let busy = self.send_round(worker, out);
+        let timer = if index == BACKGROUND { self.run_timers(out) } else { NEVER };
+        match timer.min(worker.spaced.lock().deadline()) {
+            _ if busy => Next::Now,
+            NEVER => Next::WhenWoken,
+            next => Next::At(next),
         }
     }
 
-    /// Ends when the receiving thread does.
-    fn greet(&self, hellos: Receiver<Box<Hello>>) {
-        // SAFETY: the call touches no memory. On Linux it acts on this thread alone.
-        unsafe { libc::nice(10) };
-        hellos.into_iter().for_each(|hello| self.inline(|out| self.endpoint.greet(self.now(), &hello, out)));
+    fn greet(&self, hellos: &Receiver<Box<Hello>>) -> Next {
+        let Ok(hello) = hellos.try_recv() else { return Next::WhenWoken };
+        self.inline(|out| self.endpoint.greet(self.now(), &hello, out));
+        Next::Now
     }
 
-    fn receive(&self, handler: impl Fn(PublicKey, Bytes), greeter: SyncSender<Box<Hello>>) {
-        let (mut out, mut overflows, mut look_at) = (Output::default(), 0, 0);
-        while !self.stopping.load(Relaxed) {
-            if self.now() >= look_at {
-                look_at = self.now() + OVERFLOW_CHECK_EVERY;
-                if std::mem::replace(&mut overflows, self.socket.overflows()) != overflows {
-                    self.endpoint.shared.overflow_until.store(self.now() + OVERFLOW_SHADOW, Relaxed);
+    fn receive(&self, reception: &mut Reception<impl Fn(PublicKey, Bytes) + Send + Sync + 'static>) -> Next {
+        let Reception { handler, greeter, out, overflows, look_at } = reception;
+        if self.now() >= *look_at {
+            *look_at = self.now() + OVERFLOW_CHECK_EVERY;
+            if std::mem::replace(overflows, self.socket.overflows()) != *overflows {
+                self.endpoint.shared.overflow_until.store(self.now() + OVERFLOW_SHADOW, Relaxed);
+            }
+        }
+        let result = self.socket.receive(&mut |from, batch, segment| {
+            self.endpoint.receive(self.now(), from, batch, segment, out);
+            for (sender, message) in out.delivered.drain(..) {
+                let handler = handler.clone();
+                self.runtime.then(move || handler(sender, message));
+            }
+            for hello in out.hellos.drain(..) {
+                match greeter.as_ref().filter(|greeter| greeter.waiting.try_send(Box::new(hello)).is_ok()) {
+                    Some(greeter) => greeter.thread.wake(),
+                    None => self.endpoint.shared.counters.handshakes_refused.add(1),
                 }
             }
-            let result = self.socket.receive(&mut |from, batch, segment| {
-                self.endpoint.receive(self.now(), from, batch, segment, &mut out);
-                out.delivered.drain(..).for_each(|(sender, message)| handler(sender, message));
-                let refused = out.hellos.drain(..).filter(|hello| greeter.try_send(Box::new(*hello)).is_err());
-                self.endpoint.shared.counters.handshakes_refused.add(refused.count());
-                self.flush(&mut out);
-            });
-            if let Err(error) = result {
-                tracing::warn!(%error, "cannot receive");
-                thread::sleep(Duration::from_millis(10));
-            }
+            self.flush(out);
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot receive");
+            thread::sleep(Duration::from_millis(10));
         }
+        Next::Now
     }
 }

@@ -308,7 +308,8 @@ impl Endpoint {
         let slots: Vec<Slot> = self.tables.read().by_key.values().cloned().collect();
         let quiet_since = |slot: &Slot| {
             let peer = &slot.lock().peer;
-            peer.heard_at().filter(|at| peer.is_stranger() && now > at + EVICT_AFTER)
+            // The key breaks ties, which the table's order must not.
+            peer.heard_at().filter(|at| peer.is_stranger() && now > at + EVICT_AFTER).map(|at| (at, peer.key))
         };
         let Some((_, slot)) =
             slots.iter().filter_map(|slot| Some((quiet_since(slot)?, slot))).min_by_key(|found| found.0)

@@ -3,8 +3,15 @@
 //! Each process makes a fresh X25519 link key and signs it with its Ed25519 identity. Both handshake messages carry
 //! that proof. A hello can be replayed, so the responder trusts a session only once a sealed datagram arrives in it.
 
+use std::sync::Arc;
+
 use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, UnboundKey};
-use snow::{Builder, HandshakeState};
+use snow::{
+    Builder, HandshakeState,
+    params::{CipherChoice, DHChoice, HashChoice},
+    resolvers::{CryptoResolver, DefaultResolver},
+    types,
+};
 use tidewater_rules::{ChainId, PublicKey, Purpose, SecretKey, Signature};
 
 use crate::wire::{Kind, PREFIX_BYTES, prefix};
@@ -18,9 +25,63 @@ const HELLO_PADDING_BYTES: usize = 32;
 
 pub type Handshake = [u8; HANDSHAKE_BYTES];
 
+/// The source of link keys, ephemeral keys and session ids.
+#[derive(Clone)]
+pub struct Entropy(Arc<Fill>);
+
+type Fill = dyn Fn(&mut [u8]) + Send + Sync;
+
+impl Entropy {
+    pub fn system() -> Entropy {
+        // The generator of `aws_lc_rs` spends 25 ms of processor time on its first use.
+        Entropy::new(|bytes| getrandom::fill(bytes).expect("the system has randomness"))
+    }
+
+    /// Sessions are only as secret as what `fill` writes.
+    pub fn new(fill: impl Fn(&mut [u8]) + Send + Sync + 'static) -> Entropy {
+        Entropy(Arc::new(fill))
+    }
+
+    pub fn u64(&self) -> u64 {
+        let mut bytes = [0; 8];
+        (self.0)(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+
+    fn builder<'a>(&self) -> Builder<'a> {
+        Builder::with_resolver(PATTERN.parse().expect("the pattern is valid"), Box::new(self.clone()))
+    }
+}
+
+impl types::Random for Entropy {
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
+        (self.0)(bytes);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for Entropy {
+    fn resolve_rng(&self) -> Option<Box<dyn types::Random>> {
+        Some(Box::new(self.clone()))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn types::Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn types::Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn types::Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}
+
 #[derive(Clone)]
 pub struct Identity {
     pub key: PublicKey,
+    pub entropy: Entropy,
     chain: ChainId,
     link_secret: Vec<u8>,
     proof: Vec<u8>,
@@ -35,21 +96,17 @@ pub struct Keys {
     pub open: LessSafeKey,
 }
 
-fn builder<'a>() -> Builder<'a> {
-    Builder::new(PATTERN.parse().expect("the pattern is valid"))
-}
-
 impl Identity {
-    pub fn new(secret: &SecretKey, chain: ChainId) -> Self {
-        let link = builder().generate_keypair().expect("the system has randomness");
+    pub fn new(secret: &SecretKey, chain: ChainId, entropy: Entropy) -> Self {
+        let link = entropy.builder().generate_keypair().expect("the pattern's curve is built in");
         let key = secret.public();
         let proof = [&key.0[..], &secret.sign(Purpose::Link, &chain, &link.public).0].concat();
-        Self { key, chain, link_secret: link.private, proof }
+        Self { key, entropy, chain, link_secret: link.private, proof }
     }
 
     fn state(&self, session: u32, responder: &PublicKey, initiator: bool) -> Option<HandshakeState> {
         let prologue = [&self.chain.hash.0[..], &prefix(Kind::Hello, session), &responder.0].concat();
-        let builder = builder().local_private_key(&self.link_secret).ok()?.prologue(&prologue).ok()?;
+        let builder = self.entropy.builder().local_private_key(&self.link_secret).ok()?.prologue(&prologue).ok()?;
         if initiator { builder.build_initiator().ok() } else { builder.build_responder().ok() }
     }
 

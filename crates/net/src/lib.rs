@@ -3,10 +3,10 @@
 //! A message arrives whole and at most once, from an authenticated sender, in no particular order. Delivery is best
 //! effort. Redundancy that follows the measured loss makes repair rare, and a message to a dead peer is dropped.
 //!
-//! [`Network`] and its driver own the threads and the clock, and [`Socket`] the I/O. Everything from `endpoint` down takes the time
-//! and datagrams in and hands datagrams and messages out, so the tests run it in virtual time.
+//! [`Network`] and its driver take threads and time from a runtime, and [`Socket`] does the I/O. Everything from
+//! `endpoint` down takes the time and datagrams in and hands datagrams and messages out, and draws on the [`Entropy`]
+//! that it is given.
 
-mod allowance;
 mod arrivals;
 mod code;
 mod config;
@@ -33,8 +33,8 @@ mod stats;
 mod tests;
 mod wire;
 
-pub use allowance::Allowance;
 pub use config::{Config, DATAGRAM_BYTES};
+pub use handshake::Entropy;
 pub use limits::Bucket;
 pub use message::{Class, MAX_MESSAGE_BYTES};
 pub use network::Network;

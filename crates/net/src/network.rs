@@ -1,21 +1,17 @@
 //! The public handle.
 
-use std::{
-    io,
-    net::SocketAddr,
-    sync::Arc,
-    thread::{self, JoinHandle},
-};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
+use tidewater_runtime::Thread;
 
 use crate::{Class, Config, LinkStats, Socket, Stats, driver::Driver, message::Outgoing};
 
 /// A node's connection to its peers. Dropping it stops its threads and discards what it has not sent.
 pub struct Network {
     driver: Arc<Driver>,
-    threads: Vec<JoinHandle<()>>,
+    threads: Vec<Arc<dyn Thread>>,
 }
 
 impl Network {
@@ -24,7 +20,7 @@ impl Network {
     pub fn start(
         config: Config,
         socket: Arc<dyn Socket>,
-        handler: impl Fn(PublicKey, Bytes) + Send + 'static,
+        handler: impl Fn(PublicKey, Bytes) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         config.check()?;
         let mut network = Self { driver: Arc::new(Driver::new(config, socket)), threads: Vec::new() };
@@ -87,9 +83,9 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         self.driver.stop();
-        // The handler may hold the last reference, and a thread cannot wait for itself.
-        for handle in self.threads.drain(..).filter(|handle| handle.thread().id() != thread::current().id()) {
-            _ = handle.join();
+        for thread in &self.threads {
+            thread.wake();
+            thread.join();
         }
     }
 }

@@ -186,8 +186,7 @@ impl Peer {
         }
         if let Some(to) = target.filter(|_| self.dial.is_none() && now >= self.dial_at) {
             self.dial_at = now + if self.is_stranger() { STRANGER_DIAL_INTERVAL } else { interval };
-            // The generator of `aws_lc_rs` spends 25 ms of processor time on its first use.
-            let id = getrandom::u32().expect("the system has randomness");
+            let id = shared.config.identity.entropy.u64() as u32;
             let dial = |(state, hello)| Dial { id, to, state, hello, started_at: now, resend_at: now, welcomes: 0 };
             self.dial = shared.config.identity.hello(id, &self.key).map(dial).map(Box::new);
             self.ids_changed = true;

@@ -3,12 +3,12 @@
 use tidewater_rules::{ChainId, Hash, SecretKey};
 
 use crate::{
-    handshake::{HANDSHAKE_BYTES, Handshake, Identity},
+    handshake::{Entropy, HANDSHAKE_BYTES, Handshake, Identity},
     wire::PREFIX_BYTES,
 };
 
 fn identity(seed: u8) -> Identity {
-    Identity::new(&SecretKey::from_seed([seed; 32]), ChainId::new(Hash([7; 32])))
+    Identity::new(&SecretKey::from_seed([seed; 32]), ChainId::new(Hash([7; 32])), Entropy::system())
 }
 
 /// Changes a bit or a run of bytes behind the prefix. Runs of zeros give points of small order.

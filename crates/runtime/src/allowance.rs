@@ -15,17 +15,15 @@ pub struct Allowance {
 const BURST: Micros = 250;
 
 impl Allowance {
-    /// Does `job` and returns `None`, or gives it back undone.
-    pub fn spend<T>(&self, now: impl Fn() -> Micros, job: T, work: impl FnOnce(T)) -> Option<T> {
-        let (started, paid_at) = (now(), self.paid_at.load(Relaxed));
-        if paid_at > started + BURST {
-            return Some(job);
-        }
-        work(job);
+    /// Whether a job may start now. If it does, [`Allowance::pay`] must follow.
+    pub fn admits(&self, now: Micros) -> bool {
+        self.paid_at.load(Relaxed) <= now + BURST
+    }
+
+    pub fn pay(&self, started: Micros, ended: Micros) {
         // A thread that lost the processor meanwhile has not been busy for that long.
-        let spent = (now() - started).min(4 * BURST);
-        self.paid_at.store(paid_at.max(started) + 2 * spent, Relaxed);
-        None
+        let spent = ended.saturating_sub(started).min(4 * BURST);
+        self.paid_at.store(self.paid_at.load(Relaxed).max(started) + 2 * spent, Relaxed);
     }
 }
 
@@ -38,7 +36,13 @@ mod tests {
     #[test]
     fn a_burst_is_done_at_once_and_a_steady_stream_for_half_of_the_time() {
         let (allowance, clock) = (Allowance::default(), Cell::new(1_000));
-        let offer = || allowance.spend(|| clock.get(), (), |()| clock.set(clock.get() + 50)).is_none();
+        let offer = || {
+            let admitted = allowance.admits(clock.get());
+            if admitted {
+                allowance.pay(clock.replace(clock.get() + 50), clock.get());
+            }
+            admitted
+        };
         assert_eq!((0..100).filter(|_| offer()).count(), 6);
         let done = (0..1_000)
             .filter(|_| {

@@ -4,14 +4,15 @@ use std::cell::Cell;
 
 thread_local!(static BACKGROUND: Cell<bool> = const { Cell::new(false) });
 
-/// Whether this thread may be kept waiting for the processor, so that it must not take on urgent work.
 pub fn in_background() -> bool {
     BACKGROUND.get()
 }
 
-/// A thread that wakes goes ahead of one with longer turns. Threads inherit this from the one that starts them.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// A thread that wakes goes ahead of one with longer turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
+    /// That of the thread that starts it.
+    Inherited,
     /// A few microseconds at a time, with users waiting.
     Brief,
     /// Milliseconds at a time, with users waiting.
@@ -23,12 +24,13 @@ pub enum Priority {
 impl Priority {
     /// Only a hint: kernels before 6.12 ignore the length of a turn.
     pub fn apply(self) {
-        BACKGROUND.set(self == Priority::Background);
         let (turn_micros, nicer) = match self {
+            Priority::Inherited => return,
             Priority::Brief => (100, 0),
             Priority::Lengthy => (1_500, 0),
             Priority::Background => (4_000, 10),
         };
+        BACKGROUND.set(self == Priority::Background);
         let settings = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: 0,
