@@ -6,17 +6,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use tidewater_api::Answers;
-use tidewater_net::Class;
+use tidewater_net::{Class, Entropy};
 use tidewater_protocol::{Config, Delivery, Event, Input, Machine, Node, Now, Output};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
-use tidewater_settle::Settler;
-use tidewater_store::Writer;
+use tidewater_runtime::Priority;
 
 use crate::{
     environment::WrapMachine,
     lane::{Lane, Spec},
-    priority::Priority,
+    outlets::{Audience, Journal},
     pump::Turns,
     queue::Bounds,
     relaying::Job,
@@ -31,10 +29,9 @@ const MAX_UNPUBLISHED_BYTES: usize = 32 << 20;
 
 /// Where the protocol's outputs go, apart from the network.
 pub struct Outlets {
-    pub writer: Writer,
-    pub answers: Answers,
+    pub journal: Box<dyn Journal>,
+    pub audience: Box<dyn Audience>,
     pub server: Server,
-    pub settler: Settler,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every command is of the large kind")]
@@ -47,12 +44,13 @@ pub enum Command {
 /// Makes state machines.
 pub struct Builder {
     pub config: Config,
+    pub entropy: Entropy,
     pub wrap: WrapMachine,
 }
 
 impl Builder {
     fn build(&self, shared: &Shared, recovered: Recovered) -> Result<Box<dyn Machine>> {
-        let (config, schedule) = (Config { seed: rand::random(), ..self.config.clone() }, shared.schedule());
+        let (config, schedule) = (Config { seed: self.entropy.u64(), ..self.config.clone() }, shared.schedule());
         let node = Node::new(config.clone(), (*schedule).clone(), recovered, shared.clocks.now());
         let mut machine = (self.wrap)(node, &config, &schedule);
         if config.gateway {
@@ -84,10 +82,11 @@ impl Driver {
         let bounds = Bounds { bytes: MAX_UNPUBLISHED_BYTES, sender_bytes: MAX_UNPUBLISHED_BYTES };
         let relay = shared.relay.clone();
         let publisher = Lane::new(
+            shared.runtime,
             Spec { name: "publish", threads: 1, bounds, batch_bytes: 0, priority: Priority::Lengthy },
             move |jobs| {
                 // Followers fetch what a full relay has missed.
-                _ = relay.offer(jobs.into_iter().map(|(_, job)| job), MAX_FRAGMENT_BYTES);
+                _ = relay.offer(jobs.into_iter().map(|(_, job)| job).collect(), MAX_FRAGMENT_BYTES);
             },
         );
         Ok(Driver { shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
@@ -112,7 +111,7 @@ impl Driver {
 
     fn start_from(&mut self, checkpoint: Arc<Certificate>) -> Result<()> {
         let (slot, index) = (checkpoint.header.slot, checkpoint.header.end_index());
-        let recovered = match self.outlets.writer.start_from(checkpoint) {
+        let recovered = match self.outlets.journal.start_from(checkpoint) {
             Err(tidewater_store::Error::NotAhead) => return Ok(()),
             outcome => outcome?,
         };
@@ -123,16 +122,16 @@ impl Driver {
     }
 
     fn carry_out(&mut self, now: Now, output: Output) {
-        let (shared, Outlets { writer, answers, server, settler }) = (&self.shared, &self.outlets);
+        let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
             Output::Send { mut to, delivery, message } => {
                 to.retain(|peer| delivery != Delivery::Repeat || !shared.network().is_backed_up(peer, Class::Urgent));
                 shared.network().send(&to, wire::class(delivery), wire::encode(&message));
             }
-            Output::Store(record) => writer.append(record),
+            Output::Store(record) => journal.append(record),
             Output::Sync(number) => {
                 self.last_sync = self.sync_base + number;
-                writer.sync(self.last_sync);
+                journal.sync(self.last_sync);
             }
             Output::Serve { to, after } => server.request(to, after),
             Output::Publish { slot, segment, holders } => {
@@ -144,16 +143,15 @@ impl Driver {
             Output::Offence(offence) => {
                 tracing::warn!(offender = offence.offender(&shared.schedule()).ok(), "holding a proof of lying");
                 shared.metrics.offences.inc();
-                answers.offence(offence.clone());
-                settler.report(offence);
+                audience.offence(offence);
             }
             Output::Event(event) => {
-                answers.event(&event);
+                audience.event(&event);
                 shared.metrics.event(&event);
                 self.announce(event);
             }
             Output::Saved { .. } | Output::Signed { .. } | Output::Found { .. } | Output::Refused { .. } => {
-                answers.deliver(output);
+                audience.deliver(output);
             }
         }
     }
@@ -201,8 +199,8 @@ impl Turns for Driver {
             self.machine.handle(started, Input::ReadDelay(self.shared.read_delay.load(Relaxed)));
         }
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
-            self.machine.handle(started, Input::WantSigned(self.outlets.answers.wants_signed()));
-            self.outlets.answers.gather_for(self.machine.gather_micros());
+            self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));
+            self.outlets.audience.gather_for(self.machine.gather_micros());
         }
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();

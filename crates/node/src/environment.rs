@@ -1,11 +1,12 @@
 //! What a node takes from its surroundings. A test rig replaces parts of it.
 
-use std::{io, sync::Arc, time::Instant};
+use std::{io, sync::Arc};
 
 use tidewater_ledger_client::{Clock, Gate, system_clock};
 use tidewater_net::{Network, Socket};
 use tidewater_protocol::{self as protocol, Machine, Node, Now};
 use tidewater_rules::Schedule;
+use tidewater_runtime::Runtime;
 use tidewater_store::{Disk, OsDisk};
 
 pub type WrapSocket = Box<dyn FnOnce(Arc<dyn Socket>) -> io::Result<Arc<dyn Socket>> + Send>;
@@ -41,17 +42,17 @@ impl Default for Environment {
 /// The protocol's two clocks.
 #[derive(Clone)]
 pub(crate) struct Clocks {
-    started: Instant,
+    runtime: Runtime,
     wall: Clock,
 }
 
 impl Clocks {
-    pub fn new(wall: Clock) -> Clocks {
-        Clocks { started: Instant::now(), wall }
+    pub fn new(runtime: Runtime, wall: Clock) -> Clocks {
+        Clocks { runtime, wall }
     }
 
     pub fn micros(&self) -> u64 {
-        self.started.elapsed().as_micros() as u64
+        self.runtime.micros()
     }
 
     pub fn now(&self) -> Now {

@@ -4,15 +4,17 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_net::Class;
-use tidewater_net::{Allowance, Bucket};
+use tidewater_net::{Bucket, Class};
 use tidewater_protocol::Message;
 use tidewater_rules::PublicKey;
+use tidewater_runtime::{
+    Allowance,
+    Priority::{Background, Brief, Lengthy},
+    Work,
+};
 
 use crate::{
     lane::{Lane, Spec},
-    priority::Priority::{Background, Brief, Lengthy},
-    process::cores,
     queue::Bounds,
     relaying::Job,
     shared::Shared,
@@ -51,11 +53,11 @@ impl Inbound {
         let lane = |name, priority, threads, bytes, sender_bytes, batch_bytes| {
             let (spec, shared) =
                 (Spec { name, threads, bounds: Bounds { bytes, sender_bytes }, batch_bytes, priority }, shared.clone());
-            Lane::new(spec, move |batch| process(&shared, batch))
+            Lane::new(shared.runtime, spec, move |batch| process(&shared, batch))
         };
         // A follower has no urgent work to yield to, and the answers to its fetches come from strangers.
         let yielding = if shared.gateway { Background } else { Lengthy };
-        let [voting, checking] = [2, MAX_TRANSACTION_THREADS].map(|most| cores().min(most));
+        let [voting, checking] = [2, MAX_TRANSACTION_THREADS].map(|most| shared.runtime.cores().min(most));
         Inbound {
             shared: shared.clone(),
             votes: lane("votes", Brief, voting, 8 * MIB, MIB / 2, 32 << 10),
@@ -76,10 +78,10 @@ impl Inbound {
     }
 
     /// Runs on the network's receiving thread.
-    pub fn receive(&self, from: PublicKey, bytes: Bytes) {
+    pub fn receive(self: &Arc<Self>, from: PublicKey, bytes: Bytes) {
         let (shared, relayed) = (&self.shared, is_relayed(&bytes));
         if !shared.gateway
-            && let Some(delay) = self.starvation.lock().look(shared.clocks.micros())
+            && let Some(delay) = self.starvation.lock().look(shared.runtime)
         {
             shared.read_delay.store(delay, Relaxed);
         }
@@ -98,11 +100,14 @@ impl Inbound {
             Some(Channel::Transactions) => (&self.transactions, INLINE_BYTES),
             Some(Channel::Log) => (&self.log, 0),
         };
-        let (length, mut bytes) = (bytes.len(), bytes);
+        let length = bytes.len();
         if length <= inline_bytes && lane.is_idle() {
-            let handle = |bytes| process(shared, vec![(from, bytes)]);
-            let Some(undone) = self.allowance.spend(|| shared.clocks.micros(), bytes, handle) else { return };
-            bytes = undone;
+            let started = shared.runtime.micros();
+            if self.allowance.admits(started) {
+                process(shared, vec![(from, bytes)]);
+                let inbound = self.clone();
+                return shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros()));
+            }
         }
         if !lane.push(from, bytes, length) {
             shared.metrics.overflowed(lane.name());
@@ -120,7 +125,10 @@ fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
         if is_relayed(&bytes) {
             job_bytes += bytes.len() + size_of::<Job>();
             jobs.push(Job::Receive(from, bytes));
-        } else if let Some(message) = wire::decode(&bytes) {
+            continue;
+        }
+        shared.runtime.note(Work::Decode, bytes.len());
+        if let Some(message) = wire::decode(&bytes) {
             // The answer to its last request is probably among what is still on its way.
             let backed_up = |class| shared.network().is_backed_up(&from, class);
             if matches!(message, Message::Fetch { .. })

@@ -1,14 +1,12 @@
 //! A queue with its own threads, which start when first needed and take work in batches.
 
-use std::{sync::Arc, thread};
+use std::sync::Arc;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tidewater_rules::PublicKey;
+use tidewater_runtime::{Next, Priority, Runtime, Thread};
 
-use crate::{
-    priority::Priority,
-    queue::{Bounds, Queue},
-};
+use crate::queue::{Bounds, Queue};
 
 /// A wake-up costs about as much as checking ten signatures, so a further thread joins only for this much work for each
 /// thread that is busy already.
@@ -25,9 +23,15 @@ pub struct Spec {
 
 struct State<T> {
     queue: Queue<T>,
-    started: usize,
-    /// Threads that are not waiting for work, or have been told to stop waiting.
-    busy: usize,
+    threads: Vec<Arc<dyn Thread>>,
+    /// The places in `threads` of those that wait for work, the last to finish on top.
+    idle: Vec<usize>,
+}
+
+impl<T> State<T> {
+    fn busy(&self) -> usize {
+        self.threads.len() - self.idle.len()
+    }
 }
 
 type Work<T> = Box<dyn Fn(Vec<(PublicKey, T)>) + Send + Sync>;
@@ -35,14 +39,18 @@ type Work<T> = Box<dyn Fn(Vec<(PublicKey, T)>) + Send + Sync>;
 pub struct Lane<T> {
     spec: Spec,
     state: Mutex<State<T>>,
-    wanted: Condvar,
+    runtime: Runtime,
     work: Work<T>,
 }
 
 impl<T: Send + 'static> Lane<T> {
-    pub fn new(spec: Spec, work: impl Fn(Vec<(PublicKey, T)>) + Send + Sync + 'static) -> Arc<Lane<T>> {
-        let state = Mutex::new(State { queue: Queue::new(spec.bounds), started: 0, busy: 0 });
-        Arc::new(Lane { spec, state, wanted: Condvar::new(), work: Box::new(work) })
+    pub fn new(
+        runtime: Runtime,
+        spec: Spec,
+        work: impl Fn(Vec<(PublicKey, T)>) + Send + Sync + 'static,
+    ) -> Arc<Lane<T>> {
+        let state = Mutex::new(State { queue: Queue::new(spec.bounds), threads: Vec::new(), idle: Vec::new() });
+        Arc::new(Lane { spec, state, runtime, work: Box::new(work) })
     }
 
     pub fn name(&self) -> &'static str {
@@ -50,7 +58,7 @@ impl<T: Send + 'static> Lane<T> {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.state.lock().busy == 0
+        self.state.lock().busy() == 0
     }
 
     /// Never waits. Returns whether there was room.
@@ -63,35 +71,35 @@ impl<T: Send + 'static> Lane<T> {
     }
 
     fn recruit(self: &Arc<Self>, state: &mut State<T>) {
-        if state.busy == self.spec.threads || state.queue.bytes() <= state.busy * WAKE_BYTES {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
             return;
         }
-        if state.busy < state.started {
-            self.wanted.notify_one();
-        } else {
-            let lane = self.clone();
-            match thread::Builder::new().name(self.spec.name.into()).spawn(move || lane.serve()) {
-                Ok(_) => state.started += 1,
-                Err(error) => return tracing::error!(%error, lane = self.spec.name, "cannot start a thread"),
-            }
+        if let Some(place) = state.idle.pop() {
+            return state.threads[place].wake();
         }
-        state.busy += 1;
+        let (lane, place) = (self.clone(), state.threads.len());
+        match self.runtime.spawn(self.spec.name, self.spec.priority, move || lane.serve(place)) {
+            Ok(thread) => state.threads.push(thread),
+            Err(error) => tracing::error!(%error, lane = self.spec.name, "cannot start a thread"),
+        }
     }
 
-    fn serve(self: &Arc<Self>) {
-        self.spec.priority.apply();
+    /// One step of the thread at `place`.
+    fn serve(self: &Arc<Self>, place: usize) -> Next {
         let mut state = self.state.lock();
-        loop {
-            let batch = state.queue.take(self.spec.batch_bytes);
-            if batch.is_empty() {
-                state.busy -= 1;
-                // This condition variable never wakes a thread unasked, and `recruit` counts the one that it wakes.
-                self.wanted.wait(&mut state);
-            } else {
-                self.recruit(&mut state);
-                MutexGuard::unlocked(&mut state, || (self.work)(batch));
-            }
+        // A thread can wake without having been recruited.
+        if state.idle.contains(&place) {
+            return Next::WhenWoken;
         }
+        let batch = state.queue.take(self.spec.batch_bytes);
+        if batch.is_empty() {
+            state.idle.push(place);
+            return Next::WhenWoken;
+        }
+        self.recruit(&mut state);
+        drop(state);
+        (self.work)(batch);
+        Next::Now
     }
 }
 
@@ -114,7 +122,9 @@ mod tests {
     #[test]
     fn one_thread_keeps_the_order() {
         let (done, results) = mpsc::channel();
-        let lane = Lane::new(spec(1), move |batch| batch.into_iter().for_each(|(_, n)| done.send(n).unwrap()));
+        let lane = Lane::new(Runtime::system(), spec(1), move |batch| {
+            batch.into_iter().for_each(|(_, n)| done.send(n).unwrap())
+        });
         assert!((0..10_000).all(|n| lane.push(PublicKey([0; 32]), n, 100)));
         assert!(results.iter().take(10_000).eq(0..10_000));
     }
@@ -123,11 +133,11 @@ mod tests {
     fn large_items_run_side_by_side() {
         let all_inside = Arc::new(Barrier::new(4));
         let barrier = all_inside.clone();
-        let lane = Lane::new(spec(3), move |_| _ = barrier.wait());
+        let lane = Lane::new(Runtime::system(), spec(3), move |_| _ = barrier.wait());
         for _ in 0..50 {
             assert!((0..3).all(|_| lane.push(PublicKey([0; 32]), (), 100_000)));
             all_inside.wait();
         }
-        assert_eq!(lane.state.lock().started, 3);
+        assert_eq!(lane.state.lock().threads.len(), 3);
     }
 }

@@ -1,6 +1,7 @@
 //! The runtime of a gateway, a follower or a ledger replica: threads, sockets and disks around the protocol.
 //!
-//! [`run`] is the whole life of a node's process. `docs/architecture.md` shows its threads and queues.
+//! [`run`] is the whole life of a node's process, and [`Core`] the part of it that also runs in a simulator.
+//! `docs/architecture.md` shows its threads and queues.
 
 mod address_book;
 mod backend;
@@ -15,8 +16,8 @@ mod lane;
 mod locator;
 mod logging;
 mod metrics;
+mod outlets;
 mod peers;
-mod priority;
 mod process;
 mod pump;
 mod queue;
@@ -27,9 +28,12 @@ mod serving;
 mod shared;
 mod starvation;
 mod wire;
+mod wiring;
 
 pub use config::{Config, Role};
 pub use environment::{Environment, WrapMachine, WrapSocket};
 pub use files::{read_json, read_text, read_toml, write_atomically, write_json};
 pub use first_boot::init;
+pub use outlets::{Audience, Journal, StoredLog};
 pub use process::{allow_many_files, run};
+pub use wiring::{Core, DecodeBundle, Parts, Unconnected};

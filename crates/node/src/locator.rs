@@ -3,8 +3,6 @@
 
 use std::{collections::HashSet, net::SocketAddr};
 
-use tidewater_names::{Changes, Names};
-
 use crate::{
     config::{NetworkConfig, Seed},
     relaying::Job,
@@ -15,12 +13,11 @@ pub struct Locator {
     /// The address that this node's socket is bound to.
     local: SocketAddr,
     seeds: Vec<Seed>,
-    pub changes: Changes,
 }
 
 impl Locator {
-    pub fn new(config: &NetworkConfig, names: &Names) -> Locator {
-        Locator { local: config.listen, seeds: config.seeds.clone(), changes: names.changes() }
+    pub fn new(config: &NetworkConfig) -> Locator {
+        Locator { local: config.listen, seeds: config.seeds.clone() }
     }
 
     /// To be called at the start, and whenever the schedule or an address has changed.

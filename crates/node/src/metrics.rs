@@ -9,6 +9,7 @@ use prometheus::{
 use rustix::time::{ClockId, clock_gettime};
 use tidewater_names::Names;
 use tidewater_protocol::Event;
+use tidewater_store::Log;
 
 use crate::shared::Shared;
 
@@ -150,23 +151,33 @@ impl Metrics {
     }
 }
 
-pub fn scrape(shared: &Shared, link: tidewater_settle::Status) -> String {
+pub fn scrape(shared: &Shared, log: &Log, link: tidewater_settle::Status) -> String {
     let mut sheet = Sheet::new();
-    add_progress(&mut sheet, shared);
+    add_progress(&mut sheet, shared, log);
     sheet.surroundings(&shared.names);
     add_link(&mut sheet, link);
+    add_core(&mut sheet, shared);
+    sheet.finish()
+}
+
+pub fn scrape_core(shared: &Shared) -> String {
+    let mut sheet = Sheet(Vec::new());
+    add_core(&mut sheet, shared);
+    sheet.finish()
+}
+
+fn add_core(sheet: &mut Sheet, shared: &Shared) {
     sheet.0.extend(shared.metrics.registry.gather());
     for (name, value) in shared.network.get().iter().flat_map(|network| network.stats().fields()) {
         sheet.counter(&format!("net_{name}"), &format!("Network: {}", name.replace('_', " ")), value);
     }
     if let Some(stats) = shared.relay.inspect(|relayer| relayer.stats()) {
-        add_relay(&mut sheet, stats);
+        add_relay(sheet, stats);
     }
-    sheet.finish()
 }
 
-fn add_progress(sheet: &mut Sheet, shared: &Shared) {
-    let (status, log, schedule) = (shared.status(), &shared.log, shared.schedule());
+fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
+    let (status, schedule) = (shared.status(), shared.schedule());
     let (lengths, genesis, now_ms) = (log.lengths(), schedule.genesis(), shared.clocks.now().unix_ms);
     sheet.gauge("ready", "1 if caught up and, on a gateway, taking transactions", status.ready);
     sheet.gauge("slot", "The slot now extending the log", status.slot);

@@ -1,7 +1,7 @@
 //! Tells the network where peers are, and remembers which of them are gateways.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
 };
 
@@ -15,14 +15,14 @@ const MAX_FOLLOWERS: usize = 4096;
 #[derive(Default)]
 struct Followers {
     /// When each was last named, counted in namings.
-    named: HashMap<PublicKey, u64>,
+    named: BTreeMap<PublicKey, u64>,
     namings: u64,
 }
 
 #[derive(Default)]
 pub struct Peers {
     /// Each member of a current epoch, with the address that the network has for it.
-    gateways: RwLock<HashMap<PublicKey, Option<SocketAddr>>>,
+    gateways: RwLock<BTreeMap<PublicKey, Option<SocketAddr>>>,
     followers: Mutex<Followers>,
 }
 
@@ -40,10 +40,10 @@ impl Peers {
         address_of: impl Fn(&str) -> Option<SocketAddr>,
         warm: bool,
     ) {
-        let ids: HashSet<_> = schedule.epochs().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
+        let ids: BTreeSet<_> = schedule.epochs().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
         let members = ids.into_iter().filter_map(|id| schedule.member(id));
-        let members: HashMap<_, _> = members.map(|member| (member.key, &member.address)).collect();
-        let gone: Vec<_> = self.gateways.write().extract_if(|key, _| !members.contains_key(key)).collect();
+        let members: BTreeMap<_, _> = members.map(|member| (member.key, &member.address)).collect();
+        let gone: Vec<_> = self.gateways.write().extract_if(.., |key, _| !members.contains_key(key)).collect();
         // A gateway that has left may still be talking to this node, so its link stays, as a follower's.
         for (key, _) in gone {
             network.set_priority(key, false);
@@ -75,7 +75,7 @@ impl Peers {
         *namings += 1;
         named.insert(key, *namings);
         if named.len() > MAX_FOLLOWERS {
-            let old = named.extract_if(|_, last| *last + MAX_FOLLOWERS as u64 * 3 / 4 < *namings);
+            let old = named.extract_if(.., |_, last| *last + MAX_FOLLOWERS as u64 * 3 / 4 < *namings);
             old.filter(|(key, _)| !self.is_gateway(key)).for_each(|(key, _)| network.forget(&key));
         }
     }

@@ -5,12 +5,13 @@ use std::{io, net::SocketAddr, thread};
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_client::{keys, read_genesis};
+use tidewater_runtime::Priority;
 use tokio::{
     net::TcpListener,
     signal::unix::{Signal, SignalKind, signal},
 };
 
-use crate::{Config, Environment, Role, priority::Priority, replica, sequencer};
+use crate::{Config, Environment, Role, replica, sequencer};
 
 const REPLICA_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;

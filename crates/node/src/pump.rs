@@ -3,28 +3,25 @@
 //! A thread that brings input while no turn is running takes the turn itself, which saves a wake-up on every hop.
 //! The pump's own thread takes the turns that timers call for, and those that others leave behind under load.
 
-use std::{io, os::fd::OwnedFd, sync::Arc, thread, time::Duration};
-
-use parking_lot::{Mutex, MutexGuard};
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
+use std::{
+    io,
+    sync::{Arc, OnceLock},
 };
 
-use crate::environment::Clocks;
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_runtime::{Alarm, Next, Runtime};
 
 /// Inputs that can be refused are, once this much is waiting.
 const MAX_WAITING_BYTES: usize = 64 << 20;
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
-/// The longest that the timer is set for.
-const MAX_SLEEP_MICROS: u64 = 60_000_000;
 
 pub trait Turns: Send + 'static {
-    type Input: Send;
+    type Input: Send + 'static;
     /// Users wait for its turns, so a background thread leaves them to the pump's own.
     const URGENT: bool = false;
 
-    /// Handles the inputs and whatever is due. Returns when the next turn is due, in [`Clocks::micros`].
+    /// Handles the inputs and whatever is due. Returns when the next turn is due, in [`Runtime::micros`].
     fn turn(&mut self, inputs: Vec<Self::Input>) -> u64;
 }
 
@@ -40,23 +37,24 @@ struct Waiting<I> {
 pub struct Pump<T: Turns> {
     waiting: Mutex<Waiting<T::Input>>,
     machine: Mutex<Option<T>>,
-    /// Another thread can move it without waking the one that waits, and it has no slack.
-    timer: OwnedFd,
-    clocks: Clocks,
+    /// Wakes the pump's own thread.
+    timer: OnceLock<Arc<dyn Alarm>>,
+    runtime: Runtime,
 }
 
 impl<T: Turns> Pump<T> {
     /// Inputs wait until [`Pump::start`].
-    pub fn new(clocks: Clocks) -> io::Result<Arc<Pump<T>>> {
+    pub fn new(runtime: Runtime) -> Arc<Pump<T>> {
         let waiting = Mutex::new(Waiting { inputs: Vec::new(), bytes: 0, taken: true, alarm: None });
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        Ok(Arc::new(Pump { waiting, machine: Mutex::new(None), timer, clocks }))
+        Arc::new(Pump { waiting, machine: Mutex::new(None), timer: OnceLock::new(), runtime })
     }
 
     pub fn start(self: &Arc<Self>, name: &str, machine: T) -> io::Result<()> {
         *self.machine.lock() = Some(machine);
-        let pump = self.clone();
-        thread::Builder::new().name(name.into()).spawn(move || pump.run())?;
+        let (pump, mut due) = (self.clone(), None);
+        let timer = self.runtime.spawn_on_alarm(name, move || pump.step(&mut due))?;
+        self.timer.get_or_init(|| timer);
+        self.leave(&mut self.waiting.lock(), 0);
         Ok(())
     }
 
@@ -72,90 +70,90 @@ impl<T: Turns> Pump<T> {
 
     /// Adds inputs unless too much is waiting, and takes a turn unless one is running.
     #[must_use]
-    pub fn offer(&self, inputs: impl IntoIterator<Item = T::Input>, bytes: usize) -> bool {
-        let mut waiting = self.waiting.lock();
-        let room = waiting.bytes < MAX_WAITING_BYTES;
+    pub fn offer(self: &Arc<Self>, inputs: Vec<T::Input>, bytes: usize) -> bool {
+        let room = self.waiting.lock().bytes < MAX_WAITING_BYTES;
         if room {
-            waiting.bytes += bytes;
-            waiting.inputs.extend(inputs);
-            self.help(waiting);
+            self.add(inputs, bytes);
         }
         room
     }
 
     /// Like [`Pump::offer`], for an input that must not be lost and whose source limits how many there are.
-    pub fn give(&self, input: T::Input) {
-        let mut waiting = self.waiting.lock();
-        waiting.inputs.push(input);
-        self.help(waiting);
+    pub fn give(self: &Arc<Self>, input: T::Input) {
+        self.add(vec![input], 0);
     }
 
-    fn help(&self, mut waiting: MutexGuard<Waiting<T::Input>>) {
-        if waiting.taken || waiting.inputs.is_empty() {
-            return;
-        }
-        if T::URGENT && crate::priority::in_background() {
-            return self.leave(&mut waiting, 0);
-        }
-        waiting.taken = true;
-        if let Some(due) = self.turn(&mut waiting) {
-            self.leave(&mut waiting, due);
-        }
+    fn add(self: &Arc<Self>, mut inputs: Vec<T::Input>, bytes: usize) {
+        let pump = self.clone();
+        self.runtime.then(move || {
+            let mut waiting = pump.waiting.lock();
+            waiting.bytes += bytes;
+            if waiting.inputs.is_empty() {
+                waiting.inputs = inputs;
+            } else {
+                waiting.inputs.append(&mut inputs);
+            }
+            if waiting.taken || waiting.inputs.is_empty() {
+                return;
+            }
+            if T::URGENT && pump.runtime.in_background() {
+                return pump.leave(&mut waiting, 0);
+            }
+            if let Some(due) = pump.turn(waiting) {
+                pump.runtime.then(move || pump.leave(&mut pump.waiting.lock(), due));
+            }
+        });
     }
 
     /// Returns when the next turn is due, or `None` after [`Pump::stop`].
-    fn turn(&self, waiting: &mut MutexGuard<Waiting<T::Input>>) -> Option<u64> {
-        let inputs = std::mem::take(&mut waiting.inputs);
+    fn turn(&self, mut waiting: MutexGuard<Waiting<T::Input>>) -> Option<u64> {
+        waiting.taken = true;
         waiting.bytes = 0;
-        let due = MutexGuard::unlocked(waiting, || self.machine.lock().as_mut().map(|machine| machine.turn(inputs)))?;
-        Some(if waiting.inputs.is_empty() { due } else { 0 })
+        let inputs = std::mem::take(&mut waiting.inputs);
+        drop(waiting);
+        self.machine.lock().as_mut().map(|machine| machine.turn(inputs))
     }
 
     fn leave(&self, waiting: &mut Waiting<T::Input>, due: u64) {
+        let due = if waiting.inputs.is_empty() { due } else { 0 };
         waiting.taken = false;
         // Most deadlines only recede. An early turn now and then costs less than moving the timer after each input.
         if waiting.alarm.is_none_or(|alarm| due < alarm || due - alarm > RECEDED_MICROS) {
             waiting.alarm = Some(due);
-            // A time of zero would switch the timer off.
-            let wait = Duration::from_micros(due.saturating_sub(self.clocks.micros()).clamp(1, MAX_SLEEP_MICROS));
-            let it_value = Timespec { tv_sec: wait.as_secs() as _, tv_nsec: wait.subsec_nanos() as _ };
-            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
-                .expect("the timer and its time are valid");
+            self.timer.wait().set(due);
         }
     }
 
-    fn run(&self) {
+    /// One step of the pump's own thread. `due` is what its last turn returned, if it has not left since.
+    fn step(&self, due: &mut Option<u64>) -> Next {
         let mut waiting = self.waiting.lock();
-        while let Some(due) = self.turn(&mut waiting) {
-            if due <= self.clocks.micros() {
-                continue;
+        match due.take() {
+            Some(due) if waiting.inputs.is_empty() && due > self.runtime.micros() => {
+                self.leave(&mut waiting, due);
+                return Next::WhenWoken;
             }
-            self.leave(&mut waiting, due);
-            loop {
-                MutexGuard::unlocked(&mut waiting, || _ = rustix::io::read(&self.timer, &mut [0; 8]));
+            Some(_) => {}
+            None => {
                 waiting.alarm = None;
-                if !std::mem::replace(&mut waiting.taken, true) {
-                    break;
+                if waiting.taken {
+                    return Next::WhenWoken;
                 }
             }
         }
+        *due = self.turn(waiting);
+        if due.is_some() { Next::Now } else { Next::Never }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
+    use std::{sync::mpsc, thread, time::Duration};
 
     use super::*;
 
-    fn clocks() -> Clocks {
-        Clocks::new(Arc::new(|| 0))
-    }
-
     /// Reports each input once its time has come.
     struct Alarms {
-        clocks: Clocks,
+        runtime: Runtime,
         pending: Vec<(u64, usize)>,
         rung: mpsc::Sender<usize>,
     }
@@ -164,7 +162,7 @@ mod tests {
         type Input = (u64, usize);
 
         fn turn(&mut self, inputs: Vec<(u64, usize)>) -> u64 {
-            let now = self.clocks.micros();
+            let now = self.runtime.micros();
             self.pending.extend(inputs);
             self.pending.extract_if(.., |(due, _)| *due <= now).for_each(|(_, name)| self.rung.send(name).unwrap());
             self.pending.iter().map(|(due, _)| *due).min().unwrap_or(u64::MAX)
@@ -173,16 +171,16 @@ mod tests {
 
     #[test]
     fn no_input_and_no_deadline_is_lost_between_threads() {
-        let (clocks, (rung, heard)) = (clocks(), mpsc::channel());
-        let pump = Pump::new(clocks.clone()).unwrap();
+        let (runtime, (rung, heard)) = (Runtime::system(), mpsc::channel());
+        let pump = Pump::new(runtime);
         pump.give((0, usize::MAX));
-        pump.start("test", Alarms { clocks: clocks.clone(), pending: Vec::new(), rung }).unwrap();
+        pump.start("test", Alarms { runtime, pending: Vec::new(), rung }).unwrap();
         assert_eq!(heard.recv(), Ok(usize::MAX));
         for round in 0..500 {
             thread::scope(|scope| {
                 for name in 0..4 {
                     let (pump, delay) = (&pump, (round * name % 3) as u64 * 100);
-                    let due = clocks.micros() + delay;
+                    let due = runtime.micros() + delay;
                     scope.spawn(move || pump.give((due, name)));
                 }
             });
@@ -194,7 +192,7 @@ mod tests {
 
     #[test]
     fn offers_are_refused_past_the_limit() {
-        let pump = Pump::<Alarms>::new(clocks()).unwrap();
-        assert_eq!((0..100).filter(|_| pump.offer([(0, 0)], MAX_WAITING_BYTES / 4)).count(), 4);
+        let pump = Pump::<Alarms>::new(Runtime::system());
+        assert_eq!((0..100).filter(|_| pump.offer(vec![(0, 0)], MAX_WAITING_BYTES / 4)).count(), 4);
     }
 }

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use tidewater_protocol::{Input, Message, Now};
 use tidewater_relay::{Output, Relay};
 use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot, encode};
+use tidewater_runtime::{Priority, Work};
 
 use crate::{
+    DecodeBundle,
     lane::{Lane, Spec},
-    priority::Priority,
     pump::Turns,
     queue::Bounds,
     shared::Shared,
@@ -39,11 +40,12 @@ pub struct Relayer {
 }
 
 impl Relayer {
-    pub fn new(shared: Arc<Shared>, relay: Relay) -> Relayer {
+    pub fn new(shared: Arc<Shared>, relay: Relay, decode: DecodeBundle) -> Relayer {
         let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
         let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
         let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, priority };
-        Relayer { shared, relay, refresh_at: 0, unread: Lane::new(spec, move |bundles| read(&reader, bundles)) }
+        let unread = Lane::new(shared.runtime, spec, move |bundles| read(&reader, &decode, bundles));
+        Relayer { shared, relay, refresh_at: 0, unread }
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -64,9 +66,11 @@ impl Relayer {
     fn handle(&mut self, now: Now, job: Job) {
         match job {
             Job::Receive(from, bytes) => {
+                self.shared.runtime.note(Work::Shard, bytes.len());
                 self.relay.receive(now, from, bytes, || self.shared.network().address_of(&from))
             }
             Job::Publish { slot, segment, holders, alive } => {
+                self.shared.runtime.note(Work::Publish, segment.size());
                 self.relay.set_alive(&alive);
                 if let Err(error) = self.relay.publish(now, slot, encode(&segment).into(), &holders) {
                     tracing::warn!(slot, %error, "cannot relay");
@@ -96,13 +100,14 @@ impl Relayer {
     }
 }
 
-fn read(shared: &Shared, bundles: Vec<(PublicKey, Bytes)>) {
+fn read(shared: &Shared, decode: &DecodeBundle, bundles: Vec<(PublicKey, Bytes)>) {
     let (mut messages, mut bytes) = (Vec::new(), 0);
     for (me, bundle) in bundles {
         bytes += bundle.len();
-        match borsh::from_slice(&bundle) {
-            Ok(segment) => messages.push((me, Message::Log(segment))),
-            Err(_) => shared.metrics.dropped("malformed"),
+        shared.runtime.note(Work::Decode, bundle.len());
+        match decode(&bundle) {
+            Some(segment) => messages.push((me, Message::Log(segment))),
+            None => shared.metrics.dropped("malformed"),
         }
     }
     if !messages.is_empty() {

@@ -1,19 +1,15 @@
-//! The life of a gateway or follower: starting its parts, joining them up, and stopping.
+//! The life of a gateway or follower: giving its core a disk, sockets and threads, and stopping it.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result, anyhow};
-use parking_lot::RwLock;
 use tidewater_api::{Answers, Identity};
-use tidewater_net::{Network, UdpSocket};
-use tidewater_protocol::{Input, Message};
-use tidewater_relay::Relay;
+use tidewater_names::Changes;
+use tidewater_net::{Entropy, UdpSocket};
 use tidewater_rules::{Genesis, SecretKey};
+use tidewater_runtime::Runtime;
 use tidewater_settle::{Settler, Update};
-use tidewater_store::{Notice, Options, Store};
+use tidewater_store::{Options, Store};
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
@@ -21,26 +17,15 @@ use tokio::{
 };
 
 use crate::{
-    Config, Environment, Role, WrapSocket,
+    Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
     backend::NodeBackend,
-    driver::{Builder, Command, Driver, Outlets},
-    environment::Clocks,
-    inbound::Inbound,
-    locator::Locator,
-    metrics::Metrics,
-    peers::Peers,
+    outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
-    pump::Pump,
-    relaying::{Job, Relayer},
-    serving::Server,
-    shared::Shared,
 };
 
 /// How long the ledger is tried on a client's behalf.
 const CLIENT_LEDGER_WAIT: Duration = Duration::from_secs(4);
-/// All that a gateway sends to other nodes than gateways, beyond its share of the relay.
-const FOLLOWERS_BYTES_PER_S: u64 = 8_000_000;
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// Lets the last answers and messages leave after a handover.
 const LINGER: Duration = Duration::from_millis(100);
@@ -54,11 +39,11 @@ pub async fn run(
     mut signals: Signals,
 ) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
-    let shared = start(&config, genesis, key, environment, failures)?;
+    let core = start(&config, genesis, key, environment, failures)?;
     let life = async {
-        if signals.next().await == Stop::AfterHandover && shared.gateway {
+        if signals.next().await == Stop::AfterHandover && config.role == Role::Gateway {
             tokio::select! {
-                () = hand_over(&shared, Duration::from_millis(config.gateway.drain_timeout_ms)) => {}
+                () = hand_over(&core, Duration::from_millis(config.gateway.drain_timeout_ms)) => {}
                 _ = signals.next() => {}
             }
         }
@@ -68,16 +53,16 @@ pub async fn run(
         Some(cause) = failed.recv() => Err(cause),
     };
     // Dropping the driver syncs the journal. Nothing depends on that, so a disk that hangs does not hold up the stop.
-    _ = timeout(FLUSH_WAIT, spawn_blocking(move || drop(shared.protocol.stop()))).await;
+    _ = timeout(FLUSH_WAIT, spawn_blocking(move || core.stop())).await;
     outcome
 }
 
-async fn hand_over(shared: &Shared, patience: Duration) {
+async fn hand_over(core: &Core, patience: Duration) {
     tracing::info!("handing over before stopping");
-    shared.give(Input::Drain);
+    core.drain();
     let done = async {
         sleep(DRAIN_POLL).await;
-        while !shared.status().safe_to_stop {
+        while !core.status().safe_to_stop {
             sleep(DRAIN_POLL).await;
         }
     };
@@ -93,8 +78,8 @@ fn start(
     key: SecretKey,
     environment: Environment,
     failures: mpsc::Sender<Error>,
-) -> Result<Arc<Shared>> {
-    let Environment { socket, network: on_network, disk, clock, ledger_gate, machine: wrap } = environment;
+) -> Result<Core> {
+    let Environment { socket, network: on_network, disk, clock, ledger_gate, machine } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
     let options = Options { check_replay: gateway, ..config.storage.clone() };
     let opened = Store::open(&dir, &genesis.chain(), options, disk.clone());
@@ -107,132 +92,64 @@ fn start(
     let address_book = AddressBook::open(disk.clone(), &dir);
     let names = address_book.names.clone();
     let ledger = tidewater_ledger_client::Client::new(genesis).with_names(names.clone()).with_gate(me, ledger_gate);
-    let (clocks, settings) = (Clocks::new(clock.clone()), config.settlement.clone());
-    let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock, settings };
+    let settings = config.settlement.clone();
+    let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
-    let shared = Arc::new(Shared {
-        me,
-        gateway,
-        schedule: RwLock::new(Arc::new(settler.schedule())),
-        peers: Peers::default(),
+    let answers = Answers::default();
+    let changed_addresses = names.changes();
+    let parts = Parts {
+        key,
+        schedule: settler.schedule(),
+        runtime: Runtime::system(),
+        entropy: Entropy::system(),
+        clock,
         names,
-        network: OnceLock::new(),
-        protocol: Pump::new(clocks.clone())?,
-        relay: Pump::new(clocks.clone())?,
-        clocks,
-        log,
-        metrics: Metrics::new(),
-        read_delay: Default::default(),
+        journal: Box::new(writer),
+        log: Box::new(log.clone()),
+        recovered,
+        audience: Box::new(ApiAndLedger { answers: answers.clone(), settler: settler.clone() }),
+        machine,
+        decode_bundle: Box::new(|bundle| borsh::from_slice(bundle).ok()),
         failures,
-    });
-    let listener = shared.clone();
-    writer.on_notice(move |notice| hear_store(&listener, notice));
-
-    let (answers, server) = (Answers::default(), Server::new(&shared));
-    let outlets = Outlets { writer, answers: answers.clone(), server, settler: settler.clone() };
-    let (max_backlog_bytes, direct_bytes) = (config.gateway.max_backlog_bytes, config.gateway.direct_bytes);
-    let builder = Builder {
-        config: tidewater_protocol::Config { key: key.clone(), gateway, seed: 0, max_backlog_bytes, direct_bytes },
-        wrap,
     };
-    let driver = Driver::new(shared.clone(), builder, recovered, outlets)?;
+    let unconnected = Unconnected::new(config, parts)?;
 
     let listener = bind_api(config.api.listen)?;
-    start_network(&shared, config, &key, socket)?;
-    on_network(shared.network.wait().clone());
-    let locator = Locator::new(&config.network, &shared.names);
-    locator.locate(&shared);
-    shared.protocol.start("protocol", driver)?;
-    start_relay(&shared, config, key)?;
+    let listen = config.network.listen;
+    let udp = UdpSocket::bind(listen).map_err(|error| cannot_listen("network.listen", listen, error))?;
+    let core = unconnected.connect(socket(Arc::new(udp))?)?;
+    on_network(core.network());
 
     let (updates, updated) = mpsc::channel(1);
-    tokio::spawn(settler.clone().run(shared.log.clone(), updates));
-    tokio::spawn(follow_ledger(shared.clone(), updated, locator));
+    tokio::spawn(settler.clone().run(log.clone(), updates));
+    tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
+    let saved = log.lengths().saved;
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
-        shared: shared.clone(),
+        core: core.clone(),
+        log,
         settler,
         ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT),
         status: Default::default(),
     });
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);
-    let saved = shared.log.lengths().saved;
-    tracing::info!(peers = %config.network.listen, api = %config.api.listen, saved, "listening");
-    Ok(shared)
-}
-
-fn start_network(shared: &Arc<Shared>, config: &Config, key: &SecretKey, wrap: WrapSocket) -> Result<()> {
-    let listen = config.network.listen;
-    let socket = UdpSocket::bind(listen).map_err(|error| cannot_listen("network.listen", listen, error))?;
-    let mut settings = tidewater_net::Config::new(key, *shared.schedule().chain());
-    settings.datagram_bytes = config.network.datagram_bytes;
-    settings.max_strangers = config.network.max_strangers;
-    if shared.gateway {
-        settings.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);
-        settings.spaced = !listen.ip().is_loopback();
-    } else {
-        settings.send_threads = 1;
-    }
-    let inbound = Inbound::new(shared);
-    let network = Network::start(settings, wrap(Arc::new(socket))?, move |from, bytes| inbound.receive(from, bytes))?;
-    shared.network.get_or_init(|| Arc::new(network));
-    Ok(())
-}
-
-fn start_relay(shared: &Arc<Shared>, config: &Config, key: SecretKey) -> Result<()> {
-    let mut settings = tidewater_relay::Config::new(key, rand::random());
-    settings.gateway_fanout = config.network.relay_fanout;
-    let relay = Relay::new(settings, (*shared.schedule()).clone(), shared.clocks.now());
-    Ok(shared.relay.start("relay", Relayer::new(shared.clone(), relay))?)
-}
-
-fn hear_store(shared: &Shared, notice: Notice) {
-    match notice {
-        Notice::Synced(number) => shared.give(Input::Synced(number)),
-        Notice::Stalled(cause) => {
-            tracing::error!(cause, "cannot write the journal; the node does not vote until it can");
-            shared.metrics.disk_stalled.set(1);
-        }
-        Notice::Resumed => {
-            tracing::info!("writing the journal again");
-            shared.metrics.disk_stalled.set(0);
-        }
-        Notice::Fatal(cause) => shared.fail(anyhow!("the journal has failed: {cause}")),
-    }
+    tracing::info!(peers = %listen, api = %config.api.listen, saved, "listening");
+    Ok(core)
 }
 
 /// Acts on what the ledger has to say, one update at a time, and on changed addresses.
-async fn follow_ledger(shared: Arc<Shared>, mut updates: mpsc::Receiver<Update>, mut locator: Locator) {
+async fn follow_ledger(core: Core, mut updates: mpsc::Receiver<Update>, mut changed_addresses: Changes) {
     loop {
         tokio::select! {
             update = updates.recv() => {
-                let Some(update) = update else { return shared.fail(anyhow!("the link to the ledger has stopped")) };
-                let is_schedule = matches!(update, Update::Schedule(_));
-                let node = shared.clone();
-                _ = spawn_blocking(move || apply(&node, update)).await;
-                if is_schedule {
-                    locator.locate(&shared);
-                }
+                let Some(update) = update else {
+                    return core.shared.fail(anyhow!("the link to the ledger has stopped"));
+                };
+                let core = core.clone();
+                _ = spawn_blocking(move || core.hear_ledger(update)).await;
             }
-            () = locator.changes.next() => locator.locate(&shared),
+            () = changed_addresses.next() => core.locate_peers(),
         }
-    }
-}
-
-fn apply(shared: &Shared, update: Update) {
-    match update {
-        Update::Schedule(schedule) => {
-            // The protocol has to know an epoch before any message that was checked against it arrives.
-            shared.give(Input::Schedule(schedule.clone()));
-            *shared.schedule.write() = Arc::new(schedule.clone());
-            shared.relay.give(Job::Schedule(schedule));
-        }
-        Update::Segment(segment) => {
-            let bytes = segment.size();
-            shared.admit_own(Message::Log(segment), bytes);
-        }
-        Update::StartFrom(checkpoint) => shared.protocol.give(Command::StartFrom(checkpoint)),
-        Update::Offence(offence) => shared.admit_own(Message::Offence(offence), 0),
     }
 }

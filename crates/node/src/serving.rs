@@ -5,10 +5,10 @@ use std::sync::Arc;
 use tidewater_net::Class;
 use tidewater_protocol::{Message, SMALL_PAGE_BYTES};
 use tidewater_rules::{Position, PublicKey};
+use tidewater_runtime::Priority;
 
 use crate::{
     lane::{Lane, Spec},
-    priority::Priority,
     queue::Bounds,
     shared::Shared,
     wire,
@@ -29,7 +29,7 @@ impl Server {
         let lane = |name| {
             let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES }, shared.clone());
             let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
-            Lane::new(Spec { name, threads: 1, bounds, batch_bytes: 0, priority }, move |requests| {
+            Lane::new(shared.runtime, Spec { name, threads: 1, bounds, batch_bytes: 0, priority }, move |requests| {
                 requests.into_iter().for_each(|(to, after)| serve(&shared, to, after));
             })
         };

@@ -8,13 +8,14 @@ use tidewater_names::Names;
 use tidewater_net::Network;
 use tidewater_protocol::{Input, Message, Status, check};
 use tidewater_rules::{Invalid, PublicKey, Schedule};
-use tidewater_store::Log;
+use tidewater_runtime::Runtime;
 use tokio::sync::mpsc;
 
 use crate::{
     driver::{Command, Driver},
     environment::Clocks,
     metrics::Metrics,
+    outlets::StoredLog,
     peers::Peers,
     pump::Pump,
     relaying::Relayer,
@@ -23,6 +24,7 @@ use crate::{
 pub struct Shared {
     pub me: PublicKey,
     pub gateway: bool,
+    pub runtime: Runtime,
     pub clocks: Clocks,
     pub schedule: RwLock<Arc<Schedule>>,
     pub peers: Peers,
@@ -30,7 +32,7 @@ pub struct Shared {
     pub network: OnceLock<Arc<Network>>,
     pub protocol: Arc<Pump<Driver>>,
     pub relay: Arc<Pump<Relayer>>,
-    pub log: Log,
+    pub log: Box<dyn StoredLog>,
     pub metrics: Metrics,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
@@ -75,7 +77,7 @@ impl Shared {
 
     /// Gives the protocol inputs of about `bytes`, and returns whether it had room.
     pub fn offer(&self, inputs: impl IntoIterator<Item = Input>, bytes: usize) -> bool {
-        let taken = self.protocol.offer(inputs.into_iter().map(Command::Input), bytes + size_of::<Command>());
+        let taken = self.protocol.offer(inputs.into_iter().map(Command::Input).collect(), bytes + size_of::<Command>());
         if !taken {
             self.metrics.overflowed("protocol");
         }

@@ -2,7 +2,7 @@
 //!
 //! What it waits for is then more likely unread than lost, and asking for it again would give it more to read.
 
-use std::{fs::File, os::unix::fs::FileExt};
+use tidewater_runtime::Runtime;
 
 const LOOK_EVERY_MICROS: u64 = 100_000;
 /// The delay of a thread that waits for a core half of the time. As in any queue, it soars as that share nears one.
@@ -13,7 +13,6 @@ const HALF_LIFE_MICROS: f64 = 500_000.0;
 /// Estimates how late the thread that receives datagrams reads them.
 #[derive(Default)]
 pub struct Starvation {
-    schedstat: Option<File>,
     looked_at: u64,
     waited: u64,
     delay: u64,
@@ -21,22 +20,13 @@ pub struct Starvation {
 
 impl Starvation {
     /// Gives a new estimate now and then, or never if the kernel does not tell. Call it on that thread alone.
-    pub fn look(&mut self, now: u64) -> Option<u64> {
+    pub fn look(&mut self, runtime: Runtime) -> Option<u64> {
+        let now = runtime.micros();
         if now < self.looked_at + LOOK_EVERY_MICROS {
             return None;
         }
-        let waited = self.read().unwrap_or(self.waited);
+        let waited = runtime.waited_for_core().unwrap_or(self.waited);
         Some(self.note(now, waited))
-    }
-
-    /// The microseconds that this thread has spent waiting for a core.
-    fn read(&mut self) -> Option<u64> {
-        if self.schedstat.is_none() {
-            self.schedstat = File::open("/proc/thread-self/schedstat").ok();
-        }
-        let mut line = [0; 64];
-        let length = self.schedstat.as_ref()?.read_at(&mut line, 0).ok()?;
-        Some(str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse::<u64>().ok()? / 1_000)
     }
 
     fn note(&mut self, now: u64, waited_in_all: u64) -> u64 {
@@ -71,11 +61,5 @@ mod tests {
     #[test]
     fn one_pause_counts_for_its_length() {
         assert_eq!(delays([(1, 100)]), [100]);
-    }
-
-    #[test]
-    fn the_kernel_tells_the_wait_if_it_keeps_count() {
-        let kept = std::path::Path::new("/proc/thread-self/schedstat").exists();
-        assert_eq!(Starvation::default().read().is_some(), kept);
     }
 }

@@ -1,0 +1,93 @@
+//! Where the core's outputs go, apart from the network. A node has a store and an API there, and a simulator its models.
+
+use std::sync::Arc;
+
+use tidewater_api::Answers;
+use tidewater_protocol::{Event, Output};
+use tidewater_rules::{Certificate, Fragment, Offence, Position, Record, Recovered, Segment};
+use tidewater_settle::Settler;
+use tidewater_store::{Error, Log, Notice, ReadError, Writer};
+
+/// The journal's appending end, as in [`Writer`].
+pub trait Journal: Send {
+    fn on_notice(&self, listener: Box<dyn Fn(Notice) + Send + Sync>);
+    fn append(&self, record: Record);
+    fn sync(&self, number: u64);
+    fn start_from(&self, checkpoint: Arc<Certificate>) -> Result<Recovered, Error>;
+}
+
+/// What the core reads of the journal, as in [`Log`].
+pub trait StoredLog: Send + Sync {
+    fn replay(&self) -> Box<dyn Iterator<Item = Result<Arc<Fragment>, ReadError>>>;
+    fn backlog_bytes(&self) -> u64;
+    fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError>;
+}
+
+/// The node's clients, as in [`Answers`], and its link to the ledger.
+pub trait Audience: Send {
+    fn deliver(&self, answer: Output);
+    fn wants_signed(&self) -> bool;
+    fn gather_for(&self, micros: u64);
+    fn event(&self, event: &Event);
+    fn offence(&self, offence: Arc<Offence>);
+}
+
+impl Journal for Writer {
+    fn on_notice(&self, listener: Box<dyn Fn(Notice) + Send + Sync>) {
+        Writer::on_notice(self, listener);
+    }
+
+    fn append(&self, record: Record) {
+        Writer::append(self, record);
+    }
+
+    fn sync(&self, number: u64) {
+        Writer::sync(self, number);
+    }
+
+    fn start_from(&self, checkpoint: Arc<Certificate>) -> Result<Recovered, Error> {
+        Writer::start_from(self, checkpoint)
+    }
+}
+
+impl StoredLog for Log {
+    fn replay(&self) -> Box<dyn Iterator<Item = Result<Arc<Fragment>, ReadError>>> {
+        Box::new(Log::replay(self))
+    }
+
+    fn backlog_bytes(&self) -> u64 {
+        Log::backlog_bytes(self)
+    }
+
+    fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {
+        Log::read_after(self, after, max_bytes)
+    }
+}
+
+pub(crate) struct ApiAndLedger {
+    pub answers: Answers,
+    pub settler: Settler,
+}
+
+impl Audience for ApiAndLedger {
+    fn deliver(&self, answer: Output) {
+        self.answers.deliver(answer);
+    }
+
+    fn wants_signed(&self) -> bool {
+        self.answers.wants_signed()
+    }
+
+    fn gather_for(&self, micros: u64) {
+        self.answers.gather_for(micros);
+    }
+
+    fn event(&self, event: &Event) {
+        self.answers.event(event);
+    }
+
+    fn offence(&self, offence: Arc<Offence>) {
+        self.answers.offence(offence.clone());
+        self.settler.report(offence);
+    }
+}
