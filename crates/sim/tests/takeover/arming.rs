@@ -2,34 +2,11 @@
 //!
 //! The shipped rule itself says how many votes let slot 1 run. Its leader and two others may lie.
 
-use std::sync::Arc;
+use tidewater_rules::{Basis, GatewayId, MIN_GATEWAYS, Seal, SignedSeal, Verify, walk::walk};
 
-use tidewater_rules::{
-    ArmVote, Basis, FragmentId, GatewayId, Invalid, MIN_GATEWAYS, Opening, Seal, Signature, SignedSeal, Slot,
-    walk::walk,
-};
-
-use crate::{RECEIPTS, WITNESSES};
-
-use crate::{Cluster, report};
-
-/// `Opening::parent` takes signatures as checked.
-const UNCHECKED: Signature = Signature([0; 64]);
+use crate::{Cluster, UNCHECKED, VERSIONS, child, reports};
 
 impl Cluster {
-    fn open(&self, slot: Slot, votes: &[(GatewayId, Slot)], basis: Basis) -> Result<FragmentId, Invalid> {
-        let vote = |&(signer, previous)| ArmVote { slot, previous, signer, signature: UNCHECKED };
-        let mut votes: Vec<ArmVote> = votes.iter().map(vote).collect();
-        votes.sort_by_key(|vote| vote.signer);
-        Opening { votes, basis }.parent(slot, &self.schedule)
-    }
-
-    fn takeover(&self, mut seals: Vec<Seal>) -> Basis {
-        seals.sort_by_key(|seal| seal.signer);
-        let seals = seals.into_iter().map(|seal| Arc::new(SignedSeal { seal, signature: UNCHECKED })).collect();
-        Basis::Takeover { floor: self.genesis(), seals }
-    }
-
     /// Whether witnesses would give receipts in slot 1 on these votes, after a handoff of either kind.
     fn may_run(&self, voters: &[GatewayId]) -> bool {
         let votes: Vec<_> = voters.iter().map(|id| (*id, 0)).collect();
@@ -48,11 +25,12 @@ enum Memory {
 }
 
 /// Each size of set, number of liars, and number of gateways that voted for slot 1. The voters come first, and the liars
-/// first among them: the leader and then the two witnesses that do not hold its fragment.
+/// first among them: the leader and then witnesses that do not hold its fragment.
 fn each_armed_case(check: impl Fn(&Cluster, &[GatewayId], usize, usize)) {
-    for cluster in (MIN_GATEWAYS..=20).chain([64]).map(Cluster::new) {
+    let sizes = || (MIN_GATEWAYS..=22).chain([64]);
+    for cluster in VERSIONS.into_iter().flat_map(|version| sizes().map(move |size| Cluster::new(version, size))) {
         let mut order = cluster.order.clone();
-        order[..=WITNESSES].reverse();
+        order[..=cluster.duty.witnesses.len()].reverse();
         for voters in (0..=order.len()).filter(|voters| cluster.may_run(&order[..*voters])) {
             (0..=voters.min(3)).for_each(|liars| check(&cluster, &order, liars, voters));
         }
@@ -62,14 +40,14 @@ fn each_armed_case(check: impl Fn(&Cluster, &[GatewayId], usize, usize)) {
 #[test]
 fn no_takeover_passes_over_a_slot_that_may_have_run() {
     each_armed_case(|cluster, order, liars, voters| {
-        let saved = cluster.child(&cluster.genesis().header, 1, 0);
-        let ways = [Memory::Whole, Memory::Restarted, Memory::Lost].into_iter().flat_map(|m| [(m, 0), (m, 2)]);
+        let saved = child(&cluster.genesis().header, 1, 0);
+        let ways = [Memory::Whole, Memory::Restarted, Memory::Lost].into_iter();
         // The honest voters that are heard are the last ones, so the holders are the hardest to hear.
-        for ((memory, late_below), first_heard) in ways.flat_map(|way| (liars..=voters).map(move |n| (way, n))) {
+        for (memory, first_heard) in ways.flat_map(|way| (liars..=voters).map(move |n| (way, n))) {
             let seal = |place: usize| {
-                let holds = cluster.order[..RECEIPTS].contains(&order[place]);
-                let reports = report(&[saved]).filter(|_| holds).into_iter().collect();
-                let honest = Seal { late_below, reports, ..cluster.seal(order[place]) };
+                let holds = cluster.order[..cluster.duty.rule.receipts].contains(&order[place]);
+                let reports = if holds { reports(&[saved]) } else { Vec::new() };
+                let honest = Seal { reports, ..cluster.seal(order[place]) };
                 match memory {
                     _ if place < liars || place >= voters => Seal { armed: Vec::new(), ..honest },
                     Memory::Whole => honest,
@@ -80,9 +58,9 @@ fn no_takeover_passes_over_a_slot_that_may_have_run() {
             let seals = (0..liars).chain(first_heard..order.len()).map(seal).collect();
             let votes: Vec<_> = order.iter().map(|id| (*id, 1)).collect();
             let parent = cluster.open(2, &votes, cluster.takeover(seals));
-            let case = (order.len(), liars, voters, memory, late_below, first_heard);
+            let case = (order.len(), liars, voters, memory, first_heard);
             assert!(parent.is_err() || parent == Ok(saved.id()), "a saved fragment was dropped: {case:?}");
-            if matches!(memory, Memory::Whole) && first_heard == liars {
+            if !matches!(memory, Memory::Lost) && first_heard == liars {
                 assert!(parent.is_ok(), "no progress with every seal: {case:?}");
             }
         }
@@ -101,9 +79,9 @@ fn no_clean_handoff_passes_over_a_slot_that_may_have_run() {
 
 #[test]
 fn a_slot_that_a_quorum_did_not_arm_is_passed_without_its_witnesses() {
-    let cluster = Cluster::new(18);
-    let seals: Vec<_> =
-        cluster.order[WITNESSES..].iter().map(|id| Seal { armed: vec![], ..cluster.seal(*id) }).collect();
+    let cluster = Cluster::new(3, 26);
+    let others = &cluster.order[cluster.duty.witnesses.len()..];
+    let seals: Vec<_> = others.iter().map(|id| Seal { armed: vec![], ..cluster.seal(*id) }).collect();
     let outcome = walk(&cluster.schedule, 2, &cluster.genesis().header, &seals.iter().collect::<Vec<_>>());
     assert_eq!(outcome.map(|outcome| outcome.parent), Ok(cluster.genesis().header.id()));
 }
@@ -111,8 +89,8 @@ fn a_slot_that_a_quorum_did_not_arm_is_passed_without_its_witnesses() {
 /// Such a floor would hide the checkpoints of slot 1 from a second opening of slot 2.
 #[test]
 fn a_floor_in_the_slot_being_opened_is_refused() {
-    let cluster = Cluster::new(MIN_GATEWAYS);
-    let floor = cluster.saved(cluster.child(&cluster.genesis().header, 2, 0));
+    let cluster = Cluster::new(3, MIN_GATEWAYS);
+    let floor = cluster.saved(child(&cluster.genesis().header, 2, 0));
     let votes: Vec<_> = cluster.order.iter().map(|id| (*id, 1)).collect();
     let Basis::Takeover { seals, .. } = cluster.takeover(cluster.order.iter().map(|id| cluster.seal(*id)).collect())
     else {
@@ -120,6 +98,6 @@ fn a_floor_in_the_slot_being_opened_is_refused() {
     };
     assert!(cluster.open(2, &votes, Basis::Takeover { floor: cluster.genesis(), seals: seals.clone() }).is_ok());
     assert!(cluster.open(2, &votes, Basis::Takeover { floor: floor.clone(), seals }).is_err());
-    let seal = Seal { floor, armed: Vec::new(), ..cluster.seal(0) }.sign(cluster.schedule.chain(), &cluster.keys[0]);
-    assert!(tidewater_rules::Verify::verify(&seal, &cluster.schedule).is_err());
+    let seal = Seal { floor, armed: Vec::new(), ..cluster.seal(0) };
+    assert!(SignedSeal { seal, signature: UNCHECKED }.verify(&cluster.schedule).is_err());
 }
