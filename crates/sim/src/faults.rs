@@ -3,11 +3,12 @@
 use tidewater_inbox::Request;
 use tidewater_liars::Lie;
 use tidewater_protocol::{Input, Machine};
-use tidewater_rules::{Duty, GatewayId, Slot};
+use tidewater_rules::{Duty, GatewayId, SLOT_MS, Slot};
 
 use crate::{
     Action, Fault, Target,
     host::Host,
+    plan::pick,
     world::{Happening, World, member},
 };
 
@@ -36,9 +37,15 @@ impl World<'_> {
             Target::Witnesses(count) => self.rng.choose_multiple(witnesses, count),
             Target::LeaderAndWitnesses(count) => [self.rng.choose_multiple(witnesses, count), vec![leader]].concat(),
             Target::Holders(count) => {
-                let holders = self.oracle.last_holders(&self.ledger.schedule).iter().map(|id| self.host_of(*id));
+                let holders = self.oracle.receipts.last_holders().iter().map(|id| self.host_of(*id));
                 let honest: Vec<usize> = holders.filter(|host| !self.hosts[*host].lied).collect();
                 self.rng.choose_multiple(honest, count)
+            }
+            Target::Savers => {
+                let honest: Vec<usize> =
+                    witnesses.iter().copied().filter(|host| !self.hosts[*host].is_two_faced()).collect();
+                let count = duty.rule.receipts.saturating_sub(witnesses.len() - honest.len());
+                [self.rng.choose_multiple(honest, count), vec![leader]].concat()
             }
             Target::Bystanders(count) => self
                 .rng
@@ -53,6 +60,9 @@ impl World<'_> {
     pub fn inflict(&mut self, Fault { target, action, for_ms, .. }: Fault) {
         let hosts = self.choose(target);
         self.oracle.count("faults");
+        if matches!(action, Action::SignOff | Action::SignOffAsTold | Action::SignOffHighest) {
+            self.judge_need_for_sign_off();
+        }
         self.oracle.judge_stall(self.time);
         (self.oracle.disturbed_at, self.oracle.in_force) = (self.time, self.oracle.in_force + for_ms.iter().len());
         self.trace(format_args!("{action:?} of {target:?} {hosts:?} for {for_ms:?} ms"));
@@ -85,6 +95,31 @@ impl World<'_> {
         }
         if let Some(for_ms) = for_ms {
             self.at(self.time + for_ms * 1_000, Happening::Undo(hosts, action));
+        }
+    }
+
+    /// Schedules the plan's faults for a change in the number of witnesses at `slot`, if there is one and they fit in.
+    pub fn meet_resize(&mut self, slot: Slot) {
+        if self.duty(slot - 1).rule == self.duty(slot).rule {
+            return;
+        }
+        for fault in &self.plan.faults_at_resize {
+            let at_ms = (slot - 1) * SLOT_MS + fault.at_ms;
+            if at_ms * 1_000 > self.time && at_ms < self.plan.heal_ms {
+                let for_ms = fault.for_ms.map(|for_ms| for_ms.min(self.plan.heal_ms - at_ms));
+                self.expect(Fault { at_ms, for_ms, ..*fault });
+            }
+        }
+    }
+
+    /// Puts a fault on the agenda, with traffic around it.
+    pub fn expect(&mut self, fault: Fault) {
+        self.at(fault.at_ms * 1_000, Happening::Fault(fault));
+        for _ in 0..12 {
+            let near = (fault.at_ms * 1_000 + self.rng.u64(..40_000)).saturating_sub(35_000);
+            // A lie needs transactions to be about, and a crash needs them to be under way.
+            let after = if matches!(fault.action, Action::Lie(_)) { self.rng.u64(..80_000) } else { 0 };
+            self.at(self.time.max(near + after), Happening::Burst);
         }
     }
 
@@ -151,7 +186,11 @@ impl World<'_> {
             host.held_up.clear();
             let kept = match action {
                 Action::Wipe => 0,
-                Action::Rollback => host.disk.len_at(self.time.saturating_sub(self.rng.u64(..6_000_000))),
+                Action::Rollback => {
+                    // Peers can expose a disk that lacks a wish, and a recent copy lacks none.
+                    let oldest_us = pick(&mut self.rng, [300_000, 6_000_000]);
+                    host.disk.len_at(self.time.saturating_sub(self.rng.u64(..oldest_us)))
+                }
                 _ if self.rng.bool() => host.disk.synced(),
                 _ => self.rng.usize(host.disk.synced()..=host.disk.len()),
             };
@@ -161,6 +200,7 @@ impl World<'_> {
 
     pub fn undo(&mut self, hosts: Vec<usize>, action: Action) {
         self.trace(format_args!("end of {action:?} {hosts:?}"));
+        self.oracle.judge_stall(self.time);
         (self.oracle.disturbed_at, self.oracle.in_force) = (self.time, self.oracle.in_force - 1);
         if action == Action::LedgerDown {
             self.ledger.outages -= 1;

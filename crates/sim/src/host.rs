@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_liars::Liar;
+use tidewater_liars::{Liar, Lie};
 use tidewater_protocol::{Config, Input, Machine, Node, Now};
 use tidewater_relay::Relay;
 use tidewater_rules::{PublicKey, Schedule, SecretKey, Slot};
@@ -91,6 +91,17 @@ impl Host {
 
     pub fn was_wiped_in(&self, span: Range<u64>) -> bool {
         self.troubles_in(span).any(|(action, _)| *action == Action::Wipe)
+    }
+
+    pub fn was_isolated_through(&self, span: Range<u64>) -> bool {
+        self.troubles
+            .iter()
+            .any(|(action, cut)| *action == Action::Isolate && cut.start < span.start && span.end < cut.end)
+    }
+
+    /// Whether it is lying as a witness, and so talks to both sides of a partition.
+    pub fn is_two_faced(&self) -> bool {
+        self.has(Action::Lie(Lie::Lie))
     }
 
     pub fn hides_seals(&self) -> bool {

@@ -15,7 +15,9 @@ mod letter;
 mod limits;
 mod oracle;
 mod plan;
+mod receipts;
 mod rounds;
+mod scenes;
 mod scheme;
 mod statements;
 mod tape;
@@ -30,9 +32,14 @@ pub use tidewater_liars::Lie;
 use tidewater_rules::Hash;
 
 /// Paths that ordinary traffic never takes. A campaign fails if one of them never ran.
-const RARE_PATHS: [&str; 11] = [
-    "takeover",
-    "late seals",
+const RARE_PATHS: [&str; 16] = [
+    "takeover from seven witnesses",
+    "takeover from more witnesses",
+    "takeover across a change of size",
+    "takeover on the fewest seals",
+    "takeover on restarted seals",
+    "takeover with an old disk's seal",
+    "five copies kept without a certificate",
     "adopted tail",
     "skipped slot",
     "stale disk",
@@ -45,7 +52,7 @@ const RARE_PATHS: [&str; 11] = [
 ];
 
 /// The same for a campaign with liars, beside those above.
-const LIARS_PATHS: [&str; 17] = [
+const LIARS_PATHS: [&str; 18] = [
     "dawdle",
     "equivocate",
     "equivocate-saved",
@@ -58,6 +65,7 @@ const LIARS_PATHS: [&str; 17] = [
     "junk",
     "wild",
     "twin",
+    "saved across a partition",
     "fragment rejected",
     "equivocator exposed",
     "saved branch beat a longer one",

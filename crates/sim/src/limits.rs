@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use tidewater_protocol::Message;
-use tidewater_rules::{Basis, FragmentId, GatewayId, Seal, Slot};
+use tidewater_rules::{Basis, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, Slot};
 
 use crate::{
     Action,
     host::Host,
-    world::{SECOND, World},
+    receipts::Holders,
+    world::{RESUME_WITHIN, SECOND, World},
 };
 
-/// How long liars keep up an impasse.
+/// How long liars keep up an impasse: long enough for any timer in a takeover to run out.
 const IMPASSE_FOR: u64 = 3 * SECOND;
 
 /// What gateways have said about handoffs.
@@ -30,11 +31,6 @@ impl Handoffs {
     }
 }
 
-struct Takeover<'a> {
-    seals: Vec<&'a Seal>,
-    opened_at: u64,
-}
-
 impl World<'_> {
     /// A gateway says that it votes from slot `from` on, and with `blank` that it has no record of earlier slots.
     pub fn note_rejoin(&mut self, index: usize, from: Slot, blank: bool) {
@@ -50,12 +46,26 @@ impl World<'_> {
         }
     }
 
+    /// A fault in force excuses a stall only while the gateways without one are too few to go on.
+    pub fn excuse_stall(&mut self) {
+        if self.oracle.in_force > 0 && !self.sound_gateways_suffice() {
+            self.oracle.excused_at = self.time;
+        }
+    }
+
+    /// Operators are about to sign off, which must not be what ends a stall that the gateways could have ended.
+    pub fn judge_need_for_sign_off(&mut self) {
+        if self.oracle.stall(self.time) > RESUME_WITHIN / 2 && self.sound_gateways_suffice() {
+            self.oracle.violation("the chain waited for a sign-off, with a quorum and enough witnesses up".into());
+        }
+    }
+
     /// A liar hides its seals until its slot is over. If that slot cannot end without them, the lie is a fault still in
     /// force, and one liar gives it up. In any other stall they stay hidden, and the chain must do without.
     pub fn end_impasse(&mut self) {
         if self.oracle.stall(self.time) >= IMPASSE_FOR
             && let Some(liar) = self.hosts.iter().position(Host::hides_seals)
-            && self.takeover_is_impossible()
+            && !self.can_take_over(self.oracle.handoffs.highest_wish, Host::can_speak_for)
         {
             self.trace(format_args!("node {liar} stops hiding its seals"));
             self.hosts[liar].process.iter_mut().for_each(|process| process.machine.repent());
@@ -65,49 +75,92 @@ impl World<'_> {
         }
     }
 
-    /// Whether some slot that is not handed over has no quorum to speak for it, or is armed and has too few witnesses.
-    fn takeover_is_impossible(&self) -> bool {
-        let (schedule, handoffs) = (&self.ledger.schedule, &self.oracle.handoffs);
-        let running = self.oracle.highest_saved.slot;
-        (running..=handoffs.highest_wish.min(schedule.end_slot() - 1)).any(|slot| {
+    /// Whether, for each slot from the running one through `last`, the hosts that speak for it are a quorum, and either
+    /// show that it was not armed or include enough of its witnesses.
+    fn can_take_over(&self, last: Slot, speaks: impl Fn(&Host, Slot) -> bool) -> bool {
+        let (schedule, running) = (&self.ledger.schedule, self.oracle.highest_saved.slot);
+        (running..=last.min(schedule.end_slot() - 1)).all(|slot| {
             let (Ok(epoch), Ok(duty)) = (schedule.epoch(slot), schedule.duty(slot)) else { return false };
-            let speaker = |id: GatewayId| Some(&self.hosts[self.host_of(id)]).filter(|host| host.can_speak_for(slot));
-            let witnesses = || duty.witnesses.into_iter().filter_map(speaker);
-            let no_quorum = epoch.members.iter().filter_map(|member| speaker(member.id)).count() < epoch.quorum();
-            let voters = epoch.members.iter().filter(|m| handoffs.armed_by.contains(&(slot, self.host_of(m.id))));
-            let is_armed = slot == running || voters.count() >= epoch.quorum();
-            is_armed && (no_quorum || witnesses().count() < duty.rule.seals)
+            let is_speaker = |index: &usize| speaks(&self.hosts[*index], slot);
+            let speakers = || epoch.members.iter().map(|member| self.host_of(member.id)).filter(is_speaker);
+            let witnesses = duty.witnesses.iter().map(|id| self.host_of(*id)).filter(is_speaker);
+            let unarmed = speakers().filter(|index| !self.oracle.handoffs.armed_by.contains(&(slot, *index)));
+            speakers().count() >= epoch.quorum()
+                && (witnesses.count() >= duty.rule.seals || (slot > running && unarmed.count() >= epoch.quorum()))
         })
     }
 
-    /// The takeover by which the log left `slot` behind.
-    fn takeover_after(&self, slot: Slot) -> Option<Takeover<'_>> {
-        let next = self.ledger.log.iter().find(|next| next.header().slot > slot)?;
-        let Basis::Takeover { seals, .. } = &next.opening()?.basis else { return None };
-        let (seals, opened_at) = (seals.iter().map(|signed| &signed.seal).collect(), self.witnessed_at(&next.id()));
-        Some(Takeover { seals, opened_at })
+    /// Whether the gateways that are under no fault can take over, and can run one of the slots that may start by now.
+    fn sound_gateways_suffice(&self) -> bool {
+        let schedule = &self.ledger.schedule;
+        let is_sound = |host: &Host| host.faults.is_empty() && host.process.is_some();
+        let can_serve = |id: &GatewayId| is_sound(&self.hosts[self.host_of(*id)]);
+        let can_run = |slot: &Slot| {
+            schedule.duty(*slot).is_ok_and(|duty| {
+                can_serve(&duty.leader)
+                    && !self.justice.suspects.contains(&duty.leader)
+                    && duty.witnesses.iter().filter(|id| can_serve(id)).count() >= duty.rule.receipts
+            })
+        };
+        let now = schedule.genesis().slot_at(self.unix_ms());
+        let next = (now.max(self.oracle.highest_saved.slot) + 1..now + MAX_EARLY_SLOTS).find(can_run);
+        let speaks = |host: &Host, slot| is_sound(host) && host.can_speak_for(slot);
+        self.ledger.outages == 0 && next.is_some_and(|next| self.can_take_over(next, speaks))
+    }
+
+    /// The fragment with which the log left `slot` behind.
+    fn opening_after(&self, slot: Slot) -> Option<&Fragment> {
+        self.ledger.log.iter().find(|next| next.header().slot > slot).map(|next| &**next)
     }
 
     /// Whether each holder of a fragment has since lied or lost its disk, or had a fault and is not in the takeover.
-    pub fn holders_missed_sign_off(&self, id: &FragmentId, holders: &[GatewayId], signed_at: u64) -> bool {
-        let Some(Takeover { seals, opened_at }) = self.takeover_after(id.position.slot) else { return false };
-        holders.iter().all(|id| {
-            let (host, span) = (&self.hosts[self.host_of(*id)], signed_at..opened_at);
+    pub fn missed_sign_off(&self, id: &FragmentId, holders: &Holders) -> bool {
+        let Some(next) = self.opening_after(id.position.slot) else { return false };
+        let Some(Basis::Takeover { seals, .. }) = next.opening().map(|opening| &opening.basis) else { return false };
+        holders.signers.iter().all(|id| {
+            let (host, span) = (&self.hosts[self.host_of(*id)], holders.first_at..self.witnessed_at(&next.id()));
             let is_absent = !host.is_sound_in(span.clone()) && seals.iter().all(|seal| seal.signer != *id);
             host.lied || host.was_wiped_in(span) || is_absent
         })
     }
 
+    pub fn leader_is_suspect(&self, id: &FragmentId) -> bool {
+        self.ledger.schedule.duty(id.position.slot).is_ok_and(|duty| self.justice.suspects.contains(&duty.leader))
+    }
+
     /// Whether a saved fragment may lose to another at its position. Its leader must have lied, and one of its witnesses
     /// or of the leaders that followed must have lied or had a fault.
-    pub fn rival_could_win(&self, id: &FragmentId, signed_at: u64) -> bool {
+    pub fn rival_could_win(&self, id: &FragmentId, holders: &Holders) -> bool {
         let (schedule, slot) = (&self.ledger.schedule, id.position.slot);
-        let (Ok(duty), Some(next)) = (schedule.duty(slot), self.ledger.log.iter().find(|f| f.header().slot > slot))
-        else {
-            return false;
-        };
+        let (Ok(duty), Some(next)) = (schedule.duty(slot), self.opening_after(slot)) else { return false };
         let leaders = (slot + 1..=next.header().slot).filter_map(|slot| Some(schedule.duty(slot).ok()?.leader));
-        let is_sound = |id| self.hosts[self.host_of(id)].is_sound_in(signed_at..self.witnessed_at(&next.id()));
-        self.justice.suspects.contains(&duty.leader) && !duty.witnesses.into_iter().chain(leaders).all(is_sound)
+        let is_sound = |id| self.hosts[self.host_of(id)].is_sound_in(holders.first_at..self.witnessed_at(&next.id()));
+        self.leader_is_suspect(id) && !duty.witnesses.into_iter().chain(leaders).all(is_sound)
+    }
+
+    /// Counts the kinds of takeover in the log that a campaign must not go without.
+    pub fn count_takeovers(&mut self) {
+        let mut paths = Vec::new();
+        for pair in self.ledger.log.windows(2) {
+            let Some(Basis::Takeover { seals, .. }) = pair[1].opening().map(|opening| &opening.basis) else { continue };
+            let [from, to] = [&pair[0], &pair[1]].map(|fragment| fragment.header().slot);
+            let (Ok(duty), Ok(next)) = (self.ledger.schedule.duty(from), self.ledger.schedule.duty(to)) else {
+                continue;
+            };
+            let heard =
+                || seals.iter().filter(|seal| seal.covers_from <= from && duty.witnesses.contains(&seal.signer));
+            let restarted = || heard().filter(|seal| seal.restarted_below > from);
+            let has_old_disk =
+                |id| self.hosts[self.host_of(id)].troubles.iter().any(|(did, _)| *did == Action::Rollback);
+            paths.extend([
+                (duty.witnesses.len() == 7, "takeover from seven witnesses"),
+                (duty.witnesses.len() > 7, "takeover from more witnesses"),
+                (duty.rule != next.rule, "takeover across a change of size"),
+                (heard().count() == duty.rule.seals, "takeover on the fewest seals"),
+                (heard().count() - restarted().count() < duty.rule.seals, "takeover on restarted seals"),
+                (restarted().any(|seal| has_old_disk(seal.signer)), "takeover with an old disk's seal"),
+            ]);
+        }
+        paths.into_iter().filter(|(ran, _)| *ran).for_each(|(_, path)| self.oracle.count(path));
     }
 }

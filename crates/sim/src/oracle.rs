@@ -1,19 +1,15 @@
 //! Sees everything that is signed, sent and answered, and holds it against the promises.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use tidewater_protocol::{Message, Ticket};
-use tidewater_rules::{
-    ChainId, Fragment, FragmentId, GatewayId, Hash, Header, Position, Refusal, Schedule, Slot, Transaction, VoteKind,
-};
+use tidewater_rules::{ChainId, Fragment, Hash, Header, Position, Refusal, Schedule, Slot, Transaction, VoteKind};
 
 use crate::{
     Action, Lie, Outcome,
     limits::Handoffs,
+    receipts::Receipts,
     world::{RESUME_WITHIN, World},
 };
 
@@ -38,16 +34,17 @@ pub struct Oracle {
     pub outcome: Outcome,
     /// By ticket.
     pub submissions: Vec<Submission>,
-    /// Who has sent a receipt for each fragment, whether or not anyone got it, and when the first did.
-    receipts: BTreeMap<FragmentId, (Vec<GatewayId>, u64)>,
+    pub receipts: Receipts,
     /// The longest final log that any node has had.
     final_log: Vec<Hash>,
     last_saved_at: Option<u64>,
     /// How many faults that have an end are in force, and when the last fault began or ended.
     pub in_force: usize,
     pub disturbed_at: u64,
+    /// When the gateways under no fault were last too few to go on.
+    pub excused_at: u64,
     pub handoffs: Handoffs,
-    /// The highest fragment with five receipts.
+    /// The highest saved fragment.
     pub highest_saved: Position,
     /// Slots whose saved fragments the operators have given up.
     pub signed_off_below: Slot,
@@ -59,10 +56,6 @@ pub fn has_contraband(fragment: &Fragment, chain: &ChainId) -> bool {
     Transaction::check_each(chain, &entries).iter().any(Result::is_err)
         || entries.iter().any(|entry| !entry.fields().is_valid_in(fragment.header().slot))
         || entries.iter().map(Transaction::id).collect::<HashSet<Hash>>().len() < entries.len()
-}
-
-fn receipts_needed(schedule: &Schedule, id: &FragmentId) -> usize {
-    VoteKind::Receipt.needed(schedule, id.position.slot).unwrap_or(usize::MAX)
 }
 
 impl Oracle {
@@ -90,37 +83,26 @@ impl Oracle {
         if vote.kind != VoteKind::Receipt {
             return;
         }
-        let (signers, _) = self.receipts.entry(vote.fragment).or_insert((Vec::new(), time));
-        if !signers.contains(&vote.signer) {
-            signers.push(vote.signer);
-            if signers.len() == receipts_needed(schedule, &vote.fragment) {
-                self.highest_saved = self.highest_saved.max(vote.fragment.position);
-                self.judge_stall(time);
-                let gap = time - self.last_saved_at.replace(time).unwrap_or(time);
-                self.outcome.longest_gap_ms = self.outcome.longest_gap_ms.max(gap / 1_000);
-            }
+        let needed = VoteKind::Receipt.needed(schedule, vote.fragment.position.slot).unwrap_or(usize::MAX);
+        if self.receipts.add(time, vote.fragment, vote.signer, needed) {
+            self.highest_saved = self.highest_saved.max(vote.fragment.position);
+            self.judge_stall(time);
+            let gap = time - self.last_saved_at.replace(time).unwrap_or(time);
+            self.outcome.longest_gap_ms = self.outcome.longest_gap_ms.max(gap / 1_000);
         }
     }
 
-    /// Who has sent a receipt for the highest saved fragment.
-    pub fn last_holders(&self, schedule: &Schedule) -> &[GatewayId] {
-        self.receipts
-            .iter()
-            .rfind(|(id, (signers, _))| signers.len() >= receipts_needed(schedule, id))
-            .map_or(&[], |(_, (signers, _))| signers)
-    }
-
-    /// How long no fault has been in force and nothing has been saved.
+    /// How long nothing has been saved, while no fault began or ended and enough gateways were sound.
     pub fn stall(&self, time: u64) -> u64 {
-        if self.in_force > 0 { 0 } else { time - self.disturbed_at.max(self.last_saved_at.unwrap_or(0)) }
+        time - self.disturbed_at.max(self.excused_at).max(self.last_saved_at.unwrap_or(0))
     }
 
     pub fn judge_stall(&mut self, time: u64) {
         let stall = self.stall(time);
         if stall > RESUME_WITHIN / 2 {
-            self.count("stall of over 5 s with no fault");
+            self.count("stall of over 5 s");
             if stall > RESUME_WITHIN {
-                self.violation(format!("with no fault in force, saving stopped for {} ms", stall / 1_000));
+                self.violation(format!("with enough gateways sound, saving stopped for {} ms", stall / 1_000));
             }
         }
     }
@@ -148,11 +130,6 @@ impl Oracle {
 }
 
 impl World<'_> {
-    /// When a fragment got its first receipt.
-    pub fn witnessed_at(&self, id: &FragmentId) -> u64 {
-        self.oracle.receipts.get(id).map_or(self.time, |(_, at)| *at)
-    }
-
     /// Whether a lie can explain why an entry overtook another: its leader had lied by then, or its own gateway had
     /// damaged what it forwards.
     fn was_misordered_by_a_liar(&self, header: &Header, gateway: usize) -> bool {
@@ -161,30 +138,6 @@ impl World<'_> {
         earlier.any(|(host, lie, _)| {
             leader == Ok(*host) || (*host == gateway && matches!(lie, Action::Lie(Lie::Wild | Lie::Junk)))
         })
-    }
-
-    /// Demands each fragment saved up to `due`, and gives the slots in which one was lost as the promises allow.
-    fn judge_saved(&mut self, due: Position) -> BTreeSet<Slot> {
-        let settled = &self.ledger.log[..self.ledger.settled];
-        let at: HashMap<Position, Hash> = settled.iter().map(|f| (f.id().position, f.id().hash)).collect();
-        let saved = self
-            .oracle
-            .receipts
-            .iter()
-            .filter(|(id, (by, _))| by.len() >= receipts_needed(&self.ledger.schedule, id) && id.position <= due);
-        let lost: Vec<_> = saved.map(|(id, _)| *id).filter(|id| at.get(&id.position) != Some(&id.hash)).collect();
-        for id in &lost {
-            let (holders, signed_at) = &self.oracle.receipts[id];
-            if id.position.slot < self.oracle.signed_off_below && self.holders_missed_sign_off(id, holders, *signed_at)
-            {
-                self.oracle.count("saved fragment signed off");
-            } else if at.contains_key(&id.position) && self.rival_could_win(id, *signed_at) {
-                self.oracle.count("saved fragment lost to its signer's other one");
-            } else {
-                self.oracle.violation(format!("saved fragment {id:?} did not settle"));
-            }
-        }
-        lost.iter().map(|id| id.position.slot).collect()
     }
 
     /// The checks that need the whole settled log. Whatever was saved up to `due` must be in it.

@@ -37,6 +37,8 @@ pub enum Target {
     LeaderAndWitnesses(usize),
     /// Honest witnesses that gave receipts for the highest saved fragment.
     Holders(usize),
+    /// The leader, and just enough honest witnesses to save a fragment with those that are lying.
+    Savers,
     /// Gateways that neither lead nor witness the running slot.
     Bystanders(usize),
     Gateways(usize),
@@ -54,6 +56,7 @@ pub enum Action {
     /// It comes back with its disk as it was up to six seconds earlier.
     Rollback,
     Pause,
+    /// The isolated nodes reach only each other. A lying witness talks to both sides.
     Isolate,
     Mute,
     Deafen,
@@ -90,6 +93,8 @@ pub struct Fault {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
+    /// That of the genesis.
+    pub version: u32,
     pub gateways: usize,
     /// Gateways that run but are not registered.
     pub spares: usize,
@@ -113,6 +118,9 @@ pub struct Plan {
     /// All faults that have an end are undone by this time.
     pub heal_ms: u64,
     pub faults: Vec<Fault>,
+    /// These come each time that the number of witnesses is about to change. Their times count from the start of the last
+    /// slot before that.
+    pub faults_at_resize: Vec<Fault>,
 }
 
 impl Plan {
@@ -120,6 +128,7 @@ impl Plan {
     pub fn calm(seed: u64, gateways: usize) -> Plan {
         Plan {
             seed,
+            version: 3,
             gateways,
             spares: 0,
             followers: 0,
@@ -136,15 +145,26 @@ impl Plan {
             bursts_per_s: 5,
             heal_ms: 10 * SLOT_MS,
             faults: Vec::new(),
+            faults_at_resize: Vec::new(),
         }
     }
 
     pub fn with(mut self, at_ms: u64, target: Target, action: Action, for_ms: Option<u64>) -> Plan {
-        self.faults.push(Fault { at_ms, target, action, for_ms });
+        self.add(at_ms, target, action, for_ms);
         self
     }
 
+    pub(crate) fn add(&mut self, at_ms: u64, target: Target, action: Action, for_ms: Option<u64>) {
+        self.faults.push(Fault { at_ms, target, action, for_ms });
+    }
+
+    /// The plan that a campaign plays.
     pub fn of(seed: u64, mix: Mix) -> Plan {
+        crate::scenes::vary(Plan::drawn(seed, mix), mix)
+    }
+
+    /// A seed's cluster and its single faults, before scenes are added.
+    pub fn drawn(seed: u64, mix: Mix) -> Plan {
         match mix {
             Mix::Crashes => Plan::crashes(seed),
             Mix::Liars => crate::intrigue::plan(seed),

@@ -53,6 +53,7 @@ impl World<'_> {
             let time = self.time + self.rng.u64(..ROUND);
             self.at(time, Happening::Burst);
         }
+        self.excuse_stall();
         self.end_impasse();
         self.trace_stall();
         if self.ledger.outages > 0 {
@@ -78,9 +79,11 @@ impl World<'_> {
             }
         }
         self.claim();
+        let published = self.ledger.schedule.end_slot();
         if let Some(changed) = self.ledger.seal(Hash::tagged("entropy", &self.rng.u64(..)), unix_ms) {
             self.oracle.add("set change", changed.into());
         }
+        (published..self.ledger.schedule.end_slot()).for_each(|slot| self.meet_resize(slot));
         for index in 0..self.hosts.len() {
             let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);
             if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {

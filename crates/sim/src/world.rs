@@ -28,6 +28,9 @@ pub const RESUME_WITHIN: u64 = 10 * SECOND;
 const SETTLE_WITHIN: u64 = 30 * SECOND;
 pub const ROUND: u64 = SECOND / 4;
 
+/// What the chains of earlier versions have in their genesis. It must have no effect.
+const OLD_GRACE_MS: u64 = 2_000;
+
 pub enum Happening {
     /// From, to, and what.
     Message(usize, usize, Rc<Letter>),
@@ -40,6 +43,13 @@ pub enum Happening {
     Round,
     Fault(Fault),
     Undo(Vec<usize>, Action),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Traffic {
+    Direct,
+    /// A liar lets none of it across a partition, since it would tell the other side what was saved.
+    Relayed,
 }
 
 pub struct World<'a> {
@@ -95,6 +105,10 @@ impl<'a> World<'a> {
         (genesis.block_ms, genesis.epoch_slots, genesis.lookahead_slots) =
             (1_000, plan.epoch_slots, plan.lookahead_slots);
         genesis.claim_blocks = plan.claim_blocks;
+        genesis.version = plan.version;
+        if plan.version < 3 {
+            genesis.grace_ms = OLD_GRACE_MS;
+        }
         genesis.balances = keys[plan.gateways..operators].iter().map(|key| (key.public(), genesis.stake)).collect();
         let ledger = Ledger::new(genesis, ledger_key);
         let host = |(n, key): (usize, &SecretKey)| {
@@ -166,15 +180,7 @@ impl<'a> World<'a> {
             self.at(first, Happening::Wake(host));
         }
         self.at(ROUND, Happening::Round);
-        for fault in &self.plan.faults {
-            self.at(fault.at_ms * 1_000, Happening::Fault(*fault));
-            for _ in 0..12 {
-                let near = (fault.at_ms * 1_000 + self.rng.u64(..40_000)).saturating_sub(35_000);
-                // A lie needs transactions to be about, and a crash needs them to be under way.
-                let after = if matches!(fault.action, Action::Lie(_)) { self.rng.u64(..80_000) } else { 0 };
-                self.at(near + after, Happening::Burst);
-            }
-        }
+        self.plan.faults.iter().for_each(|fault| self.expect(*fault));
         self.run_until(self.plan.heal_ms * 1_000, |_| false);
     }
 
@@ -195,6 +201,7 @@ impl<'a> World<'a> {
             self.oracle.violation(self.unfinished(due, by).unwrap_or_default());
         }
         self.judge_log(due);
+        self.count_takeovers();
         self.judge_liars();
         self.judge_claims();
         self.oracle.outcome
@@ -298,7 +305,7 @@ impl<'a> World<'a> {
             process.machine.take_deeds().into_iter().for_each(|deed| self.note_deed(index, deed));
             for (to, bytes) in process.machine.take_malformed() {
                 let bytes = Bytes::from(bytes);
-                self.transmit(index, &[to], |to| match borsh::from_slice(&bytes) {
+                self.transmit(index, &[to], Traffic::Direct, |to| match borsh::from_slice(&bytes) {
                     Ok(message) => Happening::Message(index, to, Letter::new(message)),
                     Err(_) => Happening::Relayed(index, to, bytes.clone()),
                 });
@@ -310,7 +317,7 @@ impl<'a> World<'a> {
         while let Some(output) = process.relay.poll() {
             match output {
                 tidewater_relay::Output::Send { to, message, .. } => {
-                    self.transmit(index, &to, |to| Happening::Relayed(index, to, message.clone()));
+                    self.transmit(index, &to, Traffic::Relayed, |to| Happening::Relayed(index, to, message.clone()));
                 }
                 tidewater_relay::Output::Deliver(bytes) => {
                     if let Some(segment) = self.bundles.decode(bytes) {
@@ -437,16 +444,17 @@ impl<'a> World<'a> {
 
     fn send(&mut self, from: usize, to: &[PublicKey], message: Message) {
         let letter = Letter::new(message);
-        self.transmit(from, to, |to| Happening::Message(from, to, letter.clone()));
+        self.transmit(from, to, Traffic::Direct, |to| Happening::Message(from, to, letter.clone()));
     }
 
-    fn transmit(&mut self, from: usize, to: &[PublicKey], happening: impl Fn(usize) -> Happening) {
+    fn transmit(&mut self, from: usize, to: &[PublicKey], traffic: Traffic, happening: impl Fn(usize) -> Happening) {
         let hosts = |key| self.by_key.get(key).into_iter().flat_map(|host| [Some(*host), self.hosts[*host].twin]);
         for to in to.iter().flat_map(hosts).flatten() {
             let (sender, receiver) = (&self.hosts[from], &self.hosts[to]);
+            let across = sender.has(Action::Isolate) != receiver.has(Action::Isolate);
             let cut = sender.has(Action::Mute)
                 || receiver.has(Action::Deafen)
-                || sender.has(Action::Isolate) != receiver.has(Action::Isolate);
+                || (across && !(traffic == Traffic::Direct && (sender.is_two_faced() || receiver.is_two_faced())));
             let flaky = sender.has(Action::Flaky) || receiver.has(Action::Flaky);
             if cut || self.rng.f64() < if flaky { 0.5 } else { self.plan.loss } {
                 continue;

@@ -1,6 +1,6 @@
 use tidewater_sim::{Action::*, Campaign, Mix, Plan, Target::*, run};
 
-use crate::{count, each_seed, longest_gap, short};
+use crate::{CHAINS, count, each_seed, longest_gap, short};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
@@ -61,12 +61,6 @@ fn losing_the_next_four_leaders_never_costs_the_running_slot_its_witnesses() {
 }
 
 #[test]
-fn a_leader_that_has_lost_three_witnesses_does_not_put_off_the_grace_period() {
-    let outcomes = each_seed(4, |seed| short(seed, 24).with(2_500, Witnesses(3), PowerLoss, None));
-    assert!(outcomes.iter().all(|outcome| (2_000..2_550).contains(&outcome.longest_gap_ms)), "{outcomes:?}");
-}
-
-#[test]
 fn a_leader_that_is_up_but_cannot_be_heard_or_cannot_write_is_passed() {
     for action in [Mute, Deafen, FullDisk] {
         each_seed(2, |seed| short(seed, 12).with(3_700, Successors(1), action, Some(4_000)));
@@ -79,7 +73,7 @@ fn losing_a_zone_of_four_costs_under_250_ms() {
     assert!(longest_gap(&outcomes) <= 250, "{} ms", longest_gap(&outcomes));
 }
 
-/// Three witnesses are left, the fewest that can resolve the running slot.
+/// Six witnesses are left, the fewest that can resolve the running slot.
 #[test]
 fn with_25_of_64_gateways_down_the_chain_keeps_saving() {
     let down = |seed| {
@@ -87,59 +81,52 @@ fn with_25_of_64_gateways_down_the_chain_keeps_saving() {
         plan.with(3_000, Bystanders(20), PowerLoss, None).with(3_000, LeaderAndWitnesses(4), PowerLoss, None)
     };
     let outcomes = each_seed(3, down);
-    assert!(longest_gap(&outcomes) < 3_000, "{} ms", longest_gap(&outcomes));
-}
-
-#[test]
-fn what_is_saved_settles_when_its_signer_and_four_witnesses_are_destroyed() {
-    let outcomes = each_seed(6, |seed| short(seed, 14).with(3_000, LeaderAndWitnesses(4), Wipe, None));
-    assert_eq!(count(&outcomes, "late seals"), 6);
-}
-
-#[test]
-fn with_five_witnesses_destroyed_the_chain_waits_for_a_sign_off() {
-    let destroyed = |seed| short(seed, 24).with(3_000, LeaderAndWitnesses(5), Wipe, None);
-    let waiting = run(&destroyed(0), false);
-    assert!(waiting.violations.iter().any(|violation| violation.contains("has not resumed")));
-    assert_eq!(count(&[waiting], "takeover"), 0);
-    let outcomes = each_seed(3, |seed| destroyed(seed).with(8_000, All, SignOff, None));
-    assert!(outcomes.iter().all(|outcome| outcome.longest_gap_ms > 4_900));
+    assert!(longest_gap(&outcomes) < 1_000, "{} ms", longest_gap(&outcomes));
 }
 
 /// The others have seen receipts for fragments that none of them will ever get.
 #[test]
 fn a_sign_off_restarts_a_chain_whose_leader_and_all_witnesses_are_destroyed() {
-    let destroyed =
-        |seed| Plan { bursts_per_s: 100, ..short(seed, 24) }.with(3_000 + 25 * seed, LeaderAndWitnesses(7), Wipe, None);
-    // That is a quorum of the 16 that are left, and often not all of them.
-    each_seed(10, |seed| destroyed(seed).with(8_000, Gateways(22), SignOffAsTold, None));
+    for (version, rule) in CHAINS {
+        let destroyed = |seed| {
+            let plan = Plan { version, bursts_per_s: 100, ..short(seed, 17 + rule.witnesses) };
+            plan.with(3_000 + 25 * seed, LeaderAndWitnesses(rule.witnesses), Wipe, None)
+        };
+        // That is a quorum of the 16 that are left, and often not all of them.
+        let signers = Gateways(if version == 2 { 22 } else { 27 });
+        each_seed(10, |seed| destroyed(seed).with(8_000, signers, SignOffAsTold, None));
+    }
 }
 
 /// The others still wait for the lost fragments. In the last two runs some operators sign ahead of the rest.
 #[test]
 fn a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds() {
     let runs = [(16, 7, 0), (24, 12, 0), (24, 17, 0), (24, 74, 0), (24, 9, 3), (24, 131, 3)];
-    let outcomes = each_seed(runs.len() as u64, |n| {
-        let (gateways, seed, early_groups) = runs[n as usize];
-        let plan = Plan { heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, gateways) };
-        let plan = plan.with(3_800 + seed % 25, LeaderAndWitnesses(7), Wipe, Some(200));
-        let plan =
-            (0..early_groups).fold(plan, |plan, n| plan.with(7_000 + 2_000 * n, Gateways(4), SignOffHighest, None));
-        plan.with(12_800, Gateways(gateways / 2 + 2), SignOffHighest, None)
-    });
-    assert!(outcomes.iter().all(|outcome| (9_000..14_000).contains(&outcome.longest_gap_ms)), "{outcomes:?}");
+    for (version, rule) in CHAINS {
+        let outcomes = each_seed(runs.len() as u64, |n| {
+            let (gateways, seed, early_groups) = runs[n as usize];
+            let plan = Plan { version, heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, gateways) };
+            let plan = plan.with(3_800 + seed % 25, LeaderAndWitnesses(rule.witnesses), Wipe, Some(200));
+            let plan =
+                (0..early_groups).fold(plan, |plan, n| plan.with(7_000 + 2_000 * n, Gateways(4), SignOffHighest, None));
+            plan.with(12_800, Gateways(gateways / 2 + 2), SignOffHighest, None)
+        });
+        assert!(outcomes.iter().all(|outcome| (9_000..14_000).contains(&outcome.longest_gap_ms)), "{outcomes:?}");
+    }
 }
 
 /// Half of the gateways are blank, and can rejoin only once the others have signed. Some of them are a moment late.
 #[test]
 fn a_bare_quorum_tries_no_slot_before_all_its_blank_signers_have_rejoined() {
     let seeds = [25, 74, 80, 90];
-    each_seed(seeds.len() as u64, |n| {
-        let seed = seeds[n as usize];
-        let plan = Plan { heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, 16) };
-        let plan = plan.with(3_800, LeaderAndWitnesses(7), Wipe, Some(200));
-        plan.with(12_790, Gateways(3), Pause, Some(40 + seed)).with(12_800, Gateways(10), SignOffHighest, None)
-    });
+    for (version, _) in CHAINS {
+        each_seed(seeds.len() as u64, |n| {
+            let seed = seeds[n as usize];
+            let plan = Plan { version, heal_ms: 15_000, bursts_per_s: 50, ..Plan::calm(seed, 16) };
+            let plan = plan.with(3_800, LeaderAndWitnesses(7), Wipe, Some(200));
+            plan.with(12_790, Gateways(3), Pause, Some(40 + seed)).with(12_800, Gateways(10), SignOffHighest, None)
+        });
+    }
 }
 
 #[test]
@@ -159,10 +146,13 @@ fn a_status_names_the_slot_to_sign_off_though_its_leader_is_still_saving() {
 /// Its seal is not always among the first quorum to arrive.
 #[test]
 fn a_sign_off_keeps_what_the_last_witness_holds() {
-    each_seed(32, |seed| {
-        let plan = Plan { zones: 14, delay_us: 30_000, jitter_us: 20_000, bursts_per_s: 50, ..short(seed, 14) };
-        plan.with(2_500, LeaderAndWitnesses(6), Wipe, Some(500)).with(7_000, All, SignOffHighest, None)
-    });
+    for (version, rule) in CHAINS {
+        each_seed(32, |seed| {
+            let plan = Plan { zones: 14, delay_us: 30_000, jitter_us: 20_000, bursts_per_s: 50, ..short(seed, 14) };
+            let plan = Plan { version, ..plan }.with(2_500, LeaderAndWitnesses(rule.witnesses - 1), Wipe, Some(500));
+            plan.with(7_000, All, SignOffHighest, None)
+        });
+    }
 }
 
 #[test]
@@ -193,7 +183,7 @@ fn a_stalled_disk_delays_receipts_and_nothing_else() {
 
 #[test]
 fn a_leader_that_is_only_slow_keeps_its_slot() {
-    let outcomes = each_seed(3, |seed| short(seed, 12).with(2_300, Witnesses(7), SlowDisk, Some(1_000)));
+    let outcomes = each_seed(3, |seed| short(seed, 12).with(2_300, Witnesses(10), SlowDisk, Some(1_000)));
     assert!(count(&outcomes, "takeover") == 0 && longest_gap(&outcomes) > 150);
 }
 
@@ -215,21 +205,24 @@ fn the_set_changes_at_a_boundary_while_the_ledger_stalls() {
 /// Two gateways left the set while cut off together, and afterwards fetched only from each other.
 #[test]
 fn gateways_that_left_while_behind_catch_up() {
-    let campaign = Campaign::run(102_634..102_635, Mix::Crashes);
-    assert!(campaign.failures.is_empty(), "{campaign}");
+    each_seed(1, |_| Plan { version: 2, ..Plan::drawn(102_634, Mix::Crashes) });
 }
 
 /// In these, a few gateways sealed far ahead, and the rest tried slot after slot that needed them.
 #[test]
 fn seeds_that_once_failed_pass() {
-    let outcomes = each_seed(4, |n| Plan::of([200_980, 203_302, 206_091, 222_844][n as usize], Mix::Crashes));
-    assert_eq!(count(&outcomes, "stall of over 5 s with no fault"), 0);
+    let seeds = [200_980, 203_302, 206_091, 222_844];
+    for (version, _) in CHAINS {
+        let outcomes = each_seed(4, |n| Plan { version, ..Plan::drawn(seeds[n as usize], Mix::Crashes) });
+        assert_eq!(count(&outcomes, "stall of over 5 s"), 0);
+    }
 }
 
 /// In the named seeds, the gateways' statuses once named different slots.
 #[test]
 fn a_sign_off_restarts_the_chain_after_random_losses() {
-    let seeds: Vec<u64> = (0..12).chain([65, 77, 136, 300, 424, 687, 1_201, 1_294, 1_349, 1_446]).collect();
-    let outcomes = each_seed(seeds.len() as u64, |n| Plan::of(seeds[n as usize], Mix::Losses));
+    let seeds = [65, 77, 136, 300, 424, 687, 1_201, 1_294, 1_349, 1_446];
+    let mut outcomes = each_seed(10, |n| Plan { version: 2, ..Plan::drawn(seeds[n as usize], Mix::Losses) });
+    outcomes.extend(each_seed(12, |seed| Plan::of(seed, Mix::Losses)));
     assert!(count(&outcomes, "saved fragment signed off") > 0);
 }

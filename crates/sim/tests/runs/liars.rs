@@ -37,9 +37,11 @@ fn an_equivocator_is_proved_to_every_node_and_pays_its_victims() {
 }
 
 #[test]
-fn the_branch_with_five_receipts_beats_a_longer_one() {
-    let plan = |seed| busy(seed, 10).with(3_000, Leader, Lie(L::EquivocateSaved), Some(2_000));
-    assert_eq!(count(&each_seed(6, plan), "saved branch beat a longer one"), 6);
+fn the_saved_branch_beats_a_longer_one() {
+    for gateways in [10, 16] {
+        let plan = |seed| busy(seed, gateways).with(3_000, Leader, Lie(L::EquivocateSaved), Some(2_000));
+        assert_eq!(count(&each_seed(6, plan), "saved branch beat a longer one"), 6);
+    }
 }
 
 #[test]
@@ -124,21 +126,6 @@ fn a_lone_follower_and_a_gateway_that_has_left_get_the_proof() {
     let lies = count(&outcomes, "equivocate-saved");
     assert!(lies >= 4);
     assert_eq!((count(&outcomes, "set change"), count(&outcomes, "equivocator exposed")), (6 + lies, lies));
-}
-
-/// A leader and five witnesses save fragments that nobody else hears of. Then two of them lie and three go away.
-#[test]
-fn a_fragment_is_lost_with_its_five_holders_only_if_the_honest_ones_miss_the_grace_period() {
-    let lost = |away_ms| {
-        let plan = |seed| {
-            let plan = busy(seed, 16).with(3_000, LeaderAndWitnesses(5), Isolate, Some(150));
-            let plan = plan.with(3_140, Holders(2), Lie(L::Lie), Some(3_000)).with(3_140, Leader, PowerLoss, None);
-            plan.with(3_140, Holders(3), [PowerLoss, Isolate][seed as usize % 2], Some(away_ms))
-        };
-        count(&each_seed(6, plan), "saved fragment lost with all five holders")
-    };
-    assert_eq!(lost(1_500), 0);
-    assert!(lost(3_000) > 0);
 }
 
 /// Two of eight have no record of the slot, and its leader hides its seals. With one disk more, the liar is not needed.

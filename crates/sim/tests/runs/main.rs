@@ -3,8 +3,13 @@
 mod crashes;
 mod hostile;
 mod liars;
+mod witnesses;
 
+use tidewater_rules::WitnessRule;
 use tidewater_sim::{Outcome, Plan, run};
+
+/// Each version of the genesis, with the rule that it gives a set of eleven or more.
+const CHAINS: [(u32, WitnessRule); 2] = [(2, WitnessRule::SMALL), (3, WitnessRule::LARGE)];
 
 fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
     let checked = |seed| {
