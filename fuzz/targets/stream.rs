@@ -14,9 +14,21 @@ fn submissions(bytes: &[u8], read: usize) -> Vec<Submission> {
     all
 }
 
+/// Like `submissions`, but gives up whatever is unfinished after each read. Only the tags are left to compare.
+fn impatient_tags(bytes: &[u8], read: usize) -> Vec<u64> {
+    let (mut decoder, mut buffer, mut tags) = (SubmissionDecoder::default(), BytesMut::new(), Vec::new());
+    for piece in bytes.chunks(read) {
+        buffer.extend_from_slice(piece);
+        tags.extend(std::iter::from_fn(|| decoder.decode(&mut buffer)).map(|submission| submission.tag));
+        tags.extend(decoder.abandon(&mut buffer));
+    }
+    tags
+}
+
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((read, bytes)) = input.split_first() else { return };
     assert_eq!(submissions(bytes, usize::from(*read) + 1), submissions(bytes, usize::MAX));
+    assert_eq!(impatient_tags(bytes, usize::from(*read) + 1), impatient_tags(bytes, usize::MAX));
     let framed = [&(bytes.len() as u32).to_le_bytes(), bytes].concat();
     for mut buffer in [bytes, &framed].map(BytesMut::from) {
         while let Ok(Some(answer)) = decode_answer(&mut buffer) {

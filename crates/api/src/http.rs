@@ -2,22 +2,24 @@
 
 use axum::{
     Extension, Router,
-    body::{Body, HttpBody, to_bytes},
-    extract::{Query, Request, WebSocketUpgrade, rejection::QueryRejection, ws::rejection::WebSocketUpgradeRejection},
+    body::{Body, HttpBody},
+    extract::{Query, Request, rejection::QueryRejection},
     http::{HeaderValue, StatusCode, header},
     middleware::map_response,
     response::{IntoResponse, Response},
     routing::get,
 };
 use bytes::Bytes;
-use futures_util::TryFutureExt;
+use futures_util::{StreamExt, TryFutureExt};
 use serde::Deserialize;
 use tidewater_client::{
     stream::PROTOCOL,
     wire::{At, Cause, RpcError},
 };
+use tungstenite::handshake::server::create_response_with_body;
 
 use crate::{
+    buffer::Unfinished,
     jsonrpc::{self, Message},
     limits::MAX_REQUEST_BYTES,
     listener::{Peer, detach},
@@ -27,18 +29,28 @@ use crate::{
     socket, stream, submit,
 };
 
+const UPGRADE: [(header::HeaderName, &str); 2] = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
 const JSON: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/json");
 
 pub(crate) fn router() -> Router {
-    Router::new()
+    monitoring()
         .route("/", get(root).post(call).options(preflight))
         .route("/page/{file}", get(page::file))
         .route("/stream", get(open_stream))
         .route("/log", get(read_log))
-        .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(ready))
-        .route("/metrics", get(metrics))
         .layer(map_response(allow_any_origin))
+}
+
+/// For a connection that is past the limits.
+pub(crate) fn spare_router() -> Router {
+    let refuse = async |Extension(peer): Extension<Peer>| {
+        failure(&peer, StatusCode::TOO_MANY_REQUESTS, Resource::Connections.exhausted())
+    };
+    monitoring().fallback(refuse).layer(map_response(allow_any_origin))
+}
+
+fn monitoring() -> Router {
+    Router::new().route("/healthz", get(async || "ok\n")).route("/readyz", get(ready)).route("/metrics", get(metrics))
 }
 
 /// No call depends on cookies or on where it comes from, so any page may make one.
@@ -63,32 +75,42 @@ fn failure(peer: &Peer, status: StatusCode, error: RpcError) -> Response {
     (status, [JSON], retry, jsonrpc::failure(&error)).into_response()
 }
 
-async fn root(
-    Extension(peer): Extension<Peer>,
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
-) -> Response {
-    match upgrade {
-        Ok(upgrade) => socket::accept(upgrade, peer),
-        Err(_) => page::index().await,
+async fn root(Extension(peer): Extension<Peer>, request: Request) -> Response {
+    let Ok(response) = create_response_with_body(&request, Body::empty) else { return page::index().await };
+    tokio::spawn(hyper::upgrade::on(request).and_then(async |upgraded| {
+        socket::run(upgraded, peer).await;
+        Ok(())
+    }));
+    response
+}
+
+/// Reads a body, which counts against its client as it arrives.
+async fn read_body(peer: &Peer, body: Body) -> Result<Vec<u8>, (StatusCode, RpcError)> {
+    let too_large = || {
+        let error = RpcError::new(Cause::InvalidRequest, "the request is cut short or larger than 1 MiB");
+        (StatusCode::PAYLOAD_TOO_LARGE, error)
+    };
+    if body.size_hint().lower() > MAX_REQUEST_BYTES as u64 {
+        return Err(too_large());
     }
+    let (mut chunks, mut whole) = (body.into_data_stream(), Unfinished::new(&peer.quota));
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.ok().filter(|chunk| whole.bytes.len() + chunk.len() <= MAX_REQUEST_BYTES);
+        if !whole.extend(&chunk.ok_or_else(too_large)?) {
+            return Err((StatusCode::TOO_MANY_REQUESTS, Resource::BufferBytes.exhausted()));
+        }
+    }
+    Ok(whole.finish())
 }
 
 async fn call(Extension(peer): Extension<Peer>, body: Body) -> Response {
-    let too_large = || RpcError::new(Cause::InvalidRequest, "the request is cut short or larger than 1 MiB");
-    let size = body.size_hint().exact().map_or(MAX_REQUEST_BYTES, |size| size as usize);
-    if size > MAX_REQUEST_BYTES {
-        return failure(&peer, StatusCode::PAYLOAD_TOO_LARGE, too_large());
-    }
-    let mut messages = match peer.quota.lease(Resource::BufferBytes, size) {
-        Err(error) => return failure(&peer, StatusCode::TOO_MANY_REQUESTS, error),
-        Ok(_lease) => match tokio::time::timeout(peer.server.stall, to_bytes(body, MAX_REQUEST_BYTES)).await {
-            Ok(Ok(body)) => [Message::parse(&peer, &body)],
-            Ok(Err(_)) => return failure(&peer, StatusCode::PAYLOAD_TOO_LARGE, too_large()),
-            Err(_) => {
-                let error = RpcError::new(Cause::InvalidRequest, "the request's body came too slowly");
-                return failure(&peer, StatusCode::REQUEST_TIMEOUT, error);
-            }
-        },
+    let mut messages = match tokio::time::timeout(peer.server.stall, read_body(&peer, body)).await {
+        Ok(Ok(body)) => [Message::parse(&peer, &body)],
+        Ok(Err((status, error))) => return failure(&peer, status, error),
+        Err(_) => {
+            let error = RpcError::new(Cause::InvalidRequest, "the request's body came too slowly");
+            return failure(&peer, StatusCode::REQUEST_TIMEOUT, error);
+        }
     };
     submit::start(&peer, &mut messages).await;
     let [message] = messages;
@@ -116,14 +138,17 @@ async fn open_stream(
     };
     if request.headers().get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
         let error = RpcError::new(Cause::InvalidRequest, format!("the stream needs the header `Upgrade: {PROTOCOL}`"));
-        return failure(&peer, StatusCode::UPGRADE_REQUIRED, error);
+        return (UPGRADE, failure(&peer, StatusCode::UPGRADE_REQUIRED, error)).into_response();
     }
     let converse = async move {
         let (socket, early) = detach(hyper::upgrade::on(request).await.map_err(std::io::Error::other)?)?;
-        stream::run(socket, early, peer, signed).await
+        tokio::select! {
+            ended = stream::run(socket, early, peer.clone(), signed) => ended,
+            () = peer.connection.displaced() => Ok(()),
+        }
     };
     tokio::spawn(converse.inspect_err(|error| tracing::debug!(%error, "a client's stream has ended")));
-    (StatusCode::SWITCHING_PROTOCOLS, [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)]).into_response()
+    (StatusCode::SWITCHING_PROTOCOLS, UPGRADE).into_response()
 }
 
 async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<At>, QueryRejection>) -> Response {

@@ -8,7 +8,7 @@ use tidewater_client::wire::{Cause, RpcError};
 use crate::{
     listener::Peer,
     methods::Call,
-    quota::{Lease, Leased},
+    quota::{Lease, Leased, Resource},
     submit::Waiting,
 };
 
@@ -17,6 +17,8 @@ const MAX_ID_BYTES: usize = 128;
 const MAX_MESSAGE_CHARS: usize = 300;
 /// What a call costs in memory while it waits, beyond its parameters.
 const CALL_BYTES: usize = 3 * 1024;
+/// What a call of a batch costs in memory if it was not even admitted: its error, until that has been written.
+const ERROR_BYTES: usize = 1024;
 
 #[derive(Deserialize)]
 struct Envelope<'a> {
@@ -48,7 +50,7 @@ pub(crate) struct Request {
 
 impl Request {
     fn invalid(peer: &Peer, cause: Cause, why: impl ToString) -> Request {
-        let work = Work::Failed(RpcError::new(cause, why));
+        let work = Work::Failed(RpcError::new(cause, shorten(&why.to_string())));
         Request { id: Some(RawValue::NULL.to_owned()), work, lease: Lease::new(&peer.quota) }
     }
 
@@ -94,7 +96,13 @@ impl Message {
             if batch { serde_json::from_slice(bytes) } else { serde_json::from_slice(bytes).map(|one| vec![one]) };
         match parsed {
             Ok(calls) if (1..=MAX_BATCH).contains(&Vec::len(&calls)) => {
-                Message { requests: calls.into_iter().map(|call| Request::parse(peer, call)).collect(), batch }
+                let mut requests: Vec<_> = calls.into_iter().map(|call| Request::parse(peer, call)).collect();
+                let unadmitted = requests.iter().filter(|request| request.lease.held(Resource::InFlight) == 0).count();
+                if batch && !requests[0].lease.grow(Resource::BufferBytes, unadmitted * ERROR_BYTES) {
+                    let error = Resource::BufferBytes.exhausted();
+                    return single(Request::invalid(peer, error.cause(), error.message));
+                }
+                Message { requests, batch }
             }
             Ok(_) => single(Request::invalid(peer, Cause::InvalidRequest, "a batch holds 1 to 1000 calls")),
             Err(error) => single(Request::invalid(peer, Cause::ParseError, error)),
@@ -107,6 +115,10 @@ impl Message {
             return self.requests.pop()?.answer(peer).await;
         }
         let mut whole = Leased { bytes: Vec::new(), lease: Lease::new(&peer.quota) };
+        // A batch holds all of its calls, and their errors, until its answer has been written.
+        for request in &mut self.requests {
+            whole.lease.absorb(std::mem::replace(&mut request.lease, Lease::new(&peer.quota)));
+        }
         for part in join_all(self.requests.into_iter().map(|request| request.answer(peer))).await.into_iter().flatten()
         {
             whole.bytes.push(if whole.bytes.is_empty() { b'[' } else { b',' });
@@ -131,14 +143,18 @@ pub(crate) fn failure(error: &RpcError) -> Vec<u8> {
     envelope(RawValue::NULL, "error", &to_json(error))
 }
 
+/// A parser's message can quote its whole input.
+fn shorten(message: &str) -> String {
+    message.chars().take(MAX_MESSAGE_CHARS).collect()
+}
+
 /// Wraps a result, which is JSON already, or an error.
 pub(crate) fn respond(peer: &Peer, id: Option<&RawValue>, result: Result<Leased, RpcError>) -> Option<Leased> {
     match result {
         Ok(Leased { bytes, lease }) => Some(Leased { bytes: envelope(id?, "result", &bytes), lease }),
         Err(mut error) => {
             peer.server.metrics.error(error.cause());
-            // A parser's message can quote its whole input.
-            error.message = error.message.chars().take(MAX_MESSAGE_CHARS).collect();
+            error.message = shorten(&error.message);
             Some(Leased { bytes: envelope(id?, "error", &to_json(&error)), lease: Lease::new(&peer.quota) })
         }
     }

@@ -5,7 +5,10 @@
 
 mod answers;
 mod backend;
+mod buffer;
+mod connections;
 mod evidence;
+mod frames;
 mod gather;
 mod http;
 mod jsonrpc;
@@ -23,8 +26,10 @@ mod server;
 mod socket;
 mod status;
 mod stream;
+mod stream_input;
 mod submit;
 mod subscription;
+mod websocket;
 
 pub use answers::Answers;
 pub use backend::{Backend, Identity};

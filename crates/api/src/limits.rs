@@ -17,9 +17,9 @@ pub struct Limits {
     pub in_flight_bytes: u64,
     /// Requests being read and responses being written.
     pub buffer_bytes: u64,
-    /// How long a client may leave a response unread, or take to send a request's body.
+    /// How long a client may leave a response unread, take to send a request, or idle while the node is full.
     pub stall_ms: u64,
-    /// Addresses that only the totals above apply to. Empty it if a proxy on this machine forwards the public.
+    /// Addresses that only the totals above apply to. A proxy among them names its client in `X-Forwarded-For`.
     pub trusted: Vec<IpAddr>,
     /// What all other clients may read together.
     pub public_read_bytes_per_s: u64,
@@ -29,6 +29,8 @@ pub struct Limits {
     pub client_buffer_bytes: u64,
     /// Transactions and calls a second.
     pub client_requests_per_s: u64,
+    /// The size of the transactions that it submits. The ledger keeps every settled byte for good.
+    pub client_submit_bytes_per_s: u64,
     pub client_read_bytes_per_s: u64,
 }
 
@@ -48,6 +50,8 @@ impl Default for Limits {
             client_in_flight_bytes: 16 << 20,
             client_buffer_bytes: 16 << 20,
             client_requests_per_s: 25_000,
+            // Enough for all of those requests to be transactions of 400 bytes.
+            client_submit_bytes_per_s: 10 << 20,
             // Twice the log's growth at peak, as hex.
             client_read_bytes_per_s: 40 << 20,
         }

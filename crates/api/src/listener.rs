@@ -1,6 +1,7 @@
 //! Accepting connections.
 
 use std::{
+    collections::VecDeque,
     io::{self, Write},
     net::SocketAddr,
     ops::Deref,
@@ -15,27 +16,37 @@ use bytes::Bytes;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn, upgrade::Upgraded};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::{SockRef, TcpKeepalive};
-use tidewater_client::wire::RpcError;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::oneshot,
+    task::JoinHandle,
+    time::sleep,
+};
 use tokio_io_timeout::TimeoutWriter;
 use tower_service::Service;
 
 use crate::{
-    Answers, Backend, Identity, Limits, http, jsonrpc,
-    quota::{Lease, Quota, Resource},
+    Answers, Backend, Identity, Limits,
+    connections::Connection,
+    http, jsonrpc,
+    quota::{Quota, Resource},
     server::Server,
 };
 
 /// How long a connection may wait between requests, or take over a request's headers.
 const IDLE_TIME: Duration = Duration::from_secs(30);
 const MAX_HEAD_BYTES: usize = 32 * 1024;
+/// Connections past the limits that may wait, in case they are health checks. The oldest makes way for a new one.
+const SPARE_PLACES: usize = 128;
+/// How long such a connection may take to begin its request.
+const SPARE_WAIT: Duration = Duration::from_millis(500);
 
 /// What a request knows of its connection. An upgraded connection keeps it, and so stays counted.
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub server: Arc<Server>,
     pub quota: Arc<Quota>,
-    _connection: Arc<Lease>,
+    pub connection: Arc<Connection>,
 }
 
 impl Deref for Peer {
@@ -67,33 +78,60 @@ pub fn serve(
 }
 
 async fn accept(listener: TcpListener, server: Arc<Server>) {
-    let router = http::router();
+    let (router, spare_router) = (http::router(), http::spare_router());
+    let mut spares: VecDeque<(oneshot::Sender<()>, JoinHandle<()>)> = VecDeque::new();
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                sleep(Duration::from_millis(100)).await;
                 continue;
             }
         };
         let quota = server.quotas.of(address.ip());
-        match quota.lease(Resource::Connections, 1) {
-            Ok(lease) => {
-                let peer = Peer { server: server.clone(), quota, _connection: Arc::new(lease) };
-                tokio::spawn(converse(socket, peer, router.clone()));
-            }
-            Err(error) => {
-                server.metrics.error(error.cause());
-                let _ = turn_away(socket, &error);
-            }
+        let peer = |connection| Peer { server: server.clone(), quota: quota.clone(), connection: Arc::new(connection) };
+        if let Ok(connection) = server.connections.admit(&quota) {
+            tokio::spawn(converse(socket, peer(connection), router.clone(), true));
+            continue;
         }
+        spares.retain(|(_, task)| !task.is_finished());
+        if spares.len() == SPARE_PLACES
+            && let Some((place, task)) = spares.pop_front()
+        {
+            drop(place);
+            _ = task.await;
+        }
+        let (place, lost) = oneshot::channel();
+        let task = tokio::spawn(serve_spare(socket, peer(Connection::uncounted()), spare_router.clone(), lost));
+        spares.push_back((place, task));
+    }
+}
+
+/// Answers one request of a connection that is past the limits, unless its place is `lost` first.
+async fn serve_spare(socket: TcpStream, peer: Peer, router: Router, mut lost: oneshot::Receiver<()>) {
+    let mut first_byte = [0];
+    let has_asked = tokio::select! {
+        _ = socket.peek(&mut first_byte) => true,
+        _ = &mut lost => false,
+        () = sleep(SPARE_WAIT) => false,
+    };
+    if !has_asked {
+        _ = turn_away(socket, &peer);
+        return;
+    }
+    tokio::select! {
+        biased;
+        _ = converse(socket, peer, router, false) => {}
+        _ = lost => {}
     }
 }
 
 /// Says why without waiting for the request, since the connection may not stay.
-fn turn_away(socket: TcpStream, error: &RpcError) -> io::Result<()> {
-    let body = jsonrpc::failure(error);
+fn turn_away(socket: TcpStream, server: &Server) -> io::Result<()> {
+    let error = Resource::Connections.exhausted();
+    server.metrics.error(error.cause());
+    let body = jsonrpc::failure(&error);
     let head =
         "HTTP/1.1 429 Too Many Requests\r\nRetry-After: 1\r\nConnection: close\r\nContent-Type: application/json";
     let head = format!("{head}\r\nAccess-Control-Allow-Origin: *\r\nContent-Length: {}\r\n\r\n", body.len());
@@ -107,16 +145,31 @@ pub(crate) fn detach(upgraded: Upgraded) -> io::Result<(std::net::TcpStream, Byt
     Ok((parts.io.inner().get_ref().as_fd().try_clone_to_owned()?.into(), parts.read_buf))
 }
 
-async fn converse(socket: TcpStream, peer: Peer, router: Router) -> io::Result<()> {
+async fn converse(socket: TcpStream, peer: Peer, router: Router, keep_alive: bool) -> io::Result<()> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME))?;
     let mut socket = TimeoutWriter::new(socket);
     socket.set_timeout(Some(peer.server.stall));
     let service = service_fn(|mut request: Request<Incoming>| {
-        request.extensions_mut().insert(peer.clone());
+        peer.connection.touch();
+        let forwarded = request.headers().get_all("x-forwarded-for").into_iter();
+        // A user may have put any bytes before what the proxy appended.
+        let quota = peer.quotas.behind(&peer.quota, forwarded.map(|value| last_text(value.as_bytes())));
+        request.extensions_mut().insert(Peer { quota, ..peer.clone() });
         router.clone().call(request)
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(MAX_HEAD_BYTES);
-    builder.serve_connection(TokioIo::new(Box::pin(socket)), service).with_upgrades().await.map_err(io::Error::other)
+    builder.keep_alive(keep_alive).half_close(true);
+    tokio::select! {
+        ended = builder.serve_connection(TokioIo::new(Box::pin(socket)), service).with_upgrades() => {
+            ended.map_err(io::Error::other)
+        }
+        () = peer.connection.displaced() => Ok(()),
+    }
+}
+
+/// The last run of `bytes` that is UTF-8.
+fn last_text(bytes: &[u8]) -> &str {
+    bytes.utf8_chunks().last().map_or("", |chunk| chunk.valid())
 }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, Ipv6Addr},
+    net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -21,6 +21,10 @@ pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
 
 /// Anything larger leaves the last quarter of a limit free, so that bulk cannot shut out small transactions and answers.
 const LARGE_BYTES: u64 = 16 * 1024;
+
+/// Buffers whose end the client decides stop at half of the node's `buffer_bytes`, unless that client holds no more than
+/// this. So those who hoard shut out neither responses nor the largest transaction of somebody else.
+const MODEST_BYTES: u64 = 512 * 1024;
 
 const MIN_REFUSALS_PER_S: u64 = 10_000;
 
@@ -61,9 +65,14 @@ impl Usage {
         Usage { used: Default::default(), limits }
     }
 
-    fn take(&self, resource: Resource, amount: u64) -> bool {
+    fn used(&self, resource: Resource) -> u64 {
+        self.used[resource as usize].load(Relaxed)
+    }
+
+    /// Takes `amount` if that leaves `spared_quarters` of the limit free.
+    fn take(&self, resource: Resource, amount: u64, spared_quarters: u64) -> bool {
         let whole = self.limits[resource as usize];
-        let limit = if amount > LARGE_BYTES { whole - whole / 4 } else { whole };
+        let limit = whole - whole / 4 * spared_quarters;
         let within = |used: u64| used.checked_add(amount).filter(|sum| *sum <= limit);
         self.used[resource as usize].fetch_update(Relaxed, Relaxed, within).is_ok()
     }
@@ -121,6 +130,7 @@ pub(crate) struct Quota {
     pub requests: Rate,
     /// Frames that were refused unchecked. They cost little each, but the thread that reads them serves all streams.
     pub refusals: Rate,
+    submitted_bytes: Rate,
     pub reads: Rate,
     /// What it reads counts against this too, which it shares with the other clients of its kind.
     shared_reads: Arc<Rate>,
@@ -132,9 +142,9 @@ pub(crate) struct Quota {
 }
 
 impl Quota {
-    fn take(&self, resource: Resource, amount: u64) -> bool {
-        self.own.take(resource, amount)
-            && (self.total.take(resource, amount) || {
+    fn take(&self, resource: Resource, amount: u64, own_spared_quarters: u64, total_spared_quarters: u64) -> bool {
+        self.own.take(resource, amount, own_spared_quarters)
+            && (self.total.take(resource, amount, total_spared_quarters) || {
                 self.own.give(resource, amount);
                 false
             })
@@ -143,6 +153,19 @@ impl Quota {
     fn give(&self, resource: Resource, amount: u64) {
         self.own.give(resource, amount);
         self.total.give(resource, amount);
+    }
+
+    pub fn is_at_own_limit(&self, resource: Resource) -> bool {
+        self.own.used(resource) >= self.own.limits[resource as usize]
+    }
+
+    /// What it holds, for comparing clients. The trusted are many users in one, and never count as greedy.
+    pub fn share_of(&self, resource: Resource) -> u64 {
+        if self.trusted { 0 } else { self.own.used(resource) }
+    }
+
+    pub fn admit_submission(&self, bytes: usize) -> Result<(), RpcError> {
+        self.submitted_bytes.admit(bytes as u64, "client_submit_bytes_per_s")
     }
 
     pub fn admit_request(&self) -> Result<(), RpcError> {
@@ -221,8 +244,27 @@ impl Lease {
         Lease { quota: quota.clone(), held: [0; 4] }
     }
 
+    pub fn quota(&self) -> &Quota {
+        &self.quota
+    }
+
+    pub fn held(&self, resource: Resource) -> usize {
+        self.held[resource as usize] as usize
+    }
+
     pub fn grow(&mut self, resource: Resource, amount: usize) -> bool {
-        let taken = self.quota.take(resource, amount as u64);
+        let spared_quarters = u64::from(amount as u64 > LARGE_BYTES);
+        self.grow_sparing(resource, amount, spared_quarters, spared_quarters)
+    }
+
+    /// Grows by part of a [buffer](crate::buffer), which counts as large however it arrives.
+    pub fn grow_buffer(&mut self, bytes: usize) -> bool {
+        let is_modest = self.quota.own.used(Resource::BufferBytes) + bytes as u64 <= MODEST_BYTES;
+        self.grow_sparing(Resource::BufferBytes, bytes, 1, if is_modest { 1 } else { 2 })
+    }
+
+    fn grow_sparing(&mut self, resource: Resource, amount: usize, own_quarters: u64, total_quarters: u64) -> bool {
+        let taken = self.quota.take(resource, amount as u64, own_quarters, total_quarters);
         self.held[resource as usize] += if taken { amount as u64 } else { 0 };
         taken
     }
@@ -310,6 +352,7 @@ impl Quotas {
             total: total.clone(),
             requests: Rate::new(None),
             refusals: Rate::new(None),
+            submitted_bytes: Rate::new(None),
             reads: Rate::new(None),
             shared_reads: Arc::new(Rate::new(None)),
             reading: Semaphore::new(Semaphore::MAX_PERMITS),
@@ -328,7 +371,21 @@ impl Quotas {
     }
 
     pub fn used(&self, resource: Resource) -> u64 {
-        self.total.used[resource as usize].load(Relaxed)
+        self.total.used(resource)
+    }
+
+    /// The client for whom `proxy` has sent a request, given its `X-Forwarded-For` values. Each proxy appends the address
+    /// that it was called from, so the list is believed from its end for as long as it names trusted addresses.
+    pub fn behind<'a>(&self, proxy: &Arc<Quota>, values: impl DoubleEndedIterator<Item = &'a str>) -> Arc<Quota> {
+        let mut hops = values.rev().flat_map(|value| value.rsplit(',')).map(str::trim);
+        let mut client = proxy.clone();
+        while client.trusted
+            && let Some(hop) = hops.next()
+            && let Ok(address) = hop.parse().or_else(|_| hop.parse().map(|with_port: SocketAddr| with_port.ip()))
+        {
+            client = self.of(address);
+        }
+        client
     }
 
     pub fn of(&self, address: IpAddr) -> Arc<Quota> {
@@ -344,7 +401,9 @@ impl Quotas {
         if table.by_address.len() >= table.sweep_at {
             let forgettable = |quota: &Arc<Quota>| {
                 Arc::strong_count(quota) == 1
-                    && [&quota.requests, &quota.refusals, &quota.reads].into_iter().all(Rate::is_paid)
+                    && [&quota.requests, &quota.refusals, &quota.submitted_bytes, &quota.reads]
+                        .into_iter()
+                        .all(Rate::is_paid)
             };
             table.by_address.retain(|_, quota| !forgettable(quota));
             table.sweep_at = 2 * table.by_address.len() + 1024;
@@ -359,6 +418,7 @@ impl Quotas {
             total: self.total.clone(),
             requests: Rate::new(Some(limits.client_requests_per_s)),
             refusals: Rate::new(Some(limits.client_requests_per_s.saturating_mul(4).max(MIN_REFUSALS_PER_S))),
+            submitted_bytes: Rate::new(Some(limits.client_submit_bytes_per_s)),
             reads: Rate::new(Some(limits.client_read_bytes_per_s)),
             shared_reads: self.public_reads.clone(),
             reading: Semaphore::new(1),
@@ -408,6 +468,23 @@ mod tests {
         drop(turns);
         first.spend_read(1_000_000);
         assert_eq!(may_read(), [false, false, true]);
+    }
+
+    #[test]
+    fn only_trusted_proxies_are_believed_about_their_clients() {
+        let quotas = Quotas::new(Limits::default());
+        let of = |address: &str| quotas.of(address.parse().unwrap());
+        let cases: [(&str, &[&str], &str); 6] = [
+            ("127.0.0.1", &[], "127.0.0.1"),
+            ("127.0.0.1", &["unknown"], "127.0.0.1"),
+            ("127.0.0.1", &["192.0.2.9, 127.0.0.1, 192.0.2.1"], "192.0.2.1"),
+            ("127.0.0.1", &["192.0.2.9", "192.0.2.1:5000", "::1"], "192.0.2.1"),
+            ("::1", &["2001:db8::1"], "2001:db8::2"),
+            ("192.0.2.1", &["127.0.0.1"], "192.0.2.1"),
+        ];
+        for (caller, values, client) in cases {
+            assert!(Arc::ptr_eq(&quotas.behind(&of(caller), values.iter().copied()), &of(client)), "{values:?}");
+        }
     }
 
     #[test]

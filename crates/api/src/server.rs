@@ -5,7 +5,10 @@ use std::{io, num::NonZero, sync::Arc, thread, time::Duration};
 use tidewater_rules::{ChainId, Refusal, Transaction};
 use tokio::sync::Semaphore;
 
-use crate::{Answers, Backend, Identity, Limits, gather::Gatherer, listener::Peer, metrics::Metrics, quota::Quotas};
+use crate::{
+    Answers, Backend, Identity, Limits, connections::Connections, gather::Gatherer, listener::Peer, metrics::Metrics,
+    quota::Quotas,
+};
 
 /// Reads that may be on the disk or at the ledger at once. Each can hold a few MiB. Those on the disk also get no more
 /// than a quarter of the cores.
@@ -20,6 +23,7 @@ pub(crate) struct Server {
     pub answers: Answers,
     pub gatherer: Gatherer,
     pub quotas: Quotas,
+    pub connections: Connections,
     pub metrics: Metrics,
     pub stall: Duration,
     ledger_readers: Semaphore,
@@ -34,13 +38,15 @@ impl Server {
             let (recent, log) = (answers.recent.clone(), backend.log().clone());
             tokio::spawn(async move { recent.follow(&log).await });
         }
+        let stall = Duration::from_millis(limits.stall_ms.clamp(1, 3_600_000));
         Ok(Server {
             identity,
             chain: *backend.schedule().chain(),
             backend,
             answers,
             gatherer: Gatherer::start()?,
-            stall: Duration::from_millis(limits.stall_ms.clamp(1, 3_600_000)),
+            stall,
+            connections: Connections::new(stall),
             quotas: Quotas::new(limits),
             metrics: Metrics::default(),
             ledger_readers: Semaphore::new(READERS),

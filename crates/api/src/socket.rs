@@ -2,15 +2,8 @@
 
 use std::collections::HashMap;
 
-use axum::{
-    extract::{
-        WebSocketUpgrade,
-        ws::{self, WebSocket},
-    },
-    response::Response,
-};
-use bytes::Bytes;
-use futures_util::{FutureExt, SinkExt};
+use futures_util::FutureExt;
+use hyper::upgrade::Upgraded;
 use tidewater_client::wire::{Cause, RpcError};
 use tokio::{
     sync::mpsc,
@@ -19,35 +12,38 @@ use tokio::{
 
 use crate::{
     jsonrpc::{Message, Request, Work, respond, to_json},
-    limits::MAX_REQUEST_BYTES,
     listener::Peer,
     methods::Call,
     quota::Leased,
     submit, subscription,
+    websocket::{End, Incoming, WebSocket},
 };
 
 const MAX_SUBSCRIPTIONS: usize = 4;
 /// The most messages that are read, or answers written, in one go.
 const MAX_GROUP: usize = 128;
-/// The library's default is 128 KiB, which 10,000 idle connections could not afford.
-const BUFFER_BYTES: usize = 8 * 1024;
 
-pub(crate) fn accept(upgrade: WebSocketUpgrade, peer: Peer) -> Response {
-    let upgrade = upgrade.read_buffer_size(BUFFER_BYTES).write_buffer_size(4 * BUFFER_BYTES);
-    upgrade.max_message_size(MAX_REQUEST_BYTES).max_frame_size(MAX_REQUEST_BYTES).on_upgrade(async |socket| {
-        let (notify, notices) = mpsc::channel(1);
-        let (calls, feeds, subscriptions) = Default::default();
-        let conversation = Conversation { peer, socket, calls, feeds, subscriptions, last_subscription: 0, notify };
-        if let Err(error) = conversation.run(notices).await {
+pub(crate) async fn run(upgraded: Upgraded, peer: Peer) {
+    let mut socket = WebSocket::new(upgraded, peer.clone());
+    let converse = async {
+        let ended = match Conversation::run(peer.clone(), &mut socket).await {
+            Ok(()) | Err(End::Finished) => Ok(()),
+            Err(End::Close(close)) => socket.close(close).await,
+            Err(End::Broken(error)) => Err(error),
+        };
+        if let Err(error) = ended {
             tracing::debug!(%error, "a client's WebSocket has ended");
         }
-    })
+    };
+    tokio::select! {
+        () = converse => {}
+        () = peer.connection.displaced() => socket.make_way(),
+    }
 }
 
 /// Calls and subscriptions are tasks of their own, so that a slow reader holds up nothing that others share.
 struct Conversation {
     peer: Peer,
-    socket: WebSocket,
     calls: JoinSet<Option<Leased>>,
     feeds: JoinSet<()>,
     subscriptions: HashMap<u64, AbortHandle>,
@@ -56,47 +52,58 @@ struct Conversation {
 }
 
 impl Conversation {
-    async fn run(mut self, mut notices: mpsc::Receiver<(u64, Leased)>) -> Result<(), axum::Error> {
-        loop {
-            // Kept until the flush, so that what the client has not read stays counted against it.
+    async fn run(peer: Peer, socket: &mut WebSocket) -> Result<(), End> {
+        let (notify, mut notices) = mpsc::channel(1);
+        let (calls, feeds, subscriptions) = Default::default();
+        let mut this = Conversation { peer, calls, feeds, subscriptions, last_subscription: 0, notify };
+        let mut reading = true;
+        // A client that has closed its sending half still gets the answers to its calls.
+        while reading || !this.calls.is_empty() {
             let mut responses = Vec::new();
             tokio::select! {
-                Some(first) = self.calls.join_next() => {
-                    let more = std::iter::from_fn(|| self.calls.try_join_next()).take(MAX_GROUP);
+                Some(first) = this.calls.join_next() => {
+                    let more = std::iter::from_fn(|| this.calls.try_join_next()).take(MAX_GROUP);
                     responses.extend([first].into_iter().chain(more).flatten().flatten());
                 }
                 Some((number, notice)) = notices.recv() => {
-                    responses.extend(self.subscriptions.contains_key(&number).then_some(notice));
+                    responses.extend(this.subscriptions.contains_key(&number).then_some(notice));
                 }
-                first = self.socket.recv() => {
-                    let Some(first) = first else { return Ok(()) };
-                    responses = self.take(first?).await?;
+                first = socket.receive(), if reading => match this.take(socket, first, &mut responses).await {
+                    Err(End::Finished) => reading = false,
+                    taken => taken?,
                 }
             }
-            for response in &mut responses {
-                let text = Bytes::from(std::mem::take(&mut response.bytes)).try_into().map_err(axum::Error::new)?;
-                self.socket.feed(ws::Message::Text(text)).await?;
-            }
-            self.socket.flush().await?;
+            socket.send(responses).await?;
         }
+        Ok(())
     }
 
-    /// Starts `first` and whatever has arrived behind it. Gives the responses that are ready at once.
-    async fn take(&mut self, first: ws::Message) -> Result<Vec<Leased>, axum::Error> {
-        let (mut messages, mut responses, mut frame) = (Vec::new(), Vec::new(), first);
+    /// Starts `first` and whatever has arrived behind it. Adds the responses that are ready at once.
+    async fn take(
+        &mut self,
+        socket: &mut WebSocket,
+        first: Result<Incoming, End>,
+        responses: &mut Vec<Leased>,
+    ) -> Result<(), End> {
+        let (mut messages, mut incoming) = (Vec::new(), first);
         for count in 1.. {
-            if matches!(frame, ws::Message::Text(_) | ws::Message::Binary(_)) {
-                let message = Message::parse(&self.peer, &frame.into_data());
-                match self.manage(&message) {
-                    Some(result) => responses.extend(respond(&self.peer, message.requests[0].id.as_deref(), result)),
-                    None => messages.push(message),
+            match &mut incoming {
+                Ok(Incoming::Message(text)) => {
+                    let message = Message::parse(&self.peer, &std::mem::take(text));
+                    match self.manage(&message) {
+                        Some(result) => {
+                            responses.extend(respond(&self.peer, message.requests[0].id.as_deref(), result));
+                        }
+                        None => messages.push(message),
+                    }
                 }
+                Ok(Incoming::Control) | Err(_) => break,
             }
             if count == MAX_GROUP || messages.last().is_some_and(|last| last.batch) {
                 break;
             }
-            let Some(next) = self.socket.recv().now_or_never().flatten() else { break };
-            frame = next?;
+            let Some(next) = socket.receive().now_or_never() else { break };
+            incoming = next;
         }
         submit::start(&self.peer, &mut messages).await;
         for message in messages {
@@ -107,7 +114,7 @@ impl Conversation {
                 self.calls.spawn(async move { message.answer(&peer).await });
             }
         }
-        Ok(responses)
+        incoming.map(drop)
     }
 
     /// Carries out a message that starts or ends a subscription.

@@ -15,7 +15,7 @@ use std::{
 use bytes::{Buf, Bytes, BytesMut};
 use rustc_hash::FxHashMap;
 use tidewater_client::{
-    stream::{Answer, Placed, Run, Submission, SubmissionDecoder, encode_answer},
+    stream::{Answer, Placed, Run, Submission, encode_answer},
     wire::Cause,
 };
 use tidewater_protocol::Ticket;
@@ -29,9 +29,11 @@ use tokio::{
 
 use crate::{
     answers::{Placement, Reply, Session, Sink},
+    buffer::{Charge, FREE_BYTES},
     listener::Peer,
     quota::Lease,
     server::Server,
+    stream_input::Input,
 };
 
 /// While this much of the answers is unwritten, the stream takes neither transactions nor replies.
@@ -46,7 +48,7 @@ pub(crate) struct Stream {
     pub peer: Peer,
     socket: TcpStream,
     session: Session,
-    input: Mutex<(SubmissionDecoder, BytesMut)>,
+    input: Mutex<Input>,
     /// Apart from `state`, so that posting a reply never waits for a write. Tickets are limited, and so are these.
     replies: Mutex<VecDeque<Reply>>,
     state: Mutex<State>,
@@ -81,6 +83,8 @@ struct State {
     /// Submissions that may be in the log already, each with its index if that is known.
     repeats: VecDeque<(u32, Option<u64>)>,
     output: BytesMut,
+    /// For `output`, while the socket is full.
+    unread: Charge,
     /// Since when the socket has taken nothing of `output`.
     blocked_at: Option<Instant>,
 }
@@ -99,12 +103,14 @@ impl Drop for Closer {
 pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signed: bool) -> io::Result<()> {
     let (server, lease) = (peer.server.clone(), Lease::new(&peer.quota));
     let (pending, repeats, output) = Default::default();
-    let state = State { server, lease, flow: Flow::Reading, pending, next: 0, repeats, output, blocked_at: None };
+    let unread = Charge::new(&peer.quota);
+    let state =
+        State { server, lease, flow: Flow::Reading, pending, next: 0, repeats, output, unread, blocked_at: None };
     let Closer(stream) = &Closer(Arc::new_cyclic(|me| Stream {
         session: peer.server.answers.open(Sink::Stream(me.clone()), wants_signed),
+        input: Mutex::new(Input::new(&peer, early)),
         peer,
         socket,
-        input: Mutex::new((SubmissionDecoder::default(), early.into())),
         replies: Mutex::default(),
         state: Mutex::new(state),
         chores: Notify::new(),
@@ -115,6 +121,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
     sweep.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let mut rest = None;
+        let frame_due = stream.abandon_late_frame();
         let blocked_at = {
             let state = &mut *stream.state.lock().unwrap();
             stream.answer(state);
@@ -139,6 +146,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
             Some(Ok((number, outcome))) = lookups.join_next() => stream.state.lock().unwrap().conclude(number, outcome),
             room = stream.room(blocked_at) => room?,
             () = async { sleep(rest.unwrap_or_default()).await }, if rest.is_some() => {}
+            () = async { sleep_until(frame_due.unwrap_or_else(Instant::now)).await }, if frame_due.is_some() => {}
             // A blocked stream has nothing to do before there is room.
             () = stream.chores.notified(), if blocked_at.is_none() => {}
         }
@@ -166,6 +174,18 @@ impl Stream {
         }
     }
 
+    /// Refuses the unfinished frame if its time is up, and else says when it will be.
+    fn abandon_late_frame(&self) -> Option<Instant> {
+        let input = &mut *self.input.lock().unwrap();
+        let deadline = input.deadline(&self.peer)?;
+        if Instant::now() < deadline {
+            return Some(deadline);
+        }
+        let tag = input.abandon()?;
+        self.state.lock().unwrap().fail(tag, Cause::Refused(Refusal::Overloaded));
+        None
+    }
+
     /// Reads once by way of `buffer`, adds the submissions that it admits, and returns how many bytes came.
     pub fn read(&self, buffer: &mut [u8], tickets: &mut Vec<Ticket>, transactions: &mut Vec<Transaction>) -> usize {
         let (length, flow) = match (&self.socket).read(buffer) {
@@ -174,12 +194,14 @@ impl Stream {
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => (0, Flow::Reading),
             Err(error) => (0, Flow::Broken(error.kind())),
         };
-        let (decoder, input) = &mut *self.input.lock().unwrap();
-        input.extend_from_slice(&buffer[..length]);
+        self.peer.connection.touch();
+        let (quota, input) = (&self.peer.quota, &mut *self.input.lock().unwrap());
         let (server, mut tags, mut parsed, mut refused) = (&self.peer.server, Vec::new(), Vec::new(), Vec::new());
-        while let Some(Submission { tag, transaction }) = decoder.decode(input) {
-            let allowed = transaction
-                .and_then(|bytes| self.peer.quota.admit_request().or(Err(Refusal::Overloaded)).and(Ok(bytes)));
+        input.feed(&buffer[..length], |Submission { tag, transaction }| {
+            let allowed = transaction.and_then(|bytes| {
+                let admitted = quota.admit_request().and_then(|()| quota.admit_submission(bytes.len()));
+                admitted.or(Err(Refusal::Overloaded)).and(Ok(bytes))
+            });
             match allowed.and_then(|bytes| server.parse(bytes)) {
                 Ok(transaction) => {
                     tags.push(tag);
@@ -187,7 +209,7 @@ impl Stream {
                 }
                 Err(refusal) => refused.push((tag, refusal)),
             }
-        }
+        });
         refused.extend(server.screen(&mut tags, &mut parsed));
         self.peer.quota.refusals.spend(refused.len() as u64);
         let pestering = !refused.is_empty() && self.peer.quota.refusals.delay().is_some();
@@ -199,8 +221,8 @@ impl Stream {
                 transactions.push(transaction);
             }
         }
-        if input.is_empty() {
-            *input = BytesMut::new();
+        if state.blocked_at.is_some() {
+            state.count_unread();
         }
         if state.flow == Flow::Reading {
             state.flow = if flow == Flow::Reading && (pestering || !state.keeps_up()) { Flow::Paused } else { flow };
@@ -208,7 +230,7 @@ impl Stream {
         if state.flow != Flow::Reading {
             self.peer.server.gatherer.unwatch(self);
         }
-        if state.needs_task() {
+        if state.needs_task() || input.deadline(&self.peer).is_some() {
             self.chores.notify_one();
         }
         length
@@ -228,7 +250,7 @@ impl Stream {
 
     /// Turns the replies into answers, and writes as much as the socket takes.
     fn answer(&self, state: &mut State) {
-        loop {
+        while !matches!(state.flow, Flow::Broken(_)) {
             let next = || self.replies.lock().unwrap().pop_front();
             while state.keeps_up()
                 && let Some(reply) = next()
@@ -236,6 +258,7 @@ impl Stream {
                 state.reply(reply);
             }
             let more = !state.keeps_up();
+            let is_large = state.output.capacity() > FREE_BYTES;
             while !state.output.is_empty() {
                 match (&self.socket).write(&state.output) {
                     Ok(length) => {
@@ -244,11 +267,19 @@ impl Stream {
                     }
                     Err(error) if error.kind() == ErrorKind::Interrupted => {}
                     Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                        state.blocked_at.get_or_insert_with(Instant::now);
-                        return;
+                        if state.blocked_at.is_none() {
+                            state.blocked_at = Some(Instant::now());
+                            // Frees what has been written.
+                            state.output = state.output[..].into();
+                        }
+                        return state.count_unread();
                     }
                     Err(error) => return state.flow = Flow::Broken(error.kind()),
                 }
+            }
+            if is_large {
+                state.output = BytesMut::new();
+                state.unread.resize(0);
             }
             if !more {
                 return;
@@ -278,6 +309,14 @@ impl Stream {
 impl State {
     fn keeps_up(&self) -> bool {
         self.output.len() < MAX_UNWRITTEN_BYTES
+    }
+
+    /// Counts the answers that the socket has not taken, and ends the stream if there is no room for them.
+    fn count_unread(&mut self) {
+        if !self.unread.resize(self.output.capacity()) {
+            self.output = BytesMut::new();
+            self.flow = Flow::Broken(ErrorKind::OutOfMemory);
+        }
     }
 
     fn needs_task(&self) -> bool {

@@ -96,6 +96,7 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
         let Work::Call(Call::Submit(submit)) = &request.work else { continue };
         let default_ms = if submit.wait == Level::Settled { 60_000 } else { 10_000 };
         let wait = wait_time(submit.timeout_ms.unwrap_or(default_ms));
+        let wait = wait.and_then(|wait| peer.quota.admit_submission(submit.transaction.0.len()).and(Ok(wait)));
         match wait.and_then(|wait| Ok((wait, server.parse(submit.transaction.0.clone())?))) {
             Ok((wait, transaction)) => {
                 let (level, (sender, replies)) = (submit.wait, mpsc::unbounded_channel());

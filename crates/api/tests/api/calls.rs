@@ -33,7 +33,7 @@ async fn post(node: &Node, body: &[u8]) -> Value {
     serde_json::from_str(http(node, "POST /", body).await.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
 
-fn submit(transaction: &Transaction) -> Value {
+pub fn submit(transaction: &Transaction) -> Value {
     call("tw_submit", json!({ "transaction": hex::encode(transaction.bytes()) }))
 }
 

@@ -23,12 +23,12 @@ use crate::{
     world::World,
 };
 
-fn untrusting() -> Limits {
+pub fn untrusting() -> Limits {
     Limits { trusted: Vec::new(), ..Limits::default() }
 }
 
 /// Waits until the metrics have all of these lines.
-async fn await_metrics(node: &Node, lines: &[&str]) {
+pub async fn await_metrics(node: &Node, lines: &[&str]) {
     let shown = async {
         loop {
             let metrics = http(node, "GET /metrics", b"").await;

@@ -1,13 +1,16 @@
 //! The server and the client together, over real sockets, a real store and the ledger's real state.
 
 mod calls;
+mod crowding;
 mod damage;
 mod failover;
 mod limits;
 mod losses;
 mod node;
 mod outcomes;
+mod raw;
 mod reading;
 mod streaming;
+mod upgrades;
 mod vectors;
 mod world;

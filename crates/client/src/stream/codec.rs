@@ -137,6 +137,16 @@ impl SubmissionDecoder {
         input.advance(SUBMISSION_HEAD_BYTES + length);
         Some(Submission { tag, transaction: Ok(transaction) })
     }
+
+    /// Gives up the unfinished frame that [`decode`](Self::decode) has left in `input`, and returns its tag. The rest of
+    /// it is skipped as it comes. A frame whose head has not all arrived stays.
+    pub fn abandon(&mut self, input: &mut BytesMut) -> Option<u64> {
+        let mut head = input.get(..SUBMISSION_HEAD_BYTES)?;
+        let (length, tag) = (head.get_u32_le() as usize, head.get_u64_le());
+        self.skip = SUBMISSION_HEAD_BYTES + length - input.len();
+        *input = BytesMut::new();
+        Some(tag)
+    }
 }
 
 pub fn encode_answer(out: &mut BytesMut, answer: &Answer) {
