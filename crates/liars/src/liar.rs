@@ -4,7 +4,9 @@ use fastrand::Rng;
 use tidewater_protocol::{Config, Input, Machine, Message, Node, Now, Output, Status};
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
-use crate::{Deed, Lie, intake::Intake, junk::Junk, leader::Leader, stage::Stage, wild, witness::Witness};
+use crate::{
+    Deed, Lie, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance, stage::Stage, wild, witness::Witness,
+};
 
 pub struct Liar {
     node: Node,
@@ -13,6 +15,7 @@ pub struct Liar {
     leader: Leader,
     witness: Witness,
     junk: Junk,
+    nuisance: Nuisance,
     /// From its first lie on, it passes on no proof against itself.
     has_lied: bool,
 }
@@ -33,8 +36,8 @@ impl Liar {
             deeds: Default::default(),
             reported: Default::default(),
         };
-        let (intake, leader, witness, junk) = Default::default();
-        Liar { node, stage, intake, leader, witness, junk, has_lied: false }
+        let (intake, leader, witness, junk, nuisance) = Default::default();
+        Liar { node, stage, intake, leader, witness, junk, nuisance, has_lied: false }
     }
 
     /// Replaces the lies that are on. A second branch that has been begun is kept up until its slot ends.
@@ -120,12 +123,13 @@ impl Machine for Liar {
         }
         self.leader.poll(&mut self.stage);
         self.junk.poll(&mut self.stage);
+        self.nuisance.poll(&mut self.stage);
         std::mem::take(&mut self.stage.outputs)
     }
 
-    /// The honest node ticks often enough for the lies' own timers.
+    /// The honest node ticks often enough for the timers of most lies.
     fn deadline(&self) -> u64 {
-        self.node.deadline()
+        self.node.deadline().min(self.nuisance.deadline(&self.stage))
     }
 
     fn status(&self, now: Now) -> Status {

@@ -11,6 +11,7 @@ mod intake;
 mod junk;
 mod leader;
 mod liar;
+mod nuisance;
 mod stage;
 mod wild;
 mod witness;
@@ -45,6 +46,14 @@ pub enum Lie {
     Junk,
     /// Also sends correctly signed copies of its messages whose numbers are off or extreme.
     Wild,
+    /// Names each gateway on duty as the collector for hundreds of fragments of a far slot of its own.
+    FloodProposals,
+    /// Shows the running leader thousands of headers of that slot, over and over.
+    FloodHeaders,
+    /// Keeps sending that slot's closing to the next leader.
+    FloodClosings,
+    /// Forwards a piece that is larger than a leader takes at once.
+    Oversize,
 }
 
 /// Something that the honest node did not sign.

@@ -67,6 +67,7 @@ impl World<'_> {
         (self.oracle.disturbed_at, self.oracle.in_force) = (self.time, self.oracle.in_force + for_ms.iter().len());
         self.trace(format_args!("{action:?} of {target:?} {hosts:?} for {for_ms:?} ms"));
         match action {
+            Action::SendExpired => self.send_expired(&hosts),
             Action::LedgerDown => self.ledger.outages += 1,
             Action::Leave => self.order(hosts[0], tidewater_inbox::Action::Leave),
             Action::Join => {
@@ -115,7 +116,8 @@ impl World<'_> {
     /// Puts a fault on the agenda, with traffic around it.
     pub fn expect(&mut self, fault: Fault) {
         self.at(fault.at_ms * 1_000, Happening::Fault(fault));
-        for _ in 0..12 {
+        // An expired transaction does its harm on a quiet chain.
+        for _ in 0..if fault.action == Action::SendExpired { 0 } else { 12 } {
             let near = (fault.at_ms * 1_000 + self.rng.u64(..40_000)).saturating_sub(35_000);
             // A lie needs transactions to be about, and a crash needs them to be under way.
             let after = if matches!(fault.action, Action::Lie(_)) { self.rng.u64(..80_000) } else { 0 };

@@ -126,8 +126,9 @@ impl Host {
     }
 
     pub fn now(&self, time: u64) -> Now {
-        let jump = if self.has(Action::ClockJump) { 3_600_000 } else { 0 };
-        Now { micros: time, unix_ms: (EPOCH_MS + time / 1_000 + jump).saturating_add_signed(self.skew_ms) }
+        let jump = |fault: &Action| if let Action::ClockJump(seconds) = fault { i64::from(*seconds) } else { 0 };
+        let error_ms = self.skew_ms + 1_000 * self.faults.iter().map(jump).sum::<i64>();
+        Now { micros: time, unix_ms: (EPOCH_MS + time / 1_000).saturating_add_signed(error_ms) }
     }
 
     /// Whether it is running and can reach the ledger.

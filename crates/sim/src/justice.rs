@@ -93,6 +93,10 @@ impl World<'_> {
             (Lie::Lie, _) => "false vote",
             (Lie::Censor, _) => "censor",
             (Lie::Junk, _) => "junk",
+            (Lie::FloodProposals, _) => "flood of proposals",
+            (Lie::FloodHeaders, _) => "flood of headers",
+            (Lie::FloodClosings, _) => "flood of closings",
+            (Lie::Oversize, _) => "oversized piece",
         });
         if let (Lie::EquivocateSaved, Some(Signed::Header(saved))) = (deed.lie, deed.signed.first()) {
             self.justice.baits.push((saved.id(), self.time));

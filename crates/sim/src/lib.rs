@@ -19,6 +19,7 @@ mod receipts;
 mod rounds;
 mod scenes;
 mod scheme;
+mod service;
 mod statements;
 mod tape;
 mod world;

@@ -27,6 +27,7 @@ pub struct Submission {
     /// It does not expire before the run ends.
     pub lasting: bool,
     pub answer: Option<Answer>,
+    pub answered_at: u64,
 }
 
 #[derive(Default)]
@@ -37,6 +38,8 @@ pub struct Oracle {
     pub receipts: Receipts,
     /// The longest final log that any node has had.
     final_log: Vec<Hash>,
+    /// When each of its fragments became final.
+    pub finalized_at: Vec<u64>,
     last_saved_at: Option<u64>,
     /// How many faults that have an end are in force, and when the last fault began or ended.
     pub in_force: usize,
@@ -112,16 +115,20 @@ impl Oracle {
             let took_ms = (time - self.submissions[ticket as usize].at) / 1_000;
             self.outcome.slowest_answer_ms = self.outcome.slowest_answer_ms.max(took_ms);
         }
+        self.submissions[ticket as usize].answered_at = time;
         if self.submissions[ticket as usize].answer.replace(answer).is_some() {
             self.violation(format!("submission {ticket} was answered twice"));
         }
     }
 
     /// A node's final log has grown from `start` fragments to `log`.
-    pub fn finalized(&mut self, host: usize, log: &[Arc<Fragment>], start: usize) {
+    pub fn finalized(&mut self, time: u64, host: usize, log: &[Arc<Fragment>], start: usize) {
         for (place, fragment) in log.iter().enumerate().skip(start) {
             match self.final_log.get(place) {
-                None => self.final_log.push(fragment.id().hash),
+                None => {
+                    self.final_log.push(fragment.id().hash);
+                    self.finalized_at.push(time);
+                }
                 Some(hash) if *hash == fragment.id().hash => {}
                 Some(_) => return self.violation(format!("node {host} has another final log at {:?}", fragment.id())),
             }
@@ -136,7 +143,8 @@ impl World<'_> {
         let leader = self.ledger.schedule.duty(header.slot).map(|duty| self.host_of(duty.leader));
         let mut earlier = self.justice.liars.iter().filter(|(.., since)| *since <= self.witnessed_at(&header.id()));
         earlier.any(|(host, lie, _)| {
-            leader == Ok(*host) || (*host == gateway && matches!(lie, Action::Lie(Lie::Wild | Lie::Junk)))
+            leader == Ok(*host)
+                || (*host == gateway && matches!(lie, Action::Lie(Lie::Wild | Lie::Junk | Lie::Oversize)))
         })
     }
 
@@ -144,7 +152,7 @@ impl World<'_> {
     pub fn judge_log(&mut self, due: Position) {
         let lost_in = self.judge_saved(due);
         let (oracle, settled) = (&mut self.oracle, &self.ledger.log[..self.ledger.settled]);
-        oracle.finalized(usize::MAX, settled, 0);
+        oracle.finalized(self.time, usize::MAX, settled, 0);
         oracle.outcome.digest = Some(Hash::tagged("digest", &(&oracle.final_log, oracle.submissions.len() as u64)));
         let (oracle, mut found) = (&self.oracle, Vec::new());
 

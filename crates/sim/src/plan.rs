@@ -65,7 +65,10 @@ pub enum Action {
     SlowDisk,
     /// No sync completes.
     FullDisk,
-    ClockJump,
+    /// Its wall clock is this many seconds ahead.
+    ClockJump(i32),
+    /// A user gives it a transaction whose expiry is the slot before the running one.
+    SendExpired,
     LedgerDown,
     Leave,
     /// A spare gateway registers.
@@ -274,8 +277,18 @@ pub(crate) fn random_fault(rng: &mut Rng, at_ms: u64, gateways: usize, disks_to_
         _ => pick(
             rng,
             [
-                PowerLoss, PowerLoss, PowerLoss, Pause, Isolate, Isolate, Mute, Deafen, Flaky, SlowDisk, FullDisk,
-                ClockJump,
+                PowerLoss,
+                PowerLoss,
+                PowerLoss,
+                Pause,
+                Isolate,
+                Isolate,
+                Mute,
+                Deafen,
+                Flaky,
+                SlowDisk,
+                FullDisk,
+                ClockJump(3_600),
             ],
         ),
     };

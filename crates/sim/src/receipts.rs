@@ -39,6 +39,10 @@ impl Receipts {
         self.0.get(fragment)
     }
 
+    pub fn saved_at(&self, fragment: &FragmentId) -> Option<u64> {
+        self.of(fragment)?.saved_at
+    }
+
     /// Who has sent a receipt for the highest saved fragment.
     pub fn last_holders(&self) -> &[GatewayId] {
         self.0.values().rfind(|holders| holders.saved_at.is_some()).map_or(&[], |holders| &holders.signers)

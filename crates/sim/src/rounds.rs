@@ -1,7 +1,7 @@
 //! What goes on around the cluster: the users' traffic, and the dealings with the ledger.
 
-use tidewater_protocol::{Input, Machine, Message};
-use tidewater_rules::{Hash, Transaction};
+use tidewater_protocol::{Input, Machine, Message, Ticket};
+use tidewater_rules::{Hash, Slot, Transaction};
 
 use crate::{
     letter::Letter,
@@ -19,31 +19,60 @@ impl World<'_> {
     pub fn burst(&mut self) {
         let index =
             self.rng.usize(..self.plan.gateways + self.plan.spares).min(self.rng.usize(..self.plan.gateways + 4));
-        let host = &self.hosts[index];
-        if host.process.is_none() {
+        if self.hosts[index].process.is_none() {
             return;
         }
-        let slot = self.ledger.schedule.genesis().slot_at(self.unix_ms());
-        let mut submissions = Vec::new();
-        for _ in 0..self.rng.usize(1..5) {
-            let ticket = self.oracle.submissions.len() as u64;
+        let (slot, first) = (self.users_slot(), self.oracle.submissions.len() as u64);
+        let mut transactions = Vec::new();
+        for ticket in first..first + self.rng.usize(1..5) as u64 {
             let repeat = self.rng.choice(&self.recent).filter(|_| self.rng.u32(..10) == 0).cloned();
             let transaction = repeat.unwrap_or_else(|| {
-                let expiry = slot + if self.rng.u32(..10) == 0 { self.rng.u64(..2) } else { LONG_EXPIRY };
-                // The first users are the busiest.
-                let user = &self.users[(ticket % 16).min(ticket % 19) as usize];
-                Transaction::sign(self.ledger.schedule.chain(), user, ticket, expiry, b"")
-                    .expect("the payload is small")
+                let is_brief = self.rng.u32(..10) == 0;
+                let expiry = if is_brief { self.rng.u64(slot.saturating_sub(1)..slot + 2) } else { slot + LONG_EXPIRY };
+                self.transaction(ticket, expiry)
             });
-            let (connection, lasting) = ((index, host.life), transaction.fields().expiry() >= slot + LONG_EXPIRY);
-            let submission =
-                Submission { transaction: transaction.clone(), connection, at: self.time, lasting, answer: None };
-            self.oracle.submissions.push(submission);
             self.recent.truncate(40);
             self.recent.push_front(transaction.clone());
-            submissions.push((ticket, transaction));
+            transactions.push(transaction);
         }
-        self.happen(Happening::Input(index, Input::Submit(submissions).into()));
+        self.submit(index, transactions);
+    }
+
+    /// One transaction that has just expired goes to each of these gateways.
+    pub fn send_expired(&mut self, hosts: &[usize]) {
+        let expiry = self.oracle.highest_saved.slot.saturating_sub(1);
+        let transaction = self.transaction(self.oracle.submissions.len() as u64, expiry);
+        for index in hosts {
+            if self.hosts[*index].process.is_some() {
+                self.submit(*index, vec![transaction.clone()]);
+            }
+        }
+        self.oracle.count("expired transaction");
+    }
+
+    /// The slot from which users count their expiries. It can be ahead of the clock.
+    fn users_slot(&self) -> Slot {
+        self.ledger.schedule.genesis().slot_at(self.unix_ms()).max(self.oracle.highest_saved.slot)
+    }
+
+    fn transaction(&self, ticket: Ticket, expiry: Slot) -> Transaction {
+        // The first users are the busiest.
+        let user = &self.users[(ticket % 16).min(ticket % 19) as usize];
+        Transaction::sign(self.ledger.schedule.chain(), user, ticket, expiry, b"").expect("the payload is small")
+    }
+
+    fn submit(&mut self, index: usize, transactions: Vec<Transaction>) {
+        let (connection, slot) = ((index, self.hosts[index].life), self.users_slot());
+        let tickets: Vec<_> = (self.oracle.submissions.len() as Ticket..).zip(transactions).collect();
+        self.oracle.submissions.extend(tickets.iter().map(|(_, transaction)| Submission {
+            transaction: transaction.clone(),
+            connection,
+            at: self.time,
+            lasting: transaction.fields().expiry() >= slot + LONG_EXPIRY,
+            answer: None,
+            answered_at: 0,
+        }));
+        self.happen(Happening::Input(index, Input::Submit(tickets).into()));
     }
 
     /// The traffic of the next quarter second, and all dealings with the ledger.

@@ -202,6 +202,7 @@ impl<'a> World<'a> {
         }
         self.judge_log(due);
         self.count_takeovers();
+        self.judge_service();
         self.judge_liars();
         self.judge_claims();
         self.oracle.outcome
@@ -369,7 +370,7 @@ impl<'a> World<'a> {
                 if let Err(broken) = host.disk.append(self.time, record) {
                     self.oracle.violation(format!("node {index}: {broken}"));
                 }
-                self.oracle.finalized(index, &host.disk.log, before);
+                self.oracle.finalized(self.time, index, &host.disk.log, before);
             }
             Output::Sync(sync) => {
                 let takes = if host.has(Action::SlowDisk) { 200_000 } else { self.rng.u64(200..3_000) };

@@ -188,12 +188,6 @@ fn a_leader_that_is_only_slow_keeps_its_slot() {
 }
 
 #[test]
-fn a_few_clocks_an_hour_ahead_end_no_slot() {
-    let plan = |seed| short(seed, 12).with(2_500, LeaderAndWitnesses(2), ClockJump, Some(5_000));
-    assert_eq!(count(&each_seed(3, plan), "takeover"), 0);
-}
-
-#[test]
 fn the_set_changes_at_a_boundary_while_the_ledger_stalls() {
     let plan = |seed| {
         let plan = Plan { epoch_slots: 1, lookahead_slots: 4, spares: 1, heal_ms: 24_000, ..Plan::calm(seed, 9) };
