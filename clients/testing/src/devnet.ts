@@ -19,7 +19,7 @@ export interface DevnetNode {
   api: string;
 }
 
-/** A real `tidewater devnet` of 8 gateways and 2 followers, in a folder of its own. */
+/** A real `tidewater devnet` of a few gateways and 2 followers, in a folder of its own. */
 export class Devnet {
   readonly genesis: string;
 
@@ -32,10 +32,10 @@ export class Devnet {
     this.genesis = readFileSync(genesisPath, "utf8");
   }
 
-  static async start(): Promise<Devnet> {
+  static async start(gateways = 8): Promise<Devnet> {
     const dir = mkdtempSync(join(tmpdir(), "tidewater-web-"));
     const [home, listing] = [join(dir, "devnet"), join(dir, "devnet/cluster.json")];
-    const child = spawn(BINARY, ["devnet", "--dir", home, "--gateways", "8", "--followers", "2"], {
+    const child = spawn(BINARY, ["devnet", "--dir", home, "--gateways", String(gateways), "--followers", "2"], {
       stdio: ["ignore", "ignore", "inherit"],
     });
     process.once("exit", () => child.kill("SIGINT"));

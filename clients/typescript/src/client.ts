@@ -1,17 +1,18 @@
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { Clock } from "./clock.js";
-import { bool, bytes32, option, u64 } from "./codec.js";
+import { bool, bytes32, option, plainHex, u64 } from "./codec.js";
 import type { Key } from "./crypto.js";
-import { BrokenPromiseError, check, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
+import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
 import { Evidence, type Item, Judgement, LedgerAnswer, Level, Query, Status } from "./formats.js";
 import { reaches } from "./fragment.js";
 import { deriveFate, type Fate, verifyAnswer } from "./ledger.js";
 import { Nodes, type Patience } from "./nodes.js";
+import { Inquiry, type Outcome } from "./outcome.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { sleep, within } from "./time.js";
-import { parseTransaction, signTransaction, type Transaction } from "./transaction.js";
+import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
 import { Verifier } from "./verifier.js";
 
 const TIMEOUT_MS = { call: 10_000, wait: 120_000, claim: 600_000 };
@@ -58,12 +59,19 @@ export class Client {
 
   /** Signs, submits and waits. After `UnconfirmedError`, retry with `submit`: a second `send` is a second transaction. */
   async send(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Preconfirmation> {
-    return this.submit((await this.sign(key, payload, options)).bytes, options);
+    return this.#submit(await this.sign(key, payload, options), options);
   }
 
   /** Submits signed bytes through as many gateways as it takes. They are ordered once, however often they are sent. */
   async submit(bytes: Uint8Array, options: SendOptions = {}): Promise<Preconfirmation> {
-    const [transaction, level] = [parseTransaction(bytes), Level.read(options.wait ?? "saved")];
+    const transaction = parseTransaction(bytes);
+    checkTransaction(this.verifier.chain, transaction);
+    return this.#submit(transaction, options);
+  }
+
+  async #submit(transaction: Transaction, options: SendOptions): Promise<Preconfirmation> {
+    const { bytes } = transaction;
+    const level = Level.read(options.wait ?? "saved");
     const params = {
       transaction: bytesToHex(bytes),
       wait: level === "signed" ? level : "saved",
@@ -78,12 +86,38 @@ export class Client {
       })
       .catch((error: unknown) => {
         this.#clock.forget();
-        throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error) : error;
+        if (!(error instanceof NoAnswerError)) throw error;
+        return this.#recover(transaction, error, options);
       });
     if (reaches(promised.level, level)) return promised;
     return this.wait(promised, level, options).catch((error: unknown) => {
       throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error) : error;
     });
+  }
+
+  /** After no gateway gave a promise: finds one from an earlier submission, or throws the error that says what to do. */
+  async #recover(transaction: Transaction, failed: NoAnswerError, options: CallOptions): Promise<Preconfirmation> {
+    const refusals = [...failed.failures.values()].flatMap((failure) =>
+      failure instanceof NodeError && failure.retryAfterMs === null ? [failure.reason] : [],
+    );
+    if (refusals.length === 0) throw new UnconfirmedError(transaction.bytes, failed);
+    const tooFar = refusals.includes("expiry_too_far") && this.#clock.isOutOfReach(transaction.expiry);
+    check(!tooFar, `the transaction's expiry, slot ${transaction.expiry}, is too far ahead`);
+    const inquiry = new Inquiry(this.#nodes.fork(), patience(options), transaction);
+    const found = await inquiry.settle({ wait: false }).catch((error: unknown) => {
+      throw error instanceof NoAnswerError ? new UnconfirmedError(transaction.bytes, failed) : error;
+    });
+    if (found.outcome === "never_ordered") throw new ExpiredError(transaction.bytes);
+    return found.preconfirmation;
+  }
+
+  /**
+   * Whether a transaction went through, on no node's word. It waits until the transaction is final or has expired, and
+   * throws `NoAnswerError` if the nodes bring the answer no nearer within the timeout.
+   */
+  async outcome(bytes: Uint8Array, { timeoutMs = TIMEOUT_MS.wait, signal }: CallOptions = {}): Promise<Outcome> {
+    const inquiry = new Inquiry(this.#nodes.fork(), patience({ timeoutMs, signal }), parseTransaction(bytes));
+    return inquiry.settle({ wait: true });
   }
 
   /** Waits until a promise's position is final or settled. Throws `BrokenPromiseError` if another transaction has it. */
@@ -109,10 +143,10 @@ export class Client {
     return verifyPreconfirmation(this.verifier, json);
   }
 
-  /** A promise for a transaction, or null if no node that answers has it in its window. Null is not a proof. */
+  /** A promise for a transaction, or null if no node that answers has it in its window. Only `outcome` proves absence. */
   async lookup(id: string, options: CallOptions = {}): Promise<Preconfirmation | null> {
     const [params, absent] = [
-      { id: bytes32.read(id) },
+      { id: bytes32.read(plainHex(id)) },
       new NodeError("it does not hold the transaction", "absent", null),
     ];
     return this.#nodes
@@ -120,7 +154,7 @@ export class Client {
       .ask({ ...patience(options), once: true }, async (peer) => {
         const evidence = await peer.call("tw_lookup", params, option(Evidence));
         if (!evidence) throw absent;
-        check(evidence.id === id, "the promise is for another transaction");
+        check(evidence.id === params.id, "the promise is for another transaction");
         return peer.verify((verifier) => preconfirmation(verifier, evidence));
       })
       .catch((error: unknown) => {
@@ -194,7 +228,8 @@ export class Client {
   }
 
   /** A public key's balance on the base ledger, where compensation is paid. */
-  async balance(account: string, options: CallOptions = {}): Promise<bigint> {
+  async balance(publicKey: string, options: CallOptions = {}): Promise<bigint> {
+    const account = plainHex(publicKey);
     const [item] = (await this.query({ first: { account }, last: { account } }, options)).items;
     return item && "account" in item ? item.account.balance : 0n;
   }

@@ -2,12 +2,17 @@ import { check, NodeError } from "./errors.js";
 import { Status } from "./formats.js";
 import type { Nodes, Patience } from "./nodes.js";
 import { SLOT_MS, slotAt } from "./schedule.js";
+import { VALIDITY_SLOTS } from "./transaction.js";
 import type { Verifier } from "./verifier.js";
 
 /** A gateway takes an expiry from 0 to 30 slots ahead, so this leaves room for error on both sides. */
 const EXPIRY_SLOTS = 20;
 const TOLERANCE_SLOTS = 5;
 const FRESH_MS = 30_000;
+
+function agree(one: number, other: number): boolean {
+  return Math.abs(one - other) <= TOLERANCE_SLOTS;
+}
 
 /**
  * Chooses expiries. Neither this machine's clock nor one node is believed alone, if there is a second opinion: a wrong
@@ -25,6 +30,12 @@ export class Clock {
     this.#reading = undefined;
   }
 
+  /** Whether an expiry lies beyond any slot that can be scheduled yet, by this machine's clock. */
+  isOutOfReach(expiry: number): boolean {
+    const { genesis } = this.verifier;
+    return expiry > slotAt(genesis, Date.now()) + genesis.lookahead_slots + genesis.epoch_slots + VALIDITY_SLOTS;
+  }
+
   async expiry(patience: Patience): Promise<number> {
     if (!this.#reading || Math.abs(Date.now() - this.#reading.at) > FRESH_MS) {
       this.#reading = { slot: await this.#slot(patience), at: Date.now() };
@@ -33,15 +44,16 @@ export class Clock {
   }
 
   async #slot(patience: Patience): Promise<number> {
-    const opinions = new Map([["", slotAt(this.verifier.genesis, Date.now())]]);
+    const ownClock = slotAt(this.verifier.genesis, Date.now());
+    const opinions = new Map([["", ownClock]]);
     const ask = (once: boolean) =>
       this.nodes.ask({ ...patience, once }, async (peer) => {
         const status = await peer.call("tw_status", {}, Status);
         if (status.chain !== this.verifier.chain) throw new NodeError("it serves another chain", "wrong_chain", null);
+        // The node's log bears out this machine's clock, so the node's own clock is not needed.
+        if (agree(status.slot, ownClock)) return Math.max(status.slot, ownClock);
         const slot = Math.max(status.slot, status.clock_slot);
-        const backed = [...opinions].some(
-          ([url, other]) => url !== peer.url && Math.abs(other - slot) <= TOLERANCE_SLOTS,
-        );
+        const backed = [...opinions].some(([url, other]) => url !== peer.url && agree(other, slot));
         opinions.set(peer.url, slot);
         check(backed || !once, "no other clock agrees with its own");
         return slot;

@@ -23,8 +23,12 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
   return Uint8Array.from(out);
 }
 
-/** `JSON.parse`, except that an integer which a double cannot hold becomes a string of its digits. */
-export function parseJson(text: string): unknown {
+/**
+ * `JSON.parse`, except that an integer which a double cannot hold becomes a string of its digits, and that a byte-order
+ * mark is skipped.
+ */
+export function parseJson(marked: string): unknown {
+  const text = marked.replace(/^\uFEFF/, "");
   const quoteLarge = (token: string) => (/^\d+$/.test(token) && !Number.isSafeInteger(+token) ? `"${token}"` : token);
   try {
     return JSON.parse(
@@ -114,6 +118,16 @@ function fixedHex(bytes: number): Codec<string> {
 
 export const bytes32 = fixedHex(32);
 export const bytes64 = fixedHex(64);
+
+/** Hex as a caller may type it, in either case and with or without `0x`, in the form that the codecs read. */
+export function plainHex(typed: string): string {
+  return text.read(typed).replace(/^0x/, "").toLowerCase();
+}
+
+/** A field that JSON may leave out. */
+export function defaulted<T>(codec: Codec<T>, fallback: T): Codec<T> {
+  return { ...codec, read: (json) => (json === undefined ? fallback : codec.read(json)) };
+}
 
 export function list<T>(item: Codec<T>): Codec<T[]> {
   return {

@@ -35,7 +35,7 @@ export class NoAnswerError extends Error {
   }
 }
 
-/** A transaction got no promise, but may still be ordered until it expires. Submit the same bytes again. */
+/** A transaction got no promise, but may have been ordered or yet be. Submit the same bytes again, or call `outcome`. */
 export class UnconfirmedError extends Error {
   override name = "UnconfirmedError";
   constructor(
@@ -43,6 +43,14 @@ export class UnconfirmedError extends Error {
     override readonly cause: NoAnswerError,
   ) {
     super(`the transaction is not confirmed; ${cause.message}`);
+  }
+}
+
+/** A transaction has expired, and the final log proves that it was never ordered. Its payload can be signed again. */
+export class ExpiredError extends Error {
+  override name = "ExpiredError";
+  constructor(readonly transaction: Uint8Array) {
+    super("the transaction has expired without being ordered");
   }
 }
 

@@ -1,6 +1,21 @@
 /** The structures of docs/formats.md. Hashes, keys and signatures are lower-case hex. */
 
-import { amount, bool, bytes32, bytes64, hex, list, option, pair, struct, text, u32, u64, variants } from "./codec.js";
+import {
+  amount,
+  bool,
+  bytes32,
+  bytes64,
+  defaulted,
+  hex,
+  list,
+  option,
+  pair,
+  struct,
+  text,
+  u32,
+  u64,
+  variants,
+} from "./codec.js";
 import type { Value } from "./codec.js";
 
 export const Level = variants({ signed: null, saved: null, final: null, settled: null });
@@ -16,7 +31,7 @@ export const Genesis = struct({
   block_ms: u64,
   epoch_slots: u64,
   lookahead_slots: u64,
-  grace_ms: u64,
+  grace_ms: defaulted(u64, 0),
   claim_blocks: u64,
   stake: amount,
   ledger: list(struct({ name: text, key: bytes32, address: text })),
@@ -85,6 +100,9 @@ export const Evidence = struct({
   backing: Backing,
 });
 export type Evidence = Value<typeof Evidence>;
+
+/** The evidence in an answer to `tw_outcome`. The node's own verdict is left out. */
+export const Progress = struct({ promise: option(Evidence), checkpoint: Certificate }, "ignore");
 
 export const Page = struct({
   fragments: list(struct({ fragment: SignedHeader, transactions: list(hex) })),

@@ -1,8 +1,16 @@
 export { type CallOptions, Client, type SendOptions } from "./client.js";
 export { Key } from "./crypto.js";
-export { BrokenPromiseError, InvalidError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
+export {
+  BrokenPromiseError,
+  ExpiredError,
+  InvalidError,
+  NoAnswerError,
+  NodeError,
+  UnconfirmedError,
+} from "./errors.js";
 export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, Status } from "./formats.js";
 export type { Fate } from "./ledger.js";
+export type { Outcome } from "./outcome.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";
 export type { SubscribeOptions, Update } from "./subscription.js";
 export { MAX_PAYLOAD_BYTES, parseTransaction, signTransaction, type Transaction } from "./transaction.js";

@@ -4,12 +4,15 @@ import { check } from "./errors.js";
 import type { Epoch, Genesis, Member } from "./formats.js";
 
 export const SLOT_MS = 2000;
-const WITNESSES = 7;
+/** How many witnesses a slot has, and how many of their receipts save a fragment. */
+const RULES = { small: { seats: 7, receipts: 5 }, large: { seats: 10, receipts: 7 } };
 const Ticket = struct({ seed: bytes32, turn: u32, id: u32 });
 
 export interface Duty {
   leader: Member;
   witnesses: Member[];
+  /** How many of their receipts save a fragment. */
+  receipts: number;
 }
 
 export function slotAt(genesis: Genesis, unixMs: number): number {
@@ -45,7 +48,8 @@ function drawn({ seed, members }: Epoch, tag: string, turn: number): Member[] {
 
 export function drawDuty({ version }: Genesis, epoch: Epoch, slot: number): Duty {
   const size = epoch.members.length;
-  const [rounds, spacing] = version === 1 ? [1, 0] : [16, Math.min(4, Math.floor((size - 8) / 4))];
+  const { seats, receipts } = version >= 3 && size > RULES.large.seats ? RULES.large : RULES.small;
+  const [rounds, spacing] = version === 1 ? [1, 0] : [16, Math.min(4, Math.floor((size - seats - 1) / 4))];
   const turn = (slot - epoch.first_slot) % (rounds * size);
   const leaders = drawn(epoch, "leaders", 0);
   const leader = leaders[turn % size];
@@ -55,11 +59,11 @@ export function drawDuty({ version }: Genesis, epoch: Epoch, slot: number): Duty
     (a, b) => Number(near.includes(a)) - Number(near.includes(b)),
   );
   const witnesses: Member[] = [];
-  for (let cap = 2; cap <= WITNESSES; cap++) {
+  for (let cap = 2; cap <= seats; cap++) {
     for (const member of candidates) {
-      const free = witnesses.length < WITNESSES && member !== leader && !witnesses.includes(member);
+      const free = witnesses.length < seats && member !== leader && !witnesses.includes(member);
       if (free && witnesses.filter(({ zone }) => zone === member.zone).length < cap) witnesses.push(member);
     }
   }
-  return { leader, witnesses };
+  return { leader, witnesses, receipts };
 }

@@ -17,7 +17,10 @@ const FINALITY_MS = 5000;
 const MAX_TRAIL = 65_536;
 
 export type Update =
-  /** The next entries. Those below index `final`, in this update or earlier ones, will never be taken back. */
+  /**
+   * The next entries. Those below index `final`, in this update or earlier ones, will never be taken back. On a quiet
+   * chain, an update with no entries reports that `final` has grown.
+   */
   | { kind: "entries"; entries: Entry[]; final: number }
   /** The entries from `index` on were replaced, and the next update starts there. Only at the saved level. */
   | { kind: "rewind"; index: number };
@@ -37,6 +40,8 @@ export interface SubscribeOptions {
 export class Reader {
   readonly #trail = new Trail();
   #next: number;
+  /** The `final` of the last update. */
+  #reported: number;
   #auditAt = 0;
   /** After a rewind the next page must be final, or a node on the losing branch could deliver it again. */
   #rewound = false;
@@ -47,6 +52,7 @@ export class Reader {
     private readonly level: Level,
   ) {
     this.#next = from;
+    this.#reported = from;
   }
 
   async *updates({ signal = new AbortController().signal, onError }: SubscribeOptions): AsyncGenerator<Update, void> {
@@ -94,7 +100,7 @@ export class Reader {
 
     const [index, level] = [this.#next, this.#rewound ? "final" : this.level] as const;
     const page = await peer.call("tw_read", { index, level, timeout_ms: POLL_MS }, option(Page));
-    if (!page) return undefined;
+    if (!page) return this.#final > this.#reported ? this.#report([]) : undefined;
     const entries = await peer.verify((verifier) => verifier.page(page, index, level));
     const headers = page.fragments.map(({ fragment }) => fragment.header);
     const final = reaches(levelOf(page.backing), "final");
@@ -105,6 +111,15 @@ export class Reader {
     this.#trail.extend(headers, final);
     this.#next += entries.length;
     this.#rewound = false;
-    return { kind: "entries", entries, final: Math.max(this.from, this.#trail.firstOpen ?? this.#next) };
+    return this.#report(entries);
+  }
+
+  get #final(): number {
+    return Math.max(this.from, this.#trail.firstOpen ?? this.#next);
+  }
+
+  #report(entries: Entry[]): Update {
+    this.#reported = this.#final;
+    return { kind: "entries", entries, final: this.#reported };
   }
 }

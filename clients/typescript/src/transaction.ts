@@ -1,10 +1,12 @@
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
 import { amount, encode, u32, u64 } from "./codec.js";
-import { hash, type Key } from "./crypto.js";
+import { hash, isSignedBy, type Key, signedBytes } from "./crypto.js";
 import { check } from "./errors.js";
 
 export const MAX_PAYLOAD_BYTES = 131_072;
+/** A transaction may be ordered in the slot of its expiry, and in this many before it. */
+export const VALIDITY_SLOTS = 32;
 const HEAD_BYTES = 61;
 const SIGNATURE_BYTES = 64;
 
@@ -53,4 +55,11 @@ export function parseTransaction(bytes: Uint8Array): Transaction {
     payload: bytes.subarray(HEAD_BYTES, HEAD_BYTES + length),
     bytes,
   };
+}
+
+/** Checks what a gateway checks of the bytes alone: the chain and the signature. */
+export function checkTransaction(chain: string, { bytes, sender }: Transaction) {
+  check(chain.startsWith(bytesToHex(bytes.subarray(1, 9))), "the transaction is for another chain");
+  const signed = signedBytes("transaction", chain, bytes.subarray(0, -SIGNATURE_BYTES));
+  check(isSignedBy(sender, bytesToHex(bytes.subarray(-SIGNATURE_BYTES)), signed), "the sender's signature is wrong");
 }

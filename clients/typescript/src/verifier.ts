@@ -12,8 +12,6 @@ import { Recent } from "./recent.js";
 import { checkEpoch, drawDuty, type Duty, firstEpoch, isAscending, quorum } from "./schedule.js";
 import { parseTransaction, type Transaction } from "./transaction.js";
 
-const RECEIPTS = 5;
-
 export interface Entry extends Transaction {
   index: number;
   slot: number;
@@ -32,7 +30,7 @@ export class Verifier {
   /** `genesis` is the text of the genesis file. */
   constructor(genesis: string) {
     this.genesis = Genesis.read(parseJson(genesis));
-    check([1, 2].includes(this.genesis.version), `genesis version ${this.genesis.version} is not known`);
+    check([1, 2, 3].includes(this.genesis.version), `genesis version ${this.genesis.version} is not known`);
     this.chain = tagged("genesis", Genesis, this.genesis);
     this.#first = firstEpoch(this.genesis, this.chain);
     checkEpoch(this.#first);
@@ -65,6 +63,12 @@ export class Verifier {
   block({ value, signatures }: SignedBlock): Block {
     this.#statement("block", tagged("block", Block, value), signatures);
     return value;
+  }
+
+  /** Checks that the log is final up to the certificate's fragment. */
+  checkpoint(certificate: Certificate) {
+    check(certificate.kind === "checkpoint", "receipts do not make the log final");
+    this.#certificate(certificate);
   }
 
   /** Returns the level that the promise proves. */
@@ -121,8 +125,9 @@ export class Verifier {
   #certificate({ kind, header, signatures }: Certificate) {
     this.#header(header);
     const { slot } = header.header;
-    const [signers, least] =
-      kind === "receipt" ? [this.duty(slot).witnesses, RECEIPTS] : [this.epoch(slot).members, quorum(this.epoch(slot))];
+    const duty = this.duty(slot);
+    const epoch = this.epoch(slot);
+    const [signers, least] = kind === "receipt" ? [duty.witnesses, duty.receipts] : [epoch.members, quorum(epoch)];
     const keyOf = (id: number) => signers.find((member) => member.id === id)?.key;
     this.#signatures(kind, fragmentId(header.header), signatures, least, keyOf);
   }

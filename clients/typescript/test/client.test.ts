@@ -2,28 +2,28 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
-import {
-  BrokenPromiseError,
-  Client,
-  type Evidence,
-  NodeError,
-  parseTransaction,
-  UnconfirmedError,
-} from "@tidewater/client";
+import { BrokenPromiseError, Client, type Evidence, parseTransaction, UnconfirmedError } from "@tidewater/client";
 import { vectorText } from "@tidewater/testing";
 
 import { preconfirmation } from "#internal/preconfirmation";
 
-import { Branch, genesis, type Methods, type Params, reads, serve, statusAt, transaction, user } from "./mock.js";
+import {
+  Branch,
+  genesis,
+  type Methods,
+  type Params,
+  reads,
+  refuse,
+  serve,
+  statusAt,
+  transaction,
+  user,
+} from "./mock.js";
 
 function gateway(branch: Branch): Methods {
   const tw_submit = (params: Params) =>
     branch.promise(branch.append(parseTransaction(hexToBytes(params.transaction))), "saved");
   return { ...reads(() => branch), tw_submit };
-}
-
-function refuse(reason: string, retryAfterMs: number | null): never {
-  throw new NodeError(reason, reason, retryAfterMs);
 }
 
 test("a send offers the same bytes until one gateway proves them saved", async (context) => {
@@ -58,7 +58,10 @@ test("a busy gateway is asked again, and a refusal for good names its cause", as
   assert.equal((await new Client(genesis, [busy]).send(user, "hello")).index, 0);
 
   const [follower, { bytes }] = [
-    await serve(context, { tw_submit: () => refuse("not_a_gateway", null) }),
+    await serve(context, {
+      tw_submit: () => refuse("not_a_gateway", null),
+      tw_outcome: () => ({ checkpoint: new Branch(".").checkpoint() }),
+    }),
     transaction("x"),
   ];
   const named = (error: unknown) =>
@@ -83,6 +86,13 @@ test("an expiry rests on two clocks that agree, or on the only node", async (con
   assert.equal(await expiry(5000), 5020);
 });
 
+test("a fast gateway does not choose the expiry, even as the only node", async (context) => {
+  const now = () => Math.floor((Date.now() - new Client(genesis).verifier.genesis.time_ms) / 2000);
+  const fast = await serve(context, { tw_status: () => ({ ...statusAt(now()), clock_slot: now() + 15 }) });
+  const { expiry } = await new Client(genesis, [fast]).sign(user, "x");
+  assert(expiry <= now() + 20, `${expiry}`);
+});
+
 test("a wait throws if another transaction takes the position, and not if the fragment alone changes", async (context) => {
   const [loser, winner] = [new Branch("a.bc"), new Branch("abX")];
   winner.final = 3;
@@ -104,6 +114,7 @@ test("a lookup gives null only if no node has the transaction", async (context) 
   );
   const client = new Client(genesis, [lacks ?? "", holds ?? ""]);
   assert.equal((await client.lookup(transaction("a").id))?.index, 0);
+  assert.equal((await client.lookup(`0x${transaction("a").id.toUpperCase()}`))?.index, 0);
   assert.equal(await client.lookup(transaction("b").id), null);
 });
 

@@ -7,15 +7,17 @@ import { after, test } from "node:test";
 import {
   Client,
   type Entry,
+  ExpiredError,
   Key,
   MAX_PAYLOAD_BYTES,
   type Preconfirmation,
+  signTransaction,
   type SubscribeOptions,
 } from "@tidewater/client";
 import { Devnet, launchChromium, ROOT, until } from "@tidewater/testing";
 import { build } from "esbuild";
 
-const devnet = await Devnet.start();
+const devnet = await Devnet.start(11);
 after(() => devnet.stop());
 const [client, key] = [new Client(devnet.genesis), Key.generate()];
 const promises: Preconfirmation[] = [];
@@ -64,6 +66,16 @@ test("the same bytes get the same position from every gateway, and can be looked
     await client.send(key, "signed", { wait: "signed" }),
     await client.send(key, "final", { wait: "final" }),
   );
+});
+
+test("the outcome of a transaction is settled, whether it was sent or has expired unsent", async () => {
+  const { bytes } = await client.sign(key, "did it go through?");
+  const { index } = await client.submit(bytes);
+  const found = await client.outcome(bytes);
+  assert.equal(found.outcome === "ordered" && found.preconfirmation.index, index);
+  const unsent = signTransaction(client.verifier.chain, key, 0n, (await client.status()).slot, new Uint8Array()).bytes;
+  assert.deepEqual(await client.outcome(unsent), { outcome: "never_ordered" });
+  await assert.rejects(client.submit(unsent), ExpiredError);
 });
 
 test("the packed client runs the guide's example from an empty folder, and works in a browser", async () => {
@@ -135,5 +147,5 @@ test("every promise settles where it was promised", async () => {
   assert.equal((await client.claim(last)).fate, "settled");
   assert.equal(await client.balance(key.public), 0n);
   const { items } = await client.query({ first: "totals", last: { slashing: 0xffff_ffff } });
-  assert.equal(items.filter((item) => "gateway" in item).length, 8);
+  assert.equal(items.filter((item) => "gateway" in item).length, 11);
 });

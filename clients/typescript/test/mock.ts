@@ -19,26 +19,26 @@ import {
 } from "@tidewater/client";
 import { vectorText } from "@tidewater/testing";
 
-import type { Backing, Header, Page, SignedHeader } from "#internal/formats";
+import type { Backing, Certificate, Page, SignedHeader } from "#internal/formats";
 import { endOf, fragmentId, headerHash } from "#internal/fragment";
 import { merkleRoot } from "#internal/merkle";
 
 const keyOf = (id: number) => new Key(new Uint8Array(32).fill(id));
 const template = JSON.parse(vectorText("genesis")) as { gateways: { id: number }[] };
 const gateways = template.gateways.slice(0, 8).map((member) => ({ ...member, key: keyOf(member.id).public }));
-export const genesis = JSON.stringify({ ...template, time_ms: Date.now(), gateways });
+export const genesis = JSON.stringify({ ...template, version: 3, time_ms: Date.now(), lookahead_slots: 60, gateways });
 export const user = keyOf(99);
 const verifier = new Verifier(genesis);
 export const { chain } = verifier;
 
-export function transaction(payload: string): Transaction {
-  return signTransaction(chain, user, 0n, 20, utf8ToBytes(payload));
+export function transaction(payload: string, expiry = 20): Transaction {
+  return signTransaction(chain, user, 0n, expiry, utf8ToBytes(payload));
 }
 
-/** One log in slot 1, of one transaction a fragment, with its first `final` entries final. */
+/** One log, in slot 1 unless told otherwise, of one transaction a fragment, with its first `final` entries final. */
 export class Branch {
   final = 0;
-  #tip?: Header;
+  #tip?: SignedHeader;
   #entries: { fragment: SignedHeader; transaction: Transaction }[] = [];
 
   /** Each letter is an entry with that payload, and a dot is an empty fragment. */
@@ -54,24 +54,21 @@ export class Branch {
     for (const letter of letters) this.append(letter === "." ? undefined : transaction(letter));
   }
 
-  append(transaction?: Transaction): number {
-    const [tip, ids] = [this.#tip, transaction ? [transaction.id] : []];
-    const place = tip
-      ? { sequence: tip.sequence + 1, first_index: endOf(tip), parent: headerHash(tip), opening: null }
-      : { sequence: 0, first_index: 0, parent: chain, opening: chain };
-    const header = { slot: 1, count: ids.length, entries_root: merkleRoot(ids), closing: false, ...place };
-    const signature = bytesToHex(keyOf(verifier.duty(1).leader.id).sign("header", chain, fragmentId(header)));
-    if (transaction) this.#entries.push({ fragment: { header, signature }, transaction });
-    this.#tip = header;
+  append(transaction?: Transaction, slot = 1): number {
+    const tip = this.#tip?.header;
+    const ids = transaction ? [transaction.id] : [];
+    const place = tip?.slot === slot ? { sequence: tip.sequence + 1, opening: null } : { sequence: 0, opening: chain };
+    const link = tip ? { first_index: endOf(tip), parent: headerHash(tip) } : { first_index: 0, parent: chain };
+    const header = { slot, count: ids.length, entries_root: merkleRoot(ids), closing: false, ...place, ...link };
+    const signature = bytesToHex(keyOf(verifier.duty(slot).leader.id).sign("header", chain, fragmentId(header)));
+    this.#tip = { header, signature };
+    if (transaction) this.#entries.push({ fragment: this.#tip, transaction });
     return header.first_index;
   }
 
-  promise(index: number, level: Level): Evidence | null {
-    const entry = this.#entries[index];
-    if (!entry || (level === "final" && index >= this.final)) return null;
-    const [{ fragment }, kind] = [entry, level === "final" ? "checkpoint" : "receipt"] as const;
+  certificate(kind: Certificate["kind"], fragment: SignedHeader): Certificate {
     const signers = verifier
-      .duty(1)
+      .duty(fragment.header.slot)
       .witnesses.map(({ id }) => id)
       .sort()
       .slice(0, kind === "receipt" ? 5 : 6);
@@ -79,10 +76,20 @@ export class Branch {
       id,
       bytesToHex(keyOf(id).sign(kind, chain, fragmentId(fragment.header))),
     ];
-    const backing: Backing = {
-      certificate: { links: [], certificate: { kind, header: fragment, signatures: signers.map(sign) } },
-    };
-    return { id: entry.transaction.id, index, fragment, path: [], backing };
+    return { kind, header: fragment, signatures: signers.map(sign) };
+  }
+
+  /** A checkpoint on its last fragment. */
+  checkpoint(): Certificate {
+    return this.certificate("checkpoint", this.#tip ?? assert.fail("the branch is empty"));
+  }
+
+  promise(index: number, level: Level): Evidence | null {
+    const entry = this.#entries[index];
+    if (!entry || (level === "final" && index >= this.final)) return null;
+    const certificate = this.certificate(level === "final" ? "checkpoint" : "receipt", entry.fragment);
+    const backing: Backing = { certificate: { links: [], certificate } };
+    return { id: entry.transaction.id, index, fragment: entry.fragment, path: [], backing };
   }
 
   page(index: number, level: Level): Page | null {
@@ -101,6 +108,10 @@ export interface Params {
   transaction: string;
 }
 export type Methods = Record<string, (params: Params) => unknown>;
+
+export function refuse(reason: string, retryAfterMs: number | null): never {
+  throw new NodeError(reason, reason, retryAfterMs);
+}
 
 export function statusAt(slot: number) {
   return {

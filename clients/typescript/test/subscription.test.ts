@@ -19,7 +19,8 @@ function follow(context: TestContext, urls: string[], options: SubscribeOptions 
         copy.log = copy.log.slice(0, update.index - from);
         continue;
       }
-      assert.equal(update.entries[0]?.index, from + copy.log.length);
+      if (update.entries.length > 0) assert.equal(update.entries[0]?.index, from + copy.log.length);
+      else assert(update.final > copy.final && update.final <= from + copy.log.length);
       copy.log += update.entries.map(({ payload }) => new TextDecoder().decode(payload)).join("");
       copy.final = update.final;
     }
@@ -143,6 +144,22 @@ test("a node that keeps delivering and hides finality loses its turn", async (co
     ),
   ]);
   await until("the final length", () => copy.final === 2, 15_000);
+});
+
+test("on a quiet chain it reports that the last entries have become final", async (context) => {
+  const branch = new Branch("ab.c");
+  const copy = follow(context, [
+    await serve(
+      context,
+      reads(() => branch),
+    ),
+  ]);
+  await copy.reaches("abc");
+  assert.equal(copy.final, 0);
+  for (const length of [2, 3]) {
+    branch.final = length;
+    await until(`${length} final entries`, () => copy.final === length, 15_000);
+  }
 });
 
 test("the final level waits for finality", async (context) => {

@@ -48,6 +48,7 @@ import { follows, fragmentId, headerHash } from "#internal/fragment";
 import { deriveFate, verifyAnswer } from "#internal/ledger";
 import { merkleRoot, rootOfRun } from "#internal/merkle";
 import { quorum } from "#internal/schedule";
+import { checkTransaction } from "#internal/transaction";
 
 const json: Codec<unknown> = { read: (value) => value, write: () => assert.fail() };
 const fresh = () => new Verifier(vectorText("genesis"));
@@ -98,8 +99,7 @@ test("transactions come out byte for byte", () => {
     assert.deepEqual(signed, { ...rest, payload: hexToBytes(payload), bytes: hexToBytes(bytes) });
   }
   for (const { bytes, cause } of cases("transactions", "refused", { bytes: hex, cause: text })) {
-    if (cause !== "wrong_chain" && cause !== "bad_signature")
-      assert.throws(() => parseTransaction(hexToBytes(bytes)), InvalidError);
+    assert.throws(() => checkTransaction(fresh().chain, parseTransaction(hexToBytes(bytes))), InvalidError, cause);
   }
   const sign = (nonce: bigint, bytes: number) =>
     signTransaction(fresh().chain, Key.generate(), nonce, 1, new Uint8Array(bytes));
@@ -118,7 +118,7 @@ test("the draw gives the same duties", () => {
   }
 });
 
-test("a genesis of version 2 gives the same duties", () => {
+test("a genesis of version 2 or 3 gives the same duties", () => {
   const duties = list(struct({ slot: u64, leader: u64, witnesses: list(u64) }));
   for (const set of cases("draw", "sets", { genesis: json, duties })) {
     const verifier = new Verifier(JSON.stringify(set.genesis));
@@ -138,6 +138,25 @@ test("preconfirmations get the same verdicts", () => {
   for (const { name, preconfirmation } of cases("promises", "invalid", { name: text, preconfirmation: json })) {
     assert.throws(() => verifyPreconfirmation(fresh(), preconfirmation), InvalidError, name);
   }
+});
+
+test("each slot needs the receipts of its own set's size, across changes of size", () => {
+  const named = list(struct({ name: text, preconfirmation: json }));
+  for (const chain of cases("receipts", "chains", { genesis: json, valid: named, invalid: named })) {
+    const verifier = new Verifier(JSON.stringify(chain.genesis));
+    for (const { name, preconfirmation } of chain.valid) {
+      assert.equal(verifyPreconfirmation(verifier, preconfirmation).level, "saved", name);
+    }
+    for (const { name, preconfirmation } of chain.invalid) {
+      assert.throws(() => verifyPreconfirmation(verifier, preconfirmation), /too few|has no say/, name);
+    }
+  }
+});
+
+test("a genesis file and a key file may begin with a byte-order mark", () => {
+  assert.equal(new Verifier(`\uFEFF${vectorText("genesis")}`).chain, fresh().chain);
+  const key = Key.generate();
+  assert.equal(Key.fromKeyFile(`\uFEFF${key.toKeyFile()}`).public, key.public);
 });
 
 test("pages get the same verdicts", () => {

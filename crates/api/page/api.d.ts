@@ -97,12 +97,18 @@ export interface Ledger {
   };
 }
 
+export interface Progress {
+  outcome: "ordered" | "pending" | "never_ordered" | "unknown";
+  promise?: Evidence;
+  stages: { stage: "received" | Level; unix_us: number }[];
+}
+
 export interface Results {
   tw_status: Status | ReplicaStatus;
   tw_schedule: Duty[];
   tw_ledger: Ledger;
   tw_read: Page | null;
-  tw_lookup: Evidence | null;
+  tw_outcome: Progress;
   tw_promise: Evidence | null;
   tw_fate: Judgement;
   tw_claim: boolean;

@@ -55,7 +55,7 @@ export function showProgress({ slot, leader, saved, final, settled, lag }, ledge
   showTiles([
     ["Slot", count(slot), `led by ${leader ?? "nobody"}`],
     ["Throughput", Number.isNaN(rate) ? "–" : count(rate), "transactions a second"],
-    ["Saved", count(saved), lag > 0 ? `${count(lag)} more to fetch` : "on five witnesses' disks", "saved"],
+    ["Saved", count(saved), lag > 0 ? `${count(lag)} more to fetch` : "on witnesses' disks", "saved"],
     ["Final", count(final), `${count(saved - final)} behind saved`, "final"],
     ["Settled", count(settled), `${count(final - settled)} behind final`, "settled"],
     ["Ledger block", block ? count(block.height) : "–", block ? `${count(age)} s ago` : "none seen yet"],

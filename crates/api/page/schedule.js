@@ -47,6 +47,8 @@ export function showSchedule(status) {
     card.remove();
     cards.delete(slot);
   }
+  const most = Math.max(0, ...shown.map(({ witnesses }) => witnesses.length));
+  byId("schedule").style.setProperty("--witnesses", String(most));
   const own = (/** @type {string} */ name) => (name === status.name ? "own" : "");
   for (const { slot, leader, witnesses } of shown) {
     const card = cards.get(slot) ?? byId("schedule").appendChild(el("div", ""));

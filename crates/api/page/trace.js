@@ -1,20 +1,23 @@
 /** The search, which follows one transaction until it settles or its sender is compensated. */
-/** @import { Evidence, Judgement, Level } from "./api.js" */
+/** @import { Evidence, Judgement, Level, Progress } from "./api.js" */
 
-import { byId, count, el, fill, payloadOf, senderOf, terms } from "./dom.js";
+import { byId, count, duration, el, fill, payloadOf, senderOf, terms } from "./dom.js";
 import { call, Refusal, sleep } from "./node.js";
 
 const PAUSE_MS = 500;
 const ROADS = {
-  kept: ["signed", "saved", "final", "settled"],
+  kept: ["received", "signed", "saved", "final", "settled"],
   broken: ["signed", "lost", "claimable", "claimed", "paid"],
 };
 /** @type {Record<string, string>} */
-const TONES = { signed: "saved", lost: "bad", claimable: "warn", claimed: "warn", paid: "saved" };
+const TONES = { received: "saved", signed: "saved", lost: "bad", claimable: "warn", claimed: "warn", paid: "saved" };
 const VERDICTS = {
-  unknown: "This node does not hold it. It may be on its way, or older than the node's window. Still looking.",
+  unknown:
+    "This node cannot tell. It may be pending at another gateway, or older than the node's window. Still looking.",
+  received: "Pending: this gateway has taken it, and waits for it to be saved.",
+  expired: "Never ordered: it has expired, and none of the slots in which it was valid has it.",
   signed: "Its leader has promised the position, but this node does not hold it there.",
-  saved: "Saved: five witnesses have it on disk.",
+  saved: "Saved: enough witnesses have it on disk.",
   final: "Final: a quorum holds it, and no handoff can drop it.",
   settled: "Settled: it is on the base ledger, at the promised position.",
   lost: "Another transaction took its position, and no slashed stake is open to claims.",
@@ -29,6 +32,7 @@ const VERDICTS = {
  * @property {number} [index]
  * @property {Evidence} [promise] the first one seen, which is the one that may be broken
  * @property {Evidence | null} [held] what the node holds for the id now
+ * @property {Progress} [progress]
  * @property {Judgement} [judgement]
  * @property {string} [transaction]
  */
@@ -41,7 +45,7 @@ let followed;
  * @returns {Trace | undefined}
  */
 function parse(query) {
-  if (/^[0-9a-f]{64}$/i.test(query)) return { id: query.toLowerCase() };
+  if (/^(0x)?[0-9a-fA-F]{64}$/.test(query)) return { id: query.slice(-64).toLowerCase() };
   if (/^\d[\d,]{0,17}$/.test(query)) return { index: Number(query.replaceAll(",", "")) };
   try {
     /** @type {unknown} */
@@ -93,7 +97,8 @@ async function refresh(trace) {
   const atIndex = trace.id === undefined ? await call("tw_promise", { index: trace.index }) : null;
   trace.id ??= atIndex?.id;
   if (trace.id === undefined) return;
-  const held = (trace.held = (await call("tw_lookup", { id: trace.id })) ?? atIndex);
+  trace.progress = await call("tw_outcome", { id: trace.id });
+  const held = (trace.held = trace.progress.promise ?? atIndex);
   if (held) {
     trace.promise ??= held;
     const { first_index, entries_root } = held.fragment.header;
@@ -101,8 +106,8 @@ async function refresh(trace) {
       trace.transaction === undefined ? ((await call("tw_read", { index: held.index }))?.fragments ?? []) : [];
     if (part?.fragment.header.entries_root === entries_root)
       trace.transaction = part.transactions[held.index - first_index];
-    show(trace);
   }
+  if (held || trace.progress.outcome === "pending") show(trace);
   const { id, promise } = trace;
   trace.judgement = promise ? await call("tw_fate", { promise }).catch(withoutLedger) : await claimFor(id);
 }
@@ -111,10 +116,26 @@ async function refresh(trace) {
  * @param {Trace} trace
  * @returns {keyof typeof VERDICTS}
  */
-function stageOf({ promise, held, judgement }) {
+function stageOf({ promise, held, progress, judgement }) {
   if (judgement && judgement.fate !== "pending") return judgement.fate;
   if (held && held.index === promise?.index) return levelOf(held);
-  return judgement ? "signed" : "unknown";
+  if (judgement) return "signed";
+  if (progress?.outcome === "pending") return "received";
+  return progress?.outcome === "never_ordered" ? "expired" : "unknown";
+}
+
+/**
+ * When the gateway received the transaction, or how long a later step took. Only that gateway knows.
+ * @param {string} step
+ * @param {Progress["stages"]} stages
+ */
+function timeOf(step, stages) {
+  const place = stages.findIndex(({ stage }) => stage === step);
+  const [before, own] = [stages[place - 1], stages[place]];
+  if (!own) return "";
+  return before
+    ? `+${duration((own.unix_us - before.unix_us) / 1000)}`
+    : new Date(own.unix_us / 1000).toLocaleTimeString();
 }
 
 /** @param {Trace} trace */
@@ -124,7 +145,10 @@ function show(trace) {
   const road = ROADS.broken.indexOf(stage) > 0 ? ROADS.broken : ROADS.kept;
   fill(
     byId("steps"),
-    road.map((step, place) => el("li", place <= road.indexOf(stage) ? (TONES[step] ?? step) : "", step)),
+    road.map((step, place) => {
+      const time = el("small", "", timeOf(step, trace.progress?.stages ?? []));
+      return el("li", place <= road.indexOf(stage) ? (TONES[step] ?? step) : "", step, time);
+    }),
   );
   say(stage === "paid" ? `${VERDICTS.paid} with ${count(judgement?.amount ?? 0)}.` : VERDICTS[stage]);
   byId("claim").hidden = stage !== "claimable" || transaction === undefined;
@@ -159,7 +183,9 @@ async function follow(query) {
     try {
       await refresh(trace);
       show(trace);
-      if (["settled", "paid"].includes(stageOf(trace))) return;
+      // The gateway notes the time of settlement a moment after its log shows it.
+      const last = trace.progress?.stages.at(-1)?.stage;
+      if (["settled", "paid"].includes(stageOf(trace)) && (last ?? "settled") === "settled") return;
     } catch (error) {
       if (trace === followed)
         say(error instanceof Refusal ? `The node refuses: ${error.message}.` : "The node does not answer.");
@@ -182,7 +208,7 @@ async function claim() {
 export function startSearch() {
   const input = /** @type {HTMLInputElement} */ (byId("query"));
   const search = (/** @type {string} */ query) => {
-    history.replaceState(null, "", /^\w{1,64}$/.test(query) ? `#${query}` : location.pathname);
+    history.replaceState(null, "", /^\w{1,66}$/.test(query) ? `#${query}` : location.pathname);
     byId("claim").textContent = "Claim compensation";
     void follow((input.value = query));
     if (query !== "") scrollTo({ top: 0 });

@@ -5,7 +5,7 @@ import { Client, Key } from "@tidewater/client";
 import { Devnet, type DevnetNode, launchChromium, until, vectorText } from "@tidewater/testing";
 import type { Page } from "playwright-core";
 
-const [devnet, browser] = await Promise.all([Devnet.start(), launchChromium()]);
+const [devnet, browser] = await Promise.all([Devnet.start(11), launchChromium()]);
 after(() => Promise.all([devnet.stop(), browser.close()]));
 const [gateway, follower, key] = [devnet.node("gateway"), devnet.node("follower"), Key.generate()];
 const client = new Client(devnet.genesis, [gateway.api]);
@@ -49,6 +49,10 @@ test("the schedule moves along, with the leader and witnesses that the genesis g
   assert.deepEqual(
     names,
     [leader, ...witnesses].map(({ name }) => name),
+  );
+  assert(
+    await page.locator(".slot.running").evaluate((card) => card.scrollHeight <= card.clientHeight),
+    "all names fit",
   );
   await shows(page, "#events li", /slot \d+ to gateway-\d/);
   const events = (await page.locator("#events li").allTextContents()).join("\n");
@@ -107,8 +111,23 @@ test("a picked entry is followed to settlement, while the plots show traffic and
     await traffic;
   }
   await shows(page, "#verdict", /^Settled/);
+  for (const step of ["saved", "final", "settled"])
+    await shows(page, "#steps li", new RegExp(`^${step}\\+[\\d.]+ m?s$`));
   await shows(page, ".tile.settled b", /^[1-9]/);
-  await shows(page, "#stakes", "8 active");
+  await shows(page, "#stakes", "11 active");
+});
+
+test("a pending transaction shows since when it has waited", async (context) => {
+  const page = await open(context, follower);
+  const result = { outcome: "pending", stages: [{ stage: "received", unix_us: Date.now() * 1000 }] };
+  // A sound chain saves a transaction sooner than the page can show it as pending.
+  await page.route(`${follower.api}/`, (route) => {
+    const { method } = route.request().postDataJSON() as { method: string };
+    return method === "tw_outcome" ? route.fulfill({ json: { result } }) : route.continue();
+  });
+  await search(page, `0x${"AB".repeat(32)}`);
+  await shows(page, "#verdict", /^Pending/);
+  await shows(page, "#steps li.saved", /^received\d+:\d\d:\d\d/);
 });
 
 test("a broken promise is followed to its compensation", async (context) => {

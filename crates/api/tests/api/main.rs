@@ -13,4 +13,5 @@ mod reading;
 mod streaming;
 mod upgrades;
 mod vectors;
+mod witness_vectors;
 mod world;

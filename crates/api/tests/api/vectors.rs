@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Writes each case on a line of its own.
-fn pin(name: &str, value: Value) {
+pub fn pin(name: &str, value: Value) {
     let field = |(name, value): (&String, &Value)| match value.as_array() {
         Some(cases) => {
             format!("\"{name}\": [\n{}\n]", cases.iter().map(Value::to_string).collect::<Vec<_>>().join(",\n"))
@@ -41,7 +41,7 @@ fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
     value
 }
 
-fn duty(schedule: &Schedule, slot: Slot) -> Value {
+pub fn duty(schedule: &Schedule, slot: Slot) -> Value {
     schedule.duty(slot).map(|d| json!({ "slot": slot, "leader": d.leader, "witnesses": d.witnesses[..] })).unwrap()
 }
 
@@ -410,23 +410,6 @@ fn proofs() {
         }
     }
     pin("proofs.json", json!({ "valid": valid, "invalid": invalid }));
-}
-
-/// The last zone is so small that it has to give witnesses who lead nearby.
-#[test]
-fn draw() {
-    let case = |size: u32| {
-        let member = |id| {
-            let zone = format!("zone-{}", if id < 2 { 3 } else { id % 3 });
-            Member { id, name: format!("g{id}"), key: gateway_key(id).public(), zone, ..genesis().gateways[0].clone() }
-        };
-        let genesis =
-            Genesis { version: 2, lookahead_slots: 600, gateways: (0..size).map(member).collect(), ..genesis() };
-        let (schedule, size) = (Schedule::new(genesis.clone()), Slot::from(size));
-        let slots = (0..size + 2).chain(16 * size - 1..16 * size + 2);
-        json!({ "genesis": genesis, "duties": slots.map(|slot| duty(&schedule, slot)).collect::<Vec<_>>() })
-    };
-    pin("draw.json", json!({ "sets": ([9, 15, 30].map(case)) }));
 }
 
 #[test]

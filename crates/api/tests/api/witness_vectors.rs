@@ -1,0 +1,119 @@
+//! The vectors for how many witnesses a slot has and how many receipts save a fragment, by genesis version and set size.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use tidewater_client::{Preconfirmation, Verifier};
+use tidewater_rules::*;
+
+use crate::{
+    vectors::{duty, pin},
+    world::{gateway_key, genesis, key, user},
+};
+
+/// The last zone is so small that it has to give witnesses who lead nearby.
+fn members(size: u32) -> Vec<Member> {
+    let member = |id| {
+        let zone = format!("zone-{}", if id < 2 { 3 } else { id % 3 });
+        Member { id, name: format!("g{id}"), key: gateway_key(id).public(), zone, ..genesis().gateways[0].clone() }
+    };
+    (0..size).map(member).collect()
+}
+
+fn genesis_of(version: u32, size: u32) -> Genesis {
+    let grace_ms = if version < 3 { genesis().grace_ms } else { 0 };
+    Genesis { version, grace_ms, gateways: members(size), ..genesis() }
+}
+
+#[test]
+fn draw() {
+    let case = |(version, size): (u32, u32)| {
+        let genesis = Genesis { lookahead_slots: 600, ..genesis_of(version, size) };
+        let (schedule, size) = (Schedule::new(genesis.clone()), Slot::from(size));
+        let slots = (0..size + 2).chain(16 * size - 1..16 * size + 2);
+        json!({ "genesis": genesis, "duties": slots.map(|slot| duty(&schedule, slot)).collect::<Vec<_>>() })
+    };
+    let sets = [(2, 9), (2, 15), (2, 30), (3, 8), (3, 10), (3, 11), (3, 14), (3, 15), (3, 30)];
+    pin("draw.json", json!({ "sets": sets.map(case) }));
+}
+
+/// A chain whose set has another size in each epoch, and the cases made on it so far.
+struct Chain {
+    schedule: Schedule,
+    epochs: Vec<Arc<SignedEpoch>>,
+    valid: Vec<Value>,
+    invalid: Vec<Value>,
+}
+
+impl Chain {
+    fn new(version: u32, sizes: &[u32]) -> Chain {
+        let genesis = genesis_of(version, sizes[0]);
+        let (chain, mut schedule, mut epochs) = (genesis.chain(), Schedule::new(genesis.clone()), Vec::new());
+        for (number, size) in (1..).zip(&sizes[1..]) {
+            let first_slot = schedule.end_slot();
+            let end_slot = first_slot + genesis.epoch_slots;
+            let value =
+                Epoch { number, first_slot, end_slot, seed: Hash::of(&[number as u8]), members: members(*size) };
+            let signatures = [0, 1].map(|replica| (replica, value.sign(&chain, &key(1, replica)))).to_vec();
+            schedule.insert(value.clone());
+            epochs.push(Arc::new(SignedEpoch { value, signatures }));
+        }
+        Chain { schedule, epochs, valid: Vec::new(), invalid: Vec::new() }
+    }
+
+    /// The promise of a slot's one entry, with the receipts of `signers`.
+    fn promise(&self, slot: Slot, signers: &[GatewayId]) -> Promise {
+        let chain = self.schedule.chain();
+        let transaction = Transaction::sign(chain, &user(), 0, slot, b"").unwrap();
+        let (parent, leader) = (Header::genesis(chain), gateway_key(self.schedule.duty(slot).unwrap().leader));
+        let opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+        let header =
+            *Fragment::sign(chain, &leader, &parent, opening, [&transaction].into_iter().collect(), false).header();
+        let sign =
+            |id: &GatewayId| (*id, Vote::sign(chain, &gateway_key(*id), *id, VoteKind::Receipt, header.id()).signature);
+        let mut signatures: Vec<_> = signers.iter().map(sign).collect();
+        signatures.sort_unstable();
+        let certificate = Arc::new(Certificate { kind: VoteKind::Receipt, header, signatures });
+        let backing = Backing::Certificate { links: Vec::new(), certificate };
+        Promise { id: transaction.id(), index: 0, fragment: header, path: Vec::new(), backing }
+    }
+
+    fn case(&mut self, name: String, slot: Slot, signers: &[GatewayId], valid: bool) {
+        let holds_slot = |epoch: &&Arc<SignedEpoch>| (epoch.value.first_slot..epoch.value.end_slot).contains(&slot);
+        let epochs = self.epochs.iter().filter(holds_slot).cloned().collect();
+        let preconfirmation = Preconfirmation::new(self.schedule.chain(), self.promise(slot, signers), epochs, None);
+        let verdict = preconfirmation.verify(&Verifier::new(self.schedule.genesis().clone()));
+        assert_eq!(verdict.is_ok(), valid, "{name}: {verdict:?}");
+        let cases = if valid { &mut self.valid } else { &mut self.invalid };
+        cases.push(json!({ "name": name, "preconfirmation": preconfirmation }));
+    }
+
+    /// Adds the cases that show a slot to have this many witnesses, and to need this many receipts.
+    fn expect(mut self, slot: Slot, witness_count: usize, receipts: usize) -> Chain {
+        let Duty { leader, witnesses, .. } = *self.schedule.duty(slot).unwrap();
+        assert_eq!(witnesses.len(), witness_count);
+        let size = self.schedule.epoch(slot).unwrap().members.len() as GatewayId;
+        let name = |what: String| format!("slot {slot}, in a set of {size}: {what}");
+        let last = &witnesses[witness_count - receipts..];
+        self.case(name(format!("{receipts} receipts")), slot, last, true);
+        self.case(name(format!("{} receipts", receipts - 1)), slot, &last[1..], false);
+        let stranger = (0..size).find(|id| *id != leader && !witnesses.contains(id)).unwrap_or(leader);
+        self.case(name("one receipt is not a witness's".into()), slot, &[&last[1..], &[stranger]].concat(), false);
+        self
+    }
+
+    fn into_json(self) -> Value {
+        json!({ "genesis": self.schedule.genesis(), "valid": self.valid, "invalid": self.invalid })
+    }
+}
+
+/// Epoch 0 ends at slot 8, and each later one has four slots.
+#[test]
+fn receipts() {
+    let chains = [
+        Chain::new(2, &[11]).expect(7, 7, 5),
+        Chain::new(3, &[10, 11, 8]).expect(7, 7, 5).expect(8, 10, 7).expect(11, 10, 7).expect(12, 7, 5),
+        Chain::new(3, &[16]).expect(1, 10, 7),
+    ];
+    pin("receipts.json", json!({ "chains": chains.map(Chain::into_json) }));
+}
