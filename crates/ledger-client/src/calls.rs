@@ -12,7 +12,7 @@ use tidewater_rules::{
 
 use crate::{
     Client, Cursor, Error, Head, Status,
-    client::{PATIENCE, Reply, Route, exchange, unexpected},
+    client::{Reply, Route, exchange, unexpected},
     link::{Link, MAX_REQUEST},
     wire::{Request, Response},
 };
@@ -25,12 +25,10 @@ const UPLOAD_PATIENCE: Duration = Duration::from_secs(3);
 impl Client {
     /// What the replica at this place in the genesis file says of itself. There is no retry.
     pub async fn status(&self, replica: usize) -> io::Result<Status> {
-        let mut link = self.link(replica, PATIENCE).await?;
-        let (Response::Status(status), _) = exchange(&mut link, &Request::Status, &[]).await? else {
-            return Err(unexpected());
-        };
-        self.release(replica, link);
-        Ok(status)
+        match self.ask_once(replica, self.link(replica).await?, &Request::Status).await? {
+            Response::Status(status) => Ok(status),
+            _ => Err(unexpected()),
+        }
     }
 
     async fn head(&self, route: Route, request: Request, fits: impl Fn(&Block) -> bool) -> Result<Option<Head>, Error> {

@@ -1,6 +1,7 @@
 //! Connections to the replicas, and failing over between them.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -20,11 +21,15 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Gate,
     link::{Link, MAX_RESPONSE, invalid},
-    wire::{Hello, Request, Response},
+    wire::{Hello, LONG_POLL, Request, Response},
 };
 
 /// How long a replica may be silent at first: more than two keep-alives. It doubles with each round of silences.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(800);
+pub const PATIENCE: Duration = Duration::from_millis(800);
+/// A replica that shows that it is working gets this many times as long.
+const BUSY_FACTOR: u32 = 6;
+/// How long a leader that could not be reached is reached through another replica, before it is tried again.
+const DETOUR_TIME: Duration = Duration::from_secs(30);
 const MAX_IDLE_LINKS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,7 +63,9 @@ pub(crate) struct Shared {
     pub base: Schedule,
     /// With the epochs that recent pages needed.
     pub schedule: Mutex<Schedule>,
-    idle: Vec<Mutex<Vec<Link>>>,
+    idle: Mutex<BTreeMap<Path, Vec<Link>>>,
+    /// When each replica last failed to answer, unless it has answered since.
+    lost_at: Mutex<Vec<Option<Instant>>>,
     /// The replica to try first, by [`Route`].
     first: [AtomicUsize; 2],
 }
@@ -69,9 +76,24 @@ pub(crate) enum Route {
     Leader,
 }
 
+/// Where a link goes: to `replica`, and through it to the leader if it forwards.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Path {
+    replica: usize,
+    forward_to: Option<usize>,
+}
+
+impl Path {
+    fn direct(replica: usize) -> Path {
+        Path { replica, forward_to: None }
+    }
+}
+
 pub(crate) type Reply = (Response, Bytes);
 
 pub(crate) async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result<Reply> {
+    let poll_time = if matches!(request, Request::BlockAbove(_)) { LONG_POLL } else { Duration::ZERO };
+    link.max_busy = link.patience * BUSY_FACTOR + poll_time;
     link.send(&encode(request), body).await?;
     let (head, body) = link.receive(link.patience, MAX_RESPONSE).await?;
     Ok((Response::try_from_slice(&head)?, body))
@@ -84,10 +106,11 @@ pub(crate) fn unexpected() -> io::Error {
 impl Client {
     /// A client for a valid genesis. It connects on first use.
     pub fn new(genesis: Genesis) -> Client {
-        let idle: Vec<_> = genesis.ledger.iter().map(|_| Mutex::default()).collect();
-        let first = [(); 2].map(|()| AtomicUsize::new(rand::random_range(0..idle.len())));
+        let replicas = genesis.ledger.len();
+        let first = [(); 2].map(|()| AtomicUsize::new(rand::random_range(0..replicas)));
         let base = Schedule::new(genesis);
-        let shared = Shared { schedule: Mutex::new(base.clone()), base, idle, first };
+        let lost_at = Mutex::new(vec![None; replicas]);
+        let shared = Shared { schedule: Mutex::new(base.clone()), base, idle: Mutex::default(), lost_at, first };
         Client {
             shared: Arc::new(shared),
             names: Names::default(),
@@ -116,23 +139,45 @@ impl Client {
         self.shared.base.genesis()
     }
 
-    pub(crate) async fn link(&self, replica: usize, patience: Duration) -> io::Result<Link> {
-        let idle = std::iter::from_fn(|| self.shared.idle[replica].lock().pop()).find(Link::is_reusable);
+    /// The replica that reads go to first.
+    pub fn usual_replica(&self) -> usize {
+        self.shared.first[Route::Any as usize].load(Relaxed)
+    }
+
+    pub(crate) async fn link(&self, replica: usize) -> io::Result<Link> {
+        self.link_on(Path::direct(replica), PATIENCE).await
+    }
+
+    /// One exchange on a link from [`Client::link`].
+    pub(crate) async fn ask_once(&self, replica: usize, mut link: Link, request: &Request) -> io::Result<Response> {
+        let (response, _) = exchange(&mut link, request, &[]).await?;
+        self.release(Path::direct(replica), link);
+        Ok(response)
+    }
+
+    async fn link_on(&self, path: Path, patience: Duration) -> io::Result<Link> {
+        let idle = std::iter::from_fn(|| self.shared.idle.lock().get_mut(&path)?.pop()).find(Link::is_reusable);
         if let Some(mut link) = idle {
             link.patience = patience;
             return Ok(link);
         }
-        let replica = &self.genesis().ledger[replica];
+        let replica = &self.genesis().ledger[path.replica];
         let mut link = Link::connect(&self.names, &replica.address, patience).await?;
         link.send(&encode(&Hello::new(self.shared.base.chain(), self.key, None)), &[]).await?;
         link.set_gate(self.gate.clone(), Some(replica.key));
-        Ok(link)
+        let Some(leader) = path.forward_to else { return Ok(link) };
+        match exchange(&mut link, &Request::Forward(leader as u32), &[]).await?.0 {
+            Response::Ready => Ok(link),
+            Response::Unavailable { why, .. } => Err(io::Error::other(why)),
+            _ => Err(unexpected()),
+        }
     }
 
-    pub(crate) fn release(&self, replica: usize, link: Link) {
-        let mut idle = self.shared.idle[replica].lock();
-        if idle.len() < MAX_IDLE_LINKS {
-            idle.push(link);
+    fn release(&self, path: Path, link: Link) {
+        let mut idle = self.shared.idle.lock();
+        let links = idle.entry(path).or_default();
+        if links.len() < MAX_IDLE_LINKS {
+            links.push(link);
         }
     }
 
@@ -155,7 +200,15 @@ impl Client {
     pub(crate) fn attempts(&self, route: Route) -> Attempts<'_> {
         let replica = self.shared.first[route as usize].load(Relaxed);
         let deadline = Instant::now() + self.timeout;
-        Attempts { client: self, route, replica, redirected: false, failures: 0, silences: 0, deadline }
+        Attempts {
+            client: self,
+            route,
+            path: Path::direct(replica),
+            redirected: false,
+            failures: 0,
+            silences: 0,
+            deadline,
+        }
     }
 }
 
@@ -163,7 +216,7 @@ impl Client {
 pub(crate) struct Attempts<'a> {
     client: &'a Client,
     route: Route,
-    pub replica: usize,
+    path: Path,
     /// Whether another replica has named this one as leader.
     redirected: bool,
     failures: u32,
@@ -173,11 +226,11 @@ pub(crate) struct Attempts<'a> {
 
 impl Attempts<'_> {
     fn replicas(&self) -> usize {
-        self.client.shared.idle.len()
+        self.client.genesis().ledger.len()
     }
 
     pub async fn link(&self) -> io::Result<Link> {
-        self.client.link(self.replica, PATIENCE * (1 << (self.silences / self.replicas() as u32).min(3))).await
+        self.client.link_on(self.path, PATIENCE * (1 << (self.silences / self.replicas() as u32).min(3))).await
     }
 
     /// Goes on until some replica has given a real answer to the request.
@@ -199,13 +252,14 @@ impl Attempts<'_> {
             Ok(answered) => answered,
             Err(error) => return self.failed(error).await.map(|()| None),
         };
-        self.client.release(self.replica, link);
+        self.client.release(self.path, link);
+        self.client.shared.lost_at.lock()[self.path.replica] = None;
         if let Response::Unavailable { leader, why } = reply.0 {
             return self.move_on(leader.map(|leader| leader as usize), why).await.map(|()| None);
         }
         // Readers that were sent to the leader once do not stay there, or all would end up on one replica.
         let route = if self.redirected { Route::Leader } else { self.route };
-        self.client.shared.first[route as usize].store(self.replica, Relaxed);
+        self.client.shared.first[route as usize].store(self.path.replica, Relaxed);
         match reply.0 {
             Response::Rejected(rejection) => Err(rejection.into()),
             _ => Ok(Some(reply)),
@@ -214,15 +268,30 @@ impl Attempts<'_> {
 
     pub async fn failed(&mut self, error: io::Error) -> Result<(), Error> {
         self.silences += u32::from(error.kind() == io::ErrorKind::TimedOut);
+        // If the detour has failed too, the leader gets another direct try.
+        match self.path.forward_to {
+            Some(leader) => self.client.shared.lost_at.lock()[leader] = None,
+            None => self.client.shared.lost_at.lock()[self.path.replica] = Some(Instant::now()),
+        }
         self.move_on(None, error.to_string()).await
     }
 
     async fn move_on(&mut self, leader: Option<usize>, why: String) -> Result<(), Error> {
-        let (last, replicas) = (self.replica, self.replicas());
+        let (last, replicas) = (self.path.replica, self.replicas());
         let leader = leader.filter(|&leader| leader < replicas && leader != last);
-        (self.replica, self.redirected) = (leader.unwrap_or((last + 1) % replicas), leader.is_some());
+        let is_lost =
+            |leader: usize| self.client.shared.lost_at.lock()[leader].is_some_and(|at| at.elapsed() < DETOUR_TIME);
+        self.redirected = leader.is_some();
+        self.path = match leader {
+            // The replica that has just answered is in touch with the leader, and this client is not.
+            Some(leader) if self.path.forward_to.is_none() && is_lost(leader) => {
+                Path { replica: last, forward_to: Some(leader) }
+            }
+            Some(leader) if self.path.forward_to != Some(leader) => Path::direct(leader),
+            _ => Path::direct((last + 1) % replicas),
+        };
         if leader.is_none() {
-            self.client.shared.first[self.route as usize].store(self.replica, Relaxed);
+            self.client.shared.first[self.route as usize].store(self.path.replica, Relaxed);
         }
         self.failures += 1;
         if Instant::now() >= self.deadline {

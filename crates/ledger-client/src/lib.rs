@@ -4,6 +4,7 @@ mod calls;
 mod client;
 pub mod link;
 mod page;
+mod time;
 pub mod wire;
 
 use std::{
@@ -12,9 +13,10 @@ use std::{
 };
 
 pub use calls::PIECE_BYTES;
-pub use client::{Client, Error};
+pub use client::{Client, Error, PATIENCE};
 pub use link::{Direction, Gate};
 pub use page::{Page, Pages};
+pub use time::{CLOCK_TOLERANCE_MS, ClockOffsets, ClockReport, Times};
 pub use wire::{Cursor, Head, Status};
 
 /// Reads a wall clock, in Unix milliseconds.

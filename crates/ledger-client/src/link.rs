@@ -12,7 +12,7 @@ use tidewater_rules::PublicKey;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 /// The longest request. Its head has room for a checkpoint that 256 gateways have signed.
@@ -21,6 +21,7 @@ pub const MAX_REQUEST: Lengths = Lengths { head: 32 << 10, body: 8 << 20 };
 pub const MAX_RESPONSE: Lengths = Lengths { head: 8 << 20, body: MAX_REQUEST.body };
 /// How often a replica shows that it is still working on an answer.
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
+const SPLICE_BYTES: usize = 32 << 10;
 /// The most that passes a [`Gate`] at once.
 const GATED_PIECE_BYTES: usize = 64 << 10;
 
@@ -58,6 +59,8 @@ pub struct Link {
     gate: Option<(Arc<dyn Gate>, Option<PublicKey>)>,
     /// How long the other end may make no progress.
     pub patience: Duration,
+    /// How long it may say that it is still working on an answer. One that hangs on its disk says so for ever.
+    pub max_busy: Duration,
 }
 
 pub fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
@@ -67,7 +70,7 @@ pub fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::
 impl Link {
     pub fn new(stream: TcpStream, patience: Duration) -> io::Result<Link> {
         stream.set_nodelay(true)?;
-        Ok(Link { stream, gate: None, patience })
+        Ok(Link { stream, gate: None, patience, max_busy: Duration::MAX })
     }
 
     pub async fn connect(names: &Names, address: &str, patience: Duration) -> io::Result<Link> {
@@ -119,6 +122,7 @@ impl Link {
 
     /// Waits for the next frame that is not a keep-alive. Each may take up to `wait` to start.
     pub async fn next(&mut self, wait: Duration) -> io::Result<Lengths> {
+        let started = Instant::now();
         loop {
             let mut bytes = [0; 8];
             timeout(wait, self.stream.read_exact(&mut bytes)).await??;
@@ -127,6 +131,9 @@ impl Link {
             let lengths = Lengths { head: bytes.get_u32_le() as usize, body: bytes.get_u32_le() as usize };
             if lengths.head > 0 || lengths.body > 0 {
                 return Ok(lengths);
+            }
+            if started.elapsed() >= self.max_busy {
+                return Err(io::Error::new(io::ErrorKind::TimedOut, "it keeps working and gives no answer"));
             }
         }
     }
@@ -159,6 +166,28 @@ impl Link {
             return Err(invalid("the frame is too long"));
         }
         Ok((self.read(lengths.head).await?, self.read(lengths.body).await?))
+    }
+
+    /// Passes bytes both ways between two links, until one closes or both have been silent for `idle`.
+    pub async fn splice(mut self, mut other: Link, idle: Duration) -> io::Result<()> {
+        let mut buffer = Vec::with_capacity(SPLICE_BYTES);
+        loop {
+            let readable = async {
+                tokio::select! {
+                    ready = self.stream.readable() => ready.map(|()| true),
+                    ready = other.stream.readable() => ready.map(|()| false),
+                }
+            };
+            let outward = timeout(idle, readable).await??;
+            let (from, to) = if outward { (&self, &mut other) } else { (&other, &mut self) };
+            buffer.clear();
+            match from.stream.try_read_buf(&mut buffer) {
+                Ok(0) => return Ok(()),
+                Ok(_) => timeout(idle, to.stream.write_all(&buffer)).await??,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Sends keep-alives until `work` is done.

@@ -1,13 +1,17 @@
 //! The messages between a client and a replica. Each is the Borsh-encoded head of one frame.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::{Answer, Outcome, Posting, Query, Rejection};
 use tidewater_rules::{ChainId, GatewayId, Hash, Header, Offence, Position, PublicKey, SignedBlock, SignedEpoch, Slot};
 
+use crate::{ClockReport, Times};
+
 pub const VERSION: u32 = 1;
+/// How long a replica waits for a block before it answers [`Request::BlockAbove`] with [`Response::Missing`].
+pub const LONG_POLL: Duration = Duration::from_secs(30);
 
 /// The first frame on a connection. It gets no answer of its own.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -75,6 +79,9 @@ pub enum Request {
     /// The frame's body is a [`tidewater_rules::Segment`].
     Piece,
     End,
+    /// After [`Response::Ready`] the connection leads to the replica at this place, which must be the leader.
+    Forward(u32),
+    Time(Option<ClockReport>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -98,6 +105,7 @@ pub enum Response {
         leader: Option<u32>,
         why: String,
     },
+    Time(Times),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

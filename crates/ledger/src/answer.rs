@@ -6,13 +6,11 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use openraft::ReadPolicy;
 use tidewater_inbox::{Outcome, Query, Rejection};
-use tidewater_ledger_client::wire::{Request, Response};
+use tidewater_ledger_client::wire::{LONG_POLL, Request, Response};
 use tokio::time::timeout;
 
 use crate::{archive::blocking, replica::Shared, state::Command};
 
-/// A long poll ends after this many seconds.
-const POLL_SECONDS: u32 = 30;
 /// How long a request waits for its turn, or for the leader to confirm its majority.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -62,6 +60,12 @@ impl Shared {
     pub async fn answer(&self, request: &Request) -> Result<Reply, Failure> {
         let response = match *request {
             Request::Status => Some(Response::Status(self.status())),
+            Request::Time(report) => {
+                if let Some(report) = report {
+                    self.hear_clock(&report);
+                }
+                Some(Response::Time(self.times()))
+            }
             Request::BlockAbove(height) => self.block_above(height).await?,
             Request::Proof(gateway) => {
                 self.status().waiting_for.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;
@@ -111,7 +115,7 @@ impl Shared {
     /// A replica that falls out of touch sends its waiting clients elsewhere.
     async fn block_above(&self, height: u64) -> Result<Option<Response>, Failure> {
         let mut heads = self.views.head.subscribe();
-        for _ in 0..POLL_SECONDS {
+        for _ in 0..LONG_POLL.as_secs() {
             if let Some(head) = heads.borrow_and_update().as_ref().filter(|head| head.block().height > height) {
                 return Ok(Some(Response::Block(head.head.clone())));
             }

@@ -2,14 +2,21 @@
 //!
 //! It runs on the monotonic clock, and follows the wall clocks only where a majority of them agree. Small corrections
 //! are taken at once. A step has to last, since ledger time cannot go back.
+//!
+//! The schedule that is published after a step forward cannot be taken back, and a step back lets it run out. So a step
+//! also goes no further than the gateways' clocks do. They can hold ledger time to its course, and cannot move it.
 
 use std::time::{Duration, Instant};
 
-/// Clocks this close together agree, and a correction this small is not a step.
-const TOLERANCE_MS: i64 = 1_000;
+use tidewater_ledger_client::{CLOCK_TOLERANCE_MS, Times};
+
 /// How long a majority has to insist on a step.
 const STEP_AFTER: Duration = Duration::from_secs(30);
 const SAMPLE_LIFE: Duration = Duration::from_secs(2);
+/// A start this far from the last block's time counts as a step.
+const LONG_GAP_MS: u64 = 60_000;
+/// How long such a start waits for the gateways to report.
+const GATEWAY_WAIT: Duration = Duration::from_secs(4);
 
 /// All times are kept as offsets from the monotonic clock.
 #[derive(Debug)]
@@ -17,12 +24,14 @@ pub struct LedgerClock {
     origin: Instant,
     walls: Vec<Option<(Instant, i64)>>,
     offset: Option<i64>,
+    /// The time of the last block before the start, or of the genesis.
+    last_block_ms: u64,
     disputed_since: Option<Instant>,
 }
 
 impl LedgerClock {
-    pub fn new(replicas: usize, origin: Instant) -> LedgerClock {
-        LedgerClock { origin, walls: vec![None; replicas], offset: None, disputed_since: None }
+    pub fn new(replicas: usize, origin: Instant, last_block_ms: u64) -> LedgerClock {
+        LedgerClock { origin, walls: vec![None; replicas], offset: None, last_block_ms, disputed_since: None }
     }
 
     fn elapsed_ms(&self, now: Instant) -> i64 {
@@ -34,8 +43,8 @@ impl LedgerClock {
         Some(self.offset?.saturating_add(self.elapsed_ms(now)).max(0) as u64)
     }
 
-    /// Takes in what a replica's wall clock and its ledger time showed at `now`.
-    pub fn observe(&mut self, now: Instant, replica: usize, wall_ms: u64, ledger_ms: Option<u64>) {
+    /// Takes in what a replica's wall clock, its ledger time and the gateways' clocks showed at `now`.
+    pub fn observe(&mut self, now: Instant, replica: usize, wall_ms: u64, times: Times) {
         let elapsed = self.elapsed_ms(now);
         let offset = |time_ms: u64| (time_ms as i64).saturating_sub(elapsed);
         self.walls[replica] = Some((now, offset(wall_ms)));
@@ -43,24 +52,52 @@ impl LedgerClock {
         let mut walls: Vec<i64> = fresh.map(|(_, wall)| *wall).collect();
         walls.sort_unstable();
         let majority = self.walls.len() / 2 + 1;
-        let close = |a: i64, b: i64| a.abs_diff(b) <= TOLERANCE_MS as u64;
+        let close = |a: i64, b: i64| a.abs_diff(b) <= CLOCK_TOLERANCE_MS;
         // If any majority agrees, it includes the median.
         let agreed = walls.windows(majority).any(|run| close(run[0], run[majority - 1]));
         let agreed = agreed.then(|| walls[(walls.len() - 1) / 2]);
+        let gateways = times.gateways_ms.map(offset);
         match (self.offset, agreed) {
-            (None, _) => {
-                let reached_by_majority = walls.len().checked_sub(majority).map(|at| walls[at]);
-                self.offset = ledger_ms.map(offset).or(reached_by_majority);
+            (None, _) if times.ledger_ms.is_some() => {
+                self.offset = times.ledger_ms.map(offset);
+                self.disputed_since = None;
             }
+            (None, _) => {
+                if let Some(reached_by_majority) = walls.len().checked_sub(majority).map(|at| walls[at]) {
+                    self.start(now, offset(self.last_block_ms), reached_by_majority, gateways);
+                }
+            }
+            (Some(current), Some(agreed)) if close(current, agreed) => self.set(agreed),
             (Some(current), Some(agreed)) => {
-                let since = *self.disputed_since.get_or_insert(now);
-                if close(current, agreed) || now.duration_since(since) >= STEP_AFTER {
-                    (self.offset, self.disputed_since) = (Some(agreed), None);
+                if self.disputed_for(now) >= STEP_AFTER {
+                    self.set(step(current, agreed, gateways));
                 }
             }
             (Some(_), None) => self.disputed_since = None,
         }
     }
+
+    fn start(&mut self, now: Instant, last_block: i64, walls: i64, gateways: Option<i64>) {
+        if walls.abs_diff(last_block) <= LONG_GAP_MS {
+            self.set(walls);
+        } else if gateways.is_some() || self.disputed_for(now) >= GATEWAY_WAIT {
+            self.set(step(last_block, walls, gateways));
+        }
+    }
+
+    fn disputed_for(&mut self, now: Instant) -> Duration {
+        now.duration_since(*self.disputed_since.get_or_insert(now))
+    }
+
+    fn set(&mut self, offset: i64) {
+        self.offset = Some(offset);
+        self.disputed_since = None;
+    }
+}
+
+/// Goes from `current` toward the replicas' `walls`, as far as the gateways' clocks bear that out.
+fn step(current: i64, walls: i64, gateways: Option<i64>) -> i64 {
+    gateways.map_or(walls, |gateways| gateways.clamp(current.min(walls), current.max(walls)))
 }
 
 #[cfg(test)]
@@ -72,14 +109,25 @@ mod tests {
 
     /// Runs phases of (seconds, each replica's error or `None` if it is down), and gives ledger time's final error.
     fn error_after(phases: &[(u64, [Option<i64>; 3])]) -> Option<i64> {
+        error_beside(None, phases)
+    }
+
+    /// The same, beside gateways whose clocks have this error.
+    fn error_beside(gateways: Option<i64>, phases: &[(u64, [Option<i64>; 3])]) -> Option<i64> {
         let origin = Instant::now();
-        let (mut clock, mut ms) = (LedgerClock::new(3, origin), 0);
+        let (mut clock, mut ms) = (LedgerClock::new(3, origin, START), 0);
         for (seconds, errors) in phases {
             for _ in 0..seconds * 4 {
                 ms += 250;
+                let gateways_ms = gateways.map(|error| (START + ms).strict_add_signed(error));
                 for (replica, error) in errors.iter().enumerate().filter_map(|(n, error)| Some((n, (*error)?))) {
                     let wall = (START + ms).strict_add_signed(error);
-                    clock.observe(origin + Duration::from_millis(ms), replica, wall, None);
+                    clock.observe(
+                        origin + Duration::from_millis(ms),
+                        replica,
+                        wall,
+                        Times { ledger_ms: None, gateways_ms },
+                    );
                 }
             }
         }
@@ -103,5 +151,21 @@ mod tests {
         assert_eq!(error_after(&[(1, right), (20, ahead), (1, right), (20, ahead)]), Some(0));
         assert_eq!(error_after(&[(1, right), (32, ahead)]), Some(HOUR));
         assert_eq!(error_after(&[(1, right), (1, [Some(40), Some(50), Some(-900)])]), Some(40));
+    }
+
+    #[test]
+    fn it_steps_only_as_far_as_the_gateways_bear_out() {
+        let right = [Some(0); 3];
+        for jump in [HOUR, -HOUR] {
+            let wrong = [Some(jump); 3];
+            assert_eq!(error_beside(Some(0), &[(1, right), (600, wrong)]), Some(0));
+            // Replicas that start behind go on from their last block, a quarter of a second before.
+            assert_eq!(error_beside(Some(0), &[(600, wrong)]), Some(if jump > 0 { 0 } else { -250 }));
+            assert_eq!(error_beside(Some(jump), &[(600, right)]), Some(0));
+            assert_eq!(error_beside(Some(jump), &[(1, right), (32, wrong)]), Some(jump));
+            assert_eq!(error_beside(Some(jump), &[(1, wrong)]), Some(jump));
+            assert_eq!(error_beside(None, &[(2, wrong)]), None);
+            assert_eq!(error_beside(None, &[(5, wrong)]), Some(jump));
+        }
     }
 }

@@ -13,6 +13,7 @@ use openraft::{
     raft::{AppendEntriesRequest, StreamAppendError, VoteRequest, VoteResponse},
 };
 use serde::{Serialize, de::DeserializeOwned};
+use tidewater_ledger_client::Times;
 use tidewater_rules::{Genesis, Hash, Member, Position, SecretKey, encode};
 use tidewater_store::OsDisk;
 
@@ -171,8 +172,8 @@ fn stored<T: BorshSerialize + BorshDeserialize>(value: &T) -> Sample {
 fn read_pulse(bytes: &[u8]) -> bool {
     let Some(Pulse { wall_ms, ledger_ms, .. }) = from_postcard(bytes) else { return false };
     let now = Instant::now();
-    let mut clock = LedgerClock::new(3, now);
-    (0..3).for_each(|replica| clock.observe(now, replica, wall_ms, ledger_ms));
+    let mut clock = LedgerClock::new(3, now, wall_ms);
+    (0..3).for_each(|replica| clock.observe(now, replica, wall_ms, Times { ledger_ms, gateways_ms: None }));
     clock.read(now).is_some()
 }
 

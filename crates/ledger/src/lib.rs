@@ -8,7 +8,9 @@ mod archive;
 mod clock;
 #[cfg(test)]
 mod damage;
+mod forward;
 mod frame;
+mod gateway_clocks;
 mod heal;
 mod lead;
 mod lookup;

@@ -66,7 +66,7 @@ pub struct Peers {
     key: SecretKey,
     me: usize,
     gate: Option<Arc<dyn Gate>>,
-    names: Names,
+    pub names: Names,
     idle: Vec<Mutex<Vec<SecureLink>>>,
 }
 
@@ -97,9 +97,21 @@ impl Peers {
         message: &Message,
         body: &[u8],
     ) -> io::Result<(T, Bytes)> {
+        self.call_within(CALL_TIMEOUT, replica, message, body).await
+    }
+
+    /// The other end has `limit` to begin its answer, counted from when the message has been sent.
+    pub async fn call_within<T: DeserializeOwned>(
+        &self,
+        limit: Duration,
+        replica: usize,
+        message: &Message,
+        body: &[u8],
+    ) -> io::Result<(T, Bytes)> {
         let mut link = self.link(replica).await?;
+        link.link.max_busy = limit;
         link.send(&postcard::to_stdvec(message).map_err(invalid)?, body).await?;
-        let (head, body) = timeout(CALL_TIMEOUT, link.receive(PATIENCE)).await??;
+        let (head, body) = timeout(CALL_TIMEOUT, link.receive(PATIENCE.min(limit))).await??;
         let mut idle = self.idle[replica].lock();
         if idle.len() < MAX_IDLE_LINKS {
             idle.push(link);

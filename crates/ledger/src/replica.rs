@@ -5,7 +5,10 @@ use std::{
     io,
     net::SocketAddr,
     path::PathBuf,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -13,7 +16,7 @@ use borsh::BorshDeserialize;
 use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger_client::{Clock, Gate, Status, link::invalid, wire::Response};
+use tidewater_ledger_client::{Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, wire::Response};
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, Hash, Schedule, SecretKey, Slot, encode};
 use tidewater_store::Disk;
@@ -25,8 +28,9 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    archive::{Archive, Key, blocking},
+    archive::{Archive, Key, Record, blocking},
     clock::LedgerClock,
+    gateway_clocks::GatewayClocks,
     heal::{self, Healing},
     lead,
     lookup::Trees,
@@ -36,6 +40,7 @@ use crate::{
         journal::Journal,
         machine::{Alive, Machine, Views},
         network::Network,
+        stall::StallWatch,
     },
     serve::{self, Limits},
     state::{Command, State},
@@ -45,6 +50,7 @@ use crate::{
 const PING_EVERY: Duration = Duration::from_millis(250);
 /// A replica is not ready after this long without its leader, or as leader without a majority.
 const CONTACT: Duration = Duration::from_millis(1_500);
+const WATCH_EVERY: Duration = Duration::from_millis(50);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,13 +121,16 @@ pub(crate) struct Shared {
     pub journal: Journal,
     pub archive: Archive,
     pub views: Views,
-    pub peers: Peers,
+    pub peers: Arc<Peers>,
     pub limits: Limits,
     pub uploads: Uploads,
     pub trees: Trees,
     pub healing: Healing,
     wall: Clock,
     clock: Mutex<LedgerClock>,
+    gateway_clocks: Mutex<GatewayClocks>,
+    /// Committed entries are not being applied.
+    stalled: AtomicBool,
     /// The Raft node, or why there is none.
     raft: Mutex<Result<Raft, String>>,
     /// What its journal is marked with.
@@ -156,6 +165,10 @@ impl Replica {
 
     pub fn status(&self) -> Status {
         self.shared.status()
+    }
+
+    pub fn clock_offsets(&self) -> ClockOffsets {
+        self.shared.times().offsets((self.shared.wall)())
     }
 
     /// The last slot that the ledger has seen extend the log, and the schedule that it keeps.
@@ -203,15 +216,19 @@ impl Shared {
         }
         let archive = Archive::open(disk, &dir, claim)?;
         let found_height = archive.highest_block();
-        let head = watch::Sender::new(archive.decode(Key::Block(found_height)));
+        let head: Option<Arc<Record>> = archive.decode(Key::Block(found_height));
+        let last_block_ms = head.as_ref().map_or(genesis.time_ms, |head| head.block().time_ms);
+        let head = watch::Sender::new(head);
         Ok(Shared {
-            peers: Peers::new(base.clone(), key.clone(), me, gate.clone(), names),
+            peers: Arc::new(Peers::new(base.clone(), key.clone(), me, gate.clone(), names)),
             views: Views { state: watch::Sender::new(State::new(genesis)), head },
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
             healing: Healing::new(archive.decode(Key::Whole).unwrap_or(0)),
-            clock: Mutex::new(LedgerClock::new(replicas, Instant::now())),
+            clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
+            gateway_clocks: Mutex::default(),
+            stalled: false.into(),
             raft: Mutex::new(Err("it has just started".into())),
             forgetful: forgetful.into(),
             stop: CancellationToken::new(),
@@ -244,6 +261,19 @@ impl Shared {
         self.clock.lock().read(Instant::now())
     }
 
+    pub fn times(&self) -> Times {
+        let state = self.views.state.borrow();
+        let set = state.inbox.schedule().epochs().next_back();
+        let gateways_ms = set.and_then(|epoch| self.gateway_clocks.lock().median_ms(Instant::now(), epoch));
+        Times { ledger_ms: self.now(), gateways_ms }
+    }
+
+    pub fn hear_clock(&self, report: &ClockReport) {
+        if self.is_gateway(&report.gateway) && report.is_signed(self.base.chain()) {
+            self.gateway_clocks.lock().hear(Instant::now(), report.gateway, report.wall_ms);
+        }
+    }
+
     pub fn height(&self) -> u64 {
         self.views.head.borrow().as_ref().map_or(0, |head| head.block().height)
     }
@@ -268,6 +298,7 @@ impl Shared {
         // An entry of the leader's own term comes after all that were committed before it led.
         let current = metrics.last_applied.is_some_and(|applied| applied.leader_id == metrics.vote.leader_id);
         let waiting_for = match (in_touch, current) {
+            _ if self.stalled.load(Relaxed) => Some("its disk does not answer".into()),
             (false, _) => Some("it is in touch with no leader that has a majority".into()),
             (true, false) => Some("it is catching up".into()),
             (true, true) => None,
@@ -295,7 +326,8 @@ impl Shared {
             if let Ok(Pulse { wall_ms, ledger_ms, mark }) = pulse {
                 // A reading that was held up says nothing about the time now.
                 if sent.elapsed() < 2 * PING_EVERY {
-                    self.clock.lock().observe(Instant::now(), replica, wall_ms, ledger_ms);
+                    let times = Times { ledger_ms, gateways_ms: self.times().gateways_ms };
+                    self.clock.lock().observe(Instant::now(), replica, wall_ms, times);
                 }
                 let known = &mut self.journal.marks()[replica];
                 *known = mark.max(*known);
@@ -329,7 +361,7 @@ impl Shared {
         let machine =
             Machine::new(self.base.genesis(), self.views.clone(), self.journal.clone(), self.archive.clone(), alive)?;
         let config = Arc::new(raft::config(self.settings.snapshot_entries));
-        let raft = Raft::new(self.me as u64, config, Network(self.clone()), self.journal.clone(), machine).await;
+        let raft = Raft::new(self.me as u64, config, Network(self.peers.clone()), self.journal.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
         let run = async {
             if first_boot && !raft.is_initialized().await.map_err(io::Error::other)? {
@@ -339,10 +371,16 @@ impl Shared {
                     .map_err(io::Error::other)?;
             }
             *self.raft.lock() = Ok(raft.clone());
-            let mut metrics = raft.metrics();
-            while metrics.borrow_watched().running_state.is_ok() && metrics.changed().await.is_ok() {}
-            let state = metrics.borrow_watched().running_state.clone();
-            Err(io::Error::other(state.err().map_or("it has ended".into(), |fatal| fatal.to_string())))
+            let mut watch = StallWatch::default();
+            loop {
+                let metrics = raft.metrics().borrow_watched().clone();
+                metrics.running_state.map_err(io::Error::other)?;
+                let stalled = watch.check(&raft, metrics.last_applied, metrics.local_committed);
+                if self.stalled.swap(stalled, Relaxed) != stalled && stalled {
+                    tracing::error!("the disk does not answer, so this replica leaves the lead to others");
+                }
+                sleep(WATCH_EVERY).await;
+            }
         };
         let result = self.stop.run_until_cancelled(run).await.unwrap_or(Ok(()));
         self.wait_for("Raft is stopping".into());

@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     answer::{Failure, QUEUE_TIMEOUT, unavailable},
+    forward::forward,
     peer,
     replica::Shared,
     secure::Handshake,
@@ -28,14 +29,14 @@ const HELLO: Lengths = Lengths { head: 256, body: 0 };
 const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a client has to send one request, or to take one response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// What a submission takes of [`Limits::submitted_bytes`] at the least, so that 256 run at once at most.
 const LEAST_SUBMISSION_BYTES: usize = 256 << 10;
 
 pub struct Limits {
     /// Connections that have not said who they are.
     strangers: Arc<Semaphore>,
-    clients: Semaphore,
+    pub clients: Semaphore,
     /// Pages and answers to queries, which are large, from being made until they are sent.
     large_answers: Semaphore,
     /// The same for followers' pages.
@@ -109,6 +110,11 @@ async fn greet(shared: Arc<Shared>, stream: TcpStream, stranger: OwnedSemaphoreP
         let Ok(request) = Request::try_from_slice(&timeout(TRANSFER_TIMEOUT, link.read(lengths.head)).await??) else {
             return refuse(link, "the request is malformed").await;
         };
+        if let Request::Forward(leader) = request
+            && lengths.body == 0
+        {
+            return forward(&shared, link, leader).await;
+        }
         shared.respond(&mut link, hello.from, request, lengths.body).await?;
     }
 }
@@ -123,7 +129,7 @@ async fn refuse(mut link: Link, why: &str) -> io::Result<()> {
 }
 
 impl Shared {
-    fn is_gateway(&self, key: &PublicKey) -> bool {
+    pub fn is_gateway(&self, key: &PublicKey) -> bool {
         self.views.state.borrow().inbox.schedule().id_of(key).is_some()
     }
 

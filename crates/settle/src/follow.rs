@@ -42,6 +42,9 @@ impl Tasks<'_> {
 
     async fn next_block(&self, progress: &mut Progress) -> Result<(), Error> {
         let head = self.shared.client.wait_above(progress.height).await?;
+        if !self.shared.config.gateway {
+            self.read_time().await;
+        }
         let block = head.block.value;
         let start = self.start(block.tip.position.slot).await?;
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;

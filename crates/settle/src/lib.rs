@@ -8,17 +8,18 @@ mod epochs;
 mod follow;
 mod post;
 mod report;
+mod time;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger_client::{Client, Clock};
+use tidewater_ledger_client::{Client, Clock, ClockOffsets};
 use tidewater_rules::{Certificate, Offence, Position, Schedule, SecretKey, Segment, SignedEpoch, Slot};
 use tidewater_store::{Disk, Log};
 use tokio::sync::{mpsc, watch};
 
-use crate::{epochs::Epochs, report::Reports};
+use crate::{epochs::Epochs, report::Reports, time::LedgerTimes};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -86,6 +87,7 @@ struct Shared {
     epochs: Mutex<Epochs>,
     reports: Reports,
     status: Mutex<Status>,
+    times: LedgerTimes,
     /// The end of the settled log, as far as the node has been given its epochs.
     tip: watch::Sender<Position>,
 }
@@ -113,8 +115,8 @@ impl Settler {
     /// Reads the cached epochs. It needs no word from the ledger.
     pub fn open(config: Config, client: Client) -> Settler {
         let epochs = Mutex::new(Epochs::load(client.genesis(), &*config.disk, &config.dir));
-        let (reports, status, tip) = Default::default();
-        Settler(Arc::new(Shared { config, client, epochs, reports, status, tip }))
+        let (reports, status, times, tip) = Default::default();
+        Settler(Arc::new(Shared { config, client, epochs, reports, status, times, tip }))
     }
 
     pub fn schedule(&self) -> Schedule {
@@ -137,6 +139,10 @@ impl Settler {
         self.0.status.lock().clone()
     }
 
+    pub fn clock_offsets(&self) -> ClockOffsets {
+        self.0.times.now().offsets((self.0.config.clock)())
+    }
+
     /// Runs until it is dropped or `updates` is closed. A full channel holds it up.
     pub async fn run(self, log: Log, updates: mpsc::Sender<Update>) {
         let tasks = Tasks { shared: &self.0, log, updates };
@@ -145,6 +151,7 @@ impl Settler {
             () = tasks.follow() => {}
             () = tasks.catch_up() => {}
             () = tasks.report() => {}
+            () = tasks.report_clock(), if self.0.config.gateway => {}
             () = tasks.post(), if self.0.config.gateway => {}
         }
     }

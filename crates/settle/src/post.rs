@@ -1,4 +1,4 @@
-//! Posting batches. A gateway does it all through the slot after each that the schedule gives it, by the wall clock.
+//! Posting batches. A gateway does it all through the slot after each that the schedule gives it, by ledger time.
 //! Its link has no room for them while it leads.
 
 use std::time::Duration;
@@ -18,7 +18,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 impl Tasks<'_> {
     /// The slot whose leader posts now.
     fn slot(&self) -> Slot {
-        self.shared.client.genesis().slot_at((self.shared.config.clock)()).saturating_sub(1)
+        self.shared.client.genesis().slot_at(self.ledger_ms()).saturating_sub(1)
     }
 
     fn leads(&self, slot: Slot) -> bool {
@@ -32,7 +32,7 @@ impl Tasks<'_> {
             let slot = self.slot();
             if !self.leads(slot) {
                 let next = self.shared.client.genesis().slot_start_ms(slot + 2);
-                sleep(Duration::from_millis(next.saturating_sub((self.shared.config.clock)()).min(SLOT_MS))).await;
+                sleep(Duration::from_millis(next.saturating_sub(self.ledger_ms()).min(SLOT_MS))).await;
             } else if let Err(error) = self.post_during(slot).await {
                 self.shared.status.lock().failed_posts += 1;
                 if warned.replace(slot) != Some(slot) {

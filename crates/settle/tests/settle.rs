@@ -3,12 +3,15 @@
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use common::*;
 use parking_lot::Mutex;
 use tidewater_inbox::{Query, Standing};
-use tidewater_ledger_client::system_clock;
+use tidewater_ledger_client::{ClockOffsets, system_clock};
 use tidewater_rules::{Genesis, Level, Offence, Record, Segment, Slot, VALIDITY_SLOTS, Verify};
 use tidewater_settle::{Config, Settings, Settler, Update};
 use tidewater_store::{Log, Options, OsDisk, Store, Writer};
@@ -152,4 +155,48 @@ async fn a_proof_outlasts_a_stopped_ledger_and_reaches_every_node() {
     let slashed = page.gateways.iter().filter(|gateway| gateway.standing == Standing::Slashed);
     let liar = cluster.chain.schedule.duty(1).unwrap().leader;
     assert_eq!(slashed.map(|gateway| gateway.member.id).collect::<Vec<_>>(), [liar]);
+}
+
+/// Starts every gateway against replicas whose clocks are all `skew_ms` ahead, and has one batch settle.
+async fn settles_beside_a_ledger_that_is_ahead_by(skew_ms: i64, age: Slot) -> (Cluster, Vec<Node>) {
+    let cluster = Cluster::plan(3, age, |_| {});
+    cluster.nodes.iter().for_each(|replica| replica.skew_ms.store(skew_ms, Relaxed));
+    let gateways: Vec<Node> = (0..GATEWAYS).map(|n| node(&cluster, n, Settings::default())).collect();
+    let mut cluster = cluster.started().await;
+    let batch = cluster.chain.small(cluster.chain.now());
+    gateways.iter().for_each(|gateway| append(&gateway.writer, &batch));
+    settles(&cluster, &gateways[0]).await;
+    (cluster, gateways)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ten_seconds_between_the_clocks_stop_nothing_and_every_node_says_so() {
+    let run = async |skew_ms, said_by_replica: &str, said_by_others: &str| {
+        let (cluster, gateways) = settles_beside_a_ledger_that_is_ahead_by(skew_ms, 8).await;
+        let follower = node(&cluster, 20, Settings::default());
+        let says = |offsets: ClockOffsets, text| offsets.warning().is_some_and(|warning| warning.ends_with(text));
+        until(|| says(cluster.nodes[0].replica.as_ref().unwrap().clock_offsets(), said_by_replica)).await;
+        until(|| says(gateways[0].settler.clock_offsets(), said_by_others)).await;
+        until(|| says(follower.settler.clock_offsets(), said_by_others)).await;
+    };
+    tokio::join!(
+        run(
+            10_000,
+            "ahead of most gateways', and agrees with the ledger's",
+            "behind the ledger's, and agrees with most gateways'"
+        ),
+        run(
+            -10_000,
+            "behind most gateways', and agrees with the ledger's",
+            "ahead of the ledger's, and agrees with most gateways'"
+        ),
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_start_a_day_ahead_do_not_publish_a_day_of_schedule() {
+    let (cluster, _gateways) = settles_beside_a_ledger_that_is_ahead_by(86_400_000, 1).await;
+    let head = cluster.client.latest().await.unwrap().unwrap();
+    assert!(head.block.value.time_ms.abs_diff(system_clock()()) < 60_000);
+    assert_eq!(head.epoch, 0);
 }

@@ -5,6 +5,7 @@ pub mod journal;
 pub mod machine;
 pub mod network;
 pub mod rejoin;
+pub mod stall;
 
 use std::fmt;
 
@@ -40,6 +41,9 @@ pub type Vote = alias::VoteOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
+/// The least time for which a replica hears nothing before it stands for election.
+const ELECTION_TIMEOUT_MS: u64 = 500;
+
 fn higher(a: Option<Vote>, b: Option<Vote>) -> Option<Vote> {
     if b > a { b } else { a }
 }
@@ -48,7 +52,7 @@ pub fn config(snapshot_entries: u64) -> openraft::Config {
     openraft::Config {
         cluster_name: "ledger".into(),
         heartbeat_interval: 100,
-        election_timeout_min: 500,
+        election_timeout_min: ELECTION_TIMEOUT_MS,
         election_timeout_max: 900,
         install_snapshot_timeout: 30_000,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_entries),

@@ -1,6 +1,6 @@
 //! Raft's messages, carried over the links between replicas.
 
-use std::{future::Future, sync::Arc};
+use std::{future::Future, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use openraft::{
@@ -11,13 +11,22 @@ use openraft::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{Snapshot, Types, Vote};
-use crate::{peer::Message, replica::Shared};
+use super::{ELECTION_TIMEOUT_MS, Snapshot, Types, Vote};
+use crate::peer::{Message, Peers};
 
-pub struct Network(pub Arc<Shared>);
+// Raft sends a replica nothing more while a call to it is out, and leaves it to the network to end a call that is stuck.
+// The time that it suggests is a share of the heartbeat interval, which a far replica could never meet. So each call gets
+// at least the following.
+
+/// For heartbeats and votes. A later answer would come too late to prevent an election.
+const LEAST_TIME: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
+/// For entries, which a slow disk has to sync.
+const LEAST_WRITE_TIME: Duration = Duration::from_secs(3);
+
+pub struct Network(pub Arc<Peers>);
 
 pub struct Target {
-    shared: Arc<Shared>,
+    peers: Arc<Peers>,
     replica: usize,
 }
 
@@ -25,13 +34,20 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Target;
 
     async fn new_client(&mut self, target: u64, _: &openraft::EmptyNode) -> Target {
-        Target { shared: self.0.clone(), replica: target as usize }
+        Target { peers: self.0.clone(), replica: target as usize }
     }
 }
 
 impl Target {
-    async fn call<T: DeserializeOwned>(&self, message: Message, body: &[u8]) -> Result<T, Unreachable<Types>> {
-        let reply = self.shared.peers.call(self.replica, &message, body).await;
+    async fn call<T: DeserializeOwned>(
+        &self,
+        message: Message,
+        body: &[u8],
+        option: &RPCOption,
+    ) -> Result<T, Unreachable<Types>> {
+        let writes = matches!(&message, Message::Append(request) if !request.entries.is_empty());
+        let limit = option.soft_ttl().max(if writes { LEAST_WRITE_TIME } else { LEAST_TIME });
+        let reply = self.peers.call_within(limit, self.replica, &message, body).await;
         reply.map(|(reply, _)| reply).map_err(|error| Unreachable::new(&error))
     }
 }
@@ -42,26 +58,26 @@ impl RaftNetworkV2<Types> for Target {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let answer: Result<_, StreamAppendError<Types>> = self.call(Message::Append(request), &[]).await?;
+        let answer: Result<_, StreamAppendError<Types>> = self.call(Message::Append(request), &[], &option).await?;
         Ok(answer.map_err(Into::into))
     }
 
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Message::Vote { request, trial: false }, &[]).await?)
+        Ok(self.call(Message::Vote { request, trial: false }, &[], &option).await?)
     }
 
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Message::Vote { request, trial: true }, &[]).await?)
+        Ok(self.call(Message::Vote { request, trial: true }, &[], &option).await?)
     }
 
     async fn full_snapshot(
@@ -69,15 +85,59 @@ impl RaftNetworkV2<Types> for Target {
         vote: Vote,
         snapshot: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
-            reply = self.call(Message::Snapshot(vote, snapshot.meta), &snapshot.snapshot) => Ok(reply?),
+            reply = self.call(Message::Snapshot(vote, snapshot.meta), &snapshot.snapshot, &option) => Ok(reply?),
             closed = cancel => Err(closed.into()),
         }
     }
 
     fn backoff(&self) -> Option<Backoff> {
-        Some(Backoff::new(std::iter::repeat(std::time::Duration::from_millis(100))))
+        Some(Backoff::new(std::iter::repeat(Duration::from_millis(100))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+    use tidewater_ledger_client::{
+        link::{Link, MAX_REQUEST},
+        wire::Hello,
+    };
+    use tidewater_rules::{Genesis, Member, Replica, Schedule, SecretKey};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::secure::Handshake;
+
+    #[tokio::test]
+    async fn a_heartbeat_that_is_stuck_ends_and_makes_way_for_the_next() {
+        let key = |n| SecretKey::from_seed([n; 32]);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let replica = |n| Replica { name: format!("{n}"), key: key(n).public(), address: address.clone() };
+        let text = String::new;
+        let member =
+            |id| Member { id, name: text(), key: key(id as u8).public(), zone: text(), address: text(), api: text() };
+        let base = Schedule::new(Genesis::new("test", 0, vec![replica(1), replica(2)], (0..8).map(member).collect()));
+        let peers = Arc::new(Peers::new(base.clone(), key(1), 0, None, Default::default()));
+        let stuck_replica = async {
+            let wait = Duration::from_secs(60);
+            let mut link = Link::new(listener.accept().await?.0, wait)?;
+            let hello = Hello::try_from_slice(&link.receive(wait, MAX_REQUEST).await?.0)?;
+            let handshake = Handshake { chain: base.chain(), key: &key(2), peer: key(1).public() };
+            let mut link = handshake.accept(link, hello.exchange.unwrap()).await?;
+            link.receive(wait).await?;
+            // About 20 times the election timeout, and a third of the limit on other calls.
+            link.link.busy(tokio::time::sleep(Duration::from_secs(10))).await
+        };
+        let heartbeat =
+            AppendEntriesRequest { vote: Vote::new(1, 0), prev_log_id: None, entries: Vec::new(), leader_commit: None };
+        let mut target = Target { peers, replica: 1 };
+        let call = target.append_entries(heartbeat, RPCOption::new(Duration::from_millis(100)));
+        let (answer, served) = tokio::join!(call, stuck_replica);
+        assert!(answer.is_err());
+        assert!(served.is_err(), "the caller never hung up");
     }
 }

@@ -102,7 +102,7 @@ impl Cluster {
                 genesis: genesis.clone(),
                 key: key(50 + n),
                 dir: dir.path().join(n.to_string()),
-                listen: genesis.ledger[n as usize].address.parse().unwrap(),
+                listen: ports[n as usize].local_addr().unwrap(),
                 clock: Arc::new(move || system_clock()().strict_add_signed(skew.load(Relaxed))),
                 gate: Some(cut.clone()),
                 names: Default::default(),

@@ -1,4 +1,5 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
+mod reach;
 mod service;

@@ -1,0 +1,39 @@
+//! What time it is by the gateways' clocks, as they report them.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use tidewater_rules::{Epoch, PublicKey};
+
+/// A gateway reports several times within this.
+const REPORT_LIFE: Duration = Duration::from_secs(6);
+
+#[derive(Default)]
+pub struct GatewayClocks {
+    /// Each gateway's last report: when it came, and its Unix milliseconds.
+    reports: BTreeMap<PublicKey, (Instant, u64)>,
+}
+
+impl GatewayClocks {
+    /// Takes in a report that a scheduled gateway has signed. A replayed one does not displace a later one.
+    pub fn hear(&mut self, now: Instant, gateway: PublicKey, wall_ms: u64) {
+        self.reports.retain(|_, (heard_at, _)| now.duration_since(*heard_at) < REPORT_LIFE);
+        if self.reports.get(&gateway).is_none_or(|(_, before_ms)| wall_ms > *before_ms) {
+            self.reports.insert(gateway, (now, wall_ms));
+        }
+    }
+
+    /// The median of the members' clocks, if a quorum of them report. No minority can then move it far.
+    pub fn median_ms(&self, now: Instant, epoch: &Epoch) -> Option<u64> {
+        let reports = epoch.members.iter().filter_map(|member| self.reports.get(&member.key));
+        let mut clocks: Vec<u64> = reports
+            .map(|(heard_at, wall_ms)| (now.duration_since(*heard_at), wall_ms))
+            .filter(|(age, _)| *age < REPORT_LIFE)
+            .map(|(age, wall_ms)| wall_ms.saturating_add(age.as_millis() as u64))
+            .collect();
+        clocks.sort_unstable();
+        (clocks.len() >= epoch.quorum()).then(|| clocks[clocks.len() / 2])
+    }
+}

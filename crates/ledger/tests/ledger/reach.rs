@@ -1,0 +1,196 @@
+//! Replicas that a client cannot reach, or that take its request and give no answer.
+
+use std::{
+    io,
+    path::Path,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tidewater_ledger::Replica;
+use tidewater_ledger_client::{
+    Client, Direction, Gate,
+    link::{Link, MAX_REQUEST},
+};
+use tidewater_names::Names;
+use tidewater_rules::PublicKey;
+use tidewater_store::{DirLock, Disk, DiskFile, Mode, OsDisk};
+use tokio::net::TcpListener;
+
+use crate::common::*;
+
+/// Holds up a client's traffic with one replica for good.
+struct CutFrom(PublicKey);
+
+impl Gate for CutFrom {
+    fn pass(&self, peer: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        if peer == Some(self.0) { Box::pin(std::future::pending()) } else { Box::pin(async {}) }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_is_cut_from_the_leader_posts_through_another_replica() {
+    let mut cluster = Cluster::running(3).await;
+    let leader = cluster.genesis.ledger[cluster.by_rank().await[0]].key;
+    cluster.client = Client::new(cluster.genesis.clone()).with_gate(key(0).public(), Some(Arc::new(CutFrom(leader))));
+    cluster.settle().await;
+    let entries = [(); 12].map(|()| cluster.chain.entries(4, 50_000));
+    let large = cluster.chain.extend(cluster.chain.tip.slot, entries);
+    cluster.chain.post(&cluster.client, &large).await;
+    cluster.settled().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_only_says_that_it_is_working_is_passed_over() {
+    let mut cluster = Cluster::running(3).await;
+    let hung = cluster.client.usual_replica();
+    cluster.stop(hung).await;
+    let listener = TcpListener::bind(&cluster.genesis.ledger[hung].address).await.unwrap();
+    let asked = Arc::new(AtomicUsize::new(0));
+    let count = asked.clone();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let count = count.clone();
+            tokio::spawn(async move {
+                let mut link = Link::new(stream, Duration::from_secs(60))?;
+                for _hello_and_request in 0..2 {
+                    link.receive(link.patience, MAX_REQUEST).await?;
+                }
+                count.fetch_add(1, Relaxed);
+                link.busy(std::future::pending::<()>()).await
+            });
+        }
+    });
+    let client = cluster.client.clone().with_timeout(Duration::from_secs(60));
+    assert!(within(client.block(1)).await.unwrap().is_some());
+    assert!(asked.load(Relaxed) > 0);
+}
+
+/// While `hung` is true, no file can be opened or synced, and the calls do not return.
+#[derive(Clone, Default)]
+struct Hanging {
+    hung: Arc<AtomicBool>,
+}
+
+struct HangingFile(Hanging, Arc<dyn DiskFile>);
+
+impl Hanging {
+    fn wait(&self) {
+        while self.hung.load(Relaxed) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+impl Disk for Hanging {
+    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
+        self.wait();
+        Ok(Arc::new(HangingFile(self.clone(), OsDisk.open(path, mode)?)))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        OsDisk.rename(from, to)
+    }
+
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        OsDisk.create_dir(dir)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        OsDisk.list(dir)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        OsDisk.remove(path)
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        OsDisk.sync_dir(dir)
+    }
+
+    fn lock(&self, dir: &Path) -> io::Result<DirLock> {
+        OsDisk.lock(dir)
+    }
+}
+
+impl DiskFile for HangingFile {
+    fn sync(&self) -> io::Result<()> {
+        self.0.wait();
+        self.1.sync()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.1.write_at(offset, bytes)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.1.size()
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.1.set_size(size)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_disk_hangs_is_replaced() {
+    let mut cluster = Cluster::plan(3, 1, |_| {});
+    let disks = [(); 3].map(|()| Hanging::default());
+    for (node, disk) in cluster.nodes.iter_mut().zip(&disks) {
+        node.replica = Some(Replica::start(node.config.clone(), Arc::new(disk.clone())).await.unwrap());
+    }
+    cluster.settle().await;
+    let leader = cluster.by_rank().await[0];
+    let hung = disks[leader].hung.clone();
+    hung.store(true, Relaxed);
+    // The disk has to come back even if the test fails, or the runtime could not end.
+    let height = cluster.status(leader).height;
+    let others_go_on = async {
+        while (0..3).all(|n| cluster.status(n).height < height + 10) {
+            pause().await;
+        }
+    };
+    let went_on = tokio::time::timeout(Duration::from_secs(60), others_go_on).await.is_ok();
+    let status = cluster.status(leader);
+    hung.store(false, Relaxed);
+    assert!(went_on && !status.ready, "{status:?}");
+    cluster.all_ready().await;
+    cluster.settle().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_and_clients_find_each_other_while_the_name_servers_are_silent() {
+    let mut cluster = Cluster::plan(3, 1, |genesis| {
+        genesis.ledger.iter_mut().for_each(|replica| replica.address.insert_str(0, "named-"));
+    });
+    let silent = Arc::new(AtomicBool::new(false));
+    let outage = silent.clone();
+    let names = Names::with_lookup(move |name| {
+        while outage.load(Relaxed) {
+            std::thread::park();
+        }
+        Ok(vec![name.trim_start_matches("named-").parse().map_err(io::Error::other)?])
+    });
+    cluster.nodes.iter_mut().for_each(|node| node.config.names = names.clone());
+    cluster.client = cluster.client.with_names(names.clone());
+    let mut cluster = cluster.started().await;
+    cluster.settle().await;
+    silent.store(true, Relaxed);
+    for n in 0..3 {
+        cluster.stop(n).await;
+        cluster.start(n).await;
+        cluster.all_ready().await;
+        cluster.settle().await;
+    }
+    cluster.check().await;
+}
