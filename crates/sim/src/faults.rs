@@ -8,11 +8,8 @@ use tidewater_rules::{Duty, GatewayId, SLOT_MS, Slot};
 use crate::{
     Action, Fault, Target,
     host::Host,
-    plan::pick,
     world::{Happening, World, member},
 };
-
-const CRASHES: [Action; 3] = [Action::PowerLoss, Action::Wipe, Action::Rollback];
 
 impl World<'_> {
     pub fn host_of(&self, id: GatewayId) -> usize {
@@ -180,18 +177,16 @@ impl World<'_> {
         if action == Action::Wipe {
             host.forgot_below = Slot::MAX;
         }
-        if action == Action::Rollback {
+        if matches!(action, Action::Rollback(_)) {
             self.justice.false_witnesses.extend(self.ledger.schedule.id_of(&host.key.public()));
         }
-        if CRASHES.contains(&action) {
+        if action.is_crash() {
             host.process = None;
             host.held_up.clear();
             let kept = match action {
                 Action::Wipe => 0,
-                Action::Rollback => {
-                    // Peers can expose a disk that lacks a wish, and a recent copy lacks none.
-                    let oldest_us = pick(&mut self.rng, [300_000, 6_000_000]);
-                    host.disk.len_at(self.time.saturating_sub(self.rng.u64(..oldest_us)))
+                Action::Rollback(most_ms) => {
+                    host.disk.len_at(self.time.saturating_sub(self.rng.u64(..most_ms * 1_000)))
                 }
                 _ if self.rng.bool() => host.disk.synced(),
                 _ => self.rng.usize(host.disk.synced()..=host.disk.len()),
@@ -212,7 +207,7 @@ impl World<'_> {
             let host = &mut self.hosts[index];
             let place = host.faults.iter().position(|fault| *fault == action).expect("it was struck");
             host.faults.swap_remove(place);
-            if host.process.is_none() && !CRASHES.iter().any(|crash| host.has(*crash)) {
+            if host.process.is_none() && !host.faults.iter().any(|fault| fault.is_crash()) {
                 host.start(self.time, self.rng.u64(..));
             }
             host.switch_lies();

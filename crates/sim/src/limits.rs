@@ -40,7 +40,7 @@ impl World<'_> {
             host.forgot_below = host.restarted_below;
         }
         // A liar's disk rightly looks old beside the wishes that it made up.
-        let has_lost = host.troubles.iter().any(|(action, _)| matches!(action, Action::Wipe | Action::Rollback));
+        let has_lost = host.troubles.iter().any(|(action, _)| action.loses_record());
         if blank && !has_lost && !host.lied {
             self.oracle.violation(format!("node {index} gave up the record on a sound disk"));
         }
@@ -151,7 +151,7 @@ impl World<'_> {
                 || seals.iter().filter(|seal| seal.covers_from <= from && duty.witnesses.contains(&seal.signer));
             let restarted = || heard().filter(|seal| seal.restarted_below > from);
             let has_old_disk =
-                |id| self.hosts[self.host_of(id)].troubles.iter().any(|(did, _)| *did == Action::Rollback);
+                |id| self.hosts[self.host_of(id)].troubles.iter().any(|(did, _)| matches!(did, Action::Rollback(_)));
             paths.extend([
                 (duty.witnesses.len() == 7, "takeover from seven witnesses"),
                 (duty.witnesses.len() > 7, "takeover from more witnesses"),

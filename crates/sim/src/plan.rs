@@ -53,8 +53,9 @@ pub enum Action {
     /// Some or all of the unsynced writes are lost.
     PowerLoss,
     Wipe,
-    /// It comes back with its disk as it was up to six seconds earlier.
-    Rollback,
+    /// It comes back with its disk as it was up to this many milliseconds earlier. Peers can expose a disk that lacks a wish,
+    /// and a recent copy lacks none.
+    Rollback(u64),
     Pause,
     /// The isolated nodes reach only each other. A lying witness talks to both sides.
     Isolate,
@@ -82,6 +83,16 @@ pub enum Action {
     Lie(Lie),
     /// A second process runs with the same key and a copy of the disk.
     Twin,
+}
+
+impl Action {
+    pub(crate) fn loses_record(self) -> bool {
+        matches!(self, Action::Wipe | Action::Rollback(_))
+    }
+
+    pub(crate) fn is_crash(self) -> bool {
+        self == Action::PowerLoss || self.loses_record()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -254,7 +265,7 @@ pub(crate) fn random_fault(rng: &mut Rng, at_ms: u64, gateways: usize, disks_to_
     if *disks_to_lose > 0 && rng.u32(..5) == 0 {
         *disks_to_lose -= 1;
         let target = pick(rng, [Leader, Witnesses(1), Witnesses(1), Successors(1), Gateways(1)]);
-        return Fault { at_ms, target, action: pick(rng, [Wipe, Rollback]), for_ms };
+        return Fault { at_ms, target, action: pick(rng, [Wipe, Rollback(6_000)]), for_ms };
     }
     let (few, some, many) = (rng.usize(1..=3), rng.usize(1..=6), rng.usize(1..=gateways / 2));
     let target = pick(

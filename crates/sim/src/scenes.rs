@@ -60,7 +60,7 @@ fn end_early(plan: &mut Plan, heal_ms: u64) {
 fn false_witnesses(fault: &Fault) -> usize {
     match (fault.action, fault.target) {
         (Action::Lie(Lie::Lie), Witnesses(count)) => count,
-        (Action::Lie(Lie::Wild) | Twin | Wipe | Rollback, _) => 1,
+        (Action::Lie(Lie::Wild) | Twin | Wipe | Rollback(_), _) => 1,
         _ => 0,
     }
 }
@@ -123,7 +123,8 @@ fn old_disks_in_a_takeover(plan: &mut Plan, rng: &mut Rng) {
     }
     plan.add(at_ms, Leader, PowerLoss, Some(pick(rng, [600, 2_500])));
     for _ in 0..disks {
-        plan.add(at_ms + pick(rng, [0, 60, 110, 140]), Holders(1), Rollback, Some(rng.u64(10..300)));
+        let old_disk = Rollback(pick(rng, [300, 300, 6_000]));
+        plan.add(at_ms + pick(rng, [0, 60, 110, 140]), Holders(1), old_disk, Some(rng.u64(10..300)));
     }
     let (others, action) = (Holders(rng.usize(1..=5)), pick(rng, [PowerLoss, PowerLoss, Isolate, Pause]));
     plan.add(at_ms + rng.u64(..60), others, action, Some(pick(rng, [20, 150, 600, 2_500])));

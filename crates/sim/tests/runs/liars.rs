@@ -17,7 +17,7 @@ fn random_lies_break_no_promise_and_every_lie_fires() {
 
 #[test]
 fn a_witness_that_loses_its_disk_beside_a_lying_one_finds_out_and_no_hidden_fragment_is_lost() {
-    for (loss, path) in [(Wipe, "empty disk"), (Rollback, "stale disk")] {
+    for (loss, path) in [(Wipe, "empty disk"), (Rollback(6_000), "stale disk")] {
         let plan = |seed| {
             let plan = short(seed, 10).with(4_900, Witnesses(1), Lie(L::Lie), Some(3_000));
             plan.with(5_000, Leader, Lie(L::Withhold), Some(3_000)).with(5_080, Witnesses(1), loss, Some(300))
