@@ -15,7 +15,7 @@ mod wire;
 
 use std::sync::LazyLock;
 
-use handshake::{Entropy, Handshake, Identity};
+use handshake::{Entropy, Handshake, Identity, NO_COOKIE, replace_cookie};
 use message::Class;
 use tidewater_rules::{ChainId, Hash, SecretKey};
 
@@ -23,8 +23,9 @@ type Micros = u64;
 const MS: Micros = 1_000;
 const SECOND: Micros = 1_000_000;
 
-static PAIR: LazyLock<[Identity; 2]> =
-    LazyLock::new(|| [0, 1].map(|n| Identity::new(&SecretKey::from_seed([n; 32]), ChainId::new(Hash::ZERO), Entropy::system())));
+static PAIR: LazyLock<[Identity; 2]> = LazyLock::new(|| {
+    [0, 1].map(|n| Identity::new(&SecretKey::from_seed([n; 32]), ChainId::new(Hash::ZERO), Entropy::system()))
+});
 
 /// Each edit is a place, a length and a byte to fill them with.
 fn edited(mut message: Handshake, edits: &[u8]) -> Handshake {
@@ -40,6 +41,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut state, hello) = caller.hello(1, &called.key).unwrap();
     let Some((keys, welcome)) = called.welcome(1, &edited(hello, first)) else { return };
     assert_eq!(keys.peer, caller.key);
-    let intact = edited(hello, first) == hello && edited(welcome, second) == welcome;
+    // The cookie is no part of the key exchange.
+    let mut received = edited(hello, first);
+    replace_cookie(&mut received, NO_COOKIE);
+    let intact = received == hello && edited(welcome, second) == welcome;
     assert_eq!(caller.finish(&mut state, &edited(welcome, second)).map(|keys| keys.peer), intact.then_some(called.key));
 });

@@ -4,6 +4,8 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/net/src/assembly.rs"]
+mod assembly;
 #[path = "../../crates/net/src/code.rs"]
 mod code;
 #[path = "../../crates/net/src/inbound.rs"]
@@ -34,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let Some(body) = wire::Body::decode(&datagram) else { continue };
         _ = body.report.map(|report| report.encode());
         if let Some(shard) = body.shard
-            && let Some(message) = inbound.accept(now, &shard, true)
+            && let Some(message) = inbound.accept(now, &shard, padding % 2 == 0)
         {
             assert_eq!(message.len(), shard.header.message_bytes as usize);
         }

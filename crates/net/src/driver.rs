@@ -77,16 +77,22 @@ impl Worker {
     }
 }
 
-/// The thread that answers strangers' hellos.
+/// A thread that answers hellos, so that no key exchange holds up the receiving thread.
 struct Greeter {
     waiting: SyncSender<Box<Hello>>,
     thread: Arc<dyn Thread>,
 }
 
+/// Strangers can neither fill the queue of peers with priority, nor take processor time from the protocol.
+struct Greeters {
+    reserved: Greeter,
+    strangers: Greeter,
+}
+
 /// What the receiving thread keeps between its steps.
 struct Reception<H> {
     handler: Arc<H>,
-    greeter: Option<Greeter>,
+    greeters: Option<Greeters>,
     out: Output,
     overflows: u32,
     look_at: Micros,
@@ -126,15 +132,19 @@ impl Driver {
             let thread = self.start(&name, Priority::Inherited, move |driver| driver.work(index, &mut out))?;
             threads.push(worker.thread.get_or_init(|| thread).clone());
         }
-        let mut greeter = None;
-        if self.endpoint.shared.config.ration_bytes_per_s.is_some() {
+        let mut greeter = |name, priority| {
             let (waiting, hellos) = mpsc::sync_channel(MAX_WAITING_HELLOS);
-            let thread = self.start("net-greet", Priority::Background, move |driver| driver.greet(&hellos))?;
+            let thread = self.start(name, priority, move |driver| driver.greet(&hellos))?;
             threads.push(thread.clone());
-            greeter = Some(Greeter { waiting, thread });
+            io::Result::Ok(Greeter { waiting, thread })
+        };
+        let mut greeters = None;
+        if self.endpoint.shared.config.ration_bytes_per_s.is_some() {
+            let reserved = greeter("net-greet-peer", Priority::Inherited)?;
+            greeters = Some(Greeters { reserved, strangers: greeter("net-greet", Priority::Background)? });
         }
         let handler = Arc::new(handler);
-        let mut reception = Reception { handler, greeter, out: Output::default(), overflows: 0, look_at: 0 };
+        let mut reception = Reception { handler, greeters, out: Output::default(), overflows: 0, look_at: 0 };
         threads.push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&mut reception))?);
         Ok(())
     }
@@ -287,7 +297,7 @@ impl Driver {
     }
 
     fn receive(&self, reception: &mut Reception<impl Fn(PublicKey, Bytes) + Send + Sync + 'static>) -> Next {
-        let Reception { handler, greeter, out, overflows, look_at } = reception;
+        let Reception { handler, greeters, out, overflows, look_at } = reception;
         if self.now() >= *look_at {
             *look_at = self.now() + OVERFLOW_CHECK_EVERY;
             if std::mem::replace(overflows, self.socket.overflows()) != *overflows {
@@ -301,7 +311,9 @@ impl Driver {
                 self.runtime.then(move || handler(sender, message));
             }
             for hello in out.hellos.drain(..) {
-                match greeter.as_ref().filter(|greeter| greeter.waiting.try_send(Box::new(hello)).is_ok()) {
+                let greeter =
+                    greeters.as_ref().map(|both| if hello.reserved { &both.reserved } else { &both.strangers });
+                match greeter.filter(|greeter| greeter.waiting.try_send(Box::new(hello)).is_ok()) {
                     Some(greeter) => greeter.thread.wake(),
                     None => self.endpoint.shared.counters.handshakes_refused.add(1),
                 }

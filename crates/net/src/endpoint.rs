@@ -4,7 +4,7 @@
 //! the other locks; while holding one of those, it takes no peer's.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
     sync::Arc,
 };
@@ -18,7 +18,7 @@ use crate::{
     Class, Config, LinkStats, MS, Micros, NEVER, SECOND,
     config::PLAIN_DATAGRAM_BYTES,
     gate::{Gate, Hello},
-    handshake::Keys,
+    handshake::{Handshake, Keys, NO_COOKIE, replace_cookie},
     limits::{Bucket, Pool, Ration},
     line::Line,
     message::Outgoing,
@@ -26,7 +26,7 @@ use crate::{
     peer::Peer,
     redundancy::{Loss, Tally},
     stats::Counters,
-    wire::{self, Kind, SHARD_OVERHEAD_BYTES},
+    wire::{self, Kind, PREFIX_BYTES, SHARD_OVERHEAD_BYTES},
 };
 
 /// When the table of strangers is full, one that has been quiet for this long makes way for a new one.
@@ -43,6 +43,8 @@ pub struct Shared {
     pub redundancy: Mutex<Bucket>,
     pub ration: Ration,
     pub pool: Pool,
+    /// See [`Network::set_feeders`](crate::Network::set_feeders).
+    pub feeders: RwLock<HashSet<PublicKey>>,
     /// Until then, missing datagrams are put down to this node's own full buffer. Redundancy would only fill it more.
     pub overflow_until: AtomicU64,
 }
@@ -59,6 +61,7 @@ impl Shared {
             line,
             redundancy,
             pool,
+            feeders: RwLock::default(),
             overflow_until,
         }
     }
@@ -253,11 +256,13 @@ impl Endpoint {
         match kind {
             Kind::Hello if slot.is_some() => {}
             Kind::Hello => {
-                let waits = shared.config.ration_bytes_per_s.is_some() && !self.gate.lock().is_reserved(from);
-                for hello in run.chunks(segment) {
-                    let hello = Hello { from, id, datagram: hello.try_into().ok()? };
-                    if waits { out.hellos.push(hello) } else { self.greet(now, &hello, out) }
+                for datagram in run.chunks(segment) {
+                    self.on_hello(now, from, id, datagram.try_into().ok()?, out);
                 }
+            }
+            Kind::Cookie => {
+                let cookie = first[PREFIX_BYTES..].try_into().ok()?;
+                self.update(now, &slot?, out, |entry, out| entry.peer.on_cookie(now, shared, id, cookie, out));
             }
             Kind::Welcome => {
                 let welcome = first.try_into().ok()?;
@@ -277,12 +282,30 @@ impl Endpoint {
         Some(())
     }
 
+    /// Does only what is cheap, unless this node has no threads for hellos.
+    fn on_hello(&self, now: Micros, from: SocketAddr, id: u32, mut datagram: Handshake, out: &mut Output) {
+        let cookie = replace_cookie(&mut datagram, NO_COOKIE);
+        let reserved = self.gate.lock().is_reserved(from);
+        let hello = Hello { from, id, datagram, reserved };
+        if reserved {
+            let expected = self.shared.config.identity.cookie(now, from);
+            if !self.gate.lock().admit_reserved(now, &hello, &cookie, &expected, out) {
+                return;
+            }
+        }
+        if self.shared.config.ration_bytes_per_s.is_some() {
+            out.hellos.push(hello)
+        } else {
+            self.greet(now, &hello, out)
+        }
+    }
+
     /// Answers a hello. No lock is held during the key exchange.
     pub fn greet(&self, now: Micros, hello: &Hello, out: &mut Output) {
         if self.gate.lock().answer(now, hello, out) {
             return;
         }
-        let allowed = self.gate.lock().admit(now, hello.from);
+        let allowed = hello.reserved || self.gate.lock().admit_stranger(now);
         match allowed.then(|| self.shared.config.identity.welcome(hello.id, &hello.datagram)).flatten() {
             Some((keys, welcome)) => self.gate.lock().welcome(now, hello, keys, welcome, out),
             None => self.shared.counters.handshakes_refused.add(1),

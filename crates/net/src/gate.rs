@@ -5,9 +5,11 @@ use std::{
     net::SocketAddr,
 };
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+
 use crate::{
     Micros, SECOND,
-    handshake::{Handshake, Keys},
+    handshake::{Cookie, Handshake, Keys},
     limits::Bucket,
     output::Output,
     session,
@@ -19,13 +21,25 @@ const CONFIRM_WITHIN: Micros = 3 * SECOND;
 /// A handshake costs about 0.3 ms.
 const STRANGER_HELLOS_PER_S: u64 = 300;
 const PRIORITY_HELLOS_PER_S: u64 = 10;
+/// Anybody can put the address of a peer with priority on a hello. Past this rate, such a hello needs a cookie.
+const UNPROVEN_HELLOS_PER_S: u64 = 1;
+const UNPROVEN_HELLOS_AT_ONCE: u64 = 2;
 const RESETS_PER_S: u64 = 5000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Hello {
     pub from: SocketAddr,
     pub id: u32,
+    /// Without its cookie.
     pub datagram: Handshake,
+    /// It bears the address of a peer with priority.
+    pub reserved: bool,
+}
+
+/// The handshakes of one address of a peer with priority. Only that peer can use up `proven`.
+struct Reservation {
+    unproven: Bucket,
+    proven: Bucket,
 }
 
 struct Unconfirmed {
@@ -38,8 +52,7 @@ pub struct Gate {
     unconfirmed: HashMap<u32, Unconfirmed>,
     by_age: VecDeque<(Micros, u32)>,
     strangers: Bucket,
-    /// Each address of a peer with priority has its own allowance, which no flood from elsewhere can use up.
-    reserved: HashMap<SocketAddr, Bucket>,
+    reserved: HashMap<SocketAddr, Reservation>,
     resets: Bucket,
 }
 
@@ -58,7 +71,9 @@ impl Gate {
     pub fn reserve(&mut self, old: Option<SocketAddr>, new: Option<SocketAddr>) {
         if old != new {
             old.and_then(|address| self.reserved.remove(&address));
-            self.reserved.extend(new.map(|at| (at, Bucket::new(PRIORITY_HELLOS_PER_S, PRIORITY_HELLOS_PER_S))));
+            let unproven = Bucket::new(UNPROVEN_HELLOS_PER_S, UNPROVEN_HELLOS_AT_ONCE);
+            let proven = Bucket::new(PRIORITY_HELLOS_PER_S, PRIORITY_HELLOS_PER_S);
+            self.reserved.extend(new.map(|at| (at, Reservation { unproven, proven })));
         }
     }
 
@@ -78,9 +93,33 @@ impl Gate {
         known.is_some()
     }
 
-    /// Whether a new hello is worth a key exchange now.
-    pub fn admit(&mut self, now: Micros, from: SocketAddr) -> bool {
-        self.reserved.get_mut(&from).is_some_and(|own| own.admit(now, 1)) || self.strangers.admit(now, 1)
+    /// Whether a stranger's new hello is worth a key exchange now.
+    pub fn admit_stranger(&mut self, now: Micros) -> bool {
+        self.strangers.admit(now, 1)
+    }
+
+    /// Likewise for a hello from a reserved address. If it lacks the `expected` cookie and needs it, that is sent.
+    pub fn admit_reserved(
+        &mut self,
+        now: Micros,
+        hello: &Hello,
+        cookie: &Cookie,
+        expected: &Cookie,
+        out: &mut Output,
+    ) -> bool {
+        if self.answer(now, hello, out) {
+            return false;
+        }
+        let Some(reservation) = self.reserved.get_mut(&hello.from) else { return false };
+        if verify_slices_are_equal(cookie, expected).is_ok() {
+            return reservation.proven.admit(now, 1);
+        }
+        let admitted = reservation.unproven.admit(now, 1);
+        if !admitted {
+            // These have no limit, or a forger could use that up instead.
+            out.datagram(hello.from, |wire| wire.extend(prefix(Kind::Cookie, hello.id).iter().chain(expected)));
+        }
+        admitted
     }
 
     pub fn welcome(&mut self, now: Micros, hello: &Hello, keys: Keys, welcome: Handshake, out: &mut Output) {

@@ -3,9 +3,15 @@
 //! Each process makes a fresh X25519 link key and signs it with its Ed25519 identity. Both handshake messages carry
 //! that proof. A hello can be replayed, so the responder trusts a session only once a sealed datagram arrives in it.
 
-use std::sync::Arc;
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
-use aws_lc_rs::aead::{AES_256_GCM, LessSafeKey, UnboundKey};
+use aws_lc_rs::{
+    aead::{AES_256_GCM, LessSafeKey, UnboundKey},
+    hmac,
+};
 use snow::{
     Builder, HandshakeState,
     params::{CipherChoice, DHChoice, HashChoice},
@@ -14,16 +20,32 @@ use snow::{
 };
 use tidewater_rules::{ChainId, PublicKey, Purpose, SecretKey, Signature};
 
-use crate::wire::{Kind, PREFIX_BYTES, prefix};
+use crate::{
+    Micros, SECOND,
+    wire::{Kind, PREFIX_BYTES, prefix},
+};
 
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
 /// An identity and its signature of the link key.
 const PROOF_BYTES: usize = 32 + 64;
 /// The length of a hello and of a welcome. The hello is padded, so that answering it amplifies nothing.
 pub const HANDSHAKE_BYTES: usize = PREFIX_BYTES + 32 + (32 + 16) + (PROOF_BYTES + 16);
-const HELLO_PADDING_BYTES: usize = 32;
+const HELLO_PADDING_BYTES: usize = 32 - COOKIE_BYTES;
+const COOKIE_BYTES: usize = 16;
+/// Cookies change this often, so that one is of no lasting use to whoever has seen it.
+const COOKIE_PERIOD: Micros = 120 * SECOND;
+
+/// The end of a hello, behind its Noise message. It shows that the sender hears what is sent to its address.
+pub type Cookie = [u8; COOKIE_BYTES];
+pub const NO_COOKIE: Cookie = [0; COOKIE_BYTES];
 
 pub type Handshake = [u8; HANDSHAKE_BYTES];
+
+/// Puts `cookie` into a hello, and returns the one that was there.
+pub fn replace_cookie(hello: &mut Handshake, mut cookie: Cookie) -> Cookie {
+    hello[HANDSHAKE_BYTES - COOKIE_BYTES..].swap_with_slice(&mut cookie);
+    cookie
+}
 
 /// The source of link keys, ephemeral keys and session ids.
 #[derive(Clone)]
@@ -84,6 +106,7 @@ pub struct Identity {
     pub entropy: Entropy,
     chain: ChainId,
     link_secret: Vec<u8>,
+    cookie_key: hmac::Key,
     proof: Vec<u8>,
 }
 
@@ -101,7 +124,10 @@ impl Identity {
         let link = entropy.builder().generate_keypair().expect("the pattern's curve is built in");
         let key = secret.public();
         let proof = [&key.0[..], &secret.sign(Purpose::Link, &chain, &link.public).0].concat();
-        Self { key, entropy, chain, link_secret: link.private, proof }
+        let mut cookie_secret = [0; 32];
+        (entropy.0)(&mut cookie_secret);
+        let cookie_key = hmac::Key::new(hmac::HMAC_SHA256, &cookie_secret);
+        Self { key, entropy, chain, link_secret: link.private, cookie_key, proof }
     }
 
     fn state(&self, session: u32, responder: &PublicKey, initiator: bool) -> Option<HandshakeState> {
@@ -117,10 +143,23 @@ impl Identity {
         Some((state, hello))
     }
 
+    /// The cookie that this process gives to an address.
+    pub fn cookie(&self, now: Micros, address: SocketAddr) -> Cookie {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let mut tag = hmac::Context::with_key(&self.cookie_key);
+        for part in [&(now / COOKIE_PERIOD).to_le_bytes()[..], &ip.octets(), &address.port().to_le_bytes()] {
+            tag.update(part);
+        }
+        *tag.sign().as_ref().first_chunk().expect("a tag is longer than a cookie")
+    }
+
     /// Answers a hello.
     pub fn welcome(&self, session: u32, hello: &Handshake) -> Option<(Keys, Handshake)> {
         let mut state = self.state(session, &self.key, false)?;
-        let peer = self.read(&mut state, hello).filter(|peer| *peer != self.key)?;
+        let peer = self.read(&mut state, &hello[..HANDSHAKE_BYTES - COOKIE_BYTES]).filter(|peer| *peer != self.key)?;
         let welcome = write(&mut state, Kind::Welcome, session, &self.proof)?;
         Some((keys(&mut state, peer)?, welcome))
     }
@@ -132,7 +171,7 @@ impl Identity {
     }
 
     /// Reads a handshake message, and returns the identity that signed the link key in it.
-    fn read(&self, state: &mut HandshakeState, message: &Handshake) -> Option<PublicKey> {
+    fn read(&self, state: &mut HandshakeState, message: &[u8]) -> Option<PublicKey> {
         let mut payload = [0; HANDSHAKE_BYTES];
         state.read_message(&message[PREFIX_BYTES..], &mut payload).ok()?;
         let (key, rest) = payload.split_first_chunk()?;

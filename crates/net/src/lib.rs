@@ -8,6 +8,7 @@
 //! that it is given.
 
 mod arrivals;
+mod assembly;
 mod code;
 mod config;
 mod driver;

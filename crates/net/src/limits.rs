@@ -71,7 +71,7 @@ impl Ration {
     }
 }
 
-/// What all peers without priority may hold together, beyond `FREE_BYTES` for each account.
+/// What all peers without reserved memory may hold together, beyond `FREE_BYTES` for each account.
 const POOL_BYTES: usize = 256 << 20;
 const FREE_BYTES: usize = 64 << 10;
 
@@ -95,14 +95,14 @@ impl Account {
         self.used
     }
 
-    /// Takes `bytes` if the limits allow. A peer with priority does not depend on the pool.
-    pub fn take(&mut self, bytes: usize, priority: bool) -> bool {
+    /// Takes `bytes` if the limits allow. A peer with memory `reserved` does not depend on the pool.
+    pub fn take(&mut self, bytes: usize, reserved: bool) -> bool {
         let used = self.used + bytes;
         if used > self.limit {
             return false;
         }
         let extra = used.saturating_sub(FREE_BYTES + self.pooled);
-        if !priority && extra > 0 {
+        if !reserved && extra > 0 {
             let grow = |taken| Some(taken + extra).filter(|total| *total <= POOL_BYTES);
             if self.pool.fetch_update(Relaxed, Relaxed, grow).is_err() {
                 return false;

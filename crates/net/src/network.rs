@@ -42,6 +42,13 @@ impl Network {
         driver.inline(|out| driver.endpoint.configure(driver.now(), key, out, |peer| peer.path.priority = priority));
     }
 
+    /// Names the peers whose messages this node cannot do without. They are assembled in memory of their own, as those of
+    /// peers with priority are, and not in the pool that strangers can use up.
+    pub fn set_feeders(&self, keys: impl IntoIterator<Item = PublicKey>) {
+        let keys = keys.into_iter().collect();
+        *self.driver.endpoint.shared.feeders.write() = keys;
+    }
+
     /// Drops a peer's address, priority, sessions and queued messages. It may dial in again as a stranger.
     pub fn forget(&self, key: &PublicKey) {
         self.driver.inline(|out| self.driver.endpoint.forget(self.driver.now(), key, out));

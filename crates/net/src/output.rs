@@ -19,7 +19,7 @@ pub struct Output {
     batches: Vec<Batch>,
     /// How much of `wire` the ration does not cover.
     pub unrationed_bytes: usize,
-    /// Strangers' hellos, for [`Endpoint::greet`](crate::endpoint::Endpoint::greet) when there is time.
+    /// For [`Endpoint::greet`](crate::endpoint::Endpoint::greet), on another thread.
     pub hellos: Vec<Hello>,
     pub delivered: Vec<(PublicKey, Bytes)>,
     /// A timer was set that is earlier than the driver expects.

@@ -8,7 +8,7 @@ use tidewater_rules::PublicKey;
 use crate::{
     Class, LinkStats, MS, Micros, NEVER, SECOND,
     endpoint::Shared,
-    handshake::{Handshake, Keys},
+    handshake::{Cookie, Handshake, Keys, NO_COOKIE, replace_cookie},
     message::{Outgoing, SMALL_BYTES},
     on_tick,
     outbound::Block,
@@ -196,6 +196,16 @@ impl Peer {
                 .for_each(|_| out.datagram(dial.to, |wire| wire.extend_from_slice(&dial.hello)));
             dial.resend_at = on_tick(now + interval);
             self.hellos += 1;
+        }
+    }
+
+    /// Puts a cookie into the hello. Only the first one hastens it, since cookies are not authenticated.
+    pub fn on_cookie(&mut self, now: Micros, shared: &Shared, id: u32, cookie: Cookie, out: &mut Output) {
+        if let Some(dial) = self.dial.as_mut().filter(|dial| dial.id == id && cookie != NO_COOKIE)
+            && replace_cookie(&mut dial.hello, cookie) == NO_COOKIE
+        {
+            dial.resend_at = now;
+            self.connect(now, shared, out);
         }
     }
 

@@ -310,7 +310,8 @@ impl Session {
             let lazily = on_tick(now + report_delay(shard.header.class) - 10 * MS);
             self.report_at = self.report_at.min(if *unreported < REPORT_AFTER_BYTES[class] { lazily } else { now });
         }
-        if let Some(message) = self.inbound[class].accept(now, shard, step.path.priority) {
+        let reserved = step.path.priority || step.shared.feeders.read().contains(&self.keys.peer);
+        if let Some(message) = self.inbound[class].accept(now, shard, reserved) {
             step.shared.counters.messages_received.add(1);
             step.shared.counters.payload_bytes_received.add(message.len());
             step.out.delivered.push((self.keys.peer, message));

@@ -4,6 +4,7 @@ use std::{
     io::{self, IoSliceMut, PipeReader, PipeWriter},
     net::SocketAddr,
     os::fd::{AsFd, AsRawFd, BorrowedFd},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
@@ -42,6 +43,9 @@ pub trait Socket: Send + Sync {
 pub struct UdpSocket {
     socket: std::net::UdpSocket,
     state: UdpSocketState,
+    /// The most datagrams in one send. The library's own count drops to 1 at the first address that the kernel refuses,
+    /// such as port 0, and anybody can make a node answer to one.
+    max_segments: AtomicUsize,
     slots: Mutex<Vec<u8>>,
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
@@ -59,22 +63,37 @@ impl UdpSocket {
         }
         let (closed, open) = io::pipe()?;
         let slots = Mutex::new(vec![0; RECEIVE_SLOTS * SLOT_BYTES]);
-        Ok(Self { socket, state, slots, closed, open: Mutex::new(Some(open)) })
+        let max_segments = AtomicUsize::new(state.max_gso_segments());
+        Ok(Self { socket, state, max_segments, slots, closed, open: Mutex::new(Some(open)) })
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
+    }
+
+    fn transmit(&self, to: SocketAddr, contents: &[u8], segment: usize) -> io::Result<()> {
+        let segment_size = (contents.len() > segment).then_some(segment);
+        let transmit = Transmit { destination: to, ecn: None, contents, segment_size, src_ip: None };
+        self.state.try_send((&self.socket).into(), &transmit)
     }
 }
 
 impl Socket for UdpSocket {
     fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()> {
         let segment = segment.max(1);
-        let per_send = (MAX_SEND_BYTES / segment).clamp(1, self.state.max_gso_segments());
-        batch.chunks(per_send * segment).try_for_each(|contents| {
-            let segment_size = (contents.len() > segment).then_some(segment);
-            let transmit = Transmit { destination: to, ecn: None, contents, segment_size, src_ip: None };
-            self.state.try_send((&self.socket).into(), &transmit)
+        let per_send = (MAX_SEND_BYTES / segment).clamp(1, self.max_segments.load(Relaxed));
+        batch.chunks(per_send * segment).try_for_each(|contents| match self.transmit(to, contents, segment) {
+            Err(error)
+                if contents.len() > segment && matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL)) =>
+            {
+                // Offload is to blame only if the same datagrams pass one by one.
+                contents.chunks(segment).try_for_each(|datagram| self.transmit(to, datagram, segment))?;
+                if self.max_segments.swap(1, Relaxed) > 1 {
+                    tracing::warn!(%to, %error, "UDP segmentation offload fails, and is now off");
+                }
+                Ok(())
+            }
+            sent => sent,
         })
     }
 

@@ -33,6 +33,8 @@ pub enum Kind {
     /// "I know no such session." It is not authenticated, so it only prompts a new handshake.
     Reset = 0x13,
     Sealed = 0x14,
+    /// "Send that hello again with this in it", which only the true owner of an address can do.
+    Cookie = 0x15,
 }
 
 pub fn prefix(kind: Kind, session: u32) -> [u8; PREFIX_BYTES] {
@@ -42,7 +44,9 @@ pub fn prefix(kind: Kind, session: u32) -> [u8; PREFIX_BYTES] {
 
 pub fn read_prefix(mut datagram: &[u8]) -> Option<(Kind, u32)> {
     let first = datagram.try_get_u8().ok()?;
-    let kind = [Kind::Sealed, Kind::Hello, Kind::Welcome, Kind::Reset].into_iter().find(|kind| *kind as u8 == first)?;
+    let kind = [Kind::Sealed, Kind::Hello, Kind::Welcome, Kind::Reset, Kind::Cookie]
+        .into_iter()
+        .find(|kind| *kind as u8 == first)?;
     Some((kind, datagram.try_get_u32_le().ok()?))
 }
 

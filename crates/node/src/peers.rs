@@ -27,6 +27,10 @@ pub struct Peers {
 }
 
 impl Peers {
+    pub fn gateways(&self) -> Vec<PublicKey> {
+        self.gateways.read().keys().copied().collect()
+    }
+
     pub fn is_gateway(&self, key: &PublicKey) -> bool {
         self.gateways.read().contains_key(key)
     }

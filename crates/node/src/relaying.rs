@@ -54,6 +54,7 @@ impl Relayer {
 
     fn refresh(&mut self, now: Now) {
         self.refresh_at = now.micros + REFRESH_MICROS;
+        self.shared.network().set_feeders(self.shared.peers.gateways().into_iter().chain(self.relay.parents()));
         let known = self.shared.protocol.inspect(|driver| (driver.machine().status(now), driver.machine().alive(now)));
         if let Some((status, alive)) = known {
             self.relay.set_slot(status.slot);

@@ -268,6 +268,11 @@ impl Relay {
             || self.sample.contains(key)
     }
 
+    /// The nodes that feed this one.
+    pub fn parents(&self) -> impl Iterator<Item = PublicKey> {
+        self.parents.keys()
+    }
+
     pub fn stats(&self) -> Stats {
         let (parents, children, depth) = (self.parents.keys().count(), self.children.len(), self.parents.depth());
         Stats { parents, children, depth, ..self.io.stats.clone() }

@@ -104,7 +104,7 @@ fn unfinished_messages_are_bounded_and_freed() {
     let taken = || pool.load(std::sync::atomic::Ordering::Relaxed);
     let mut inbounds: Vec<_> = (0..20).map(|_| Inbound::new(&pool)).collect();
     for inbound in &mut inbounds {
-        for sequence in 0..100 {
+        for sequence in 0..200 {
             let message_bytes = MAX_MESSAGE_BYTES as u32;
             let header = ShardHeader {
                 class: Class::Bulk,
@@ -115,7 +115,7 @@ fn unfinished_messages_are_bounded_and_freed() {
                 block: 0,
                 index: 0,
             };
-            let shard = Shard { header, shape: Shape::new(MAX_MESSAGE_BYTES, 1024).unwrap(), data: &[0; 1024] };
+            let shard = Shard { header, shape: Shape::new(MAX_MESSAGE_BYTES, 32_768).unwrap(), data: &[0; 32_768] };
             assert_eq!(inbound.accept(0, &shard, false), None);
         }
     }

@@ -3,7 +3,7 @@
 use tidewater_rules::{ChainId, Hash, SecretKey};
 
 use crate::{
-    handshake::{Entropy, HANDSHAKE_BYTES, Handshake, Identity},
+    handshake::{Entropy, HANDSHAKE_BYTES, Handshake, Identity, NO_COOKIE, replace_cookie},
     wire::PREFIX_BYTES,
 };
 
@@ -35,7 +35,11 @@ fn a_damaged_hello_names_nobody_else_and_opens_no_session() {
     let mut answered = 0;
     for session in 0..600 {
         let (mut state, hello) = caller.hello(session, &called.key).unwrap();
-        let hello = damaged(&mut random, &hello, &stranger.hello(session, &called.key).unwrap().1);
+        let other = stranger.hello(session, &called.key).unwrap().1;
+        // The cookie is no part of the key exchange, so a change there alone is no damage.
+        let without_cookie = |mut hello| (replace_cookie(&mut hello, NO_COOKIE), hello).1;
+        let mut copies = std::iter::repeat_with(|| damaged(&mut random, &hello, &other));
+        let hello = copies.find(|copy| without_cookie(*copy) != hello).unwrap();
         // A hello is in the clear, so damage beside the proof shows only when the caller reads the answer.
         if let Some((keys, welcome)) = called.welcome(session, &hello) {
             answered += 1;

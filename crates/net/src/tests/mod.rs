@@ -7,6 +7,8 @@ mod guards;
 mod handshakes;
 mod queues;
 mod sessions;
+mod sockets;
+mod strangers;
 
 use std::{
     collections::{BTreeMap, HashMap},
