@@ -10,8 +10,10 @@ use crate::{Gateway, Standing, registry::Registry};
 const EVIDENCE_SLOTS: Slot = 1_800;
 /// While nothing settles, an epoch lasts at least the backlog divided by this, so that they do not pile up.
 const BACKLOG_SHARE: Slot = 16;
-/// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart.
+/// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart with seven witnesses, and
+/// one in fifty with ten.
 const SEED_TRIES: usize = 64;
+const SEED_TRIES_PER_MEMBER: usize = 8;
 
 /// Publishes epochs until the schedule reaches the lookahead from slot `now`. The log has settled up to slot `settled`.
 pub(crate) fn extend(
@@ -78,7 +80,8 @@ fn best_seed(schedule: &Schedule, registry: &Registry, epoch: &Epoch) -> Hash {
         (is_slashed(registry, draw.duty(epoch.end_slot - 1).leader), clashes.count())
     };
     let (mut seed, mut best) = (epoch.seed, (flaws(epoch.seed), epoch.seed));
-    for _ in 1..SEED_TRIES {
+    let tries = if schedule.genesis().version < 3 { SEED_TRIES } else { SEED_TRIES_PER_MEMBER * epoch.members.len() };
+    for _ in 1..tries {
         if best.0 == (false, 0) {
             break;
         }

@@ -15,7 +15,7 @@ use tidewater_rules::{
 
 use crate::{Event, context::Context};
 
-/// Fragments outside the log may take this much memory; beyond it, those that are not in the journal are dropped.
+/// Fragments outside the log may take this much memory; beyond it, the slot with the most loses those that are not in the journal.
 const MAX_LOOSE_BYTES: usize = 384 << 20;
 /// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
 const MAX_LOOSE_FRAGMENTS: usize = 32_768;
@@ -133,7 +133,7 @@ impl Chain {
         self.links.get(hash).filter(|link| link.connected).map(|link| &link.fragment.header().header)
     }
 
-    /// Whether this very fragment is known to have five receipts.
+    /// Whether this very fragment is known to have its receipts.
     pub fn has_receipts(&self, hash: &Hash) -> bool {
         *hash == self.root.hash || self.links.get(hash).is_some_and(|link| link.certificate.is_some())
     }
@@ -193,7 +193,8 @@ impl Chain {
             return;
         }
         if self.bytes - self.log_bytes > MAX_LOOSE_BYTES || self.links.len() - self.log.len() >= MAX_LOOSE_FRAGMENTS {
-            self.rebuild(|link| link.stored);
+            let spoilt = self.slot_with_most_loose_fragments();
+            self.rebuild(|link| link.stored || Some(link.fragment.header().slot) != spoilt);
         } else if ctx.me.is_none() && self.bytes - self.log_bytes > MAX_AHEAD_BYTES && self.connected(&parent).is_none()
         {
             self.rebuild(|link| link.stored || link.connected);
@@ -208,6 +209,16 @@ impl Chain {
                 }
             }
         }
+    }
+
+    /// By their share of either limit.
+    fn slot_with_most_loose_fragments(&self) -> Option<Slot> {
+        let mut weights = BTreeMap::<Slot, usize>::new();
+        for Link { fragment, .. } in self.links.values().filter(|link| !link.stored) {
+            *weights.entry(fragment.header().slot).or_default() +=
+                fragment.size().max(MAX_LOOSE_BYTES / MAX_LOOSE_FRAGMENTS);
+        }
+        weights.into_iter().max_by_key(|(_, weight)| *weight).map(|(slot, _)| slot)
     }
 
     /// Connects what waits for `parent`, if that is connected, and returns it with parents first.

@@ -93,13 +93,6 @@ impl Context {
         self.duty(slot).zip(self.me).is_some_and(|(duty, me)| duty.witnesses.contains(&me))
     }
 
-    /// Whether the slot's leader reaches a witness over a link, going by the hosts in their addresses. Its link and its
-    /// packets are then the limit. Where they share a machine, the limit is the messages of all nodes together.
-    pub fn spans_machines(&self, slot: Slot) -> bool {
-        let host = |id| Some(self.schedule.member(id)?.address.rsplit_once(':')?.0);
-        self.duty(slot).is_some_and(|duty| duty.witnesses.into_iter().any(|id| host(id) != host(duty.leader)))
-    }
-
     pub fn keys(&self, gateways: impl IntoIterator<Item = GatewayId>) -> Vec<PublicKey> {
         let others = gateways.into_iter().filter(|id| Some(*id) != self.me);
         others.filter_map(|id| self.schedule.key(id).ok()).collect()

@@ -11,17 +11,21 @@ use tidewater_rules::{
 
 use crate::{Outline, outline::MAX_REFERENCES};
 
+/// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
+pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
 /// More transactions than a fragment can have.
 const MAX_REFERENCED: usize = MAX_FRAGMENT_BYTES / 100;
 /// The most headers in one [`Message::Headers`].
 const MAX_HEADERS: usize = 64;
 
-/// A gateway's state, which it tells all the others a few times a second. The link vouches for it; it binds nobody.
+/// A gateway's state, which it tells all the others once a second and whenever it changes. The link vouches for it; it binds nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Presence {
     /// Orders the messages of one sender.
     pub serial: u64,
+    /// Its wall clock, and the time by which it runs slots.
     pub unix_ms: u64,
+    pub chain_ms: u64,
     /// The first slot that it is fit to lead or witness.
     pub fit_from: Slot,
     /// The first slot that it can vote to arm.
@@ -146,6 +150,21 @@ pub enum Message {
 }
 
 impl Message {
+    /// The slot that it belongs to, if it is of no use outside that slot's own state.
+    pub(crate) fn round(&self) -> Option<Slot> {
+        match self {
+            Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
+            Message::Armed { slot } | Message::Working { slot } => Some(*slot),
+            Message::Placed { header, .. } => Some(header.slot),
+            Message::Propose { fragment, .. } => Some(fragment.header().slot),
+            Message::Outline(outline) => Some(outline.header.slot),
+            Message::Lacking { position, .. } => Some(position.slot),
+            Message::Vote(vote) => Some(vote.fragment.position.slot),
+            Message::Certified { certificate, .. } => Some(certificate.header.slot),
+            _ => None,
+        }
+    }
+
     /// Tells `origin` where its transactions are. `None` if they are not within the fragment.
     pub fn placed(fragment: &Fragment, origin: &Origin, receipts: Vec<(GatewayId, Signature)>) -> Option<Message> {
         let Origin { first, count, taken, .. } = *origin;
@@ -174,7 +193,7 @@ impl Verify for Message {
         let bounded = |fits: bool| if fits { Ok(()) } else { Err(Invalid::Malformed("the message is too large")) };
         match self {
             Message::Forward { entries, .. } => {
-                bounded(entries.bytes().len() <= MAX_FRAGMENT_BYTES)?;
+                bounded(entries.bytes().len() <= MAX_PIECE_BYTES)?;
                 entries.collect(schedule.chain(), batch)
             }
             Message::Placed { header, .. } => match self.placed_certificate() {

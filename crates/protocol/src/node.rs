@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Fragment, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Slot, Transaction,
+    ArmVote, Fragment, FragmentId, GatewayId, Hash, PublicKey, Record, Recovered, Refusal, Schedule, Slot, Transaction,
 };
 
 use crate::{
@@ -64,11 +64,15 @@ impl Node {
         match &message {
             Message::Fetch { after, tip } => repair.serve(ctx, chain, from, *after, *tip),
             Message::Log(segment) => {
-                let is_new = |id: tidewater_rules::FragmentId| {
-                    id.position > chain.root().position && chain.link(&id.hash).is_none()
-                };
-                let news = segment.fragments.iter().any(|fragment| is_new(fragment.id()));
-                segment.fragments.iter().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
+                // A leader can sign any number of fragments for a slot that nobody has armed.
+                let certified = segment.certificates.iter().map(|certificate| certificate.header.slot);
+                let expected = self.gateway.as_ref().map_or(0, Gateway::highest_slot);
+                let by_the_clock = ctx.schedule.genesis().slot_at(ctx.unix_ms);
+                let last_slot = certified.chain([chain.running(), expected]).fold(by_the_clock, Slot::max);
+                let fragments = || segment.fragments.iter().filter(|fragment| fragment.header().slot <= last_slot);
+                let is_new = |id: FragmentId| id.position > chain.root().position && chain.link(&id.hash).is_none();
+                let news = fragments().any(|fragment| is_new(fragment.id()));
+                fragments().for_each(|fragment| chain.insert(ctx, fragment.clone(), false));
                 segment.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
                 if from != ctx.key.public() {
                     repair.answered(ctx, chain, from, segment, news);
@@ -76,7 +80,6 @@ impl Node {
                     repair.overtook_relay(ctx);
                 }
             }
-            Message::Propose { fragment, .. } => chain.insert(ctx, fragment.clone(), false),
             Message::Certified { certificate, .. } | Message::Horizon { floor: certificate, .. } => {
                 chain.certify(ctx, certificate.clone());
             }

@@ -37,8 +37,6 @@ pub(super) struct Candidate {
     /// The highest slot that a quorum has armed.
     armed: Slot,
     opened: Slot,
-    /// The last closing that a leader has sent.
-    pub closing: Option<Header>,
     /// Reported tips that have not arrived, and since when they are wanted.
     wanted: BTreeMap<Hash, u64>,
     /// The slot that it could open but for the seals that it still hopes for, and since when.
@@ -80,13 +78,14 @@ impl Candidate {
     }
 
     /// The slot to open now, with its parent and the proof. It gives each slot once at most. `in_reach` are the gateways
-    /// that have been heard from lately.
+    /// that have been heard from lately, and `closing` is the running slot's, saved or not.
     pub fn poll(
         &mut self,
         base: &mut Base,
         seen: &mut Seen,
         voter: &Voter,
         in_reach: impl Iterator<Item = GatewayId>,
+        closing: Option<Header>,
     ) -> Option<(Slot, Header, Opening)> {
         let (slot, running) = (self.armed, base.chain.running());
         if !self.is_due(running) || !voter.may_sign_in(slot) {
@@ -96,7 +95,7 @@ impl Candidate {
         }
         let votes: Vec<ArmVote> = self.votes.values().filter(|vote| vote.slot == slot).copied().collect();
         let (parent, opening, event) = self
-            .hand_over(base, voter, slot, &votes)
+            .hand_over(base, voter, closing, &votes)
             .or_else(|| self.take_over(base, seen, voter, votes, in_reach.collect()))?;
         self.opened = slot;
         self.wanted.clear();
@@ -108,12 +107,13 @@ impl Candidate {
         &mut self,
         base: &mut Base,
         voter: &Voter,
-        slot: Slot,
+        closing: Option<Header>,
         votes: &[ArmVote],
     ) -> Option<(Header, Opening, Event)> {
         let Base { ctx, chain, repair, .. } = base;
+        let slot = self.armed;
         // It need not wait for the closing's receipts, unless seals may have stopped them.
-        let unsaved = self.closing.filter(|closing| closing.slot == chain.running() && voter.votes.sealed < slot);
+        let unsaved = closing.filter(|_| voter.votes.sealed < slot);
         let last =
             unsaved.filter(|closing| closing.position() > chain.best.position()).unwrap_or(chain.best.header.header);
         // The votes are tried on the last saved fragment as if it were the closing.

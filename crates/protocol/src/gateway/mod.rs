@@ -2,23 +2,19 @@
 
 mod admission;
 mod candidate;
-mod collector;
-mod copies;
+mod clock;
 mod impasse;
-mod intake;
-mod leader;
 mod load;
 mod outbox;
-mod outliner;
 mod pacemaker;
 mod pulse;
 mod receive;
 mod rejoin;
 mod roster;
+mod round;
 mod seen;
 mod standby;
 mod status;
-mod tally;
 #[cfg(test)]
 mod tests;
 mod voter;
@@ -30,18 +26,14 @@ use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
 pub use self::rejoin::furthest_wish;
 use self::{
     candidate::Candidate,
-    collector::Collector,
-    copies::Copies,
-    intake::Intake,
-    leader::Leader,
     outbox::Outbox,
     pacemaker::{Health, Pacemaker},
     pulse::Pulse,
     rejoin::{Chase, Rejoin},
     roster::Roster,
+    round::{Rounds, leader::Leader},
     seen::Seen,
     standby::Standby,
-    tally::Tally,
     voter::Voter,
     window::Window,
     witness::Witness,
@@ -75,14 +67,10 @@ pub(crate) struct Gateway {
     pacemaker: Pacemaker,
     pulse: Pulse,
     standby: Standby,
-    tally: Tally,
+    rounds: Rounds,
     seen: Seen,
     witness: Witness,
-    collector: Collector,
     candidate: Candidate,
-    intake: Intake,
-    copies: Copies,
-    leader: Option<Leader>,
     window: Window,
     outbox: Outbox,
     max_backlog_bytes: u64,
@@ -112,14 +100,10 @@ impl Gateway {
             pacemaker: Pacemaker::default(),
             pulse: Pulse::default(),
             standby: Standby::default(),
-            tally: Tally::default(),
+            rounds: Rounds::default(),
             seen: Seen::default(),
             witness: Witness::new(witnessed),
-            collector: Collector::default(),
             candidate: Candidate::default(),
-            intake: Intake::default(),
-            copies: Copies::default(),
-            leader: None,
             window: Window::default(),
             outbox: Outbox::new(ctx.random(), config.direct_bytes),
             max_backlog_bytes: config.max_backlog_bytes,
@@ -138,6 +122,11 @@ impl Gateway {
     pub fn follow_schedule(&mut self, ctx: &mut Context, chain: &Chain) {
         ctx.me = ctx.me.or(ctx.schedule.id_of(&ctx.key.public()));
         self.roster.follow_schedule(ctx, chain.root().position.slot);
+    }
+
+    /// The highest slot that it expects fragments of.
+    pub fn highest_slot(&self) -> Slot {
+        self.rounds.highest().max(self.voter().map_or(0, |voter| voter.votes.wished))
     }
 
     pub fn audience(&self) -> &[GatewayId] {
@@ -197,6 +186,8 @@ impl Gateway {
 
     /// Passes the log's changes on to the parts that depend on them.
     fn follow_chain(&mut self, Base { ctx, chain, .. }: &mut Base) {
+        self.rounds.follow(ctx, chain.running());
+        self.outbox.follow_slot(chain.running());
         let mut finalized = false;
         for change in std::mem::take(&mut chain.changes) {
             match change {
@@ -208,8 +199,7 @@ impl Gateway {
                     self.final_at = ctx.now;
                     self.seen.finalize(&fragments);
                     self.witness.finalize(&fragments);
-                    self.collector.forget_through(chain.root());
-                    self.tally.forget_through(chain.root().position);
+                    self.rounds.forget_through(chain.root().position);
                     finalized = true;
                     if fragments.iter().any(|fragment| fragment.opening().is_some()) {
                         self.roster.follow_schedule(ctx, chain.root().position.slot);
@@ -239,7 +229,8 @@ impl Gateway {
 
     /// The outlines that have become whole, as the proposals that their leaders would have sent.
     pub fn fill_outlines(&mut self, Base { ctx, chain, .. }: &mut Base) -> Vec<(PublicKey, Message)> {
-        let filled = self.copies.poll(ctx, chain).into_iter();
+        let filled =
+            Vec::from_iter(self.rounds.iter_mut().flat_map(|(_, round)| round.copies.poll(ctx, chain))).into_iter();
         filled.filter_map(|(leader, proposal)| Some((ctx.schedule.key(leader).ok()?, proposal))).collect()
     }
 
@@ -250,8 +241,6 @@ impl Gateway {
             self.ticked_at = base.ctx.now;
             self.rejoin(base);
             self.chase.take_if(|chase| chase.is_over(&base.ctx, &base.chain));
-            self.intake.forget_before(base.chain.running());
-            self.copies.forget_before(base.chain.running());
             let epoch = base.ctx.schedule.epoch(base.chain.running());
             self.hears_quorum = epoch.is_ok_and(|epoch| self.roster.alive(base.ctx.now).count() >= epoch.quorum());
         }
@@ -271,19 +260,23 @@ impl Gateway {
             voter.poll(base, &self.witness.receipts);
             let since = self.pacemaker.fresh_since(&base.ctx);
             let in_reach = self.roster.heard_since(since).map(|(id, _)| id);
-            if let Some((slot, parent, opening)) = self.candidate.poll(base, &mut self.seen, voter, in_reach)
-                && let Some(duty) = base.ctx.duty(slot)
-            {
-                if let Some(previous) = &mut self.leader {
+            let closing = self.rounds.get(base.chain.running()).and_then(|round| round.closing);
+            if let Some((slot, parent, opening)) = self.candidate.poll(base, &mut self.seen, voter, in_reach, closing) {
+                if let Some(mut previous) = self.rounds.take_leader() {
                     previous.show(&mut base.ctx, &base.chain, &self.roster.audience, true);
                 }
-                self.window.begin_slot();
-                let leader = self.leader.insert(Leader::new(base, slot, duty, parent, opening, self.outbox.save_time));
-                leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
+                if let Some(round) = self.rounds.begin(&base.ctx, slot) {
+                    self.window.begin_slot();
+                    let mut leader = Leader::new(base, slot, round.duty, parent, opening, self.outbox.save_time);
+                    leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
+                    round.leader = Some(leader);
+                }
             }
         }
-        voter.vote_checkpoint(base);
-        self.witness.poll(base, &mut self.seen, voter, &self.roster);
+        for (slot, round) in self.rounds.iter_mut() {
+            voter.vote_checkpoint(base, &mut round.checkpoint_requests);
+            self.witness.poll(base, &mut self.seen, voter, &self.roster, slot, &mut round.proposals);
+        }
 
         let (running, clock_ms) = (base.chain.running(), self.roster.clock_ms(&base.ctx));
         let closed = base.chain.best.header.closing || voter.votes.sealed > running;
@@ -292,14 +285,15 @@ impl Gateway {
         let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending));
         self.outbox.forward(&mut base.ctx, (!base.chain.best.header.closing).then_some(running), next, leaving);
 
-        if let Some(leader) = &mut self.leader {
-            let over = running > leader.slot || !voter.may_sign_in(leader.slot);
+        for (slot, round) in self.rounds.iter_mut() {
+            let Some(leader) = &mut round.leader else { continue };
+            let over = running > slot || !voter.may_sign_in(slot);
             leader.show(&mut base.ctx, &base.chain, &self.roster.audience, over);
             if over {
-                self.leader = None;
+                round.leader = None;
             } else if base.ctx.loopback.is_empty() {
-                leader.extend(base, &mut self.seen, &mut self.intake, &mut self.window, clock_ms);
-                leader.resend(&mut base.ctx, &self.tally);
+                leader.extend(base, &mut self.seen, &mut round.intake, &mut self.window, clock_ms);
+                leader.resend(&mut base.ctx, &round.receipts);
             }
         }
         let working = self.working_on(base, clock_ms);
@@ -312,8 +306,8 @@ impl Gateway {
         let closing_due = clock_ms >= ctx.schedule.genesis().slot_start_ms(running + 1)
             && self.voter().is_some_and(|voter| voter.votes.sealed <= running);
         let unfinished = |slot: &Slot| *slot > running || !chain.best.header.closing;
-        self.leader
-            .as_ref()
+        self.rounds
+            .leader()
             .filter(|leader| !leader.routes.are_too_few())
             .map(|leader| leader.slot)
             .filter(unfinished)
@@ -329,11 +323,6 @@ impl Gateway {
     }
 
     pub fn deadline(&self, base: &Base) -> u64 {
-        let leader = self.leader.as_ref().map_or(u64::MAX, Leader::deadline);
-        self.next_tick(base)
-            .min(leader)
-            .min(self.pulse.deadline())
-            .min(self.outbox.deadline())
-            .min(self.copies.deadline())
+        self.next_tick(base).min(self.rounds.deadline()).min(self.pulse.deadline()).min(self.outbox.deadline())
     }
 }

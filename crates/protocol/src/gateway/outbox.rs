@@ -62,7 +62,9 @@ pub(super) struct Outbox {
     direct_bytes: Option<usize>,
     pub wants_signed: bool,
     queue: VecDeque<Item>,
-    /// The offsets of the first item, and of the first one that is waiting.
+    /// The slot that extends the log. No leader can order what has expired before it.
+    running: Slot,
+    /// The offsets of the first item, and of the first one that is waiting and can still be ordered.
     front: u64,
     first_waiting: u64,
     /// The offset of each item that is waiting.
@@ -93,19 +95,37 @@ impl Outbox {
         self.waiting.len()
     }
 
+    /// Whether nothing waits for a leader. What has expired only waits to be found in the log, or refused.
+    fn is_idle(&self) -> bool {
+        self.first_waiting == self.end()
+    }
+
+    /// Moves `first_waiting` up to a transaction that a leader can order.
+    fn skip_what_no_leader_needs(&mut self) {
+        let needs_leader = |item: &Item| {
+            matches!(item.state, State::Waiting { .. }) && item.transaction.fields().expiry() >= self.running
+        };
+        let rest = self.queue.range((self.first_waiting - self.front) as usize..);
+        self.first_waiting += rest.take_while(|item| !needs_leader(item)).count() as u64;
+    }
+
+    pub fn follow_slot(&mut self, running: Slot) {
+        self.running = running;
+        self.skip_what_no_leader_needs();
+    }
+
     pub fn starved_for(&self, ctx: &Context) -> u64 {
-        if self.waiting.is_empty() { 0 } else { ctx.since(self.progress_at) }
+        if self.is_idle() { 0 } else { ctx.since(self.progress_at) }
     }
 
     pub fn deadline(&self) -> u64 {
         self.next_flush.unwrap_or(u64::MAX)
     }
 
-    /// Waiting an eighth of the whole trip lets a busy gateway send far fewer packets. Between machines each goes
-    /// to eight gateways, and several times under loss, so there it waits a sixth.
+    /// Each piece goes to the leader and its witnesses, and several times under loss. Waiting a sixth of the whole trip
+    /// lets a busy gateway send far fewer.
     pub fn flush_interval(&self) -> u64 {
-        let share = if self.streams.values().any(|stream| stream.spans_machines) { 6 } else { 8 };
-        (self.save_time / share).min(10 * MS)
+        (self.save_time / 6).min(10 * MS)
     }
 
     fn end(&self) -> u64 {
@@ -143,11 +163,12 @@ impl Outbox {
     pub fn push(&mut self, ctx: &Context, ticket: Option<Ticket>, transaction: Transaction) {
         let item = self.wait(ctx, self.end(), ticket, transaction);
         self.queue.push_back(item);
+        self.skip_what_no_leader_needs();
     }
 
     /// Begins the wait of a transaction, and gives the item that belongs at `offset`.
     fn wait(&mut self, ctx: &Context, offset: u64, ticket: Option<Ticket>, transaction: Transaction) -> Item {
-        if self.waiting.is_empty() {
+        if self.is_idle() {
             self.progress_at = ctx.now;
         }
         self.waiting.insert(transaction.id(), offset);
@@ -172,11 +193,7 @@ impl Outbox {
             if let State::Waiting { ticket, repeats } = std::mem::replace(&mut item.state, state) {
                 tickets = (ticket, repeats);
             }
-            while self.first_waiting < self.end()
-                && !matches!(self.item(self.first_waiting).state, State::Waiting { .. })
-            {
-                self.first_waiting += 1;
-            }
+            self.skip_what_no_leader_needs();
         }
         tickets.0.into_iter().chain(tickets.1)
     }
@@ -273,6 +290,7 @@ impl Outbox {
                 self.item(offset).state = State::Done;
             } else {
                 *self.item(offset) = self.wait(ctx, offset, None, transaction);
+                self.skip_what_no_leader_needs();
             }
         }
     }

@@ -254,7 +254,9 @@ impl Pacemaker {
         // A gateway that has only just started cannot tell the dead from those that are starting too.
         let settled_in = ctx.since(started_at) > ALIVE_FOR / 2;
         let early = if settled_in { EARLY_SLOTS[usize::from(self.failed)] } else { 2 };
-        let last = (due + early).max(bound).max(joined);
+        // Only clocks that were wrong can have taken the chain further ahead than that. It must still get past a failure.
+        let is_ahead = self.failed && self.running >= due + MAX_EARLY_SLOTS;
+        let last = (if is_ahead { self.running } else { due } + early).max(bound).max(joined);
         // No leader gets past a slot with so few witnesses, or with a saved fragment that nobody holds. Trying each in turn
         // would use up the slots that can run.
         let duty = ctx.duty(self.running)?;
@@ -318,6 +320,7 @@ impl Pacemaker {
         let presence = Presence {
             serial: if self.said.serial == 0 { ctx.unix_ms.saturating_mul(1_000) + 1 } else { self.said.serial + 1 },
             unix_ms: ctx.unix_ms,
+            chain_ms: roster.clock_ms(ctx),
             fit_from: if fit { voter.first_usable() } else { Slot::MAX },
             arms_from: voter.first_usable(),
             covers_from: voter.votes.covers_from,

@@ -1,90 +1,142 @@
 //! Which part of a gateway each message goes to, and who may send it.
+//!
+//! A message about one slot passes the door to that slot's round, or is dropped.
 
 use std::sync::Arc;
 
-use tidewater_rules::{Certificate, GatewayId, PublicKey};
+use tidewater_rules::{Certificate, GatewayId, PublicKey, Slot, VoteKind};
 
-use super::{Gateway, Standing, intake::Piece, voter::Voter};
+use super::{Gateway, Standing, round::intake::Piece, voter::Voter};
 use crate::{Delivery, Message, Presence, chain::Chain, context::Context, node::Base};
 
 impl Gateway {
     pub fn receive(&mut self, base: &mut Base, from: &PublicKey, message: Message) {
+        self.rounds.follow(&base.ctx, base.chain.running());
+        if let Some(from) = base.ctx.schedule.id_of(from).filter(|_| base.ctx.me.is_some()) {
+            match message.round() {
+                Some(slot) if self.is_live(&base.ctx, slot, &message) => {
+                    self.receive_in_round(base, from, slot, message)
+                }
+                Some(_) => {}
+                None => self.receive_across_slots(base, from, message),
+            }
+        }
+        self.follow_chain(base);
+    }
+
+    /// The door: whether `slot` has a round. A coming slot gets one on an honest gateway's word, never on its leader's.
+    fn is_live(&mut self, ctx: &Context, slot: Slot, message: &Message) -> bool {
+        if self.rounds.get(slot).is_some() {
+            return true;
+        }
+        let is_own_choice =
+            slot == self.pacemaker.said().wish || self.voter().is_some_and(|voter| voter.bound() == slot);
+        // A witness has checked the opening on another thread, so the verdict is at hand.
+        let shows_arming = || {
+            matches!(message, Message::Propose { fragment, .. }
+                if fragment.opening().is_some() && ctx.witnesses(slot) && fragment.check_contents(&ctx.schedule).is_ok())
+        };
+        (is_own_choice || self.roster.is_wanted(ctx, slot) || shows_arming()) && self.rounds.begin(ctx, slot).is_some()
+    }
+
+    fn receive_in_round(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
         let Base { ctx, chain, .. } = base;
-        let Some(from) = ctx.schedule.id_of(from).filter(|_| ctx.me.is_some()) else { return self.follow_chain(base) };
-        let mut certificate = None;
-        let of_a_leader = matches!(
+        let armed = self.voter().map_or(0, Voter::bound);
+        let Some(round) = self.rounds.get_mut(slot) else { return };
+        let from_leader = from == round.duty.leader;
+        let is_open = slot >= chain.running();
+        let is_sign_of_life = matches!(
             message,
             Message::Propose { .. } | Message::Outline(_) | Message::Certified { .. } | Message::Working { .. }
         );
-        if of_a_leader && ctx.leader(chain.running()) == Some(from) {
+        if is_sign_of_life && from_leader && slot == chain.running() {
             self.standby.hear_leader(ctx);
         }
+        let mut certificate = None;
         match message {
-            Message::Forward { slot, stream, from: start, to, entries, relies_on, signed, copied }
-                if slot >= chain.running() && ctx.leads(slot) =>
+            Message::Forward { stream, from: start, to, entries, relies_on, signed, copied, .. }
+                if is_open && ctx.leads(slot) =>
             {
                 if start < to {
-                    self.intake.add(from, slot, stream, (start, to), Piece { entries, relies_on, copied }, signed);
+                    round.intake.add(from, stream, (start, to), Piece { entries, relies_on, copied }, signed);
                 } else {
-                    for (start, to) in self.intake.gaps(from, slot, stream, to) {
+                    for (start, to) in round.intake.gaps(from, stream, to) {
                         ctx.send([from], Delivery::Urgent, Message::Gap { slot, from: start, to });
                     }
                 }
             }
-            Message::Forward { slot, entries, copied: true, .. } if slot >= chain.running() && ctx.witnesses(slot) => {
-                self.copies.add(from, slot, entries);
+            Message::Forward { entries, copied: true, .. } if is_open && ctx.witnesses(slot) => {
+                round.copies.add(from, entries);
             }
-            Message::Outline(outline)
-                if ctx.leader(outline.header.slot) == Some(from) && ctx.witnesses(outline.header.slot) =>
-            {
-                self.copies.expect(ctx, chain.running(), outline)
+            Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
+                round.copies.expect(ctx, outline)
             }
-            Message::Lacking { position, from: gateway }
-                if ctx.duty(position.slot).is_some_and(|duty| duty.involves(from)) =>
-            {
-                self.leader.iter_mut().for_each(|leader| leader.outliner.lacking(ctx, from, position, gateway));
+            Message::Lacking { position, from: gateway } if round.duty.involves(from) => {
+                if let Some(leader) = &mut round.leader {
+                    leader.outliner.lacking(ctx, from, position, gateway);
+                }
             }
-            Message::Gap { slot, from: start, to } if ctx.leader(slot) == Some(from) => {
-                self.outbox.fill_gap(ctx, slot, start, to);
-            }
-            Message::Placed { header, .. } if ctx.duty(header.slot).is_some_and(|duty| duty.involves(from)) => {
+            Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
+            Message::Placed { .. } if round.duty.involves(from) => {
                 let receipts = message.placed_certificate();
                 self.outbox.placed(ctx, &message, receipts.clone());
-                receipts.into_iter().for_each(|receipts| chain.certify(ctx, receipts));
+                if let Some(receipts) = receipts {
+                    chain.certify(ctx, receipts);
+                }
             }
-            Message::Propose { fragment, origins } if ctx.leader(fragment.header().slot) == Some(from) => {
+            Message::Propose { fragment, origins } if from_leader => {
+                chain.insert(ctx, fragment.clone(), false);
                 let header = fragment.header();
-                certificate = self.tally.header(&ctx.schedule, header);
+                certificate = round.receipts.header(header);
                 if header.closing {
-                    (self.candidate.closing, self.stirred) = (Some(header.header), true);
+                    round.closing = Some(header.header);
+                    self.stirred = true;
                 }
                 if let Some(own) = origins.iter().find(|origin| Some(origin.gateway) == ctx.me) {
-                    self.outbox.taken(ctx, header.slot, own.taken);
+                    self.outbox.taken(ctx, slot, own.taken);
                 }
-                self.witness.propose(ctx, fragment.id(), &origins);
-                self.collector.propose(ctx, fragment, origins);
+                if ctx.witnesses(slot) {
+                    round.proposals.add(&round.duty, fragment.id(), &origins);
+                }
+                round.collector.propose(ctx, fragment, origins);
             }
-            Message::Vote(vote) => {
-                self.leader.iter_mut().for_each(|leader| leader.routes.hear(ctx, &vote));
-                certificate = self.tally.vote(&ctx.schedule, &vote);
+            // A witness passes its slot's last fragments on to those of the next.
+            Message::Propose { fragment, .. } if round.duty.involves(from) => chain.insert(ctx, fragment, false),
+            // Anyone else could replay a signer's old votes to crowd out its new ones.
+            Message::Vote(vote) if vote.signer == from => {
+                if let Some(leader) = &mut round.leader {
+                    leader.routes.hear(ctx, &vote);
+                }
+                certificate = round.tally(vote.kind).vote(&vote);
             }
-            Message::Working { slot } if ctx.leader(slot) == Some(from) => {
-                self.pacemaker.hear_working(ctx, slot, self.voter().map_or(0, Voter::bound));
-            }
-            Message::Tail { tip } => {
-                self.standby.hear_tail(ctx, from, tip);
-                self.stirred = true;
-            }
-            Message::Certified { certificate, vote } => {
+            Message::Working { .. } if from_leader => self.pacemaker.hear_working(ctx, slot, armed),
+            Message::Certified { certificate: shown, vote } if from_leader => {
                 if Some(from) == ctx.me {
                     self.pulse.shown(ctx);
                 }
-                if let Standing::Voting(voter) = &mut self.standing
-                    && vote
-                    && ctx.leader(certificate.header.slot) == Some(from)
-                {
-                    voter.ask_checkpoint(certificate.header.id());
+                if vote {
+                    round.checkpoint_requests.add(shown.header.id());
+                    certificate = round.checkpoint_votes.header(&shown.header);
                 }
+            }
+            Message::Armed { .. } if from_leader => {
+                if let Some(leader) = self.rounds.leader_mut() {
+                    leader.hand_over_to(slot, armed, ctx.now);
+                }
+            }
+            _ => {}
+        }
+        if let Some(certificate) = certificate {
+            self.formed(base, certificate);
+        }
+    }
+
+    /// Handoffs and restarts. Each sender has one place in what they keep, which only its own next message replaces.
+    fn receive_across_slots(&mut self, Base { ctx, chain, .. }: &mut Base, from: GatewayId, message: Message) {
+        match message {
+            Message::Tail { tip } => {
+                self.standby.hear_tail(ctx, from, tip);
+                self.stirred = true;
             }
             Message::Presence(presence) => {
                 let news = self.roster.hear(ctx, from, presence);
@@ -93,11 +145,6 @@ impl Gateway {
             Message::Arm(vote) => {
                 self.candidate.vote(ctx, vote);
                 self.stirred = true;
-            }
-            Message::Armed { slot } if ctx.leader(slot) == Some(from) => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.slot < slot) {
-                    leader.hand_over_to(slot, ctx.now);
-                }
             }
             Message::Seal(seal) if seal.signer == from => {
                 self.candidate.seal(ctx, seal);
@@ -115,20 +162,19 @@ impl Gateway {
             }
             _ => {}
         }
-        if let Some(certificate) = certificate {
-            self.formed(base, certificate);
-        }
-        self.follow_chain(base);
     }
 
     /// Acts on a certificate that this gateway has put together.
     pub(super) fn formed(&mut self, Base { ctx, chain, .. }: &mut Base, certificate: Arc<Certificate>) {
-        if certificate.is_checkpoint() {
-            let message = Message::Certified { certificate: certificate.clone(), vote: false };
-            ctx.send_keys(ctx.keys(self.roster.audience.iter().copied()), Delivery::Urgent, message);
+        match (certificate.kind, self.rounds.get_mut(certificate.header.slot)) {
+            (VoteKind::Checkpoint, _) => {
+                let message = Message::Certified { certificate: certificate.clone(), vote: false };
+                ctx.send_keys(ctx.keys(self.roster.audience.iter().copied()), Delivery::Urgent, message);
+            }
+            (VoteKind::Receipt, Some(round)) => round.collector.certified(ctx, &certificate),
+            (VoteKind::Receipt, None) => {}
         }
         self.stirred |= certificate.header.closing;
-        self.collector.certified(ctx, &certificate);
         chain.certify(ctx, certificate);
     }
 
@@ -149,7 +195,11 @@ impl Gateway {
             ctx.send(
                 [to],
                 Delivery::Gossip,
-                Message::Presence(Presence { unix_ms: ctx.unix_ms, ..self.pacemaker.said() }),
+                Message::Presence(Presence {
+                    unix_ms: ctx.unix_ms,
+                    chain_ms: self.clock_ms(ctx),
+                    ..self.pacemaker.said()
+                }),
             );
         }
     }

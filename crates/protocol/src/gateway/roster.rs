@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{Epoch, GatewayId, MAX_LIARS, Position, Slot, walk::Unresolved};
 
+use super::clock::{Clock, Reading};
 use crate::{
     Presence,
     context::{Context, MS},
@@ -17,8 +18,7 @@ pub(super) const ALIVE_FOR: u64 = 2_400 * MS;
 struct Peer {
     presence: Presence,
     heard_at: u64,
-    /// Its wall clock less this node's monotonic one, in milliseconds.
-    clock_offset: i64,
+    clocks: Reading,
     highest_wish: Slot,
     /// It has started again since that presence.
     restarted: bool,
@@ -35,7 +35,7 @@ pub(super) struct Roster {
     /// The members of every epoch that is not over, in order.
     pub audience: Vec<GatewayId>,
     peers: BTreeMap<GatewayId, Peer>,
-    clock_offset: Option<i64>,
+    clock: Clock,
 }
 
 impl Roster {
@@ -58,8 +58,8 @@ impl Roster {
         }
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(0, |old| old.highest_wish).max(presence.wish);
-        let clock_offset = (presence.unix_ms as i64).saturating_sub((ctx.now / MS) as i64);
-        self.peers.insert(from, Peer { presence, heard_at: ctx.now, clock_offset, highest_wish, restarted: false });
+        let clocks = Reading::new(ctx, presence.unix_ms, presence.chain_ms);
+        self.peers.insert(from, Peer { presence, heard_at: ctx.now, clocks, highest_wish, restarted: false });
         news
     }
 
@@ -97,6 +97,11 @@ impl Roster {
         }
         values.sort_unstable_by(|a, b| b.cmp(a));
         values
+    }
+
+    /// Whether more live gateways than can lie want `slot` to run next, or are bound to it.
+    pub fn is_wanted(&self, ctx: &Context, slot: Slot) -> bool {
+        self.alive(ctx.now).filter(|(_, said)| said.wish == slot || said.bound == slot).count() > MAX_LIARS
     }
 
     pub fn is_fit(&self, gateway: GatewayId, slot: Slot, since: u64) -> bool {
@@ -161,17 +166,12 @@ impl Roster {
         self.ranked(ctx, epoch, free_from).into_iter().filter(|from| *from <= target).count() >= epoch.quorum()
     }
 
-    /// Sets the clock to the median of the live gateways' clocks, so that a few wrong ones move nothing.
     pub fn set_clock(&mut self, ctx: &Context) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);
-        let mut offsets: Vec<i64> = alive.map(|peer| peer.clock_offset).collect();
-        if offsets.len() > 2 * MAX_LIARS {
-            let middle = offsets.len() / 2;
-            self.clock_offset = Some(*offsets.select_nth_unstable(middle).1);
-        }
+        self.clock.set(ctx, &alive.map(|peer| peer.clocks).collect::<Vec<_>>());
     }
 
     pub fn clock_ms(&self, ctx: &Context) -> u64 {
-        self.clock_offset.map_or(ctx.unix_ms, |offset| (ctx.now / MS).saturating_add_signed(offset))
+        self.clock.unix_ms(ctx)
     }
 }

@@ -51,7 +51,7 @@ impl Gateway {
             duty.leader != me && others.filter(|id| self.roster.is_fit(*id, slot, since)).count() >= duty.rule.receipts
         };
         let known_to_all = self.draining_since.is_some_and(|since| ctx.since(since) > 100 * MS);
-        let free = self.leader.is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
+        let free = self.rounds.leader().is_none() && [running].into_iter().chain(status.next_slot).all(can_do_without);
         status.safe_to_stop = self.voter().is_none() || (known_to_all && free && status.pending == 0);
     }
 }

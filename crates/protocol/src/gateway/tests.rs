@@ -7,13 +7,18 @@ use tidewater_rules::{
     Transaction, VoteKind,
 };
 
+mod clocks;
 mod links;
 mod proofs;
+mod rounds;
 mod streams;
 mod takeovers;
 mod windows;
 
-use super::{intake::Piece, *};
+use super::{
+    round::intake::{Intake, Piece},
+    *,
+};
 use crate::{Now, Origin, Output, Presence, Status, chain::Chain, gateway::outbox::WINDOW_BYTES};
 
 fn key(id: GatewayId) -> SecretKey {
@@ -34,13 +39,9 @@ impl Rig {
     }
 
     fn among(gateways: GatewayId) -> Rig {
-        Rig::at(gateways, |_| String::new())
-    }
-
-    fn at(gateways: GatewayId, address: impl Fn(GatewayId) -> String) -> Rig {
         let text = String::new;
         let member =
-            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: address(id), api: text() };
+            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
         let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..gateways).map(member).collect()));
         let duty = *schedule.duty(1).unwrap();
@@ -52,6 +53,7 @@ impl Rig {
         Rig { base, gateway, me, leader: duty.leader }
     }
 
+    /// Slot 1 is coming.
     fn voting() -> Rig {
         Rig::rejoining().into_voting()
     }
@@ -59,6 +61,7 @@ impl Rig {
     fn into_voting(mut self) -> Rig {
         let voter = Voter::new(&mut self.base.ctx, self.me, Some(Votes::default()), 0, 0);
         (self.gateway.standing, self.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
+        self.gateway.rounds.begin(&self.base.ctx, 1);
         self
     }
 
@@ -227,7 +230,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
 
     rig.hear(rig.leader, Message::Outline(outline.clone()));
     assert!(outcome(&mut rig).is_empty());
-    rig.base.ctx.now = rig.gateway.copies.deadline();
+    rig.base.ctx.now = rig.gateway.rounds.deadline();
     assert!(matches!(outcome(&mut rig)[..], [Message::Lacking { from: Some(from), .. }] if from == user));
     rig.hear(user, copy(3));
     assert!(
@@ -265,8 +268,8 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     rig.gateway.fill_outlines(&mut rig.base);
     let about = |sent| if let Message::Lacking { position, .. } = sent { Some(position.slot) } else { None };
     let complaints: Vec<Slot> = rig.sent().filter_map(about).collect();
-    assert_eq!((complaints[0], complaints.len()), (1, 64));
-    assert!(rig.gateway.copies.waiting.is_empty());
+    assert_eq!(complaints, [1]);
+    assert_eq!(rig.gateway.rounds.deadline(), u64::MAX);
 }
 
 #[test]

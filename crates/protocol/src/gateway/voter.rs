@@ -24,15 +24,28 @@ const CHECKPOINT_SPREAD: u64 = 300 * MS;
 /// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
 const EARLY_SEQUENCES: u32 = 8;
 
+/// The fragments of one slot on which its leader has asked for a checkpoint, newest first.
+#[derive(Default)]
+pub(super) struct CheckpointRequests {
+    asked: VecDeque<FragmentId>,
+    vote_at: Option<u64>,
+}
+
+impl CheckpointRequests {
+    pub fn add(&mut self, fragment: FragmentId) {
+        if !self.asked.contains(&fragment) {
+            self.asked.truncate(3);
+            self.asked.push_front(fragment);
+        }
+    }
+}
+
 pub(super) struct Voter {
     me: GatewayId,
     pub votes: Votes,
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fit_from: Slot,
     arm_vote: Option<ArmVote>,
-    /// Fragments on which a leader has asked for a checkpoint.
-    asked: VecDeque<FragmentId>,
-    checkpoint_at: Option<u64>,
     repeat_arm: Every,
     repeat_seal: Every,
 }
@@ -49,8 +62,6 @@ impl Voter {
             votes,
             fit_from: horizon + 1,
             arm_vote: None,
-            asked: VecDeque::new(),
-            checkpoint_at: None,
             repeat_arm: Every::default(),
             repeat_seal: Every::default(),
         };
@@ -111,13 +122,6 @@ impl Voter {
         self.store(ctx);
     }
 
-    pub fn ask_checkpoint(&mut self, fragment: FragmentId) {
-        if !self.asked.contains(&fragment) {
-            self.asked.truncate(3);
-            self.asked.push_front(fragment);
-        }
-    }
-
     /// Sends its open votes to their leader, and repeats them. `receipts` is the last fragment that it has given a receipt
     /// for in each slot.
     pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>) {
@@ -135,17 +139,17 @@ impl Voter {
         }
     }
 
-    pub fn vote_checkpoint(&mut self, Base { ctx, chain, .. }: &mut Base) {
-        let Some(place) = self.asked.iter().position(|id| chain.in_log(id) && chain.has_receipts(&id.hash)) else {
+    pub fn vote_checkpoint(&self, Base { ctx, chain, .. }: &mut Base, requests: &mut CheckpointRequests) {
+        let Some(place) = requests.asked.iter().position(|id| chain.in_log(id) && chain.has_receipts(&id.hash)) else {
             return;
         };
-        let fragment = self.asked[place];
-        let due = *self.checkpoint_at.get_or_insert_with(|| ctx.now + ctx.random() % CHECKPOINT_SPREAD);
+        let fragment = requests.asked[place];
+        let due = *requests.vote_at.get_or_insert_with(|| ctx.now + ctx.random() % CHECKPOINT_SPREAD);
         if ctx.now < due && fragment.position.sequence >= EARLY_SEQUENCES {
             return;
         }
-        self.checkpoint_at = None;
-        self.asked.truncate(place);
+        requests.vote_at = None;
+        requests.asked.truncate(place);
         let slot = fragment.position.slot;
         if self.may_sign_in(slot) && ctx.schedule.epoch(slot).is_ok_and(|epoch| epoch.member(self.me).is_some()) {
             let vote = Vote::sign(ctx.schedule.chain(), &ctx.key, self.me, VoteKind::Checkpoint, fragment);

@@ -6,13 +6,13 @@ use std::{
 };
 
 use tidewater_rules::{
-    Basis, Fragment, FragmentId, GatewayId, Header, MAX_REPORT_HEADERS, Position, Record, Seal, Slot, Vote, VoteKind,
-    walk::walk,
+    Basis, Duty, Fragment, FragmentId, GatewayId, Header, MAX_REPORT_HEADERS, Position, Record, Seal, Slot, Vote,
+    VoteKind, walk::walk,
 };
 
 use super::{
-    leader::SUCCESSOR_LEAD_MS,
     roster::{ALIVE_FOR, Roster},
+    round::leader::SUCCESSOR_LEAD_MS,
     seen::{Seen, Validity},
     voter::Voter,
 };
@@ -24,36 +24,37 @@ use crate::{
     repair::{GAP_WAIT, REORDER_WAIT},
 };
 
-const MAX_PROPOSALS_PER_SLOT: usize = 256;
+const MAX_PROPOSALS: usize = 256;
 /// The receipt for one fragment in this many goes to all witnesses, so that they learn what is saved without the leader.
 /// So does that for the first empty fragment after traffic.
 const SHARE_EVERY: u32 = 8;
 
+/// By sequence number, the fragments of one slot that await a receipt, and the collectors that want it.
+#[derive(Default)]
+pub(super) struct Proposals(BTreeMap<u32, (FragmentId, Vec<GatewayId>)>);
+
+impl Proposals {
+    pub fn add(&mut self, duty: &Duty, id: FragmentId, origins: &[Origin]) {
+        let collects = |id: &GatewayId| origins.iter().any(|origin| origin.collector == *id);
+        self.0.entry(id.position.sequence).or_insert((id, duty.witnesses.into_iter().filter(collects).collect()));
+        if self.0.len() > MAX_PROPOSALS {
+            self.0.pop_first();
+        }
+    }
+}
+
+/// What a witness must remember across slots and restarts, so as never to contradict itself.
 #[derive(Default)]
 pub(super) struct Witness {
     /// The last fragment that it has given a receipt for in each slot.
     pub receipts: BTreeMap<Slot, FragmentId>,
     /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them.
     lost: BTreeSet<Slot>,
-    /// By slot and sequence number, the fragments that await a receipt, and the collectors that want it.
-    proposals: BTreeMap<Slot, BTreeMap<u32, (FragmentId, Vec<GatewayId>)>>,
 }
 
 impl Witness {
     pub fn new(witnessed: Vec<FragmentId>) -> Witness {
         Witness { receipts: witnessed.into_iter().map(|id| (id.position.slot, id)).collect(), ..Witness::default() }
-    }
-
-    pub fn propose(&mut self, ctx: &Context, id: FragmentId, origins: &[Origin]) {
-        let Position { slot, sequence } = id.position;
-        if let Some((duty, _)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.witnesses.contains(me)) {
-            let collects = |id: &GatewayId| origins.iter().any(|origin| origin.collector == *id);
-            let proposals = self.proposals.entry(slot).or_default();
-            proposals.entry(sequence).or_insert((id, duty.witnesses.into_iter().filter(collects).collect()));
-            if proposals.len() > MAX_PROPOSALS_PER_SLOT {
-                proposals.pop_first();
-            }
-        }
     }
 
     pub fn finalize(&mut self, fragments: &[Arc<Fragment>]) {
@@ -69,34 +70,42 @@ impl Witness {
         self.lost = self.lost.split_off(&root.slot);
     }
 
-    pub fn poll(&mut self, base: &mut Base, seen: &mut Seen, voter: &Voter, roster: &Roster) {
-        for (slot, mut proposals) in std::mem::take(&mut self.proposals) {
-            if !voter.may_sign_in(slot) || slot < base.chain.running() || self.lost.contains(&slot) {
+    /// Gives a receipt for each of the proposals of `slot` that has become valid.
+    pub fn poll(
+        &mut self,
+        base: &mut Base,
+        seen: &mut Seen,
+        voter: &Voter,
+        roster: &Roster,
+        slot: Slot,
+        proposals: &mut Proposals,
+    ) {
+        if !voter.may_sign_in(slot) || slot < base.chain.running() || self.lost.contains(&slot) {
+            return proposals.0.clear();
+        }
+        while let Some(first) = proposals.0.first_entry() {
+            let id = first.get().0;
+            if id.position <= base.chain.root().position {
+                first.remove();
                 continue;
             }
-            while let Some(first) = proposals.first_entry() {
-                let id = first.get().0;
-                match self.judge(base, seen, &id) {
-                    Validity::Valid => {
-                        if self.receipts.get(&slot).is_none_or(|last| last.position < id.position) {
-                            pass_on(base, roster, &id, voter.bound());
-                        }
-                        self.give_receipt(base, id, first.remove().1, &roster.audience);
+            match self.judge(base, seen, &id) {
+                Validity::Valid => {
+                    if self.receipts.get(&slot).is_none_or(|last| last.position < id.position) {
+                        pass_on(base, roster, &id, voter.bound());
                     }
-                    Validity::Invalid(reason) => {
-                        first.remove();
-                        if !reason.is_empty() {
-                            base.ctx.event(Event::Rejected { position: id.position, reason });
-                        }
+                    self.give_receipt(base, id, first.remove().1, &roster.audience);
+                }
+                Validity::Invalid(reason) => {
+                    first.remove();
+                    base.ctx.event(Event::Rejected { position: id.position, reason });
+                }
+                Validity::NotYet => {
+                    if let Some(missing) = base.chain.missing(&id.hash) {
+                        let wait = if self.receipts.contains_key(&slot) { REORDER_WAIT } else { 2 * GAP_WAIT };
+                        base.repair.want(&base.ctx, missing, base.ctx.leader(slot), wait);
                     }
-                    Validity::NotYet => {
-                        if let Some(missing) = base.chain.missing(&id.hash) {
-                            let wait = if self.receipts.contains_key(&slot) { REORDER_WAIT } else { 2 * GAP_WAIT };
-                            base.repair.want(&base.ctx, missing, base.ctx.leader(slot), wait);
-                        }
-                        self.proposals.insert(slot, proposals);
-                        break;
-                    }
+                    return;
                 }
             }
         }
@@ -105,9 +114,6 @@ impl Witness {
     fn judge(&self, Base { ctx, chain, .. }: &mut Base, seen: &mut Seen, id: &FragmentId) -> Validity {
         let Position { slot, sequence } = id.position;
         let (last, root) = (self.receipts.get(&slot), chain.root().position);
-        if id.position <= root {
-            return Validity::Invalid(String::new());
-        }
         if let Some(last) = last.filter(|last| last.position >= id.position) {
             // The leader repeats a fragment when it lacks the receipt.
             return if chain.descends(&last.hash, id) {
@@ -157,7 +163,7 @@ impl Witness {
     }
 }
 
-/// Sends one of a slot's last fragments to this witness's share of the witnesses of `next`, since seven more copies would
+/// Sends one of a slot's last fragments to this witness's share of the witnesses of `next`, since a copy for each would
 /// overflow the leader's link. The leader sends them only the closing, and they fetch what does not come.
 pub(super) fn pass_on(Base { ctx, chain, .. }: &mut Base, roster: &Roster, id: &FragmentId, next: Slot) {
     let slot = id.position.slot;

@@ -23,12 +23,11 @@ const MAX_PROBE_WAIT: u64 = 200 * MS;
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
 const PIECE_BYTES: usize = 32 * 1024;
-/// The least piece that is worth seven more messages: between machines, and on one.
-const DIRECT_BYTES: [usize; 2] = [400, 4 * 1024];
+/// The least piece that is worth a message to each witness.
+const DIRECT_BYTES: usize = 400;
 
 #[derive(Default)]
 pub(super) struct Stream {
-    pub spans_machines: bool,
     /// The offset up to which the queue has been sent, and up to which the leader has taken it.
     sent: u64,
     taken: u64,
@@ -48,10 +47,8 @@ enum Copying {
     None,
     /// None either, and the leader has been sent this part before.
     Repeat,
-    /// Those of this size or more.
-    From(usize),
-    /// The same, if no leader has been sent any part of them.
-    FreshFrom(usize),
+    /// Those that are large enough to be worth it.
+    Large,
 }
 
 impl Outbox {
@@ -72,13 +69,12 @@ impl Outbox {
         }
         self.next_flush = None;
         self.release();
-        if self.waiting.is_empty() {
+        if self.is_idle() {
             return;
         }
         let flush_at = self.flushed_at + self.flush_interval();
         for slot in running.into_iter().chain(next) {
-            let new = || Stream { spans_machines: ctx.spans_machines(slot), ..Stream::default() };
-            let mut stream = self.streams.remove(&slot).unwrap_or_else(new);
+            let mut stream = self.streams.remove(&slot).unwrap_or_default();
             let done = stream.taken.max(self.first_waiting);
             while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
                 stream.in_flight_bytes -= bytes;
@@ -103,7 +99,7 @@ impl Outbox {
                     break;
                 }
                 let spare = Some(slot) == next && !leaving;
-                let copying = if spare { Copying::None } else { self.copying(ctx, slot, &stream) };
+                let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::Large };
                 let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end(), copying);
                 stream.in_flight.push_back((end, bytes));
                 (stream.sent, stream.in_flight_bytes) = (end, stream.in_flight_bytes + bytes);
@@ -141,21 +137,10 @@ impl Outbox {
         self.streams.entry(slot).and_modify(|stream| stream.resend_bytes = left);
     }
 
-    /// Between machines, nearly all goes around the leader's link. On one, a witness has enough to do, and so have the
-    /// others without checking what the log may hold already.
-    fn copying(&self, ctx: &Context, slot: Slot, stream: &Stream) -> Copying {
-        match stream.spans_machines {
-            _ if ctx.leads(slot) => Copying::None,
-            true => Copying::From(self.direct_bytes.unwrap_or(DIRECT_BYTES[0])),
-            false if ctx.witnesses(slot) => Copying::None,
-            false => Copying::FreshFrom(self.direct_bytes.unwrap_or(DIRECT_BYTES[1])),
-        }
-    }
-
     /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
     fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64, copying: Copying) -> (u64, usize) {
         let mut to = from.max(self.first_waiting).min(limit);
-        let (mut piece, mut bytes, mut oldest, mut fresh) = (Vec::new(), 0, None, true);
+        let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
         let most = PIECE_BYTES.min(self.window(ctx, slot) / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
@@ -163,7 +148,6 @@ impl Outbox {
             }
             to += 1;
             if matches!(item.state, State::Waiting { .. }) {
-                fresh &= item.forwarded_at == 0;
                 if item.forwarded_at == 0 {
                     item.forwarded_at = ctx.now;
                     oldest.get_or_insert(item.submitted_at);
@@ -172,11 +156,7 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
-        let copied = match copying {
-            Copying::None | Copying::Repeat => false,
-            Copying::From(least) => bytes >= least,
-            Copying::FreshFrom(least) => fresh && bytes >= least,
-        };
+        let copied = matches!(copying, Copying::Large) && bytes >= self.direct_bytes.unwrap_or(DIRECT_BYTES);
         let witnesses = ctx.duty(slot).filter(|_| copied).into_iter().flat_map(|duty| duty.witnesses);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();

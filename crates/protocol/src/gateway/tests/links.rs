@@ -4,12 +4,8 @@ use super::*;
 use crate::{Outline, Reference};
 
 /// Sixteen gateways, so that some have no duty.
-fn on_hosts(host: fn(GatewayId) -> String) -> Rig {
-    Rig::at(16, |id| format!("{}:{}", host(id), 7_400 + id))
-}
-
 fn apart() -> Rig {
-    on_hosts(|id| format!("host-{id}"))
+    Rig::among(16).into_voting()
 }
 
 /// Each message that was sent, with its receivers.
@@ -32,33 +28,24 @@ fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (G
 }
 
 #[test]
-fn small_pieces_go_around_the_leader_only_between_machines_unless_a_size_is_set() {
-    let together = || on_hosts(|_| "[::1]".into());
-    let cases: [(fn() -> Rig, _, _, _); 6] = [
-        (apart, None, 1_000, [true, true]),
-        (apart, None, 10, [false, false]),
-        (apart, Some(4_096), 1_000, [false, false]),
-        (together, None, 1_000, [false, false]),
-        (together, None, 5_000, [true, false]),
-        (together, Some(0), 10, [true, false]),
-    ];
-    for (n, (rig, direct_bytes, payload, expected)) in cases.into_iter().enumerate() {
-        let mut rig = rig();
+fn all_but_small_pieces_go_around_the_leader() {
+    for (n, (payload, expected)) in [(1_000, [true, true]), (10, [false, false])].into_iter().enumerate() {
+        let mut rig = apart();
         let duty = rig.base.ctx.duty(1).unwrap();
         let bystander = (0..16).find(|id| !duty.involves(*id)).unwrap();
         for (me, copied) in [bystander, rig.me, rig.leader].into_iter().zip(expected.into_iter().chain([false])) {
             rig.base.ctx.me = Some(me);
-            let mut outbox = Outbox::new(0, direct_bytes);
+            let mut outbox = Outbox::new(0, None);
             outbox.push(&rig.base.ctx, None, rig.transactions(1, payload).remove(0));
             outbox.forward(&mut rig.base.ctx, Some(1), None, false);
             let looped = rig.base.ctx.loopback.drain(..).count();
             let receivers: usize = sends(&mut rig).iter().map(|(to, _)| to.len()).sum();
-            assert_eq!(receivers + looped, if copied { 8 } else { 1 }, "case {n} at gateway {me}");
+            assert_eq!(receivers + looped, if copied { 11 } else { 1 }, "case {n} at gateway {me}");
         }
     }
 }
 
-/// Through the new leader, seven copies of a takeover's backlog would overflow its link.
+/// Through the new leader, ten copies of a takeover's backlog would overflow its link.
 #[test]
 fn the_next_witnesses_get_copies_once_the_running_leader_is_leaving() {
     for leaving in [false, true] {
@@ -104,7 +91,8 @@ fn a_past_leader_cannot_crowd_out_the_running_one() {
     let piece = rig.transactions(1, 0).remove(0);
     let mut expect = |running, slot| {
         let (_, Message::Outline(outline)) = outline(&rig, slot, 0, &piece) else { unreachable!() };
-        rig.gateway.copies.expect(&rig.base.ctx, running, outline);
+        rig.gateway.rounds.follow(&rig.base.ctx, running);
+        rig.gateway.rounds.get_mut(slot).unwrap().copies.expect(&rig.base.ctx, outline);
     };
     // It fills the queue while its slot runs, and goes on afterwards.
     (0..64).for_each(|_| expect(1, 1));
@@ -122,7 +110,8 @@ fn another_leader_cannot_use_up_the_running_one_s_pieces() {
     let mut rig = Rig::voting();
     let (piece, later) =
         (rig.transactions(1, 0).remove(0), (2..100).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap());
-    rig.gateway.copies.add(3, 1, [&piece].into_iter().collect());
+    rig.gateway.rounds.begin(&rig.base.ctx, later);
+    rig.gateway.rounds.get_mut(1).unwrap().copies.add(3, [&piece].into_iter().collect());
     for (slot, filled) in [(later, 0), (1, 1)] {
         let (leader, message) = outline(&rig, slot, 3, &piece);
         rig.hear(leader, message);

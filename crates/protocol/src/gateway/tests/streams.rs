@@ -6,13 +6,14 @@ use super::*;
 fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
     gateway.base.ctx.now += 20 * MS;
     gateway.gateway.outbox.forward(&mut gateway.base.ctx, None, Some(2), false);
+    let intake = &mut leader.gateway.rounds.begin(&leader.base.ctx, 2).unwrap().intake;
     let to_itself: Vec<Message> = gateway.base.ctx.loopback.drain(..).collect();
     for message in gateway.sent().chain(to_itself) {
         if let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message {
-            leader.gateway.intake.add(0, 2, stream, (from, to), Piece { entries, relies_on, copied }, false);
+            intake.add(0, stream, (from, to), Piece { entries, relies_on, copied }, false);
         }
     }
-    let shares = leader.gateway.intake.take(2, usize::MAX, &leader.gateway.seen);
+    let shares = intake.take(usize::MAX, &leader.gateway.seen);
     shares.iter().flat_map(|share| &share.pieces).flat_map(|piece| piece.entries.transactions()).collect()
 }
 
@@ -59,7 +60,7 @@ fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
         let ((mut gateway, genesis, all), mut leader) = (with_two_saved(), Rig::voting());
         let rival = open(&mut leader, 1, &genesis, &all[..kept]);
         assert_eq!(taken(&mut gateway, &mut leader), []);
-        assert_eq!(leader.gateway.intake.ready_bytes(2), 0);
+        assert_eq!(leader.gateway.rounds.get(2).unwrap().intake.ready_bytes(), 0);
 
         open(&mut gateway, 1, &genesis, &all[..kept]);
         open(&mut gateway, 2, &rival, &[]);
@@ -70,7 +71,7 @@ fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
 /// A slot that starts early can last half a minute, so the next leader is too long to wait for.
 #[test]
 fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
-    let (mut gateway, mut leader) = (Rig::voting(), Rig::voting());
+    let (mut gateway, leader, mut intake) = (Rig::voting(), Rig::voting(), Intake::default());
     let all = gateway.transactions(2, 0);
     all.iter().for_each(|transaction| gateway.gateway.outbox.push(&gateway.base.ctx, None, transaction.clone()));
     let mut spoilt = false;
@@ -81,10 +82,10 @@ fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
             let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message else { continue };
             let is_first = !std::mem::replace(&mut spoilt, true);
             let (to, entries) = if is_first { (u64::MAX, Default::default()) } else { (to, entries) };
-            leader.gateway.intake.add(0, 1, stream, (from, to), Piece { entries, relies_on, copied }, false);
+            intake.add(0, stream, (from, to), Piece { entries, relies_on, copied }, false);
         }
     }
-    let shares = leader.gateway.intake.take(1, usize::MAX, &leader.gateway.seen);
+    let shares = intake.take(usize::MAX, &leader.gateway.seen);
     let pieces = shares.iter().flat_map(|share| &share.pieces);
     assert_eq!(pieces.flat_map(|piece| piece.entries.transactions()).collect::<Vec<_>>(), all);
 }

@@ -160,10 +160,10 @@ impl Rig {
     }
 
     /// Its wish after a time in which its peers wish whatever it does. `fit_from` gives nothing for those that are down.
-    fn wish_after(&mut self, ms: std::ops::Range<u64>, fit_from: impl Fn(GatewayId) -> Option<Slot>) -> Slot {
+    pub fn wish_after(&mut self, ms: std::ops::Range<u64>, fit_from: impl Fn(GatewayId) -> Option<Slot>) -> Slot {
         for unix_ms in ms.step_by(10) {
             self.base.ctx.set_time(Now { micros: unix_ms * MS, unix_ms });
-            let said = Presence { serial: unix_ms, unix_ms, ..self.gateway.pacemaker.said() };
+            let said = Presence { serial: unix_ms, unix_ms, chain_ms: unix_ms, ..self.gateway.pacemaker.said() };
             for (peer, fit_from) in (0..24).filter_map(|peer| Some((peer, fit_from(peer)?))) {
                 self.hear(peer, Message::Presence(Presence { fit_from, ..said }));
             }
@@ -297,7 +297,7 @@ fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log()
 #[test]
 fn a_witness_that_is_known_to_be_down_never_collects() {
     let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
-    let mut routes = collector::Routes::new(&ctx, 1, ctx.duty(1).unwrap());
+    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(1).unwrap());
     assert_eq!(routes.collector(&ctx, me, 20 * MS), me);
     routes.pass_over(|id| id == me);
     assert!((0..8).all(|gateway| routes.collector(&ctx, gateway, 20 * MS) != me));

@@ -73,14 +73,14 @@ fn a_delay_that_no_queue_causes_does_not_shrink_the_window_slot_after_slot() {
 
 #[test]
 fn gateways_share_a_small_window_evenly_whatever_the_size_of_their_pieces() {
-    let mut rig = Rig::voting();
+    let rig = Rig::voting();
     let pieces = [rig.transactions(1, 2_000), rig.transactions(10, 2_000)];
-    let (Gateway { intake, seen, .. }, mut taken) = (&mut rig.gateway, [0; 64]);
+    let (mut intake, seen, mut taken) = (Intake::default(), &rig.gateway.seen, [0; 64]);
     for (origin, n) in (0..64).flat_map(|origin| (0..20).map(move |n| (origin, n))) {
         let entries = pieces[usize::from(origin == 0)].iter().collect();
-        intake.add(origin, 1, 0, (n, n + 1), Piece { entries, relies_on: Vec::new(), copied: false }, false);
+        intake.add(origin, 0, (n, n + 1), Piece { entries, relies_on: Vec::new(), copied: false }, false);
     }
-    for share in (0..40).flat_map(|_| intake.take(1, 32_000, seen)) {
+    for share in (0..40).flat_map(|_| intake.take(32_000, seen)) {
         taken[share.origin as usize] += share.pieces.iter().map(|piece| piece.entries.len()).sum::<usize>();
     }
     assert!(taken.iter().all(|count| (9..=11).contains(count)), "{taken:?}");

@@ -17,7 +17,7 @@ struct Sent {
 }
 
 #[derive(Default)]
-pub(super) struct Outliner {
+pub(in crate::gateway) struct Outliner {
     recent: VecDeque<Sent>,
     /// `None` stands for all.
     distrusted: Vec<Option<GatewayId>>,

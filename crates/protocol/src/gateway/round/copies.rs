@@ -8,13 +8,13 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Entries, GatewayId, Slot};
+use tidewater_rules::{Entries, GatewayId};
 
-use super::outbox::WINDOW_BYTES;
 use crate::{
     Delivery, Message, Outline, Reference,
     chain::Chain,
     context::{Context, MS},
+    gateway::outbox::WINDOW_BYTES,
 };
 
 /// A copy has had the leader's whole detour to arrive in, so one that is not here is lost or being checked.
@@ -26,24 +26,23 @@ const MAX_PIECES: usize = 512;
 
 #[derive(Default)]
 struct Pieces {
-    newest_last: VecDeque<(Slot, Entries)>,
+    newest_last: VecDeque<Entries>,
     bytes: usize,
 }
 
 impl Pieces {
-    /// An outline uses up the pieces that it names, so it can name only those of its own slot.
-    fn place(&self, slot: Slot, reference: &Reference) -> Option<usize> {
-        self.newest_last.iter().position(|(of, piece)| {
-            *of == slot && piece.ids().first() == Some(&reference.first) && piece.len() == reference.count as usize
-        })
+    fn place(&self, reference: &Reference) -> Option<usize> {
+        let is_named =
+            |piece: &Entries| piece.ids().first() == Some(&reference.first) && piece.len() == reference.count as usize;
+        self.newest_last.iter().position(is_named)
     }
 
     fn remove(&mut self, place: usize) {
-        self.bytes -= self.newest_last.remove(place).map_or(0, |(_, piece)| piece.bytes().len());
+        self.bytes -= self.newest_last.remove(place).map_or(0, |piece| piece.bytes().len());
     }
 }
 
-pub(super) struct Waiting {
+struct Waiting {
     outline: Arc<Outline>,
     /// When to tell the leader, unless that is done.
     complain_at: Option<u64>,
@@ -53,52 +52,35 @@ pub(super) struct Waiting {
 }
 
 #[derive(Default)]
-pub(super) struct Copies {
+pub(in crate::gateway) struct Copies {
     by_gateway: BTreeMap<GatewayId, Pieces>,
-    pub(super) waiting: VecDeque<Waiting>,
+    waiting: VecDeque<Waiting>,
 }
 
 impl Copies {
-    pub fn add(&mut self, gateway: GatewayId, slot: Slot, piece: Entries) {
+    pub fn add(&mut self, gateway: GatewayId, piece: Entries) {
         let pieces = self.by_gateway.entry(gateway).or_default();
         pieces.bytes += piece.bytes().len();
-        pieces.newest_last.push_back((slot, piece));
+        pieces.newest_last.push_back(piece);
         while pieces.bytes > WINDOW_BYTES || pieces.newest_last.len() > MAX_PIECES {
             pieces.remove(0);
         }
     }
 
-    pub fn expect(&mut self, ctx: &Context, running: Slot, outline: Arc<Outline>) {
-        if outline.header.slot < running {
-            return;
+    pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
+        if self.waiting.len() < MAX_OUTLINES {
+            let (complain_at, until) = (Some(ctx.now + PATIENCE), ctx.now + LIFE);
+            self.waiting.push_back(Waiting { outline, complain_at, until, found: 0 });
         }
-        let (complain_at, until) = (Some(ctx.now + PATIENCE), ctx.now + LIFE);
-        self.waiting.push_back(Waiting { outline, complain_at, until, found: 0 });
-        if self.waiting.len() > MAX_OUTLINES {
-            // Neither the leader of a slot to come nor one whose slot has just ended may crowd out the running one.
-            let distance = |n: &usize| self.waiting[*n].outline.header.slot.checked_sub(running).unwrap_or(Slot::MAX);
-            let furthest = (0..self.waiting.len()).max_by_key(distance);
-            self.waiting.remove(furthest.unwrap_or(0));
-        }
-    }
-
-    pub fn forget_before(&mut self, slot: Slot) {
-        self.waiting.retain(|waiting| waiting.outline.header.slot >= slot);
-        for pieces in self.by_gateway.values_mut() {
-            while pieces.newest_last.front().is_some_and(|(of, _)| *of < slot) {
-                pieces.remove(0);
-            }
-        }
-        self.by_gateway.retain(|_, pieces| !pieces.newest_last.is_empty());
     }
 
     pub fn deadline(&self) -> u64 {
         self.waiting.iter().filter_map(|waiting| waiting.complain_at).min().unwrap_or(u64::MAX)
     }
 
-    fn find(&self, slot: Slot, reference: &Reference) -> Option<&Entries> {
+    fn find(&self, reference: &Reference) -> Option<&Entries> {
         let pieces = self.by_gateway.get(&reference.gateway)?;
-        pieces.place(slot, reference).map(|place| &pieces.newest_last[place].1)
+        pieces.place(reference).map(|place| &pieces.newest_last[place])
     }
 
     /// The proposals that are complete now, each with its leader.
@@ -108,7 +90,7 @@ impl Copies {
             let outline = waiting.outline.clone();
             let Outline { header, references, origins, .. } = &*outline;
             let Some(leader) = ctx.leader(header.slot) else { continue };
-            let find = |reference| self.find(header.slot, reference);
+            let find = |reference| self.find(reference);
             waiting.found += references[waiting.found..].iter().map_while(find).count();
             let lacking = references.get(waiting.found).map(|reference| reference.gateway);
             let mut fragment = chain.link(&header.hash()).map(|link| link.fragment.clone());
@@ -119,7 +101,7 @@ impl Copies {
             }
             // A piece serves one attempt, so that a short message cannot have it copied and hashed again.
             let over = fragment.is_some() || lacking.is_none();
-            references.iter().filter(|_| over).for_each(|reference| self.discard(header.slot, reference));
+            references.iter().filter(|_| over).for_each(|reference| self.discard(reference));
             if let Some(fragment) = fragment {
                 complete.push((leader, Message::Propose { fragment, origins: origins.clone() }));
             } else if waiting.complain_at.take_if(|at| over || ctx.now >= *at).is_some() {
@@ -130,9 +112,9 @@ impl Copies {
         complete
     }
 
-    fn discard(&mut self, slot: Slot, reference: &Reference) {
+    fn discard(&mut self, reference: &Reference) {
         if let Some(pieces) = self.by_gateway.get_mut(&reference.gateway)
-            && let Some(place) = pieces.place(slot, reference)
+            && let Some(place) = pieces.place(reference)
         {
             pieces.remove(place);
         }

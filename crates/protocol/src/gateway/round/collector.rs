@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Slot, Vote, VoteKind};
+use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Vote, VoteKind};
 
 use crate::{
     Delivery, Message, Origin,
@@ -21,23 +21,17 @@ const LOST: u64 = 250 * MS;
 const MAX_PENDING: usize = 256;
 
 /// The leader's choice of collectors.
-pub(super) struct Routes {
+pub(in crate::gateway) struct Routes {
     leader: GatewayId,
     receipts_needed: usize,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, u64)>,
-    spans_machines: bool,
 }
 
 impl Routes {
-    pub fn new(ctx: &Context, slot: Slot, duty: Duty) -> Routes {
+    pub fn new(ctx: &Context, duty: Duty) -> Routes {
         let witnesses = duty.witnesses.into_iter().map(|id| (id, ctx.now)).collect();
-        Routes {
-            leader: duty.leader,
-            receipts_needed: duty.rule.receipts,
-            witnesses,
-            spans_machines: ctx.spans_machines(slot),
-        }
+        Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses }
     }
 
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
@@ -67,12 +61,8 @@ impl Routes {
             return self.leader;
         }
         let near = || working().filter(|id| zone(*id) == zone(gateway));
-        // Between machines the answers are much of a collector's packets, so all witnesses share them. On one, each
-        // further collector only costs more receipts.
-        let other = || match self.spans_machines {
-            true => pick_for(gateway, near()).or_else(|| pick_for(gateway, working())),
-            false => near().next(),
-        };
+        // The answers are much of a collector's packets, so the witnesses share them.
+        let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, working()));
         working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
     }
 }
@@ -85,7 +75,7 @@ fn pick_for(gateway: GatewayId, mut among: impl Iterator<Item = GatewayId> + Clo
 
 /// The fragments for whose origins this node collects.
 #[derive(Default)]
-pub(super) struct Collector {
+pub(in crate::gateway) struct Collector {
     pending: BTreeMap<FragmentId, (Arc<Fragment>, Vec<Origin>)>,
 }
 
@@ -103,9 +93,6 @@ impl Collector {
     }
 
     pub fn certified(&mut self, ctx: &mut Context, certificate: &Certificate) {
-        if certificate.is_checkpoint() {
-            return;
-        }
         let Some((fragment, origins)) = self.pending.remove(&certificate.header.id()) else { return };
         for origin in origins {
             if let Some(placed) = Message::placed(&fragment, &origin, certificate.signatures.clone()) {
@@ -114,7 +101,7 @@ impl Collector {
         }
     }
 
-    pub fn forget_through(&mut self, root: FragmentId) {
-        self.pending.retain(|id, _| id.position > root.position);
+    pub fn retain(&mut self, keep: impl Fn(&FragmentId) -> bool) {
+        self.pending.retain(|id, _| keep(id));
     }
 }

@@ -7,11 +7,12 @@ use tidewater_rules::{
     Basis, Duty, Fragment, GatewayId, Header, MAX_REPORT_HEADERS, Opening, Position, Slot, Transaction,
 };
 
-use super::{collector::Routes, intake::Intake, outliner::Outliner, seen::Seen, tally::Tally, window::Window};
+use super::{collector::Routes, intake::Intake, outliner::Outliner, tally::Tally};
 use crate::{
     Delivery, Message, Origin, Output, Reference,
     chain::Chain,
     context::{Context, Every, MS},
+    gateway::{seen::Seen, window::Window},
     node::Base,
     outline::MAX_REFERENCES,
     repair::segment,
@@ -30,9 +31,9 @@ const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
 /// For this long before the end, the next leader and its witnesses get each fragment without waiting for the relay.
-pub(super) const SUCCESSOR_LEAD_MS: u64 = 120;
-/// How much of the log before a takeover is sent on. The witnesses have mostly fetched it by then, and seven
-/// copies of more would overflow the link.
+pub(in crate::gateway) const SUCCESSOR_LEAD_MS: u64 = 120;
+/// How much of the log before a takeover is sent on. The witnesses have mostly fetched it by then, and a
+/// copy of more for each would overflow the link.
 const TAIL_BYTES: usize = 64 * 1024;
 
 /// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
@@ -49,7 +50,7 @@ struct Unsaved {
     signed_at: u64,
 }
 
-pub(super) struct Leader {
+pub(in crate::gateway) struct Leader {
     pub slot: Slot,
     duty: Duty,
     pub routes: Routes,
@@ -98,7 +99,7 @@ impl Leader {
         Leader {
             slot,
             duty,
-            routes: Routes::new(ctx, slot, duty),
+            routes: Routes::new(ctx, duty),
             outliner: Outliner::default(),
             tip: parent,
             opening: Some(opening),
@@ -122,8 +123,11 @@ impl Leader {
         self.opening.is_none() && self.tip.closing
     }
 
-    pub fn hand_over_to(&mut self, slot: Slot, now: u64) {
-        self.successor = Some((slot, self.successor.map_or(now, |(_, since)| since)));
+    /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
+    pub fn hand_over_to(&mut self, slot: Slot, armed: Slot, now: u64) {
+        if slot > self.slot && self.successor.is_none_or(|(known, _)| known != armed) {
+            self.successor = Some((slot, self.successor.map_or(now, |(_, since)| since)));
+        }
     }
 
     pub fn deadline(&self) -> u64 {
@@ -161,8 +165,8 @@ impl Leader {
         let closing =
             left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
-        let ready_bytes = if takes_more { intake.ready_bytes(self.slot) } else { 0 };
-        let (busy, full) = (ready_bytes > 0, ready_bytes >= FULL_BYTES);
+        let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
+        let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
         let period = if full { 0 } else { cut_period(self.save_time, ready_bytes) };
         if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
             self.next_cut = self.cut_at + if busy { period } else { BEAT };
@@ -178,7 +182,7 @@ impl Leader {
             let witnesses = next.witnesses.into_iter().filter(|_| closing);
             to.extend(witnesses.chain([next.leader]).filter(|id| *id != self.duty.leader));
         }
-        if self.opening.is_some() && intake.has_copies(self.slot) {
+        if self.opening.is_some() && intake.has_copies() {
             // An opening goes whole, so the pieces that the witnesses have follow it in an outline.
             self.cut(base, seen, None, false, to.clone());
         }
@@ -199,7 +203,7 @@ impl Leader {
         let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
         let (mut origins, mut want_signed) = (Vec::new(), Vec::new());
         let (mut references, mut rest) = (Vec::new(), Vec::new());
-        for share in intake.map(|(intake, room)| intake.take(self.slot, room, seen)).unwrap_or_default() {
+        for share in intake.map(|(intake, room)| intake.take(room, seen)).unwrap_or_default() {
             let start = chosen.len();
             for piece in &share.pieces {
                 let (at, mut skipped) = (chosen.len(), Vec::new());
@@ -253,11 +257,11 @@ impl Leader {
     }
 
     /// Repeats the newest fragment to the witnesses whose receipt is overdue. They fetch what they lack below it.
-    pub fn resend(&mut self, ctx: &mut Context, tally: &Tally) {
+    pub fn resend(&mut self, ctx: &mut Context, receipts: &Tally) {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
         if ctx.since(oldest.signed_at.max(self.resent_at)) > 2 * self.save_time + BEAT {
             self.resent_at = ctx.now;
-            let overdue = self.duty.witnesses.into_iter().filter(|id| !tally.has_receipt(newest.fragment.id(), *id));
+            let overdue = self.duty.witnesses.into_iter().filter(|id| !receipts.has_vote(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());
             ctx.send(overdue, Delivery::Repeat, Message::Propose { fragment, origins });
         }

@@ -2,15 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_rules::{Entries, FragmentId, GatewayId, MAX_FRAGMENT_BYTES, Slot};
+use tidewater_rules::{Entries, FragmentId, GatewayId};
 
-use super::{outbox::WINDOW_BYTES, seen::Seen};
+use crate::{
+    gateway::{outbox::WINDOW_BYTES, seen::Seen},
+    message::MAX_PIECE_BYTES,
+};
 
 /// Charged for each piece, so that empty ones fill a queue too.
 const PIECE_OVERHEAD: usize = 64;
 const MAX_GAPS: usize = 8;
 
-pub(super) struct Piece {
+pub(in crate::gateway) struct Piece {
     pub entries: Entries,
     /// Fragments that must be in the log before it.
     pub relies_on: Vec<FragmentId>,
@@ -31,7 +34,9 @@ struct Stream {
     queue: VecDeque<(u64, Piece)>,
     /// Pieces beyond a gap, by the offset of their start.
     early: BTreeMap<u64, (u64, Piece)>,
+    /// What the queue and the early pieces cost in memory, and the transactions' bytes in the queue alone.
     bytes: usize,
+    ready_bytes: usize,
     /// What has been taken from its gateway in this slot.
     served: usize,
 }
@@ -41,7 +46,7 @@ fn cost(piece: &Piece) -> usize {
 }
 
 /// What one gateway contributes to a fragment.
-pub(super) struct Share {
+pub(in crate::gateway) struct Share {
     pub origin: GatewayId,
     pub pieces: Vec<Piece>,
     /// The offset in its stream after the last piece.
@@ -50,20 +55,15 @@ pub(super) struct Share {
 }
 
 #[derive(Default)]
-pub(super) struct Intake {
-    streams: BTreeMap<(GatewayId, Slot), Stream>,
+pub(in crate::gateway) struct Intake {
+    streams: BTreeMap<GatewayId, Stream>,
     /// The gateway that comes first in the next fragment.
     turn: GatewayId,
 }
 
 impl Intake {
-    pub fn add(&mut self, origin: GatewayId, slot: Slot, id: u64, (from, to): (u64, u64), piece: Piece, signed: bool) {
-        // A gateway streams to the running slot and to the next, and this node can lead both.
-        let open: Vec<_> = self.streams.range((origin, 0)..=(origin, Slot::MAX)).map(|(key, _)| *key).collect();
-        if open.len() >= 2 && !open.contains(&(origin, slot)) {
-            self.streams.remove(&open[1]);
-        }
-        let stream = self.streams.entry((origin, slot)).or_default();
+    pub fn add(&mut self, origin: GatewayId, id: u64, (from, to): (u64, u64), piece: Piece, signed: bool) {
+        let stream = self.streams.entry(origin).or_default();
         if (stream.broken && stream.id == id) || (stream.received > 0 && stream.id == id.wrapping_add(1)) {
             return;
         }
@@ -84,13 +84,14 @@ impl Intake {
         while let Some(next) = stream.early.first_entry().filter(|next| *next.key() <= stream.received) {
             let (to, piece) = next.remove();
             stream.received = stream.received.max(to);
+            stream.ready_bytes += piece.entries.bytes().len();
             stream.queue.push_back((stream.received, piece));
         }
     }
 
     /// The first parts of a stream below `sent` that have not arrived.
-    pub fn gaps(&self, origin: GatewayId, slot: Slot, id: u64, sent: u64) -> Vec<(u64, u64)> {
-        let stream = self.streams.get(&(origin, slot)).filter(|stream| stream.id == id);
+    pub fn gaps(&self, origin: GatewayId, id: u64, sent: u64) -> Vec<(u64, u64)> {
+        let stream = self.streams.get(&origin).filter(|stream| stream.id == id);
         if stream.is_some_and(|stream| stream.broken) {
             return Vec::new();
         }
@@ -106,26 +107,25 @@ impl Intake {
         gaps
     }
 
-    pub fn forget_before(&mut self, slot: Slot) {
-        self.streams.retain(|(_, of), _| *of >= slot);
+    pub fn is_empty(&self) -> bool {
+        self.streams.values().all(|stream| stream.queue.is_empty())
     }
 
-    /// About how many bytes can be taken.
-    pub fn ready_bytes(&self, slot: Slot) -> usize {
-        let ready = self.streams.iter().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());
-        ready.map(|(_, stream)| stream.bytes).sum()
+    /// How many bytes of transactions can be taken.
+    pub fn ready_bytes(&self) -> usize {
+        self.streams.values().map(|stream| stream.ready_bytes).sum()
     }
 
-    pub fn has_copies(&self, slot: Slot) -> bool {
-        self.streams.iter().any(|((_, of), stream)| *of == slot && stream.queue.iter().any(|(_, piece)| piece.copied))
+    pub fn has_copies(&self) -> bool {
+        self.streams.values().any(|stream| stream.queue.iter().any(|(_, piece)| piece.copied))
     }
 
     /// Takes pieces, each from the gateway that has had least, until they fill `room` bytes or a fragment. `seen` is at the
     /// leader's tip.
-    pub fn take(&mut self, slot: Slot, room: usize, seen: &Seen) -> Vec<Share> {
+    pub fn take(&mut self, room: usize, seen: &Seen) -> Vec<Share> {
         let mut bytes = 0;
-        let ready = self.streams.iter_mut().filter(|((_, of), stream)| *of == slot && !stream.queue.is_empty());
-        let share = |((origin, _), stream): (&(GatewayId, Slot), _)| {
+        let ready = self.streams.iter_mut().filter(|(_, stream)| !stream.queue.is_empty());
+        let share = |(origin, stream): (&GatewayId, _)| {
             (Share { origin: *origin, pieces: Vec::new(), end: 0, wants_signed: false }, stream)
         };
         let mut streams: Vec<(Share, &mut Stream)> = ready.map(share).collect();
@@ -133,7 +133,7 @@ impl Intake {
         streams.rotate_left(first);
         self.turn = streams.first().map_or(self.turn, |(share, _)| share.origin.wrapping_add(1));
         while bytes < room {
-            let fits = |(_, piece): &(u64, Piece)| bytes + piece.entries.bytes().len() <= MAX_FRAGMENT_BYTES / 2;
+            let fits = |(_, piece): &(u64, Piece)| bytes + piece.entries.bytes().len() <= MAX_PIECE_BYTES;
             let open = streams.iter_mut().filter(|(_, stream)| stream.queue.front().is_some_and(fits));
             let Some((share, stream)) = open.min_by_key(|(_, stream)| stream.served) else { break };
             let Some((end, piece)) = stream.queue.pop_front() else { break };
@@ -142,6 +142,7 @@ impl Intake {
                 continue;
             }
             bytes += piece.entries.bytes().len();
+            stream.ready_bytes -= piece.entries.bytes().len();
             stream.bytes -= cost(&piece);
             stream.served += cost(&piece);
             share.pieces.push(piece);

@@ -1,0 +1,61 @@
+//! The time by which slots begin and end.
+//!
+//! It is the median of the gateways' wall clocks, so a minority of wrong ones moves nothing. A majority can be wrong too,
+//! as when they share a time server, and slots that were skipped cannot be had back. So when the median jumps, the chain
+//! runs on by its monotonic clocks, and follows only a jump that lasts.
+
+use tidewater_rules::{MAX_LIARS, SLOT_MS};
+
+use crate::context::{Context, MS};
+
+/// A smaller change of the median is followed at once. It costs one slot at most.
+const JUMP_MS: u64 = SLOT_MS;
+/// How long a larger one must last.
+const LASTING: u64 = 30_000 * MS;
+
+/// A peer's two clocks, each as its lead over this node's monotonic clock in milliseconds.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    wall: i64,
+    chain: i64,
+}
+
+impl Reading {
+    pub fn new(ctx: &Context, wall_ms: u64, chain_ms: u64) -> Reading {
+        let lead = |ms: u64| (ms as i64).saturating_sub((ctx.now / MS) as i64);
+        Reading { wall: lead(wall_ms), chain: lead(chain_ms) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Clock {
+    /// The chain's lead over the monotonic clock, once enough peers have been heard.
+    lead_ms: Option<i64>,
+    /// Since when the wall clocks have been far from the chain's time.
+    jumped_at: Option<u64>,
+}
+
+fn median(mut values: Vec<i64>) -> i64 {
+    let middle = values.len() / 2;
+    *values.select_nth_unstable(middle).1
+}
+
+impl Clock {
+    pub fn set(&mut self, ctx: &Context, readings: &[Reading]) {
+        if readings.len() <= 2 * MAX_LIARS {
+            return;
+        }
+        let wall = median(readings.iter().map(|reading| reading.wall).collect());
+        let agreed = median(readings.iter().map(|reading| reading.chain).collect());
+        // Each reading is late by its trip, so a clock that always followed the others' would fall behind with them.
+        let chain = self.lead_ms.filter(|own| own.abs_diff(agreed) < JUMP_MS / 4).unwrap_or(agreed);
+        let has_jumped = wall.abs_diff(chain) > JUMP_MS;
+        self.jumped_at = has_jumped.then(|| self.jumped_at.unwrap_or(ctx.now));
+        let holds = self.jumped_at.is_some_and(|at| ctx.since(at) < LASTING);
+        self.lead_ms = Some(if holds { chain } else { wall });
+    }
+
+    pub fn unix_ms(&self, ctx: &Context) -> u64 {
+        self.lead_ms.map_or(ctx.unix_ms, |lead| (ctx.now / MS).saturating_add_signed(lead))
+    }
+}

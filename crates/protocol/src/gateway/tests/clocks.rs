@@ -1,0 +1,51 @@
+//! Wrong clocks cost little, and only while they are wrong.
+
+use super::{
+    clock::{Clock, Reading},
+    *,
+};
+
+/// Runs ten gateways' clocks for `seconds`, six of them off by `error_ms`. Gives the chain's furthest error at the end.
+fn chain_error_after(rig: &mut Rig, clocks: &mut [Clock; 10], seconds: u64, error_ms: u64) -> u64 {
+    let ctx = &mut rig.base.ctx;
+    for _ in 0..seconds {
+        ctx.set_time(Now { micros: ctx.now + 1_000 * MS, unix_ms: ctx.unix_ms + 1_000 });
+        let wall_ms = |id: usize| ctx.unix_ms + if id < 6 { error_ms } else { 0 };
+        let readings = Vec::from_iter((0..10).map(|id| Reading::new(ctx, wall_ms(id), clocks[id].unix_ms(ctx))));
+        clocks.iter_mut().for_each(|clock| clock.set(ctx, &readings));
+    }
+    clocks.iter().map(|clock| clock.unix_ms(ctx).abs_diff(ctx.unix_ms)).max().unwrap()
+}
+
+#[test]
+fn the_chain_follows_a_majority_of_clocks_only_through_a_small_or_lasting_change() {
+    let (mut rig, mut clocks) = (Rig::voting(), Default::default());
+    for (seconds, error_ms, expected_ms) in
+        [(3, 0, 0), (25, 120_000, 0), (1, 0, 0), (25, 120_000, 0), (1, 900, 900), (32, 120_000, 120_000), (32, 0, 0)]
+    {
+        assert_eq!(chain_error_after(&mut rig, &mut clocks, seconds, error_ms), expected_ms);
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_while_most_clocks_are_wrong_takes_the_chains_time() {
+    let (mut rig, mut clocks) = (Rig::voting(), <[Clock; 10]>::default());
+    chain_error_after(&mut rig, &mut clocks, 3, 0);
+    chain_error_after(&mut rig, &mut clocks, 3, 120_000);
+    clocks[0] = Clock::default();
+    assert_eq!(chain_error_after(&mut rig, &mut clocks, 1, 120_000), 0);
+}
+
+/// Clocks that were wrong for long have taken the chain to slot 70, and the next leader is down.
+#[test]
+fn a_chain_that_is_far_ahead_of_the_clock_still_gets_past_a_failure() {
+    let mut rig = Rig::among(24).into_voting();
+    let (ctx, genesis) = (&rig.base.ctx, rig.base.chain.held.header.header);
+    let opening = Some((70, Opening { votes: Vec::new(), basis: Basis::Closing(genesis) }));
+    let first = Fragment::sign(ctx.schedule.chain(), &key(0), &genesis, opening, Default::default(), false);
+    let receipts = Certificate { kind: VoteKind::Receipt, header: *first.header(), signatures: Vec::new() };
+    let down = ctx.leader(71).unwrap();
+    rig.base.chain.insert(&mut rig.base.ctx, Arc::new(first), false);
+    rig.base.chain.certify(&mut rig.base.ctx, Arc::new(receipts));
+    assert!(rig.wish_after(3_000..5_000, |id| (id != down).then_some(0)) > 71);
+}
