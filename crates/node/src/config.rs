@@ -82,7 +82,9 @@ pub struct ApiConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct GatewayConfig {
     pub max_backlog_bytes: u64,
-    pub direct_bytes: Option<usize>,
+    /// Only there to tell an operator who still sets it what to do.
+    #[serde(skip_serializing)]
+    direct_bytes: Option<usize>,
     pub drain_timeout_ms: u64,
 }
 
@@ -167,6 +169,7 @@ impl Config {
             Ok(())
         }
         const MOST: u64 = i64::MAX as u64;
+        ensure!(self.gateway.direct_bytes.is_none(), "gateway.direct_bytes is no longer a setting; delete that line");
         ensure!(!self.name.is_empty(), "name is empty");
         within("network.datagram_bytes", self.network.datagram_bytes, tidewater_net::DATAGRAM_BYTES)?;
         within("network.max_strangers", self.network.max_strangers, 1..=100_000)?;
@@ -228,6 +231,7 @@ mod tests {
             ("[network]\ndatagram_bytes = 70000", "network.datagram_bytes is 70000"),
             ("[api.limits]\nconnections = 0", "api.limits.connections is 0"),
             ("[ledger]\nsnapshot_entries = 0", "ledger.snapshot_entries is 0"),
+            ("[gateway]\ndirect_bytes = 400", "delete that line"),
             ("[log]\nfilter = 'loud'", "`loud`"),
         ] {
             let error = format!("{:#}", load(text).unwrap_err());

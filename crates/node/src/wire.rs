@@ -12,15 +12,15 @@ const MAX_VOTE_BYTES: usize = 16 << 10;
 #[repr(u8)]
 pub enum Channel {
     /// Small and free of signatures, so cheaper to handle than to pass to another thread.
-    Notes = 0x20,
+    Notes = 0x30,
     /// Small, with a few signatures.
-    Votes = 0x21,
+    Votes = 0x31,
     /// Users' signatures, and whatever is too large for the channels above.
-    Transactions = 0x22,
+    Transactions = 0x32,
     /// Stretches of the log.
-    Log = 0x23,
+    Log = 0x33,
     /// Proofs of lying, which have to overtake everything else.
-    Proofs = 0x24,
+    Proofs = 0x34,
 }
 
 impl Channel {
@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn a_message_cannot_choose_a_faster_lane() {
         let samples = samples();
-        assert_eq!(samples.iter().map(|bytes| bytes[0]).collect::<Vec<_>>(), [0x20, 0x21, 0x22, 0x23]);
+        assert_eq!(samples.iter().map(|bytes| bytes[0]).collect::<Vec<_>>(), [0x30, 0x31, 0x32, 0x33]);
         for sample in samples {
             for first in 0..=255 {
                 assert_eq!(decode(&[&[first], &sample[1..]].concat()).is_some(), first == sample[0]);

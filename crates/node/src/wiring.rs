@@ -104,7 +104,7 @@ impl Unconnected {
         network.max_strangers = config.network.max_strangers;
         if gateway {
             network.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);
-            network.spaced = !config.network.listen.ip().is_loopback();
+            network.spaced = true;
         } else {
             network.send_threads = 1;
         }
@@ -115,7 +115,7 @@ impl Unconnected {
             gateway,
             seed: 0,
             max_backlog_bytes: config.gateway.max_backlog_bytes,
-            direct_bytes: config.gateway.direct_bytes,
+            direct_bytes: None,
         };
 
         let builder = Builder { config: protocol, entropy, wrap: parts.machine };

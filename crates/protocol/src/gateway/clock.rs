@@ -2,9 +2,9 @@
 //!
 //! It is the median of the gateways' wall clocks, so a minority of wrong ones moves nothing. A majority can be wrong too,
 //! as when they share a time server, and slots that were skipped cannot be had back. So when the median jumps, the chain
-//! runs on by its monotonic clocks, and follows only a jump that lasts.
+//! runs on by its monotonic clocks, and follows only a jump that lasts or that brings it nearer to the running slot.
 
-use tidewater_rules::{MAX_LIARS, SLOT_MS};
+use tidewater_rules::{MAX_LIARS, SLOT_MS, Slot};
 
 use crate::context::{Context, MS};
 
@@ -22,8 +22,11 @@ pub(super) struct Reading {
 
 impl Reading {
     pub fn new(ctx: &Context, wall_ms: u64, chain_ms: u64) -> Reading {
-        let lead = |ms: u64| (ms as i64).saturating_sub((ctx.now / MS) as i64);
-        Reading { wall: lead(wall_ms), chain: lead(chain_ms) }
+        Reading { wall: Reading::lead(ctx, wall_ms), chain: Reading::lead(ctx, chain_ms) }
+    }
+
+    fn lead(ctx: &Context, unix_ms: u64) -> i64 {
+        (unix_ms as i64).saturating_sub((ctx.now / MS) as i64)
     }
 }
 
@@ -41,7 +44,7 @@ fn median(mut values: Vec<i64>) -> i64 {
 }
 
 impl Clock {
-    pub fn set(&mut self, ctx: &Context, readings: &[Reading]) {
+    pub fn set(&mut self, ctx: &Context, readings: &[Reading], running: Slot) {
         if readings.len() <= 2 * MAX_LIARS {
             return;
         }
@@ -49,7 +52,9 @@ impl Clock {
         let agreed = median(readings.iter().map(|reading| reading.chain).collect());
         // Each reading is late by its trip, so a clock that always followed the others' would fall behind with them.
         let chain = self.lead_ms.filter(|own| own.abs_diff(agreed) < JUMP_MS / 4).unwrap_or(agreed);
-        let has_jumped = wall.abs_diff(chain) > JUMP_MS;
+        // Gateways that all started while the clocks were wrong have only the log to tell them so.
+        let by_the_log = Reading::lead(ctx, ctx.schedule.genesis().slot_start_ms(running));
+        let has_jumped = wall.abs_diff(chain) > JUMP_MS && wall.abs_diff(by_the_log) > chain.abs_diff(by_the_log);
         self.jumped_at = has_jumped.then(|| self.jumped_at.unwrap_or(ctx.now));
         let holds = self.jumped_at.is_some_and(|at| ctx.since(at) < LASTING);
         self.lead_ms = Some(if holds { chain } else { wall });

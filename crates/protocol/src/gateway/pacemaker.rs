@@ -335,7 +335,7 @@ impl Pacemaker {
         let period = if news { 0 } else { self.presence_period(ctx) };
         if self.speak.due(ctx.now, period) {
             self.said = presence;
-            roster.set_clock(ctx);
+            roster.set_clock(ctx, self.running);
             let delivery = if news { Delivery::Urgent } else { Delivery::Gossip };
             ctx.send(roster.audience.iter().copied(), delivery, Message::Presence(presence));
         }

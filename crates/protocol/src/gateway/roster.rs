@@ -166,9 +166,9 @@ impl Roster {
         self.ranked(ctx, epoch, free_from).into_iter().filter(|from| *from <= target).count() >= epoch.quorum()
     }
 
-    pub fn set_clock(&mut self, ctx: &Context) {
+    pub fn set_clock(&mut self, ctx: &Context, running: Slot) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);
-        self.clock.set(ctx, &alive.map(|peer| peer.clocks).collect::<Vec<_>>());
+        self.clock.set(ctx, &alive.map(|peer| peer.clocks).collect::<Vec<_>>(), running);
     }
 
     pub fn clock_ms(&self, ctx: &Context) -> u64 {

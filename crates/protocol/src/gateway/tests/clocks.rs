@@ -12,7 +12,8 @@ fn chain_error_after(rig: &mut Rig, clocks: &mut [Clock; 10], seconds: u64, erro
         ctx.set_time(Now { micros: ctx.now + 1_000 * MS, unix_ms: ctx.unix_ms + 1_000 });
         let wall_ms = |id: usize| ctx.unix_ms + if id < 6 { error_ms } else { 0 };
         let readings = Vec::from_iter((0..10).map(|id| Reading::new(ctx, wall_ms(id), clocks[id].unix_ms(ctx))));
-        clocks.iter_mut().for_each(|clock| clock.set(ctx, &readings));
+        let running = ctx.schedule.genesis().slot_at(clocks[9].unix_ms(ctx));
+        clocks.iter_mut().for_each(|clock| clock.set(ctx, &readings, running));
     }
     clocks.iter().map(|clock| clock.unix_ms(ctx).abs_diff(ctx.unix_ms)).max().unwrap()
 }
@@ -34,6 +35,16 @@ fn a_gateway_that_starts_while_most_clocks_are_wrong_takes_the_chains_time() {
     chain_error_after(&mut rig, &mut clocks, 3, 120_000);
     clocks[0] = Clock::default();
     assert_eq!(chain_error_after(&mut rig, &mut clocks, 1, 120_000), 0);
+}
+
+#[test]
+fn gateways_that_all_started_on_wrong_clocks_follow_the_right_time_at_once() {
+    let (rig, mut clock) = (Rig::voting(), Clock::default());
+    let ctx = &rig.base.ctx;
+    clock.set(ctx, &[Reading::new(ctx, 3_600_000, 3_600_000); 5], 0);
+    assert_eq!(clock.unix_ms(ctx), 3_600_000);
+    clock.set(ctx, &[Reading::new(ctx, 1_000, 3_600_000); 5], 0);
+    assert_eq!(clock.unix_ms(ctx), 1_000);
 }
 
 /// Clocks that were wrong for long have taken the chain to slot 70, and the next leader is down.
