@@ -6,6 +6,7 @@ mod claims;
 mod clock;
 mod cluster;
 mod faults;
+mod floor;
 mod load;
 mod measure;
 mod observe;
@@ -14,6 +15,7 @@ mod report;
 mod run;
 mod scenario;
 mod system;
+mod trace;
 mod wrapped;
 
 use std::{

@@ -28,6 +28,10 @@ impl Sent {
         Sent { id, offer, connection: 0, sends: 0, refusals: 0, last_refusal: None, refused: false, saved: None }
     }
 
+    pub fn was_retried(&self) -> bool {
+        self.sends > 1 + u16::from(self.offer.copy_to.is_some())
+    }
+
     /// `None` if the client gave up first.
     pub fn wait_us(&self) -> Option<u64> {
         self.saved.map(|(at_us, _)| at_us.saturating_sub(self.offer.due_us)).filter(|wait| *wait <= PATIENCE_US)

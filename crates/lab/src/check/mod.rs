@@ -5,12 +5,14 @@ pub mod fixture;
 mod history;
 mod liars;
 mod log;
+mod resumption;
 #[cfg(test)]
 mod tests;
 
 pub use history::check_record;
 pub use liars::{Noted, ProofHeld, check_deeds, check_liars, find_conflicts};
 pub use log::{Log, Stretch, View};
+pub use resumption::check_resumption;
 use serde::{Deserialize, Serialize};
 
 /// How many cases of one kind are described.

@@ -14,6 +14,7 @@ use crate::{
     load::{Flaw, Offer},
     measure::{Growth, Tally},
     record::{PATIENCE_US, Promises, Record, Sent},
+    scenario::tests::small,
     scenario::{Action, Target},
 };
 
@@ -227,7 +228,12 @@ fn waits_run_from_the_due_time_and_gaps_need_a_waiting_client() {
     story.promise(&good[2..3], 210_000);
     story.promise(&good[3..], 5_020_000);
     let log = story.settle(&good, VoteKind::Checkpoint, &mut Violations::default());
-    let tally = Tally::new(&story.record, &log, &Growth(vec![(12_000_000, 4)]), &(1000..6_000_000));
+    let tally = Tally::new(
+        &story.record,
+        &log,
+        &Growth(vec![(12_000_000, 4)]),
+        &small("", &["warmup_s=0.001", "duration=5.999"]).unwrap(),
+    );
     assert_eq!((tally.whole().waits.count(), tally.whole().waits.quantile_ms(1.0), tally.settled), (5, Some(207.0), 5));
     assert_eq!(tally.gaps(), [0..10, 11..210, 5000..5020]);
     assert_eq!((tally.handoff.count(), tally.whole().settling.ended()), (3, 3));
@@ -243,7 +249,7 @@ fn a_recovery_counts_only_what_is_due_in_the_second_after_a_gap() {
     story.promise(&good[3..], 1_330_000);
     story.record.sent[4].saved.as_mut().unwrap().0 = 1_120_000;
     let log = story.settle(&good, VoteKind::Checkpoint, &mut Violations::default());
-    let tally = Tally::new(&story.record, &log, &Growth::default(), &(0..6_000_000));
+    let tally = Tally::new(&story.record, &log, &Growth::default(), &small("", &["warmup_s=0", "duration=6"]).unwrap());
     let recoveries = tally.recoveries.iter().map(|(second, waits)| (*second, waits.count(), waits.quantile_ms(1.0)));
     assert_eq!(Vec::from_iter(recoveries), [(0, 1, Some(20.0))]);
 }
@@ -258,7 +264,7 @@ fn a_refused_transaction_that_is_saved_too_late_counts_as_unanswered() {
     story.promise(&good[..1], 9000);
     story.promise(&good[1..], PATIENCE_US + 9000);
     let log = story.settle(&good, VoteKind::Checkpoint, &mut Violations::default());
-    let tally = Tally::new(&story.record, &log, &Growth::default(), &(0..6_000_000));
+    let tally = Tally::new(&story.record, &log, &Growth::default(), &small("", &["warmup_s=0", "duration=6"]).unwrap());
     let whole = tally.whole();
     assert_eq!((whole.waits.count(), whole.waits.ended(), whole.ever_refused), (6, 4, 3));
     assert_eq!((tally.refused, tally.settled), (1, 5));

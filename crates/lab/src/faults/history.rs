@@ -25,6 +25,12 @@ pub struct Fired {
     pub ended_us: Option<u64>,
 }
 
+impl Fired {
+    fn overlaps(&self, time: &Range<u64>) -> bool {
+        self.at_us <= time.end && self.ended_us.is_none_or(|end| end >= time.start)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History(pub Vec<Fired>);
 
@@ -62,9 +68,26 @@ impl History {
 
     /// Whether a node was down, paused or cut off at any time in `during`.
     pub fn is_silenced(&self, node: &str, during: Range<u64>) -> bool {
-        let overlaps =
-            |fired: &Fired| fired.at_us <= during.end && fired.ended_us.is_none_or(|end| end >= during.start);
-        self.on(node).any(|fired| fired.action.silences() && overlaps(fired))
+        self.on(node).any(|fired| fired.action.silences() && fired.overlaps(&during))
+    }
+
+    /// Whether any fault was in force on a node at any time in `during`.
+    pub fn is_hit(&self, node: &str, during: Range<u64>) -> bool {
+        self.on(node).any(|fired| fired.overlaps(&during))
+    }
+
+    /// The times with no fault in force, in order.
+    pub fn calm_times(&self) -> Vec<Range<u64>> {
+        let mut faults: Vec<_> = self.0.iter().map(|fired| fired.at_us..fired.ended_us.unwrap_or(u64::MAX)).collect();
+        faults.sort_by_key(|fault| fault.start);
+        let (mut calm, mut healed_us) = (Vec::new(), 0);
+        for fault in faults.into_iter().filter(|fault| !fault.is_empty()) {
+            calm.push(healed_us..fault.start);
+            healed_us = healed_us.max(fault.end);
+        }
+        calm.push(healed_us..u64::MAX);
+        calm.retain(|calm| !calm.is_empty());
+        calm
     }
 
     /// Since when a node that was running and connected at `at_us` had been so.
@@ -93,5 +116,26 @@ impl History {
             }
         }
         self.0.sort_by_key(|fired| fired.at_us);
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    pub fn fired(action: Action, nodes: &[&str], at_us: u64, ended_us: Option<u64>) -> Fired {
+        let nodes = nodes.iter().map(|node| node.to_string()).collect();
+        Fired { fault: 0, round: 0, action, target: Target::All, nodes, slot: 0, at_us, ended_us }
+    }
+
+    #[test]
+    fn a_node_that_straddles_is_on_both_sides() {
+        let (cut, liar) = (fired(Action::Isolate, &["a", "b"], 0, None), fired(Action::Straddle, &["b", "c"], 0, None));
+        let history = History(vec![cut, liar]);
+        assert_eq!(history.wanted("a").isolated, ["a", "b", "c"]);
+        for liar in ["b", "c"] {
+            assert_eq!(history.wanted(liar), Wanted { actions: [Action::Straddle].into(), isolated: Vec::new() });
+        }
+        assert_eq!(history.wanted("d"), Wanted::default());
     }
 }

@@ -10,6 +10,8 @@ mod target;
 use std::{collections::BTreeSet, sync::Mutex, time::Duration};
 
 use anyhow::{Context, Result};
+#[cfg(test)]
+pub use history::tests;
 pub use history::{Fired, History};
 pub use progress::too_few_nodes;
 use rand::Rng;

@@ -44,23 +44,21 @@ fn shortage(history: &History, schedule: &Schedule, slot: Slot) -> Option<String
             return Some(format!("only {witnesses} witnesses of slot {armed} can speak for it"));
         }
     }
-    let duties = (slot + 1..slot + 16).filter_map(|slot| schedule.duty(slot).ok());
-    let mut staffed =
-        duties.filter(|duty| duty.witnesses.iter().filter(|id| up.contains(id)).count() >= duty.rule.receipts);
-    (!staffed.any(|duty| up.contains(&duty.leader)))
-        .then(|| "no coming slot has its leader and enough witnesses".into())
+    None
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{check::fixture::schedule, faults::Fired, scenario::Target};
+    use crate::{
+        check::fixture::schedule,
+        faults::{Fired, tests::fired},
+    };
 
     #[test]
     fn only_lasting_losses_excuse_a_wait() {
         let excuse = |action, nodes: &[&str], slot, ended_us| {
-            let nodes = nodes.iter().map(|node| node.to_string()).collect();
-            let fired = Fired { fault: 0, round: 0, action, target: Target::All, nodes, slot, at_us: 0, ended_us };
+            let fired = Fired { slot, ..fired(action, nodes, 0, ended_us) };
             too_few_nodes(&History(vec![fired]), &schedule(), 9).unwrap_or_default()
         };
         let three = ["gateway-0", "gateway-1", "gateway-2"];

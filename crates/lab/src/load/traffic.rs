@@ -19,6 +19,8 @@ const EXPIRY_SLOTS: Slot = MAX_EXPIRY_SLOTS - 2;
 const PIECE_US: u64 = 50_000;
 /// The keys of this many of the busiest senders are derived once.
 const CACHED_KEYS: u32 = 1 << 16;
+/// What a transaction has besides its payload.
+const ENVELOPE_BYTES: u64 = 125;
 /// The senders that `censor` leaves out, and that the figures for small senders do.
 pub const BUSIEST_SENDERS: u32 = 10;
 
@@ -55,6 +57,11 @@ pub struct Offer {
 }
 
 impl Offer {
+    /// The size of its transaction.
+    pub fn bytes(&self) -> u64 {
+        ENVELOPE_BYTES + u64::from(self.payload_bytes)
+    }
+
     /// Whether it is a user's valid transaction, whose wait counts.
     pub fn is_timed(&self) -> bool {
         self.flaw.is_none() && self.hog.is_none()
@@ -176,7 +183,7 @@ impl Signer {
     pub fn sign(&self, genesis: &Genesis, start_unix_ms: u64, offers: Vec<Offer>) -> Signed {
         let (chain, mut ids) = (genesis.chain(), vec![Hash::ZERO; offers.len()]);
         let sign_group = |(offers, ids): (&[Offer], &mut [Hash])| {
-            let size = offers.iter().map(|offer| offer.payload_bytes as usize + 128).sum();
+            let size = offers.iter().map(|offer| offer.bytes() as usize).sum();
             let (mut bytes, mut offsets) = (Vec::with_capacity(size), vec![0]);
             for (offer, id) in offers.iter().zip(ids) {
                 let transaction = self.sign_one(&chain, offer, genesis.slot_at(start_unix_ms + offer.due_us / 1000));
@@ -285,7 +292,7 @@ mod tests {
             Signer::new(&scenario, 100).sign(&genesis, 10_000, draw(&scenario, 0..u64::MAX, &[true; 8]).offers);
         for (n, offer) in signed.offers.iter().enumerate() {
             let transaction = Transaction::parse(Bytes::copy_from_slice(signed.bytes(n))).unwrap();
-            assert_eq!(transaction.id(), signed.ids[n]);
+            assert_eq!((transaction.id(), signed.bytes(n).len() as u64), (signed.ids[n], offer.bytes()));
             let in_time = transaction.fields().is_valid_in(genesis.slot_at(10_000 + offer.due_us / 1000));
             let flaw = match Transaction::check_each(&genesis.chain(), &[transaction])[0] {
                 Ok(()) => (!in_time).then_some(Flaw::Expired),

@@ -7,12 +7,16 @@ use futures_util::future::join_all;
 use http_body_util::{BodyExt, Empty};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use serde::{Deserialize, Serialize};
+use tidewater_node::Role;
 
-use crate::cluster::{Layout, Node};
+use crate::cluster::Node;
 
 const STAGES: &str = "tidewater_stage_seconds";
 const SENT: &str = "tidewater_net_bytes_sent_total";
 const PAYLOAD: &str = "tidewater_net_payload_bytes_sent_total";
+const RECEIVED: &str = "tidewater_net_bytes_received_total";
+const FETCHED: &str = "tidewater_ledger_fetched_bytes_total";
+const DATAGRAMS: [&str; 2] = ["tidewater_net_datagrams_sent_total", "tidewater_net_datagrams_received_total"];
 
 /// Values by series, such as `name{label="value"}`.
 type Series = BTreeMap<String, f64>;
@@ -38,7 +42,8 @@ pub struct Traffic {
 }
 
 fn parse(text: &str) -> Series {
-    let lines = text.lines().filter(|line| [STAGES, SENT, PAYLOAD].iter().any(|name| line.starts_with(name)));
+    let names = [STAGES, SENT, PAYLOAD, RECEIVED, FETCHED, DATAGRAMS[0], DATAGRAMS[1]];
+    let lines = text.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
     let series = lines.filter_map(|line| line.rsplit_once(' '));
     series.filter_map(|(series, value)| Some((series.to_owned(), value.parse().ok()?))).collect()
 }
@@ -47,7 +52,7 @@ fn label<'a>(series: &'a str, name: &str) -> Option<&'a str> {
     series.split_once(&format!("{name}=\""))?.1.split('"').next()
 }
 
-pub async fn scrape(layout: &Layout) -> Scrape {
+pub async fn scrape(nodes: impl IntoIterator<Item = &Node>) -> Scrape {
     let http = Client::builder(TokioExecutor::new()).build_http::<Empty<Bytes>>();
     let fetch = async |node: &Node| {
         let response = http.get(format!("http://{}/metrics", node.api).parse().ok()?).await.ok()?;
@@ -57,7 +62,7 @@ pub async fn scrape(layout: &Layout) -> Scrape {
         let text = tokio::time::timeout(Duration::from_secs(1), fetch(node)).await.ok()??;
         Some((node.name.clone(), (node.role.name(), parse(&String::from_utf8_lossy(&text)))))
     };
-    join_all(layout.readers().map(scrape)).await.into_iter().flatten().collect()
+    join_all(nodes.into_iter().map(scrape)).await.into_iter().flatten().collect()
 }
 
 impl Metrics {
@@ -82,6 +87,25 @@ impl Metrics {
         for (role, counters) in &other.0 {
             counters.iter().for_each(|(series, growth)| self.add(role, series, *growth));
         }
+    }
+
+    fn sum(&self, role: Role, series: &str) -> u64 {
+        self.0.get(role.name()).and_then(|counters| counters.get(series)).map_or(0, |growth| *growth as u64)
+    }
+
+    /// In and out.
+    pub fn gateways_datagrams(&self) -> u64 {
+        DATAGRAMS.iter().map(|series| self.sum(Role::Gateway, series)).sum()
+    }
+
+    /// In datagrams.
+    pub fn bytes_followers_received(&self) -> u64 {
+        self.sum(Role::Follower, RECEIVED)
+    }
+
+    /// From the ledger.
+    pub fn bytes_followers_fetched(&self) -> u64 {
+        self.sum(Role::Follower, FETCHED)
     }
 
     /// Of the gateways.

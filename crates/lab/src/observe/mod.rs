@@ -1,10 +1,14 @@
 //! Watching the nodes during measured time, lightly enough not to disturb them.
 
+mod duty;
 mod lag;
+mod machine;
 mod metrics;
 mod sizes;
 
+pub use duty::duty_packets_per_s;
 pub use lag::Lags;
+pub use machine::HostLoad;
 pub use metrics::{Metrics, Stage, Traffic};
 pub use sizes::Sizes;
 
@@ -29,12 +33,12 @@ pub fn measure_cost(layout: &Layout, keepers: &Keepers, chain: &Chain, clock: Cl
     let measured = layout.scenario.measured();
     let lab_cpu_s = || system::usage(std::process::id()).map_or(0.0, |(cpu_s, _)| cpu_s);
     clock.sleep_until(measured.start.saturating_sub(SCRAPE_LEAD_US));
-    let first_metrics = chain.runtime.block_on(metrics::scrape(layout));
+    let first_metrics = chain.runtime.block_on(metrics::scrape(layout.readers()));
     clock.sleep_until(measured.start);
     let (first_usage, first_lab_cpu_s) = (keepers.usage(), lab_cpu_s());
     clock.sleep_until(measured.end);
     let (mut usage, lab_cpu_s) = (keepers.usage(), lab_cpu_s() - first_lab_cpu_s);
     usage.iter_mut().zip(first_usage).for_each(|(last, first)| last.cpu_s -= first.cpu_s);
-    let metrics = Metrics::between(&first_metrics, &chain.runtime.block_on(metrics::scrape(layout)));
+    let metrics = Metrics::between(&first_metrics, &chain.runtime.block_on(metrics::scrape(layout.readers())));
     Cost { usage, lab_cpu_s, metrics }
 }

@@ -1,7 +1,8 @@
-//! `report.json`: the hosts' parts added up, and the verdicts that need all of them.
+//! `report.json`: the figures of the hosts' parts together.
 
 mod part;
 mod plot;
+mod sum;
 mod summary;
 mod trends;
 
@@ -13,15 +14,16 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use part::{Findings, Part};
 use serde::Serialize;
-use tidewater_node::Role;
+use sum::{add_up, judge};
+use tidewater_rules::Slot;
 
 use crate::{
-    check::{Kind, Violations, check_deeds, check_liars},
+    check::Violations,
     faults::History,
-    measure::{Growth, Histogram, SecondTally},
-    observe::{Sizes, Stage, Traffic},
-    record::PATIENCE_US,
+    measure::{Histogram, SecondTally, Turn, turns},
+    observe::{HostLoad, Sizes, Stage, Traffic},
     scenario::{Action, Scenario},
+    trace::Breakdown,
 };
 
 /// A gateway with fewer transactions has no p99 worth the name.
@@ -82,6 +84,28 @@ pub struct SmallSenders {
     pub p99_ms: Option<f64>,
 }
 
+#[derive(Debug, Serialize)]
+pub struct FloorPercentiles {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub before: Percentiles,
+    pub beside: Percentiles,
+}
+
+/// One slot, and the waits of the transactions that it ordered.
+#[derive(Debug, Serialize)]
+pub struct SlotRow {
+    pub slot: Slot,
+    pub at_s: f64,
+    pub leader: String,
+    pub ordered: u64,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub closed: bool,
+    pub takeover: bool,
+    pub duty_packets_per_s: Option<f64>,
+}
+
 /// docs/lab.md describes the fields.
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -103,6 +127,13 @@ pub struct Report {
     pub takeovers: u64,
     pub slashed: BTreeSet<String>,
     pub compensated: u64,
+    pub floor_ms: FloorPercentiles,
+    pub slow_spell_s: Option<f64>,
+    pub turns_kept_percent: Option<f64>,
+    pub needless_takeovers: usize,
+    pub duty_packets_per_s: Option<f64>,
+    pub hog_saved_mbit_s: Option<f64>,
+    pub follower_wire_ratio: Option<f64>,
     pub cpu_s_per_million: Option<f64>,
     pub max_rss_mb: Option<f64>,
     pub warnings: Vec<String>,
@@ -119,65 +150,13 @@ pub struct Report {
     pub lab_cores: f64,
     pub stages: BTreeMap<String, Stage>,
     pub network: BTreeMap<String, Traffic>,
+    pub line_drops: u64,
+    pub hosts: Vec<HostLoad>,
+    pub slowest: Breakdown,
+    pub slots: Vec<SlotRow>,
     pub faults: Vec<FaultFired>,
     pub timeline: Vec<Second>,
     pub scenario: Scenario,
-}
-
-fn add_up(parts: Vec<Part>) -> Findings {
-    let (mut sum, mut sightings) = (Findings::default(), Vec::new());
-    for Part { findings: part, .. } in parts {
-        sum.violations.merge(&part.violations);
-        sum.warnings.extend(part.warnings);
-        sum.stalled = sum.stalled.or(part.stalled);
-        sum.history.merge(&part.history);
-        sum.tally = sum.tally.merged(&part.tally);
-        sum.lateness.merge(&part.lateness);
-        sightings.extend(part.saving.0);
-        sum.lags.0.extend(part.lags.0);
-        sum.noted.merge(part.noted);
-        for (height, hash) in part.blocks {
-            if let Some(other) = sum.blocks.insert(height, hash).filter(|other| *other != hash) {
-                sum.violations.add(Kind::ReadersDisagree, || format!("block {height} is both {other} and {hash}"));
-            }
-        }
-        if let Some(slashed) = part.slashed {
-            sum.slashed.get_or_insert_default().extend(slashed);
-        }
-        sum.compensated += part.compensated;
-        sum.saved_promises_lost += part.saved_promises_lost;
-        sum.takeovers = sum.takeovers.max(part.takeovers);
-        sum.entries_checked = sum.entries_checked.max(part.entries_checked);
-        sum.usage.extend(part.usage);
-        sum.sizes.resize_with(sum.sizes.len().max(part.sizes.len()), Sizes::default);
-        sum.sizes.iter_mut().zip(&part.sizes).for_each(|(sum, part)| sum.merge(part));
-        sum.lab_cpu_s += part.lab_cpu_s;
-        sum.metrics.merge(&part.metrics);
-    }
-    sum.saving = Growth::new(sightings, 0);
-    sum
-}
-
-/// Applies the rules that span hosts, and returns the slowest proof's microseconds.
-fn judge(sum: &mut Findings, cluster_size: usize) -> Option<u64> {
-    let Findings { violations, warnings, history, noted, usage, tally, stalled, slashed, .. } = sum;
-    if usage.len() < cluster_size {
-        violations.add(Kind::HostMissing, || format!("the parts cover {} of {cluster_size} nodes", usage.len()));
-    }
-    warnings.extend(check_deeds(noted, history, violations));
-    if let Some(healed_ms) = history.last_change_us().map(|at_us| at_us / 1000)
-        && let Some(gap) = tally.gaps().iter().find(|gap| gap.end > gap.start.max(healed_ms) + PATIENCE_US / 1000)
-    {
-        let evidence = || format!("nothing was saved in {gap:?} ms of the run; the last fault ended at {healed_ms}");
-        violations.add(Kind::SavingNotResumed, evidence);
-    }
-    let observers: Vec<&str> = usage.iter().filter(|node| node.role != Role::Ledger).map(|node| &*node.node).collect();
-    let slowest = check_liars(&noted.conflicts, &noted.proofs, slashed.as_ref(), &observers, history, violations);
-    if stalled.is_some() {
-        let waits = [Kind::Unsettled, Kind::SavingNotResumed, Kind::ClaimNotPaid, Kind::EquivocatorNotSlashed];
-        violations.0.retain(|violation| !waits.contains(&violation.kind));
-    }
-    slowest
 }
 
 fn costs(sum: &Findings, seconds: f64) -> BTreeMap<&'static str, Cost> {
@@ -191,6 +170,30 @@ fn costs(sum: &Findings, seconds: f64) -> BTreeMap<&'static str, Cost> {
         cost.max_rss_mb = cost.max_rss_mb.max(node.max_rss_mb);
     }
     costs
+}
+
+fn slot_rows(sum: &Findings, scenario: &Scenario) -> Vec<SlotRow> {
+    let row = |(slot, turn): (&Slot, &Turn)| {
+        let waits = sum.tally.by_slot.get(slot).cloned().unwrap_or_default().waits;
+        SlotRow {
+            slot: *slot,
+            at_s: turn.start_us as f64 / 1e6 - scenario.warmup_s,
+            leader: turn.leader.clone(),
+            ordered: waits.count(),
+            p50: waits.quantile_ms(0.5),
+            p99: waits.quantile_ms(0.99),
+            closed: turn.closed,
+            takeover: turn.takeover,
+            duty_packets_per_s: sum.duty_packets_per_s.get(slot).map(|rate| rate.round()),
+        }
+    };
+    sum.turns.iter().map(row).filter(|row| row.at_s < scenario.duration_s || row.ordered > 0).collect()
+}
+
+fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<f64> = values.into_iter().collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
 }
 
 /// The faults with their times in measured seconds.
@@ -245,6 +248,7 @@ impl Report {
             }
         };
         let (small, cpu_s) = (&whole.small_senders, sum.usage.iter().map(|node| node.cpu_s).sum::<f64>());
+        let owed_bytes = tally.saved_bytes * scenario.cluster.followers as u64;
         Ok(Report {
             violations: sum.violations.clone(),
             stalled: sum.stalled.is_some(),
@@ -264,6 +268,18 @@ impl Report {
             takeovers: sum.takeovers,
             slashed: sum.slashed.clone().unwrap_or_default(),
             compensated: sum.compensated,
+            floor_ms: FloorPercentiles {
+                p50: sum.floor.quantile_ms(0.5),
+                p99: sum.floor.quantile_ms(0.99),
+                before: (&sum.floor.before).into(),
+                beside: (&sum.floor.beside).into(),
+            },
+            slow_spell_s: (offered > 0).then(|| tally.slow_spell_s()),
+            turns_kept_percent: turns::kept_percent(&sum.turns, tally, &sum.history, &scenario),
+            needless_takeovers: turns::needless_takeovers(&sum.turns, &sum.history),
+            duty_packets_per_s: median(sum.duty_packets_per_s.values().map(|rate| rate.round())),
+            hog_saved_mbit_s: tally.hog_saved_mbit_s(&scenario),
+            follower_wire_ratio: (owed_bytes > 0).then(|| sum.follower_bytes as f64 / owed_bytes as f64),
             cpu_s_per_million: (saved > 0).then(|| cpu_s * 1e6 / saved as f64),
             max_rss_mb: sum.usage.iter().map(|node| node.max_rss_mb).reduce(f64::max),
             warnings: sum.stalled.iter().map(|why| format!("stalled: {why}")).chain(sum.warnings.clone()).collect(),
@@ -284,6 +300,10 @@ impl Report {
             lab_cores: sum.lab_cpu_s / scenario.duration_s,
             stages: sum.metrics.stages(),
             network: sum.metrics.traffic(scenario.duration_s),
+            line_drops: sum.line_drops,
+            hosts: sum.hosts.clone(),
+            slowest: Breakdown::new(tally.slowest.one_percent(), &sum.trace, &sum.turns),
+            slots: slot_rows(&sum, &scenario),
             faults: faults_fired(&sum.history, &scenario),
             timeline: (0..scenario.duration_s.ceil() as u64).map(second).collect(),
             scenario,

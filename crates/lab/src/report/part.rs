@@ -3,15 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::Hash;
+use tidewater_rules::{Hash, Slot};
 
 use crate::{
     check::{Noted, Violations},
     cluster::Usage,
     faults::History,
-    measure::{Growth, Histogram, Tally},
-    observe::{Lags, Metrics, Sizes},
+    floor::Floor,
+    measure::{Growth, Histogram, Tally, Turns},
+    observe::{HostLoad, Lags, Metrics, Sizes},
     scenario::Scenario,
+    trace::Trace,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,9 +53,19 @@ pub struct Findings {
     pub sizes: Vec<Sizes>,
     pub lab_cpu_s: f64,
     pub metrics: Metrics,
+    pub floor: Floor,
+    pub turns: Turns,
+    pub trace: Trace,
+    /// For each slot, the datagrams a second, in and out, of the busiest node on duty.
+    pub duty_packets_per_s: BTreeMap<Slot, f64>,
+    /// Sent to all followers in measured time, lost ones included.
+    pub follower_bytes: u64,
+    /// Datagrams that met a full queue on the scenario's lines, in measured time.
+    pub line_drops: u64,
+    pub hosts: Vec<HostLoad>,
 }
 
 impl Part {
     pub const FILE: &str = "part.json";
-    pub const VERSION: u32 = 3;
+    pub const VERSION: u32 = 4;
 }

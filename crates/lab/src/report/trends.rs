@@ -32,9 +32,8 @@ fn series(report: &Report) -> Vec<(String, Vec<f64>)> {
 /// For a long run, each figure's median in each tenth.
 pub fn lines(report: &Report) -> Vec<String> {
     let median = |part: &[f64]| {
-        let mut part = part.to_vec();
-        part.sort_by(f64::total_cmp);
-        format!("{:7.*}", usize::from(part[part.len() / 2] < 100.0), part[part.len() / 2])
+        let median = super::median(part.iter().copied()).expect("a part is not empty");
+        format!("{median:7.*}", usize::from(median < 100.0))
     };
     let line = |(name, values): (String, Vec<f64>)| {
         format!("{name:<20}{}", values.chunks(values.len().div_ceil(PARTS)).map(median).collect::<String>())

@@ -19,7 +19,7 @@ use crate::{
     cluster::Node,
     faults::{History, too_few_nodes},
     load::{self, Lane, Offer, Outcome},
-    measure::{Growth, Tally},
+    measure::{Growth, Tally, turns},
     observe::{Cost, Lags, Sizes},
     record::Record,
     report::Findings,
@@ -46,7 +46,7 @@ pub struct Seen {
 #[derive(Default)]
 pub struct Books {
     pub log: Log,
-    findings: Findings,
+    pub findings: Findings,
 }
 
 pub fn highest_saved(outcomes: &[Outcome]) -> Option<Position> {
@@ -208,7 +208,7 @@ impl Run {
         let liars = self.layout.nodes.iter().filter(|node| liars.contains(&*node.name));
         let liars = liars.filter_map(|node| schedule.id_of(&node.key.public())).collect();
         findings.saved_promises_lost += check_record(record, log, &schedule, &liars, &mut findings.violations);
-        let tally = Tally::new(record, log, &self.chain.settlement(self.clock), &scenario.measured());
+        let tally = Tally::new(record, log, &self.chain.settlement(self.clock), scenario);
         findings.lateness.merge(&record.lateness);
         findings.tally = tally.merged(&findings.tally);
         if scenario.cluster.followers > 0 {
@@ -267,6 +267,7 @@ impl Run {
         // What happened while the nodes were starting is not the run's.
         let first_slot = log.holding(0).map_or(0, |header| header.slot);
         findings.takeovers = log.takeovers.iter().filter(|slot| **slot > first_slot).count() as u64;
+        findings.turns = turns(&log, &self.chain.schedule(), &self.layout.scenario, self.clock.start_unix_us);
         findings.entries_checked = log.entries();
         findings
     }

@@ -1,6 +1,7 @@
 //! One host's part in a run. On one machine, that host has every node.
 
 mod aftermath;
+mod diaries;
 mod readers;
 mod stretches;
 
@@ -28,8 +29,9 @@ use crate::{
     clock::{Clock, unix_micros},
     cluster::{Data, Keepers, Layout, Place},
     faults::{Fired, History, Player},
+    floor::{self, Station},
     load::{self, Live, Offer, Setting, Signed, Signer},
-    observe::{self, Lags, Sizes},
+    observe::{self, HostLoad, Lags, Sizes},
     report::{Part, faults_fired},
     scenario::Scenario,
 };
@@ -68,6 +70,8 @@ pub struct Run {
     /// Which gateways get their traffic from this host.
     local: Vec<bool>,
     busiest: usize,
+    /// Measures the floor, in a run with traffic.
+    station: Option<Station>,
     history: Mutex<History>,
     live: Arc<Live>,
     _runtime: Runtime,
@@ -89,19 +93,21 @@ impl Run {
         let draw = load::draw(scenario, scenario.stretches().swap_remove(0), &local);
         let signer = Signer::new(scenario, draw.offers.len());
         let busiest = (0..local.len()).max_by_key(|gateway| draw.by_gateway[*gateway]).unwrap_or(0);
+        let probes = with_traffic.then(|| floor::timetable(scenario, &draw.by_gateway));
         let warmup_ms = scenario.measured().start / 1000;
         let (time_ms, planned_ms) = match &host {
             // Measured time has to start where a slot does.
             Some(host) => (host.start_unix_ms - GENESIS_LEAD_MS - (SLOT_MS - warmup_ms % SLOT_MS), host.start_unix_ms),
             None => {
                 let signed_ms = unix_ms() + signer.estimate(&draw.offers).as_millis() as u64;
-                (signed_ms - SLOT_MS, signed_ms)
+                (signed_ms - SLOT_MS, signed_ms + lead_us(with_traffic) / 1000)
             }
         };
         let data_root = host.as_ref().and_then(|host| host.data_root);
         let place = Place { dir, data_root, host: host.as_ref().map(|host| host.name) };
         let layout = Layout::write(scenario, placements, time_ms, &place)?;
         let data = layout.data(keep_data);
+        let station = probes.map(|probes| Station::open(&layout, probes)).transpose()?.flatten();
         if with_traffic {
             eprintln!("signing {} transactions", draw.offers.len());
         }
@@ -122,6 +128,7 @@ impl Run {
             traffic,
             local,
             busiest,
+            station,
             history,
             live,
             _runtime: runtime,
@@ -144,15 +151,16 @@ impl Run {
     /// Sets the clock so that measured time starts with a slot, soon after every node is ready.
     fn start_when_ready(&mut self, mut planned_ms: u64) -> Result<()> {
         self.until_ready()?;
-        if unix_ms() > planned_ms + MAX_DELAY_MS {
+        let lead_us = lead_us(self.station.is_some());
+        if unix_ms() + lead_us / 1000 > planned_ms + MAX_DELAY_MS {
             eprintln!("signing again, since the start was slow");
             let lanes: Vec<_> = std::mem::take(&mut self.traffic).iter().map(|lane| lane.offers.clone()).collect();
             let time: Duration = lanes.iter().map(|offers| self.signer.estimate(offers)).sum();
-            planned_ms = unix_ms() + time.as_millis() as u64;
+            planned_ms = unix_ms() + time.as_millis() as u64 + lead_us / 1000;
             self.traffic = sign(&self.signer, &self.layout, planned_ms, lanes);
         }
         let (genesis, warmup_us) = (&self.layout.genesis, self.layout.scenario.measured().start);
-        let earliest_us = (unix_micros() + 200_000).max(planned_ms * 1000) + warmup_us;
+        let earliest_us = (unix_micros() + 200_000 + lead_us).max(planned_ms * 1000) + warmup_us;
         self.clock =
             Clock::starting_at(genesis.slot_start_ms(genesis.slot_at(earliest_us / 1000) + 1) * 1000 - warmup_us);
         Ok(())
@@ -266,10 +274,20 @@ impl Run {
             let cost = scope.spawn(|| observe::measure_cost(layout, &self.keepers, chain, clock));
             let watcher = scope.spawn(move || chain.runtime.block_on(watch()));
             let sizes = scope.spawn(|| Sizes::sample(layout, &self.keepers, clock));
+            let floor = self.station.as_ref().map(|station| scope.spawn(move || station.run(layout, chain, clock)));
+            let duty = scope.spawn(move || chain.runtime.block_on(observe::duty_packets_per_s(layout, chain, clock)));
+            let host = scope.spawn(move || HostLoad::sample(layout, clock));
             let sent = self.send(&setting);
             drop(setting);
             let (lags, views) = watcher.join().expect("no panic");
-            sent.map(|(books, outcomes)| aftermath::Seen {
+            let (mut books, outcomes) = sent?;
+            books.findings.floor = floor.map(|floor| floor.join().expect("no panic")).transpose()?.unwrap_or_default();
+            books.findings.duty_packets_per_s = duty.join().expect("no panic");
+            match host.join().expect("no panic") {
+                Ok(load) => books.findings.hosts.push(load),
+                Err(error) => books.findings.warnings.push(format!("cannot read the machine's load: {error}")),
+            }
+            anyhow::Ok(aftermath::Seen {
                 books,
                 outcomes,
                 sizes: sizes.join().expect("no panic"),
@@ -279,12 +297,18 @@ impl Run {
                 cost: cost.join().expect("no panic"),
             })
         })?;
-        let findings = self.conclude(seen, &mut claimant)?;
+        let mut findings = self.conclude(seen, &mut claimant)?;
+        self.read_diaries(&mut findings);
         self.say("done");
         let (scenario, chain, cluster_size) =
             (layout.scenario.clone(), layout.genesis.chain().hash, layout.nodes.len());
         Ok(Part { version: Part::VERSION, scenario, chain, cluster_size, findings })
     }
+}
+
+/// How long before the traffic the nodes have to be ready.
+fn lead_us(with_probes: bool) -> u64 {
+    if with_probes { floor::LEAD_US } else { 0 }
 }
 
 fn sign(signer: &Signer, layout: &Layout, start_unix_ms: u64, lanes: Vec<Vec<Offer>>) -> Vec<Arc<Signed>> {

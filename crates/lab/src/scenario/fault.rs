@@ -143,7 +143,7 @@ macro_rules! display_as_in_the_file {
         }
     )*};
 }
-display_as_in_the_file!(Action, Target, crate::check::Kind);
+display_as_in_the_file!(Action, Target, crate::check::Kind, crate::trace::Stage);
 
 /// One firing of a fault, in microseconds of run time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

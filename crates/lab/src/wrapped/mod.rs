@@ -1,6 +1,7 @@
 //! `tidewater-lab node`: the real node, inside a worse network, a failing disk and a wrong clock.
 
 mod control;
+mod diary;
 mod tap;
 
 use std::{
@@ -14,6 +15,8 @@ use std::{
 
 use anyhow::{Context, Result};
 pub use control::Switches;
+use diary::Meter;
+pub use diary::{Diary, Entry};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 pub use tap::{Note, read_notes};
@@ -24,12 +27,15 @@ use tidewater_liars::Liar;
 use tidewater_net::{self as net, Socket};
 use tidewater_netem::{Blocked, Lines, Netem};
 use tidewater_node::{Config, Environment, Role};
+use tidewater_protocol::Machine;
 use tidewater_rules::PublicKey;
 use tokio::sync::watch;
 
 use crate::{
+    clock::unix_micros,
     load::seeded,
     scenario::{Action, Network},
+    trace::Traced,
 };
 
 const CLOCK_JUMP_MS: u64 = 3_600_000;
@@ -67,6 +73,7 @@ struct Rig {
     me: Peer,
     switches: watch::Sender<Switches>,
     disk: Arc<FaultDisk>,
+    diary: Arc<Diary>,
     lines: Arc<Lines>,
     netem: Mutex<Option<Arc<Netem>>>,
     network: OnceLock<Arc<net::Network>>,
@@ -84,12 +91,14 @@ pub fn run(config_file: &Path) -> Result<()> {
         drop_unsynced_appends(&config.data_dir)?;
     }
     let (switches, for_clock) = watch::channel(Switches::default());
+    let lines = Arc::<Lines>::default();
     let rig = Arc::new(Rig {
         surroundings,
         me,
         switches,
         disk: FaultDisk::with_early_appends(),
-        lines: Arc::default(),
+        diary: Diary::open(config_file, lines.clone())?,
+        lines,
         netem: Mutex::default(),
         network: OnceLock::new(),
     });
@@ -106,11 +115,15 @@ pub fn run(config_file: &Path) -> Result<()> {
         disk: rig.disk.clone(),
         clock: Arc::new(clock),
         ledger_gate: Some(rig),
-        machine: Box::new(move |node, config, schedule| match &notes {
-            Some(notes) => {
-                Box::new(tap::Tap::new(Liar::new(node, config, schedule), for_machine.clone(), notes.clone()))
-            }
-            None => Box::new(node),
+        machine: Box::new(move |node, config, schedule| {
+            let machine: Box<dyn Machine> = match &notes {
+                Some(notes) => {
+                    Box::new(tap::Tap::new(Liar::new(node, config, schedule), for_machine.clone(), notes.clone()))
+                }
+                None => Box::new(node),
+            };
+            let diary = for_machine.diary.clone();
+            Box::new(Traced::new(machine, config, schedule, unix_micros, move |mark| diary.mark(mark)))
         }),
     };
     tidewater_node::run(config, environment)
@@ -157,7 +170,9 @@ impl Rig {
         let netem = Arc::new(netem.with_lines(self.lines.clone()).with_mailbox(listen)?);
         *self.netem.lock().unwrap() = Some(netem.clone());
         self.set_links();
-        Ok(netem)
+        let followers = self.surroundings.peers.iter().filter(|peer| peer.role == Role::Follower);
+        let followers = followers.map(|peer| peer.address).collect();
+        Ok(Arc::new(Meter { socket: netem, followers, diary: self.diary.clone() }))
     }
 }
 

@@ -45,6 +45,7 @@ pub struct Link {
 }
 
 impl Link {
+    /// It starts in a random state, as if it had long been in use.
     pub fn new(seed: u64) -> Link {
         Link { random: fastrand::Rng::with_seed(seed), losing: false, last_send: None }
     }
@@ -52,8 +53,12 @@ impl Link {
     /// The fates of the datagrams of one send at `now`, in order. Take one for each datagram.
     pub fn fates(&mut self, now: Duration, conditions: &Conditions) -> impl Iterator<Item = Fate> {
         let in_spells = !conditions.loss_spell.is_zero();
+        if self.last_send.is_none() {
+            self.losing = self.happens(conditions.loss_percent);
+        }
+        let last_send = self.last_send.replace(now).unwrap_or(now);
         if in_spells {
-            self.pass_time(now, conditions);
+            self.pass_time(now.saturating_sub(last_send), conditions);
         } else if conditions.loss_by_send {
             self.step(conditions);
         }
@@ -109,11 +114,9 @@ impl Link {
 
     /// Spells and the pauses between them have exponential lengths, so the state now follows from the last one seen:
     /// the link remembers that with a chance that fades with time, and is otherwise in a fresh random state.
-    fn pass_time(&mut self, now: Duration, conditions: &Conditions) {
+    fn pass_time(&mut self, time: Duration, conditions: &Conditions) {
         let memory_s = conditions.loss_spell.as_secs_f64() * (1.0 - conditions.loss_percent / 100.0);
-        let remembered = self.last_send.map_or(0.0, |last| (-now.saturating_sub(last).as_secs_f64() / memory_s).exp());
-        self.last_send = self.last_send.max(Some(now));
-        if self.random.f64() >= remembered {
+        if self.random.f64() > (-time.as_secs_f64() / memory_s).exp() {
             self.losing = self.happens(conditions.loss_percent);
         }
     }

@@ -1,0 +1,110 @@
+//! What a wrapped node writes down for the report, outside its data and away from its own threads.
+
+use std::{
+    collections::HashSet,
+    fs::{self, File},
+    io::{self, Write},
+    net::SocketAddr,
+    path::Path,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_net::Socket;
+use tidewater_netem::Lines;
+
+use crate::{clock::unix_micros, trace::Mark};
+
+const FILE: &str = "diary";
+/// A kill loses up to this much.
+const WRITE_EVERY: Duration = Duration::from_millis(50);
+
+/// Times are true Unix microseconds.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    Mark(Mark),
+    /// Since the last such entry.
+    Counted {
+        at_us: u64,
+        bytes_to_followers: u64,
+        line_drops: u64,
+    },
+}
+
+#[derive(Default)]
+pub struct Diary {
+    unwritten: Mutex<Vec<Entry>>,
+    bytes_to_followers: AtomicU64,
+}
+
+impl Diary {
+    /// Starts the thread that writes it.
+    pub fn open(config_file: &Path, lines: Arc<Lines>) -> io::Result<Arc<Diary>> {
+        let mut file = File::options().create(true).append(true).open(config_file.with_file_name(FILE))?;
+        let diary = Arc::<Diary>::default();
+        let (for_writer, mut drops_written) = (diary.clone(), 0);
+        let mut write = move || {
+            let mut entries = std::mem::take(&mut *for_writer.unwritten.lock().unwrap());
+            let bytes_to_followers = for_writer.bytes_to_followers.swap(0, Relaxed);
+            let line_drops = lines.dropped() - drops_written;
+            drops_written += line_drops;
+            if bytes_to_followers + line_drops > 0 {
+                entries.push(Entry::Counted { at_us: unix_micros(), bytes_to_followers, line_drops });
+            }
+            let mut bytes = Vec::new();
+            entries.iter().try_for_each(|entry| entry.serialize(&mut bytes))?;
+            file.write_all(&bytes)
+        };
+        std::thread::Builder::new().name("diary".into()).spawn(move || {
+            while write().is_ok() {
+                std::thread::sleep(WRITE_EVERY);
+            }
+        })?;
+        Ok(diary)
+    }
+
+    pub fn mark(&self, mark: Mark) {
+        self.unwritten.lock().unwrap().push(Entry::Mark(mark));
+    }
+
+    /// Reads a node's diary, and deletes it. A node that is not wrapped has none.
+    pub fn take(config_file: &Path) -> Vec<Entry> {
+        let file = config_file.with_file_name(FILE);
+        let bytes = fs::read(&file).unwrap_or_default();
+        _ = fs::remove_file(file);
+        let mut rest = &bytes[..];
+        std::iter::from_fn(|| Entry::deserialize(&mut rest).ok()).collect()
+    }
+}
+
+/// Counts what a node sends to followers, before any of it is lost.
+pub struct Meter {
+    pub socket: Arc<dyn Socket>,
+    pub followers: HashSet<SocketAddr>,
+    pub diary: Arc<Diary>,
+}
+
+impl Socket for Meter {
+    fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()> {
+        if self.followers.contains(&to) {
+            self.diary.bytes_to_followers.fetch_add(batch.len() as u64, Relaxed);
+        }
+        self.socket.send(to, batch, segment)
+    }
+
+    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
+        self.socket.receive(each)
+    }
+
+    fn overflows(&self) -> u32 {
+        self.socket.overflows()
+    }
+
+    fn close(&self) {
+        self.socket.close();
+    }
+}
