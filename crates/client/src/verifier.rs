@@ -32,7 +32,12 @@ pub struct Verifier {
 impl Verifier {
     /// `genesis` must be valid, as [`crate::read_genesis`] makes sure.
     pub fn new(genesis: Genesis) -> Verifier {
-        let first = Arc::new(Schedule::new(genesis));
+        Verifier::starting_from(Schedule::new(genesis))
+    }
+
+    /// `first` is the genesis's schedule, which a simulator gives a scheme of its own.
+    pub fn starting_from(first: Schedule) -> Verifier {
+        let first = Arc::new(first);
         let known = RwLock::new(Known { schedule: first.clone(), signed: BTreeMap::new() });
         Verifier { first, known, passed: Mutex::default() }
     }

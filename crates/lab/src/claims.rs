@@ -6,17 +6,16 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
-use tidewater_client::{stream::Placed, wire::Evidence};
+use anyhow::Result;
+use tidewater_client::stream::Placed;
 use tidewater_inbox::{Claim, Query, Request, Slashing};
-use tidewater_ledger_client::{Cursor, Page};
 use tidewater_rules::{Block, Hash, Offence, Position, Promise, PublicKey, SignedHeader, Slot, TransactionRef};
 
 use crate::{
-    chain::Chain,
     check::{Kind, Violations},
     cluster::Layout,
     load::Kept,
+    site::{SettledRun, Site},
 };
 
 const CLAIMS_PER_REQUEST: usize = 512;
@@ -31,7 +30,7 @@ struct Claimed {
 
 pub struct Claimant<'a> {
     layout: &'a Layout,
-    chain: &'a Chain,
+    site: &'a dyn Site,
     /// The promises of slots whose leaders may yet be slashed.
     kept: BTreeMap<Slot, Vec<Kept>>,
     headers: BTreeMap<Position, SignedHeader>,
@@ -42,9 +41,9 @@ pub struct Claimant<'a> {
 }
 
 impl<'a> Claimant<'a> {
-    pub fn new(layout: &'a Layout, chain: &'a Chain) -> Claimant<'a> {
+    pub fn new(layout: &'a Layout, site: &'a dyn Site) -> Claimant<'a> {
         let (kept, headers, reported, claimed) = Default::default();
-        Claimant { layout, chain, kept, headers, reported, claimed, height: 0 }
+        Claimant { layout, site, kept, headers, reported, claimed, height: 0 }
     }
 
     /// Takes promises until there are no more, and claims after each block.
@@ -59,7 +58,7 @@ impl<'a> Claimant<'a> {
         }
     }
 
-    fn keep(&mut self, kept: Kept) {
+    pub fn keep(&mut self, kept: Kept) {
         let (header, position) = (kept.1.fragment, kept.1.fragment.position());
         let neighbours = [self.headers.range(..=position).next_back(), self.headers.range(position..).next()];
         if let Some((_, rival)) = neighbours.into_iter().flatten().find(|(_, known)| known.conflicts_with(&header))
@@ -68,8 +67,7 @@ impl<'a> Claimant<'a> {
             let offence = std::sync::Arc::new(Offence::ConflictingHeaders(*rival, header));
             let gateways: Vec<_> = self.layout.gateways().collect();
             for gateway in gateways.iter().cycle().skip(header.slot as usize).take(HANDED_TO) {
-                let (rpc, evidence) = (gateway.rpc.clone(), Evidence::Offence(offence.clone()));
-                self.chain.runtime.spawn(async move { rpc.report(evidence).await });
+                self.site.hand_in(gateway, offence.clone());
             }
         }
         self.headers.entry(position).or_insert(header);
@@ -78,14 +76,14 @@ impl<'a> Claimant<'a> {
 
     /// Claims for the settled slots of slashed leaders, if there is a new block. It tries again after a failure.
     pub fn claim(&mut self) {
-        let Some(latest) = self.chain.latest().filter(|block| block.height > self.height) else { return };
+        let Some(latest) = self.site.latest().filter(|block| block.height > self.height) else { return };
         if self.claim_from_slashed().is_ok() {
             self.height = latest.height;
         }
     }
 
     fn claim_from_slashed(&mut self) -> Result<()> {
-        let ((block, state), schedule) = (self.chain.query(Query::SLASHINGS)?, self.chain.schedule());
+        let ((block, state), schedule) = (self.site.query(Query::SLASHINGS)?, self.site.schedule());
         // A slot that comes after the one that a closed window was for can no longer be claimed for.
         let answers = |slashing: &Slashing, slot: Slot| {
             let leads = schedule.duty(slot).is_ok_and(|duty| duty.leader == slashing.gateway);
@@ -95,8 +93,7 @@ impl<'a> Claimant<'a> {
         let slots: Vec<Slot> = settled.filter(|slot| state.slashings.iter().any(|s| answers(s, *slot))).collect();
         for slot in slots {
             for claims in self.losers(slot, &block)?.chunks(CLAIMS_PER_REQUEST) {
-                let outcome =
-                    self.chain.runtime.block_on(self.chain.ledger.submit(&Request::Claims(claims.to_vec())))?;
+                let outcome = self.site.submit(Request::Claims(claims.to_vec()))?;
                 let tidewater_inbox::Outcome::Claims(verdicts) = outcome else {
                     anyhow::bail!("not an answer to claims")
                 };
@@ -113,19 +110,18 @@ impl<'a> Claimant<'a> {
 
     /// The strongest losing promise that each transaction got in `slot`.
     fn losers(&self, slot: Slot, block: &Block) -> Result<Vec<Claim>> {
-        let (mut pages, mut losers) = (Vec::<Page>::new(), BTreeMap::<Hash, Claim>::new());
+        let (mut pages, mut losers) = (Vec::<SettledRun>::new(), BTreeMap::<Hash, Claim>::new());
         let mut settled_at = |index: u64| -> Result<Option<Promise>> {
-            let known = pages.iter().rev().find_map(|page| page.promise(index));
+            let known = pages.iter().rev().find_map(|page| page(index));
             if known.is_some() || index >= block.settled {
                 return Ok(known);
             }
-            let page = self.chain.runtime.block_on(self.chain.ledger.read(Cursor::Index(index)))?;
-            pages.push(page.context("the ledger lacks a settled entry")?);
-            Ok(pages[pages.len() - 1].promise(index))
+            pages.push(self.site.settled_from(index)?);
+            Ok(pages[pages.len() - 1](index))
         };
         for (traffic, placed) in &self.kept[&slot] {
             let id_of = |tag: u64| traffic.ids.get(tag as u32 as usize).copied();
-            let verified = |placed: &&Placed| self.chain.verifier.placed(placed, id_of).is_ok();
+            let verified = |placed: &&Placed| self.site.verifier().placed(placed, id_of).is_ok();
             for (tag, promise) in
                 Some(placed).filter(verified).map_or(Ok(Vec::new()), |placed| placed.promises(id_of))?
             {
@@ -152,7 +148,7 @@ impl<'a> Claimant<'a> {
             return Ok(0);
         }
         let (records, accounts) =
-            (self.chain.query(Query::CLAIMS)?.1.claims, self.chain.query(Query::ACCOUNTS)?.1.accounts);
+            (self.site.query(Query::CLAIMS)?.1.claims, self.site.query(Query::ACCOUNTS)?.1.accounts);
         let payments: HashMap<_, _> = records.iter().map(|record| ((record.id, record.slot), record.paid)).collect();
         let mut balances: HashMap<_, _> = accounts.iter().map(|account| (account.key, account.balance)).collect();
         let mut paid = 0;

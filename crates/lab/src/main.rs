@@ -14,6 +14,7 @@ mod record;
 mod report;
 mod run;
 mod scenario;
+mod site;
 mod system;
 mod trace;
 mod wrapped;

@@ -5,6 +5,7 @@ pub mod fixture;
 mod history;
 mod liars;
 mod log;
+pub mod readers;
 mod resumption;
 #[cfg(test)]
 mod tests;

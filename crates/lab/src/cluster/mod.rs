@@ -33,13 +33,14 @@ pub struct Node {
     pub address: SocketAddr,
     pub api: SocketAddr,
     pub rpc: Rpc,
-    /// Its files and command, if it runs on this host.
+    local: bool,
+    /// Its files and command, if it has a process on this host.
     pub entry: Option<NodeEntry>,
 }
 
 impl Node {
     pub fn is_local(&self) -> bool {
-        self.entry.is_some()
+        self.local
     }
 }
 
@@ -62,9 +63,14 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Writes and initialises this host's nodes. The same arguments give every host the same genesis.
-    pub fn write(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, place: &Place) -> Result<Layout> {
-        let mut plan = plan(scenario, placements, time_ms, place.data_root)?;
+    /// Works out the nodes' keys, addresses and settings, and writes nothing.
+    pub fn plan(
+        scenario: &Scenario,
+        placements: Vec<Placement>,
+        time_ms: u64,
+        place: &Place,
+    ) -> Result<(Layout, Plan)> {
+        let plan = plan(scenario, placements, time_ms, place.data_root)?;
         let mut zones: Vec<String> = plan.nodes.iter().map(|node| node.placement.zone.clone()).collect();
         zones.sort_by_key(|zone| (zone.len(), zone.clone()));
         zones.dedup();
@@ -77,8 +83,17 @@ impl Layout {
             let api = SocketAddr::new(address.ip(), api_port);
             let zone = zones.iter().position(|known| *known == zone).expect("every zone was listed");
             let rpc = Rpc::new(&format!("http://{api}"))?;
-            nodes.push(Node { name, role, zone, spare, key: node.key(), address, api, rpc, entry: None });
+            let local = place.host.is_none_or(|here| here == host);
+            nodes.push(Node { name, role, zone, spare, key: node.key(), address, api, rpc, local, entry: None });
         }
+        let dir = std::path::absolute(place.dir)?;
+        Ok((Layout { scenario: scenario.clone(), genesis: plan.genesis.clone(), nodes, zones, dir }, plan))
+    }
+
+    /// Writes and initialises this host's nodes. The same arguments give every host the same genesis.
+    pub fn write(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, place: &Place) -> Result<Layout> {
+        let (mut layout, mut plan) = Layout::plan(scenario, placements, time_ms, place)?;
+        let Layout { nodes, dir, .. } = &mut layout;
         plan.nodes.retain(|node| place.host.is_none_or(|host| host == node.placement.host));
         // The lab stands for many clients, so the limits for one do not apply to it, on whichever host it runs.
         let labs = nodes.iter().filter(|node| node.role == Role::Gateway).map(|node| node.address.ip());
@@ -86,9 +101,8 @@ impl Layout {
         plan.nodes.iter_mut().for_each(|node| node.config.api.limits.trusted.extend(&labs));
         ensure!(!plan.nodes.is_empty(), "the list of hosts puts no node on {}", place.host.unwrap_or_default());
 
-        let dir = std::path::absolute(place.dir)?;
-        folders::clear_earlier_run(&dir)?;
-        let entries = plan.write(&dir, &dir, &program(scenario)?)?.nodes;
+        folders::clear_earlier_run(dir)?;
+        let entries = plan.write(dir, dir, &program(scenario)?)?.nodes;
         entries.par_iter().try_for_each(|entry| {
             folders::remove(&entry.data_dir)?;
             tidewater_node::init(&Config::load(&entry.config)?)
@@ -100,6 +114,12 @@ impl Layout {
             let node = nodes.iter_mut().find(|node| node.name == entry.name).expect("it was planned");
             node.entry = Some(entry);
         }
+        tidewater_node::write_json(&layout.dir.join(Surroundings::FILE), &layout.surroundings())?;
+        Ok(layout)
+    }
+
+    pub fn surroundings(&self) -> Surroundings {
+        let scenario = &self.scenario;
         let peer = |node: &Node| Peer {
             name: node.name.clone(),
             role: node.role,
@@ -107,15 +127,13 @@ impl Layout {
             address: node.address,
             zone: node.zone,
         };
-        let surroundings = Surroundings {
+        Surroundings {
             seed: scenario.seed,
             network: scenario.network.clone(),
             power_loss: scenario.has_action(Action::PowerLoss),
             liars: scenario.has_liars(),
-            peers: nodes.iter().map(peer).collect(),
-        };
-        tidewater_node::write_json(&dir.join(Surroundings::FILE), &surroundings)?;
-        Ok(Layout { scenario: scenario.clone(), genesis: plan.genesis, nodes, zones, dir })
+            peers: self.nodes.iter().map(peer).collect(),
+        }
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {

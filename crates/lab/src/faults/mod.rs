@@ -9,7 +9,7 @@ mod target;
 
 use std::{collections::BTreeSet, sync::Mutex, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Context;
 #[cfg(test)]
 pub use history::tests;
 pub use history::{Fired, History};
@@ -21,15 +21,17 @@ use tidewater_inbox::Action as Order;
 use tidewater_node::Role;
 
 use crate::{
-    chain::Chain,
     clock::Clock,
-    cluster::{Keepers, Layout, Node},
+    cluster::{Layout, Node},
     load::seeded,
     scenario::{Action, Firing, Target},
+    site::{Pending, Site},
 };
 
 /// Targets are chosen this long before their fault fires.
 const AIM_US: u64 = 60_000;
+/// How many nodes are asked which slot is running.
+const LOOKOUTS: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -41,8 +43,7 @@ enum Step {
 
 pub struct Player<'a> {
     pub layout: &'a Layout,
-    pub keepers: &'a Keepers,
-    pub chain: &'a Chain,
+    pub site: &'a dyn Site,
     pub clock: Clock,
     /// The gateway with the most traffic.
     pub busiest: usize,
@@ -54,8 +55,7 @@ pub struct Player<'a> {
 impl Player<'_> {
     /// Fires and undoes faults until measured time is over, and then undoes at once the rest of those that have an end.
     /// Returns why some did not fire.
-    pub fn play(&self) -> Vec<String> {
-        crate::system::make_thread_punctual();
+    pub fn play(&self, mut sleep_until: impl FnMut(u64)) -> Vec<String> {
         let (scenario, timetable) = (&self.layout.scenario, self.layout.scenario.timetable());
         let end_us = timetable.last().map_or(0, |last| last.at_us + 1).max(scenario.measured().end);
         let mut steps = BTreeSet::from([(scenario.measured().start, Step::Snapshot)]);
@@ -71,29 +71,36 @@ impl Player<'_> {
                 failures.push(format!("fault {} is due after the end of the run", n + 1));
             }
         }
-        std::thread::scope(|scope| {
-            let mut orders = Vec::new();
-            for (at_us, step) in steps {
-                self.clock.sleep_until(at_us);
-                match step {
-                    Step::Snapshot => self.snapshot(),
-                    Step::Aim(fire_us) => aimed.extend(self.aim(&timetable, fire_us, &mut failures)),
-                    Step::Fire => {
-                        for fired in self.fire(aimed.extract_if(.., |fired| fired.at_us == at_us).collect()) {
-                            orders.extend(
-                                self.local(&fired)
-                                    .filter(|_| fired.action.changes_the_set())
-                                    .map(|node| scope.spawn(move || self.change_the_set(node, fired.action))),
-                            );
-                        }
+        let mut orders = Vec::new();
+        for (at_us, step) in steps {
+            sleep_until(at_us);
+            match step {
+                Step::Snapshot => self.snapshot(),
+                Step::Aim(fire_us) => aimed.extend(self.aim(&timetable, fire_us, &mut failures)),
+                Step::Fire => {
+                    for fired in self.fire(aimed.extract_if(.., |fired| fired.at_us == at_us).collect()) {
+                        let nodes = self.local(&fired).filter(|_| fired.action.changes_the_set());
+                        orders.extend(nodes.map(|node| self.change_the_set(node, fired.action)));
                     }
-                    Step::Undo(fault, round) => self.undo(fault, round),
                 }
+                Step::Undo(fault, round) => self.undo(fault, round),
             }
-            let errors = orders.into_iter().filter_map(|order| order.join().expect("an order does not panic").err());
-            failures.extend(errors.map(|error| format!("{error:#}")));
-        });
+        }
+        failures.extend(orders.into_iter().filter_map(|outcome| outcome().err()).map(|error| format!("{error:#}")));
         failures
+    }
+
+    /// A few healthy nodes, this host's first.
+    fn lookouts(&self, history: &History) -> Vec<&Node> {
+        let liars = history.liars();
+        let healthy = |node: &&Node| !node.spare && !history.is_silent(&node.name) && !liars.contains(&*node.name);
+        let mut nodes: Vec<&Node> = self.layout.readers().filter(healthy).collect();
+        if nodes.is_empty() {
+            nodes = self.layout.gateways().filter(healthy).collect();
+        }
+        nodes.sort_by_key(|node| (history.on(&node.name).count(), node.role != Role::Gateway));
+        nodes.truncate(LOOKOUTS);
+        nodes
     }
 
     fn local(&self, fired: &Fired) -> impl Iterator<Item = &Node> {
@@ -104,7 +111,7 @@ impl Player<'_> {
     fn snapshot(&self) {
         let rollbacks = || self.layout.scenario.faults.iter().filter(|fault| fault.action == Action::Rollback);
         for node in self.layout.nodes.iter().filter(|node| rollbacks().any(|fault| fault.target.can_be(node.role))) {
-            self.keepers.snapshot(&node.name);
+            self.site.snapshot(&node.name);
         }
     }
 
@@ -114,8 +121,8 @@ impl Player<'_> {
         let firings: Vec<&Firing> = timetable.iter().filter(|firing| firing.at_us == at_us).collect();
         let wants_ledger = firings.iter().any(|firing| scenario.faults[firing.fault].target == Target::LedgerLeader);
         let time = Duration::from_micros(AIM_US * 2 / 3);
-        let sighting = self.chain.look(self.layout, &history, wants_ledger, time);
-        let schedule = self.chain.schedule();
+        let sighting = self.site.look(&self.lookouts(&history), wants_ledger, time);
+        let schedule = self.site.schedule();
         let scene = Scene::new(self.layout, &schedule, &history, sighting, self.clock.unix_ms(at_us), self.busiest);
         let mut aimed = Vec::new();
         for &Firing { fault: n, round, .. } in firings {
@@ -130,7 +137,7 @@ impl Player<'_> {
                 && fault.action != Action::PowerLoss
                 && scenario.has_action(Action::PowerLoss)
             {
-                nodes.iter().for_each(|node| self.keepers.write_through(node));
+                nodes.iter().for_each(|node| self.site.write_through(node));
             }
             let (action, target, slot) = (fault.action, fault.target, scene.slot);
             aimed.push(Fired { fault: n, round, action, target, nodes, slot, at_us, ended_us: None });
@@ -140,7 +147,7 @@ impl Player<'_> {
 
     fn fire(&self, mut faults: Vec<Fired>) -> Vec<Fired> {
         for fired in &mut faults {
-            fired.at_us = self.clock.now_us();
+            fired.at_us = self.site.now_us();
             fired.ended_us = fired.action.changes_the_set().then_some(fired.at_us);
         }
         self.history.lock().unwrap().0.extend(faults.iter().cloned());
@@ -148,7 +155,7 @@ impl Player<'_> {
         for fired in &faults {
             let mut rng = seeded(self.layout.scenario.seed, "lab damage", (fired.fault << 32 | fired.round) as u64);
             for node in fired.nodes.iter().filter(|_| fired.action.harms_disk()) {
-                self.keepers.harm(node, fired.action, rng.next_u64());
+                self.site.harm(node, fired.action, rng.next_u64());
             }
             (self.changed)(fired);
         }
@@ -160,7 +167,7 @@ impl Player<'_> {
         let Some(fired) = history.0.iter_mut().find(|fired| (fired.fault, fired.round) == (fault, round)) else {
             return;
         };
-        fired.ended_us = Some(self.clock.now_us());
+        fired.ended_us = Some(self.site.now_us());
         let fired = fired.clone();
         drop(history);
         self.apply(&fired);
@@ -173,11 +180,11 @@ impl Player<'_> {
         let moves_the_cut = matches!(fired.action, Action::Isolate | Action::Straddle);
         let others = history.under(Action::Isolate).into_iter().filter(|_| moves_the_cut);
         for node in fired.nodes.iter().map(String::as_str).chain(others) {
-            self.keepers.set(node, history.wanted(node));
+            self.site.set(node, history.wanted(node));
         }
     }
 
-    fn change_the_set(&self, node: &Node, action: Action) -> Result<()> {
+    fn change_the_set(&self, node: &Node, action: Action) -> Pending<'_> {
         let order = match action {
             Action::Join => Order::Register {
                 stake: self.layout.genesis.stake,
@@ -188,7 +195,11 @@ impl Player<'_> {
             },
             _ => Order::Leave,
         };
-        anyhow::ensure!(node.role == Role::Gateway, "{} is not a gateway, and cannot {action}", node.name);
-        self.chain.order(&node.key, order).with_context(|| format!("{} could not {action}", node.name))
+        let name = node.name.clone();
+        if node.role != Role::Gateway {
+            return Box::new(move || anyhow::bail!("{name} is not a gateway, and cannot {action}"));
+        }
+        let outcome = self.site.order(node, order);
+        Box::new(move || outcome().with_context(|| format!("{name} could not {action}")))
     }
 }

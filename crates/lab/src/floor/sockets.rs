@@ -73,7 +73,7 @@ impl Station {
             let mut buffer = [0; 1500];
             while clock.now_us() < end_us {
                 while let Some((due_us, origin)) = coming.next_if(|(due_us, _)| *due_us <= clock.now_us()) {
-                    if let Ok(duty) = chain.schedule().duty(layout.genesis.slot_at(clock.unix_ms(*due_us))) {
+                    if let Ok(duty) = chain.verifier.schedule().duty(layout.genesis.slot_at(clock.unix_ms(*due_us))) {
                         prober.start(clock.now_us(), Probe::new(*due_us, *origin, duty));
                     }
                 }

@@ -2,18 +2,15 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    io,
     sync::{Arc, atomic::Ordering},
 };
 
 use tidewater_client::stream::{Answer, Placed};
 use tidewater_rules::{Level, Refusal};
 
-use super::{
-    Setting, Signed,
-    link::{Link, Poller},
-};
+use super::{Setting, Signed};
 use crate::{
-    clock::Clock,
     measure::Histogram,
     record::{PATIENCE_US, Sent},
 };
@@ -28,9 +25,27 @@ const RETRY_US: u64 = 1_000_000;
 /// How often a failed gateway gets a copy of some transaction, to see if it is back.
 const PROBE_US: u64 = 250_000;
 
-#[derive(Default)]
-struct Gateway {
-    link: Option<Link>,
+/// A binary stream to a gateway.
+pub trait Stream {
+    /// No two streams of a run have the same.
+    fn number(&self) -> u32;
+    /// So much waits to be written that it takes no retries.
+    fn is_congested(&self) -> bool;
+    /// It takes nothing at all.
+    fn is_full(&self) -> bool;
+    fn push(&mut self, tag: u64, transaction: &[u8]);
+}
+
+/// Opens a lane's streams and writes to them. Whoever drives the lane reads them.
+pub trait Dialer {
+    type Stream: Stream;
+
+    fn dial(&mut self, setting: &Setting, gateway: usize, hog: Option<u8>) -> io::Result<Self::Stream>;
+    fn flush(&mut self, stream: &mut Self::Stream, gateway: usize) -> io::Result<()>;
+}
+
+struct Gateway<S> {
+    link: Option<S>,
     /// Sendings that it has not answered.
     owed: u32,
     /// Its last answer, or the sending after which it owed one.
@@ -60,13 +75,13 @@ pub struct Outcome {
     pub lateness: Histogram,
 }
 
-pub struct Lane<'a> {
-    setting: &'a Setting,
+pub struct Lane<D: Dialer> {
+    setting: Setting,
     traffic: Arc<Signed>,
     /// A hog has a lane to itself. It sends each transaction once, to its own gateway.
     hog: Option<u8>,
-    gateways: Vec<Gateway>,
-    poller: Poller,
+    gateways: Vec<Gateway<D::Stream>>,
+    pub dialer: D,
     attempts: Vec<Attempt>,
     outcome: Outcome,
     /// By the count of `CHORES_US` at which they are due: which transactions to try again, unless a later sending has
@@ -77,15 +92,19 @@ pub struct Lane<'a> {
     in_time: usize,
     next: usize,
     now_us: u64,
+    /// When new transactions may next be sent, and when the chores are due.
+    round_us: u64,
+    chores_us: u64,
 }
 
-impl<'a> Lane<'a> {
-    pub fn new(setting: &'a Setting, traffic: Arc<Signed>) -> Lane<'a> {
+impl<D: Dialer> Lane<D> {
+    pub fn new(setting: &Setting, traffic: Arc<Signed>, dialer: D) -> Lane<D> {
+        let gateway = |_| Gateway { link: None, owed: 0, heard_us: 0, newest_saved: 0, probe_us: None };
         let sent: Vec<Sent> =
             traffic.ids.iter().zip(&traffic.offers).map(|(id, offer)| Sent::new(*id, *offer)).collect();
         Lane {
-            gateways: setting.gateways.iter().map(|_| Gateway::default()).collect(),
-            poller: Poller::new().expect("the limit on files has been raised"),
+            gateways: setting.gateways.iter().map(gateway).collect(),
+            dialer,
             attempts: vec![Attempt::default(); sent.len()],
             timers: BTreeMap::new(),
             // Moving the answers when they grow would stall the sending.
@@ -95,47 +114,63 @@ impl<'a> Lane<'a> {
             in_time: 0,
             next: 0,
             now_us: 0,
-            setting,
+            round_us: 0,
+            chores_us: 0,
+            setting: setting.clone(),
             traffic,
         }
     }
 
-    /// Returns when every transaction is saved or given up.
-    pub fn run(mut self, clock: Clock) -> Outcome {
+    /// Opens the streams that the first transactions need.
+    pub fn connect(&mut self) {
         let mut used = vec![false; self.gateways.len()];
         self.traffic.offers.iter().take(100_000).for_each(|offer| used[usize::from(offer.gateway)] = true);
         (0..used.len()).filter(|gateway| used[*gateway]).for_each(|gateway| self.dial(gateway));
-        let (mut buffer, mut answers) = (vec![0; 64 << 10], Vec::new());
-        let (mut round_us, mut chores_us) = (0, 0);
-        while self.oldest < self.attempts.len() {
-            self.now_us = clock.now_us();
-            let due_us = self.traffic.offers.get(self.next).map(|offer| offer.due_us.max(round_us));
-            if due_us.is_some_and(|due_us| due_us < self.now_us) {
-                let first_due_us = self.traffic.offers[self.next].due_us;
-                self.send_what_is_due();
-                self.flush();
-                self.outcome.lateness.add(clock.now_us() - first_due_us);
-                round_us = self.now_us + self.setting.round_us;
-            }
-            if chores_us < self.now_us {
-                self.chores();
-                chores_us = self.now_us + CHORES_US;
-            }
-            let behind = self.retry_what_is_due();
-            self.flush();
-            let due_us = self.traffic.offers.get(self.next).map_or(u64::MAX, |offer| offer.due_us.max(round_us));
-            let due_us = if behind { 0 } else { due_us };
-            for gateway in self.poller.wait(clock.until(due_us.min(chores_us) + 1)) {
-                let Some(link) = &mut self.gateways[gateway].link else { continue };
-                let received = link.receive(&mut buffer, &mut answers);
-                self.now_us = clock.now_us();
-                answers.drain(..).for_each(|answer| self.handle(gateway, answer));
-                if received.is_err() {
-                    self.hang_up(gateway);
-                }
-            }
-        }
+    }
+
+    /// Whether every transaction is saved or given up.
+    pub fn is_done(&self) -> bool {
+        self.oldest == self.attempts.len()
+    }
+
+    pub fn into_outcome(self) -> Outcome {
         self.outcome
+    }
+
+    /// Does what is due, and returns when to be called again if no answer comes first.
+    pub fn step(&mut self, now_us: impl Fn() -> u64) -> u64 {
+        self.now_us = now_us();
+        if self.next_due_us() < self.now_us {
+            let first_due_us = self.traffic.offers[self.next].due_us;
+            self.send_what_is_due();
+            self.flush();
+            self.outcome.lateness.add(now_us() - first_due_us);
+            self.round_us = self.now_us + self.setting.round_us;
+        }
+        if self.chores_us < self.now_us {
+            self.chores();
+            self.chores_us = self.now_us + CHORES_US;
+        }
+        let behind = self.retry_what_is_due();
+        self.flush();
+        if behind { self.now_us } else { self.next_due_us().min(self.chores_us) + 1 }
+    }
+
+    fn next_due_us(&self) -> u64 {
+        self.traffic.offers.get(self.next).map_or(u64::MAX, |offer| offer.due_us.max(self.round_us))
+    }
+
+    pub fn stream(&mut self, gateway: usize) -> Option<&mut D::Stream> {
+        self.gateways[gateway].link.as_mut()
+    }
+
+    /// Takes what has been read from a gateway's stream, which is `broken` if nothing more will come.
+    pub fn hear(&mut self, now_us: u64, gateway: usize, answers: impl Iterator<Item = Answer>, broken: bool) {
+        self.now_us = now_us;
+        answers.for_each(|answer| self.handle(gateway, answer));
+        if broken {
+            self.hang_up(gateway);
+        }
     }
 
     fn send_what_is_due(&mut self) {
@@ -144,7 +179,7 @@ impl<'a> Lane<'a> {
             let n = self.next;
             self.next += 1;
             let gateway = self.route(n, None).unwrap_or(offer.gateway.into());
-            if self.hog.is_some() && self.gateways[gateway].link.as_ref().is_some_and(Link::is_full) {
+            if self.hog.is_some() && self.gateways[gateway].link.as_ref().is_some_and(Stream::is_full) {
                 self.attempts[n].done = true;
                 continue;
             }
@@ -167,8 +202,7 @@ impl<'a> Lane<'a> {
 
     fn dial(&mut self, gateway: usize) {
         if self.gateways[gateway].link.is_none() {
-            self.gateways[gateway].link =
-                Link::dial(self.setting.gateways[gateway], self.setting.signed_notices, self.hog).ok();
+            self.gateways[gateway].link = self.dialer.dial(&self.setting, gateway, self.hog).ok();
         }
     }
 
@@ -180,11 +214,11 @@ impl<'a> Lane<'a> {
         if gateway.owed == 0 {
             gateway.heard_us = self.now_us;
         }
-        gateway.owed += u32::from(!gateway.link.as_ref().is_some_and(Link::is_full));
+        gateway.owed += u32::from(!gateway.link.as_ref().is_some_and(Stream::is_full));
         if let Some(link) = gateway.link.as_mut().filter(|link| !link.is_full()) {
             link.push(u64::from(sent.sends) << 32 | n as u64, self.traffic.bytes(n));
             if sent.sends == 1 {
-                sent.connection = link.number;
+                sent.connection = link.number();
             }
         }
         sent.sends
@@ -193,7 +227,7 @@ impl<'a> Lane<'a> {
     fn flush(&mut self) {
         for gateway in 0..self.gateways.len() {
             let link = self.gateways[gateway].link.as_mut();
-            if link.is_some_and(|link| link.flush().and_then(|()| link.enrol(&self.poller, gateway)).is_err()) {
+            if link.is_some_and(|link| self.dialer.flush(link, gateway).is_err()) {
                 self.hang_up(gateway);
             }
         }
@@ -209,7 +243,7 @@ impl<'a> Lane<'a> {
             self.attempts[n].done |= self.attempts[n].gateway.is_none();
             return;
         }
-        if self.gateways[gateway].link.as_ref().is_some_and(Link::is_congested) {
+        if self.gateways[gateway].link.as_ref().is_some_and(Stream::is_congested) {
             return self.wake(n, 2 * PROBE_US);
         }
         self.outcome.sent[n].refused &= self.attempts[n].gateway.is_none();

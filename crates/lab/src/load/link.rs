@@ -13,6 +13,9 @@ use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use socket2::{Domain, Socket, Type};
 use tidewater_client::stream::{Answer, decode_answer, encode_submission, handshake};
 
+use super::{Dialer, Lane, Outcome, Setting, Stream};
+use crate::clock::Clock;
+
 /// With this much waiting for the socket, a link takes no retries, and with that much nothing at all.
 const CONGESTED_BYTES: usize = 256 << 10;
 const FULL_BYTES: usize = 16 << 20;
@@ -20,8 +23,7 @@ const FULL_BYTES: usize = 16 << 20;
 static CONNECTIONS: AtomicU32 = AtomicU32::new(0);
 
 pub struct Link {
-    /// No two links of this process have the same.
-    pub number: u32,
+    number: u32,
     socket: TcpStream,
     /// What is left to write of the request that opens the stream.
     request: BytesMut,
@@ -69,18 +71,6 @@ impl Link {
         })
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.unsent.len() > CONGESTED_BYTES
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.unsent.len() > FULL_BYTES
-    }
-
-    pub fn push(&mut self, tag: u64, transaction: &[u8]) {
-        encode_submission(&mut self.unsent, tag, transaction);
-    }
-
     /// Writes as much as the socket takes.
     pub fn flush(&mut self) -> io::Result<()> {
         let bytes = if self.open { &mut self.unsent } else { &mut self.request };
@@ -121,6 +111,61 @@ impl Link {
             Some(_) => Ok(()),
         }
     }
+}
+
+impl Stream for Link {
+    fn number(&self) -> u32 {
+        self.number
+    }
+
+    fn is_congested(&self) -> bool {
+        self.unsent.len() > CONGESTED_BYTES
+    }
+
+    fn is_full(&self) -> bool {
+        self.unsent.len() > FULL_BYTES
+    }
+
+    fn push(&mut self, tag: u64, transaction: &[u8]) {
+        encode_submission(&mut self.unsent, tag, transaction);
+    }
+}
+
+/// A lane's real streams.
+pub struct Streams(Poller);
+
+impl Streams {
+    pub fn new() -> Streams {
+        Streams(Poller::new().expect("the limit on files has been raised"))
+    }
+}
+
+impl Dialer for Streams {
+    type Stream = Link;
+
+    fn dial(&mut self, setting: &Setting, gateway: usize, hog: Option<u8>) -> io::Result<Link> {
+        Link::dial(setting.gateways[gateway], setting.signed_notices, hog)
+    }
+
+    fn flush(&mut self, link: &mut Link, gateway: usize) -> io::Result<()> {
+        link.flush()?;
+        link.enrol(&self.0, gateway)
+    }
+}
+
+/// Returns when every transaction of the lane is saved or given up.
+pub fn run(mut lane: Lane<Streams>, clock: Clock) -> Outcome {
+    lane.connect();
+    let (mut buffer, mut answers) = (vec![0; 64 << 10], Vec::new());
+    while !lane.is_done() {
+        let due_us = lane.step(|| clock.now_us());
+        for gateway in lane.dialer.0.wait(clock.until(due_us)) {
+            let Some(link) = lane.stream(gateway) else { continue };
+            let received = link.receive(&mut buffer, &mut answers);
+            lane.hear(clock.now_us(), gateway, answers.drain(..), received.is_err());
+        }
+    }
+    lane.into_outcome()
 }
 
 pub struct Poller(OwnedFd);

@@ -15,7 +15,8 @@ use std::{
     },
 };
 
-pub use lane::{Lane, Outcome};
+pub use lane::{Dialer, Lane, Outcome, Stream};
+pub use link::Streams;
 use rayon::prelude::*;
 use tidewater_client::{Verifier, stream::Placed};
 use tidewater_rules::Level;
@@ -25,6 +26,7 @@ pub use traffic::{BUSIEST_SENDERS, Draw, Offer, Signed, Signer, draw, seeded};
 
 use crate::{
     clock::Clock,
+    cluster::Layout,
     record::{Promises, Record},
     scenario::Scenario,
 };
@@ -37,6 +39,7 @@ const LANE_GATEWAYS: usize = 32;
 /// An answer, with the traffic that its tags refer to.
 pub type Kept = (Arc<Signed>, Placed);
 
+#[derive(Clone)]
 pub struct Setting {
     pub gateways: Vec<SocketAddr>,
     /// Added to the clients' timeouts, for the network's round trips.
@@ -48,6 +51,19 @@ pub struct Setting {
     /// Gets every promise as it arrives.
     pub keeper: Option<mpsc::Sender<Kept>>,
     pub live: Arc<Live>,
+}
+
+impl Setting {
+    pub fn new(layout: &Layout, keeper: Option<mpsc::Sender<Kept>>, live: Arc<Live>) -> Setting {
+        Setting {
+            gateways: layout.gateways().map(|gateway| gateway.api).collect(),
+            slack_us: 3 * layout.scenario.network.longest_round_trip().as_micros() as u64,
+            round_us: round_us(&layout.scenario),
+            signed_notices: keeper.is_some(),
+            keeper,
+            live,
+        }
+    }
 }
 
 /// Unverified counts, for showing progress.
@@ -69,7 +85,7 @@ impl Live {
 
 /// The lab's CPU goes to waking up and to system calls. A round lengthens the waits by half its time on average, so it is
 /// longer only where they are long anyway: at rates that need the cores for the nodes, and on a slow network.
-pub fn round_us(scenario: &Scenario) -> u64 {
+fn round_us(scenario: &Scenario) -> u64 {
     let least = if scenario.peak_rate() > LANE_RATE { 200 } else { 60 };
     (scenario.network.longest_round_trip().as_micros() as u64 / 64).clamp(least, 250)
 }
@@ -96,11 +112,11 @@ pub fn deal(scenario: &Scenario, draw: Draw, local: &[bool]) -> Vec<Vec<Offer>> 
 }
 
 /// Runs each lane on a thread of its own, until all its transactions are saved or given up.
-pub fn run(lanes: Vec<Lane>, clock: Clock) -> Vec<Outcome> {
+pub fn run(lanes: Vec<Lane<Streams>>, clock: Clock) -> Vec<Outcome> {
     std::thread::scope(|scope| {
-        let spawn = |lane: Lane<'_>| {
+        let spawn = |lane| {
             crate::system::make_thread_punctual();
-            lane.run(clock)
+            link::run(lane, clock)
         };
         let threads: Vec<_> = lanes.into_iter().map(|lane| scope.spawn(move || spawn(lane))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a lane does not panic")).collect()

@@ -86,7 +86,8 @@ fn send_to(manner: Manner) -> Record {
     };
     let genesis = schedule().genesis().clone();
     let signed = Signer::new(&small("", &[]).unwrap(), 0).sign(&genesis, 0, (0..5).map(offer).collect());
-    let outcomes = run(vec![Lane::new(&setting, Arc::new(signed))], Clock::starting_at(unix_micros() - 10));
+    let outcomes =
+        run(vec![Lane::new(&setting, Arc::new(signed), Streams::new())], Clock::starting_at(unix_micros() - 10));
     verify(outcomes, &Verifier::new(genesis))
 }
 

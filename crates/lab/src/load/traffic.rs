@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rand::{Rng, RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::Xoshiro256PlusPlus};
 use rand_distr::{Distribution, Exp, Zipf};
 use rayon::prelude::*;
-use tidewater_rules::{ChainId, Genesis, Hash, MAX_EXPIRY_SLOTS, SecretKey, Slot, Transaction};
+use tidewater_rules::{ChainId, Genesis, Hash, MAX_EXPIRY_SLOTS, Scheme, SecretKey, Slot, Transaction};
 
 use crate::scenario::{Scenario, Step};
 
@@ -162,13 +162,15 @@ impl Signed {
 pub struct Signer {
     seed: u64,
     keys: Vec<SecretKey>,
+    /// In place of Ed25519.
+    pub scheme: Option<&'static dyn Scheme>,
 }
 
 impl Signer {
     pub fn new(scenario: &Scenario, offers: usize) -> Signer {
         let cached = CACHED_KEYS.min(scenario.traffic.accounts).min((offers / 16) as u32);
         let keys = (0..cached).into_par_iter().map(|sender| sender_key(scenario.seed, sender)).collect();
-        Signer { seed: scenario.seed, keys }
+        Signer { seed: scenario.seed, keys, scheme: None }
     }
 
     /// How long [`Signer::sign`] will take, judging by a sample.
@@ -181,7 +183,8 @@ impl Signer {
 
     /// Signs for a run that starts at `start_unix_ms`, or up to 40 s later.
     pub fn sign(&self, genesis: &Genesis, start_unix_ms: u64, offers: Vec<Offer>) -> Signed {
-        let (chain, mut ids) = (genesis.chain(), vec![Hash::ZERO; offers.len()]);
+        let chain = self.scheme.map_or(genesis.chain(), |scheme| genesis.chain().with_scheme(scheme));
+        let mut ids = vec![Hash::ZERO; offers.len()];
         let sign_group = |(offers, ids): (&[Offer], &mut [Hash])| {
             let size = offers.iter().map(|offer| offer.bytes() as usize).sum();
             let (mut bytes, mut offsets) = (Vec::with_capacity(size), vec![0]);

@@ -20,7 +20,7 @@ pub async fn duty_packets_per_s(layout: &Layout, chain: &Chain, clock: Clock) ->
     let (measured, mut rates) = (layout.scenario.measured(), BTreeMap::new());
     for start_us in measured.clone().step_by(SLOT_MS as usize * 1000) {
         let end_us = measured.end.min(start_us + SLOT_MS * 1000);
-        let (slot, schedule) = (layout.genesis.slot_at(clock.unix_ms(start_us)), chain.schedule());
+        let (slot, schedule) = (layout.genesis.slot_at(clock.unix_ms(start_us)), chain.verifier.schedule());
         let Ok(duty) = schedule.duty(slot) else { continue };
         let on_duty = |node: &&Node| schedule.id_of(&node.key.public()).is_some_and(|id| duty.involves(id));
         let rate = async |node| {

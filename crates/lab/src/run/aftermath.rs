@@ -2,33 +2,31 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::{Duration, Instant},
+    sync::Mutex,
 };
 
 use anyhow::Result;
-use futures_util::future::join_all;
 use tidewater_inbox::Query;
-use tidewater_rules::{Block, Level, Position, SLOT_MS, Verify};
-use tokio::time::timeout;
+use tidewater_rules::{Block, LedgerStatement, Level, Position, SLOT_MS, Verify};
 
-use super::{Run, readers};
 use crate::{
-    check::{Kind, Log, Noted, ProofHeld, View, check_record, find_conflicts},
+    check::{Kind, Log, Noted, ProofHeld, View, check_record, find_conflicts, readers},
     claims::Claimant,
-    cluster::Node,
+    clock::Clock,
+    cluster::Layout,
     faults::{History, too_few_nodes},
-    load::{self, Lane, Offer, Outcome},
+    load::{self, Offer, Outcome},
     measure::{Growth, Tally, turns},
     observe::{Cost, Lags, Sizes},
     record::Record,
     report::Findings,
-    wrapped::{Note, read_notes},
+    site::Site,
+    wrapped::Note,
 };
 
-const POLL: Duration = Duration::from_millis(100);
+const POLL_US: u64 = 100_000;
 /// The lab stops waiting when this many blocks' time has brought nothing nearer, or ten times as many in all.
-const IDLE_BLOCKS: u32 = 3;
+const IDLE_BLOCKS: u64 = 3;
 
 /// What the threads of the run bring back.
 pub struct Seen {
@@ -58,15 +56,33 @@ fn warn_of(behind: &[String]) -> Option<String> {
     (!behind.is_empty()).then(|| format!("running, but without the end of the settled log: {}", behind.join(" ")))
 }
 
-impl Run {
-    pub(super) fn conclude(&self, seen: Seen, claimant: &mut Claimant) -> Result<Findings> {
+pub struct Judge<'a> {
+    pub layout: &'a Layout,
+    pub site: &'a dyn Site,
+    pub clock: Clock,
+    pub history: &'a Mutex<History>,
+    /// Whether this host has sent any traffic.
+    pub has_clients: bool,
+}
+
+impl Judge<'_> {
+    fn history(&self) -> History {
+        self.history.lock().unwrap().clone()
+    }
+
+    /// Prints a line of progress, with the measured second.
+    pub fn say(&self, what: &str) {
+        eprintln!("{:7.2} s  {what}", self.site.now_us() as f64 / 1e6 - self.layout.scenario.warmup_s);
+    }
+
+    pub fn conclude(&self, seen: Seen, claimant: &mut Claimant) -> Result<Findings> {
         let Seen { books, mut outcomes, sizes, lags, views, unfired, cost: Cost { usage, lab_cpu_s, metrics } } = seen;
         let (history, Books { log, findings }) = (self.history(), books);
         let mut findings =
             Findings { lags: lags.while_running(&history), sizes, usage, lab_cpu_s, metrics, ..findings };
-        if self.traffic.is_empty() {
+        if !self.has_clients {
             // Long enough for the proof of a lie at the very end.
-            std::thread::sleep(Duration::from_millis(2 * SLOT_MS));
+            self.site.sleep_until(self.site.now_us() + 2 * SLOT_MS * 1000);
             self.check_without_clients(&views, &history, &mut findings);
         } else {
             let (highest, mut probe) = (highest_saved(&outcomes), self.probe());
@@ -77,7 +93,7 @@ impl Run {
                     || format!("after the traffic, no gateway saved a transaction in 10 s{}", self.diagnosis());
                 findings.violations.add(Kind::SavingNotResumed, evidence);
             }
-            let excuse = too_few_nodes(&history, &self.chain.schedule(), highest.map_or(1, |position| position.slot));
+            let excuse = too_few_nodes(&history, &self.site.schedule(), highest.map_or(1, |position| position.slot));
             let hopeless = excuse.is_some() && !resumed;
             outcomes.extend(probe);
             let settled = !hopeless && self.await_settlement(highest_saved(&outcomes), claimant);
@@ -86,56 +102,54 @@ impl Run {
                 self.await_claim_windows(claimant);
             }
             self.say("verifying the answers");
-            let record = load::verify(outcomes, &self.chain.verifier);
+            let record = load::verify(outcomes, self.site.verifier());
             findings = self.check(&record, &views, claimant, Books { log, findings });
         }
         findings.noted = self.read_notes();
-        findings.blocks = self.chain.block_hashes();
+        findings.blocks = self.site.blocks().iter().map(|(_, block)| (block.height, block.hash())).collect();
         unfired
             .into_iter()
-            .chain(self.keepers.errors())
+            .chain(self.site.errors())
             .for_each(|why| findings.violations.add(Kind::FaultNeverFired, || why));
-        self.keepers.deaths().into_iter().for_each(|death| findings.violations.add(Kind::NodeDied, || death));
+        self.site.deaths().into_iter().for_each(|death| findings.violations.add(Kind::NodeDied, || death));
         findings.history = self.local_part(history);
         Ok(findings)
     }
 
     /// What the gateways say that they are waiting for.
     fn diagnosis(&self) -> String {
-        let ask = async |node: &Node| {
-            let status = timeout(Duration::from_secs(1), node.rpc.status()).await.ok()?.ok()?;
-            let unready = (!status.ready).then(|| "not ready".into());
-            Some(format!("; {} in slot {}: {}", node.name, status.slot, status.waiting_for.or(unready)?))
+        let mut troubles = self.site.troubles();
+        troubles.sort_by_key(|(_, _, waiting_for)| waiting_for.is_none());
+        let describe = |(name, slot, waiting_for): (String, u64, Option<String>)| {
+            format!("; {name} in slot {slot}: {}", waiting_for.as_deref().unwrap_or("not ready"))
         };
-        let mut answers: Vec<_> =
-            self.chain.runtime.block_on(join_all(self.layout.gateways().map(ask))).into_iter().flatten().collect();
-        answers.sort_by_key(|answer| answer.ends_with("not ready"));
-        answers.into_iter().take(4).collect()
+        troubles.into_iter().take(4).map(describe).collect()
     }
 
     /// Sends one fresh transaction, which its client tries to get saved for the usual 10 s.
     fn probe(&self) -> Vec<Outcome> {
         let gateway = self.layout.gateways().position(|gateway| gateway.is_local()).unwrap_or(0) as u16;
-        let due_us = self.clock.now_us().max(self.layout.scenario.measured().end);
+        let due_us = self.site.now_us().max(self.layout.scenario.measured().end);
         let nonce = u64::MAX - u64::from(gateway);
         let offer =
             Offer { due_us, nonce, sender: u32::MAX, payload_bytes: 0, gateway, copy_to: None, flaw: None, hog: None };
-        let signed = self.signer.sign(&self.layout.genesis, self.clock.unix_ms(0), vec![offer]);
-        load::run(vec![Lane::new(&self.setting(None), Arc::new(signed))], self.clock)
+        self.site.send_one(offer)
     }
 
     /// Polls `distance`, which is `None` at the goal, for as long as it keeps changing.
     fn await_goal<T: PartialEq>(&self, mut distance: impl FnMut() -> Option<T>) -> bool {
-        let idle = Duration::from_millis(self.layout.genesis.block_ms + 2 * SLOT_MS) * IDLE_BLOCKS;
-        let (started, mut changed, mut last) = (Instant::now(), Instant::now(), None);
-        while let Some(now) = distance() {
-            if last.as_ref() != Some(&now) {
-                (changed, last) = (Instant::now(), Some(now));
+        let idle_us = (self.layout.genesis.block_ms + 2 * SLOT_MS) * 1000 * IDLE_BLOCKS;
+        let started_us = self.site.now_us();
+        let (mut changed_us, mut last) = (started_us, None);
+        while let Some(distance) = distance() {
+            let now_us = self.site.now_us();
+            if last.as_ref() != Some(&distance) {
+                (changed_us, last) = (now_us, Some(distance));
             }
-            if changed.elapsed() > idle || started.elapsed() > 10 * idle {
+            if now_us > changed_us + idle_us || now_us > started_us + 10 * idle_us {
                 return false;
             }
-            std::thread::sleep(POLL);
+            self.site.sleep_until(now_us + POLL_US);
         }
         true
     }
@@ -144,7 +158,7 @@ impl Run {
         self.say("waiting for settlement");
         self.await_goal(|| {
             claimant.claim();
-            let tip = self.chain.latest().map(|block| block.tip.position);
+            let tip = self.site.latest().map(|block| block.tip.position);
             (tip.is_none() || tip < highest).then_some(tip)
         })
     }
@@ -159,8 +173,8 @@ impl Run {
         let mut known = (0, Some(Vec::new()));
         self.await_goal(|| {
             claimant.claim();
-            if self.chain.latest().is_some_and(|block| block.height > known.0)
-                && let Ok((block, state)) = self.chain.query(Query::SLASHINGS)
+            if self.site.latest().is_some_and(|block| block.height > known.0)
+                && let Ok((block, state)) = self.site.query(Query::SLASHINGS)
             {
                 let open = state.slashings.iter().filter(|slashing| !slashing.closed);
                 let left: Vec<_> =
@@ -183,10 +197,10 @@ impl Run {
         }
         let last_slot = self.layout.genesis.slot_at(self.clock.unix_ms(self.layout.scenario.measured().end));
         self.await_goal(|| {
-            let tip = self.chain.latest().map(|block| block.tip.position);
+            let tip = self.site.latest().map(|block| block.tip.position);
             tip.is_none_or(|tip| tip.slot < last_slot).then_some(tip)
         });
-        match readers::compare_ends(&self.layout, &self.chain, history, &mut findings.violations) {
+        match readers::compare_ends(self.layout, self.site, history, &mut findings.violations) {
             Ok(behind) => findings.warnings.extend(warn_of(&behind)),
             Err(error) => findings.warnings.push(format!("cannot read the end of the ledger's log: {error:#}")),
         }
@@ -197,18 +211,19 @@ impl Run {
         self.layout.gateways().next().is_some_and(|gateway| gateway.is_local())
     }
 
-    pub(super) fn read_ledger(&self, block: &Block, Books { log, findings }: &mut Books) -> Result<()> {
-        readers::read_ledger(&self.chain, block, self.is_thorough(), log, &mut findings.violations)
+    pub fn read_ledger(&self, block: &Block, Books { log, findings }: &mut Books) -> Result<()> {
+        readers::read_ledger(self.site, block, self.is_thorough(), log, &mut findings.violations)
     }
 
     /// Holds a record against the log, and adds up its figures.
-    pub(super) fn enter(&self, record: &Record, Books { log, findings }: &mut Books) {
-        let (history, schedule, scenario) = (self.history(), self.chain.schedule(), &self.layout.scenario);
+    pub fn enter(&self, record: &Record, Books { log, findings }: &mut Books) {
+        let (history, schedule, scenario) = (self.history(), self.site.schedule(), &self.layout.scenario);
         let liars = history.liars();
         let liars = self.layout.nodes.iter().filter(|node| liars.contains(&*node.name));
         let liars = liars.filter_map(|node| schedule.id_of(&node.key.public())).collect();
         findings.saved_promises_lost += check_record(record, log, &schedule, &liars, &mut findings.violations);
-        let tally = Tally::new(record, log, &self.chain.settlement(self.clock), scenario);
+        let settlement = self.site.blocks().into_iter().map(|(at_us, block)| (at_us, block.settled));
+        let tally = Tally::new(record, log, &Growth::new(settlement.collect(), 0), scenario);
         findings.lateness.merge(&record.lateness);
         findings.tally = tally.merged(&findings.tally);
         if scenario.cluster.followers > 0 {
@@ -227,7 +242,7 @@ impl Run {
         mut books: Books,
     ) -> Findings {
         self.say("reading the ledger's log");
-        if let Some(Err(error)) = self.chain.latest().map(|block| self.read_ledger(&block, &mut books)) {
+        if let Some(Err(error)) = self.site.latest().map(|block| self.read_ledger(&block, &mut books)) {
             let why = format!("cannot read the ledger's log: {error:#}");
             match books.findings.stalled {
                 Some(_) => books.findings.warnings.push(why),
@@ -245,11 +260,11 @@ impl Run {
             }
         }
         self.say("reading the nodes' logs");
-        let behind = readers::compare_nodes(&self.layout, &self.chain, &history, &log, violations);
+        let behind = readers::compare_nodes(self.layout, self.site, &history, &log, violations);
         findings.warnings.extend(warn_of(&behind));
 
         let mut accounts = || {
-            let (_, state) = self.chain.query(Query::OVERVIEW)?;
+            let (_, state) = self.site.query(Query::OVERVIEW)?;
             findings.slashed = Some(state.slashings.into_iter().map(|slashing| slashing.name).collect());
             findings.compensated = claimant.check(violations)?;
             anyhow::Ok(())
@@ -267,14 +282,14 @@ impl Run {
         // What happened while the nodes were starting is not the run's.
         let first_slot = log.holding(0).map_or(0, |header| header.slot);
         findings.takeovers = log.takeovers.iter().filter(|slot| **slot > first_slot).count() as u64;
-        findings.turns = turns(&log, &self.chain.schedule(), &self.layout.scenario, self.clock.start_unix_us);
+        findings.turns = turns(&log, &self.site.schedule(), &self.layout.scenario, self.clock.start_unix_us);
         findings.entries_checked = log.entries();
         findings
     }
 
     /// Joins and departures that the settled log had not reached by the end, so that the run has not tried them.
     fn pending_membership(&self, history: &History, log: &Log) -> Option<String> {
-        let schedule = self.chain.schedule();
+        let schedule = self.site.schedule();
         let set = schedule.epoch(log.headers.last()?.slot).ok()?;
         let changes = history.0.iter().filter(|fired| fired.action.changes_the_set());
         let changes = changes.flat_map(|fired| fired.nodes.iter().map(|node| (node, fired.action)));
@@ -286,19 +301,19 @@ impl Run {
 
     /// What this host's nodes have sent, held and done among liars.
     fn read_notes(&self) -> Noted {
-        let (schedule, mut noted) = (self.chain.schedule(), Noted::default());
+        let (schedule, mut noted) = (self.site.schedule(), Noted::default());
         let (mut headers, mut proofs) = (Vec::new(), BTreeMap::new());
-        for entry in self.layout.readers().filter_map(|node| node.entry.as_ref()) {
-            for note in read_notes(&entry.config) {
+        for node in self.layout.readers() {
+            for note in self.site.notes(node) {
                 match note {
                     Note::Sent(unix_us, header) => headers.push((self.clock.run_us(unix_us), *header)),
                     Note::Deed(unix_us, deed) => {
-                        noted.deeds.push((entry.name.clone(), deed.lie, self.clock.run_us(unix_us)))
+                        noted.deeds.push((node.name.clone(), deed.lie, self.clock.run_us(unix_us)))
                     }
                     Note::Proof(unix_us, offence) => {
                         let offender = offence.verify(&schedule).and_then(|()| offence.offender(&schedule));
                         if let Some(offender) = offender.ok().and_then(|id| schedule.member(id)) {
-                            let pair = (entry.name.clone(), offender.name.clone());
+                            let pair = (node.name.clone(), offender.name.clone());
                             proofs.entry(pair).or_insert(self.clock.run_us(unix_us));
                         }
                     }

@@ -3,6 +3,7 @@
 mod aftermath;
 mod diaries;
 mod readers;
+mod site;
 mod stretches;
 
 use std::{
@@ -12,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use aftermath::{Books, Judge, Seen};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::{join, select};
 use rayon::prelude::*;
@@ -196,14 +198,7 @@ impl Run {
     }
 
     fn setting(&self, keeper: Option<mpsc::Sender<load::Kept>>) -> Setting {
-        Setting {
-            gateways: self.layout.gateways().map(|gateway| gateway.api).collect(),
-            slack_us: 3 * self.layout.scenario.network.longest_round_trip().as_micros() as u64,
-            round_us: load::round_us(&self.layout.scenario),
-            signed_notices: keeper.is_some(),
-            keeper,
-            live: self.live.clone(),
-        }
+        Setting::new(&self.layout, keeper, self.live.clone())
     }
 
     /// When measured time starts.
@@ -227,9 +222,10 @@ impl Run {
                 }
             });
             let changed = move |fired: &Fired| drop(changes.send(fired.clone()));
-            let Run { layout, keepers, chain, history, .. } = self;
-            Player { layout, keepers, chain, history, clock: self.clock, busiest: self.busiest, changed: &changed }
-                .play()
+            let Run { layout, history, clock, busiest, .. } = self;
+            crate::system::make_thread_punctual();
+            Player { layout, site: self, history, clock: *clock, busiest: *busiest, changed: &changed }
+                .play(|run_us| clock.sleep_until(run_us))
         })
     }
 
@@ -241,9 +237,9 @@ impl Run {
         tidewater_node::write_json(&self.layout.dir.join("faults.json"), &state)
     }
 
-    /// Prints a line of progress, with the measured second.
-    fn say(&self, what: &str) {
-        eprintln!("{:7.2} s  {what}", self.clock.now_us() as f64 / 1e6 - self.layout.scenario.warmup_s);
+    fn judge(&self) -> Judge<'_> {
+        let Run { layout, history, .. } = self;
+        Judge { layout, site: self, clock: self.clock, history, has_clients: !self.traffic.is_empty() }
     }
 
     fn show_progress(&self) {
@@ -254,7 +250,8 @@ impl Run {
             let [sent, saved] = [0, 1].map(|n| (now[n] - before[n]) * 1_000_000 / PROGRESS_US);
             let longest_ms = self.live.longest_wait_us.swap(0, Ordering::Relaxed) as f64 / 1e3;
             let settled = self.chain.latest().map_or(0, |block| block.settled);
-            self.say(&format!("sent {sent}/s, saved {saved}/s, longest wait {longest_ms:.1} ms, settled {settled}"));
+            self.judge()
+                .say(&format!("sent {sent}/s, saved {saved}/s, longest wait {longest_ms:.1} ms, settled {settled}"));
             before = now;
         }
     }
@@ -262,7 +259,7 @@ impl Run {
     /// Sends the traffic, plays the faults, waits for settlement and checks.
     pub fn execute(&self) -> Result<Part> {
         let (layout, clock, chain) = (&self.layout, self.clock, &self.chain);
-        let mut claimant = Claimant::new(layout, chain);
+        let mut claimant = Claimant::new(layout, self);
         let (keeper, kept) = mpsc::channel();
         let setting = self.setting(layout.scenario.has_liars().then_some(keeper));
         let seen = std::thread::scope(|scope| {
@@ -287,7 +284,7 @@ impl Run {
                 Ok(load) => books.findings.hosts.push(load),
                 Err(error) => books.findings.warnings.push(format!("cannot read the machine's load: {error}")),
             }
-            anyhow::Ok(aftermath::Seen {
+            anyhow::Ok(Seen {
                 books,
                 outcomes,
                 sizes: sizes.join().expect("no panic"),
@@ -297,9 +294,9 @@ impl Run {
                 cost: cost.join().expect("no panic"),
             })
         })?;
-        let mut findings = self.conclude(seen, &mut claimant)?;
+        let mut findings = self.judge().conclude(seen, &mut claimant)?;
         self.read_diaries(&mut findings);
-        self.say("done");
+        self.judge().say("done");
         let (scenario, chain, cluster_size) =
             (layout.scenario.clone(), layout.genesis.chain().hash, layout.nodes.len());
         Ok(Part { version: Part::VERSION, scenario, chain, cluster_size, findings })

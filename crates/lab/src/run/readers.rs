@@ -1,4 +1,4 @@
-//! Reading the settled log back: all of it from the ledger and from a few nodes, and its end from every node.
+//! Reading the settled log back from real nodes and a real ledger.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -6,20 +6,17 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, future::try_join_all, stream};
 use tidewater_client::{Rpc, Verifier, wire::At};
 use tidewater_ledger_client::{Client, Cursor};
-use tidewater_node::Role;
-use tidewater_rules::{Block, Header, Level, Position, Promise, Schedule};
+use tidewater_rules::{Header, Level, Position, Promise, Schedule};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use crate::{
     chain::Chain,
-    check::{Kind, Log, Stretch, View, Violations},
+    check::{Stretch, View},
     clock::Clock,
     cluster::{Layout, Node},
-    faults::History,
+    site::{CATCH_UP, Word},
 };
 
-/// How long nodes get to learn of the last block.
-const CATCH_UP: Duration = Duration::from_secs(15);
 /// While the traffic runs, one node after another is asked for its last settled entry, this far apart.
 const GLANCE_US: u64 = 500_000;
 
@@ -29,33 +26,17 @@ fn shares(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> 
     (start..end).step_by(step as usize).map(move |start| start..end.min(start + step))
 }
 
-/// Extends `log` with the ledger's, up to `block`. If `thorough`, every signature in it is checked.
-pub fn read_ledger(
-    chain: &Chain,
-    block: &Block,
-    thorough: bool,
-    log: &mut Log,
-    violations: &mut Violations,
-) -> Result<()> {
-    let (schedule, tip) = (chain.schedule(), block.tip.position);
-    let after = |position: Position| Position { sequence: position.sequence + 1, ..position };
-    let from = log.headers.last().map_or(Position::default(), |last| after(last.position()));
+pub fn read_ledger(chain: &Chain, Range { start, end }: Range<Position>, thorough: bool) -> Result<Vec<Stretch>> {
+    let schedule = chain.verifier.schedule();
     let positions = |slots: Range<u64>| {
-        from.max(Position { slot: slots.start, sequence: 0 })..after(tip).min(Position { slot: slots.end, sequence: 0 })
+        start.max(Position { slot: slots.start, sequence: 0 })..end.min(Position { slot: slots.end, sequence: 0 })
     };
     let read = |range| {
         let task = chain.runtime.spawn(read_range(chain.ledger.clone(), schedule.clone(), range, thorough));
         async { task.await? }
     };
-    let ranges = shares(from.slot..tip.slot + 1).map(positions).filter(|range| !range.is_empty());
-    let stretches = chain.runtime.block_on(try_join_all(ranges.map(read)))?;
-    log.extend(&schedule, stretches.into_iter().flatten().collect(), violations);
-    if log.entries() != block.settled || log.headers.last().is_some_and(|last| last.id() != block.tip) {
-        let evidence =
-            || format!("block {} settles {} entries; the ledger gave {}", block.height, block.settled, log.entries());
-        violations.add(Kind::ReadersDisagree, evidence);
-    }
-    Ok(())
+    let ranges = shares(start.slot..end.slot + 1).map(positions).filter(|range| !range.is_empty());
+    Ok(chain.runtime.block_on(try_join_all(ranges.map(read)))?.into_iter().flatten().collect())
 }
 
 async fn read_range(
@@ -82,12 +63,7 @@ async fn read_range(
 }
 
 /// A node's verified word on the settled entry at `index`.
-async fn settled_header(
-    node: &Node,
-    verifier: &Verifier,
-    index: u64,
-    wait: Duration,
-) -> Option<Result<Header, String>> {
+async fn settled_header(node: &Node, verifier: &Verifier, index: u64, wait: Duration) -> Word {
     let at = At { index, level: Level::Settled, timeout_ms: wait.as_millis() as u64 };
     let promise =
         node.rpc.call_within::<Option<Promise>>("tw_promise", at, wait + Duration::from_secs(2)).await.ok()??;
@@ -113,95 +89,28 @@ pub async fn glance(layout: &Layout, verifier: &Verifier, clock: Clock) -> Vec<R
     views
 }
 
-/// Each of this host's running nodes' word on the settled entry at `index`, if it comes to have one.
-fn ask_running<'a>(
-    layout: &'a Layout,
-    chain: &Chain,
-    history: &History,
-    index: u64,
-) -> Vec<(&'a Node, Option<Result<Header, String>>)> {
+pub fn ask_for_settled(nodes: &[&Node], chain: &Chain, index: u64) -> Vec<Word> {
     let deadline = Instant::now() + CATCH_UP;
     let ask = async |node| loop {
         let header = settled_header(node, &chain.verifier, index, Duration::from_secs(1)).await;
         if header.is_some() || Instant::now() > deadline {
-            return (node, header);
+            return header;
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     };
-    let running = layout.readers().filter(|node| !history.is_silent(&node.name));
-    chain.runtime.block_on(stream::iter(running).map(ask).buffered(64).collect())
+    chain.runtime.block_on(stream::iter(nodes.iter().copied()).map(ask).buffered(64).collect())
 }
 
-/// Holds the last settled entry of this host's running nodes against the ledger's. Returns those that lack it.
-///
-/// For hosts without clients: a thousand of them cannot each read the whole log.
-pub fn compare_ends(
-    layout: &Layout,
-    chain: &Chain,
-    history: &History,
-    violations: &mut Violations,
-) -> Result<Vec<String>> {
-    let Some(last) = chain.latest().and_then(|block| block.settled.checked_sub(1)) else { return Ok(Vec::new()) };
-    let settled = chain.runtime.block_on(chain.ledger.promise(last))?.context("it lacks its last entry")?;
-    let mut behind = Vec::new();
-    for (node, end) in ask_running(layout, chain, history, last) {
-        match end {
-            Some(Ok(header)) if header == settled.fragment.header => {}
-            Some(Ok(_)) => {
-                violations.add(Kind::ReadersDisagree, || format!("{} has another settled entry {last}", node.name))
-            }
-            Some(Err(why)) => violations.add(Kind::ReadersDisagree, || why),
-            None => behind.push(node.name.clone()),
-        }
-    }
-    Ok(behind)
+/// The headers of each verified page of a node's that covers `entries`.
+pub fn read_node(node: &Node, chain: &Chain, entries: Range<u64>) -> Result<Vec<Vec<Header>>> {
+    let read = |range| {
+        let task = chain.runtime.spawn(read_share(node.rpc.clone(), chain.verifier.clone(), range));
+        async { task.await? }
+    };
+    Ok(chain.runtime.block_on(try_join_all(shares(entries).map(read)))?.into_iter().flatten().collect())
 }
 
-/// Holds this host's running nodes against `log`. Returns those that have not reached its end.
-pub fn compare_nodes(
-    layout: &Layout,
-    chain: &Chain,
-    history: &History,
-    log: &Log,
-    violations: &mut Violations,
-) -> Vec<String> {
-    let Some(last) = log.entries().checked_sub(1) else { return Vec::new() };
-    let (mut behind, mut caught_up) = (Vec::new(), Vec::new());
-    for (node, end) in ask_running(layout, chain, history, last) {
-        match end {
-            Some(Ok(header)) => {
-                log.compare(&View { reader: node.name.clone(), headers: vec![header] }, violations);
-                caught_up.push(node);
-            }
-            Some(Err(why)) => violations.add(Kind::ReadersDisagree, || why),
-            None => behind.push(node.name.clone()),
-        }
-    }
-    // In full: the gateway that faults have hit least, and of each role the node that they have hit most.
-    caught_up.sort_by_key(|node| history.on(&node.name).count());
-    let most_hit = |role| caught_up.iter().rfind(|node| node.role == role);
-    let least_hit = caught_up.iter().find(|node| node.role == Role::Gateway);
-    let mut chosen: Vec<_> =
-        [least_hit, most_hit(Role::Gateway), most_hit(Role::Follower)].into_iter().flatten().collect();
-    chosen.dedup_by_key(|node| &node.name);
-    for node in chosen {
-        let read = |range| {
-            let task = chain.runtime.spawn(read_node(node.rpc.clone(), chain.verifier.clone(), range));
-            async { task.await? }
-        };
-        match chain.runtime.block_on(try_join_all(shares(log.first..last + 1).map(read))) {
-            Ok(shares) => {
-                let pages = shares.into_iter().flatten();
-                pages.for_each(|headers| log.compare(&View { reader: node.name.clone(), headers }, violations));
-            }
-            Err(error) => violations.add(Kind::ReadersDisagree, || format!("cannot read {}: {error:#}", node.name)),
-        }
-    }
-    behind
-}
-
-/// The headers of each verified page that covers `range`.
-async fn read_node(rpc: Rpc, verifier: Arc<Verifier>, mut range: Range<u64>) -> Result<Vec<Vec<Header>>> {
+async fn read_share(rpc: Rpc, verifier: Arc<Verifier>, mut range: Range<u64>) -> Result<Vec<Vec<Header>>> {
     let mut pages = Vec::new();
     while !range.is_empty() {
         let page = rpc.read(range.start, Level::Settled).await?;

@@ -10,12 +10,8 @@ use std::{
 use anyhow::Result;
 use tidewater_rules::VALIDITY_SLOTS;
 
-use super::{
-    Run,
-    aftermath::{Books, highest_saved},
-    sign,
-};
-use crate::load::{self, Lane, Outcome, Setting};
+use super::{Books, Run, aftermath::highest_saved, sign};
+use crate::load::{self, Lane, Outcome, Setting, Streams};
 
 /// Signing and checking 40,000 transactions a second take about half of this.
 const THREADS: usize = 3;
@@ -32,7 +28,7 @@ impl Run {
         let (pool, stretches) = (pool.build()?, scenario.stretches());
         thread::scope(|scope| {
             let start = |traffic: Vec<_>, at_us| {
-                let lanes = traffic.into_iter().map(|lane| Lane::new(setting, lane)).collect();
+                let lanes = traffic.into_iter().map(|lane| Lane::new(setting, lane, Streams::new())).collect();
                 scope.spawn(move || {
                     thread::sleep(clock.until(at_us).saturating_sub(CONNECT_LEAD));
                     load::run(lanes, clock)
@@ -74,9 +70,9 @@ impl Run {
             // While the ledger is down, stretches pile up for later.
             pool.install(|| {
                 if let Some(block) = settled()
-                    && self.read_ledger(&block, &mut books).is_ok()
+                    && self.judge().read_ledger(&block, &mut books).is_ok()
                 {
-                    self.enter(&load::verify(std::mem::take(&mut unchecked), &self.chain.verifier), &mut books);
+                    self.judge().enter(&load::verify(std::mem::take(&mut unchecked), &self.chain.verifier), &mut books);
                     // Later stretches cannot be ordered before this, and an earlier entry cannot be valid again.
                     let slot = self.layout.genesis.slot_at(self.clock.unix_ms(ends[n])).min(block.tip.position.slot);
                     books.log.forget_before(slot.saturating_sub(VALIDITY_SLOTS + 1));

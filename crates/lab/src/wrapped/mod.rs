@@ -19,7 +19,7 @@ use diary::Meter;
 pub use diary::{Diary, Entry};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
-pub use tap::{Note, read_notes};
+pub use tap::{Backstage, Note, Tap, read_notes};
 use tidewater_client::unix_ms;
 use tidewater_faultdisk::{FaultDisk, drop_unsynced_appends};
 use tidewater_ledger_client::{Direction, Gate};
@@ -38,9 +38,9 @@ use crate::{
     trace::Traced,
 };
 
-const CLOCK_JUMP_MS: u64 = 3_600_000;
+pub const CLOCK_JUMP_MS: u64 = 3_600_000;
 /// A stream offers its next piece when the last is this near to being through, since a sleep may run over by as much.
-const STREAM_LEAD: Duration = Duration::from_millis(2);
+pub const STREAM_LEAD: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peer {
@@ -65,6 +65,12 @@ pub struct Surroundings {
 
 impl Surroundings {
     pub const FILE: &str = "lab.json";
+
+    /// How far a node's clock is off.
+    pub fn skew_ms(&self, node: &str) -> i64 {
+        let most_ms = self.network.clock_skew_ms;
+        seeded(self.seed, node, 1).random_range(-most_ms..=most_ms).round() as i64
+    }
 }
 
 /// The parts of a node's environment that faults act on.
@@ -77,6 +83,8 @@ struct Rig {
     lines: Arc<Lines>,
     netem: Mutex<Option<Arc<Netem>>>,
     network: OnceLock<Arc<net::Network>>,
+    /// Only among liars.
+    notes: Option<tap::Notes>,
 }
 
 pub fn run(config_file: &Path) -> Result<()> {
@@ -84,8 +92,7 @@ pub fn run(config_file: &Path) -> Result<()> {
     let surroundings: Surroundings = tidewater_node::read_json(&config.genesis.with_file_name(Surroundings::FILE))?;
     let me = surroundings.peers.iter().find(|peer| peer.name == config.name).cloned();
     let me = me.with_context(|| format!("{} does not list {}", Surroundings::FILE, config.name))?;
-    let skew_ms = surroundings.network.clock_skew_ms;
-    let skew_ms = seeded(surroundings.seed, &me.name, 1).random_range(-skew_ms..=skew_ms).round() as i64;
+    let skew_ms = surroundings.skew_ms(&me.name);
     let notes = surroundings.liars.then(|| tap::Notes::open(config_file)).transpose()?;
     if config.data_dir.exists() {
         drop_unsynced_appends(&config.data_dir)?;
@@ -101,6 +108,7 @@ pub fn run(config_file: &Path) -> Result<()> {
         lines,
         netem: Mutex::default(),
         network: OnceLock::new(),
+        notes,
     });
     let [for_control, for_socket, for_network, for_machine] = [(); 4].map(|()| rig.clone());
     control::listen(config_file, config.api.listen, move |switches| for_control.apply(switches))?;
@@ -116,10 +124,8 @@ pub fn run(config_file: &Path) -> Result<()> {
         clock: Arc::new(clock),
         ledger_gate: Some(rig),
         machine: Box::new(move |node, config, schedule| {
-            let machine: Box<dyn Machine> = match &notes {
-                Some(notes) => {
-                    Box::new(tap::Tap::new(Liar::new(node, config, schedule), for_machine.clone(), notes.clone()))
-                }
+            let machine: Box<dyn Machine> = match for_machine.notes {
+                Some(_) => Box::new(Tap::new(Liar::new(node, config, schedule), for_machine.clone())),
                 None => Box::new(node),
             };
             let diary = for_machine.diary.clone();
@@ -173,6 +179,28 @@ impl Rig {
         let followers = self.surroundings.peers.iter().filter(|peer| peer.role == Role::Follower);
         let followers = followers.map(|peer| peer.address).collect();
         Ok(Arc::new(Meter { socket: netem, followers, diary: self.diary.clone() }))
+    }
+}
+
+impl Backstage for Rig {
+    fn switches(&self) -> watch::Receiver<Switches> {
+        self.switches.subscribe()
+    }
+
+    fn network(&self) -> Option<&Arc<net::Network>> {
+        self.network.get()
+    }
+
+    fn peers(&self) -> &[Peer] {
+        &self.surroundings.peers
+    }
+
+    fn unix_micros(&self) -> u64 {
+        unix_micros()
+    }
+
+    fn note(&self, note: Note) {
+        self.notes.iter().for_each(|notes| notes.write(&note));
     }
 }
 

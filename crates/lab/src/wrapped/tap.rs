@@ -5,23 +5,22 @@ use std::{collections::VecDeque, fs::File, io::Write, path::Path, sync::Arc};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tidewater_liars::{Deed, Liar, Lie};
-use tidewater_net::Class;
+use tidewater_net::{Class, Network};
 use tidewater_node::Role;
 use tidewater_protocol::{Input, Machine, Message, Now, Output, Status};
 use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHeader, Slot, Transaction};
 use tokio::sync::watch;
 
-use super::{Rig, Switches};
-use crate::clock::unix_micros;
+use super::{Peer, Switches};
 
 const FILE: &str = "notes.jsonl";
 /// A header that is sent again among this many is noted once.
 const REMEMBERED: usize = 256;
 /// The first bytes by which nodes route messages to their decoders.
-const CHANNELS: [u8; 6] = [0x20, 0x21, 0x22, 0x23, 0x24, 0x52];
+const CHANNELS: [u8; 6] = [0x30, 0x31, 0x32, 0x33, 0x34, 0x52];
 
 /// Each with the true Unix microseconds.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Note {
     Sent(u64, Box<SignedHeader>),
@@ -36,38 +35,47 @@ pub fn read_notes(config_file: &Path) -> Vec<Note> {
     texts.iter().flat_map(|text| text.lines()).filter_map(|line| serde_json::from_str(line).ok()).collect()
 }
 
-#[derive(Clone)]
-pub struct Notes(Arc<File>);
+pub struct Notes(File);
 
 impl Notes {
     pub fn open(config_file: &Path) -> Result<Notes> {
-        Ok(Notes(Arc::new(File::options().create(true).append(true).open(config_file.with_file_name(FILE))?)))
+        Ok(Notes(File::options().create(true).append(true).open(config_file.with_file_name(FILE))?))
     }
 
-    fn write(&self, note: &Note) {
+    pub fn write(&self, note: &Note) {
         let line = serde_json::to_string(note).expect("a note is JSON") + "\n";
-        (&*self.0).write_all(line.as_bytes()).expect("the lab's folder is writable");
+        (&self.0).write_all(line.as_bytes()).expect("the lab's folder is writable");
     }
+}
+
+/// What a [`Tap`] needs from around its node, which may be real or simulated.
+pub trait Backstage: Send + Sync {
+    fn switches(&self) -> watch::Receiver<Switches>;
+    /// `None` until the node listens.
+    fn network(&self) -> Option<&Arc<Network>>;
+    fn peers(&self) -> &[Peer];
+    /// The true time.
+    fn unix_micros(&self) -> u64;
+    fn note(&self, note: Note);
 }
 
 pub struct Tap {
     node: Liar,
-    rig: Arc<Rig>,
+    rig: Arc<dyn Backstage>,
     switches: watch::Receiver<Switches>,
     lying: bool,
-    notes: Notes,
     recent: VecDeque<Signature>,
 }
 
 impl Tap {
-    pub(super) fn new(node: Liar, rig: Arc<Rig>, notes: Notes) -> Tap {
-        let mut switches = rig.switches.subscribe();
+    pub fn new(node: Liar, rig: Arc<dyn Backstage>) -> Tap {
+        let mut switches = rig.switches();
         switches.mark_changed();
-        Tap { node, rig, switches, lying: false, notes, recent: VecDeque::new() }
+        Tap { node, rig, switches, lying: false, recent: VecDeque::new() }
     }
 
     fn follow_switches(&mut self) {
-        let Some(network) = self.rig.network.get().filter(|_| self.switches.has_changed().unwrap_or(false)) else {
+        let Some(network) = self.rig.network().filter(|_| self.switches.has_changed().unwrap_or(false)) else {
             return;
         };
         let lies: Vec<Lie> =
@@ -75,7 +83,7 @@ impl Tap {
         if !self.lying && !lies.is_empty() {
             self.lying = true;
             // An honest node knows only a few followers. A liar is given them all.
-            let followers = || self.rig.surroundings.peers.iter().filter(|peer| peer.role == Role::Follower);
+            let followers = || self.rig.peers().iter().filter(|peer| peer.role == Role::Follower);
             followers().for_each(|peer| network.set_address(peer.key, peer.address));
             self.node.introduce(followers().map(|peer| peer.key));
         }
@@ -85,7 +93,7 @@ impl Tap {
     fn send_malformed(&mut self) {
         for (peer, bytes) in self.node.take_malformed() {
             let channel = CHANNELS[bytes.len() % CHANNELS.len()];
-            if let Some(network) = self.rig.network.get() {
+            if let Some(network) = self.rig.network() {
                 network.send(&[peer], Class::Urgent, [&[channel], &bytes[..]].concat().into());
             }
         }
@@ -95,13 +103,13 @@ impl Tap {
         if !self.recent.contains(&header.signature) {
             self.recent.truncate(REMEMBERED);
             self.recent.push_front(header.signature);
-            self.notes.write(&Note::Sent(unix_micros(), Box::new(*header)));
+            self.rig.note(Note::Sent(self.rig.unix_micros(), Box::new(*header)));
         }
     }
 
     fn note(&mut self, output: &Output) {
         match output {
-            Output::Offence(offence) => self.notes.write(&Note::Proof(unix_micros(), offence.clone())),
+            Output::Offence(offence) => self.rig.note(Note::Proof(self.rig.unix_micros(), offence.clone())),
             Output::Send { message: Message::Propose { fragment, .. }, .. } => self.sent(fragment.header()),
             Output::Send { message: Message::Outline(outline), .. } => self.sent(&outline.header),
             Output::Send { message: Message::Placed { header, .. }, .. } => self.sent(header),
@@ -126,7 +134,7 @@ impl Machine for Tap {
         self.follow_switches();
         let outputs = self.node.poll(now);
         self.send_malformed();
-        self.node.take_deeds().into_iter().for_each(|deed| self.notes.write(&Note::Deed(unix_micros(), deed)));
+        self.node.take_deeds().into_iter().for_each(|deed| self.rig.note(Note::Deed(self.rig.unix_micros(), deed)));
         outputs.iter().for_each(|output| self.note(output));
         outputs
     }

@@ -60,28 +60,37 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Puts the nodes on free loopback ports: `ledger-0` on, `gateway-0` on (spares last), then `follower-0` on. Node
-    /// `n` of each role is in zone `zone-{n % zones}`. Keep the ports' claim for as long as the cluster runs.
-    pub fn on_loopback(&self) -> Result<(Vec<Placement>, Ports)> {
-        ensure!(self.zones > 0, "there must be at least one zone");
-        let counts = [
+    fn counts(&self) -> [(Role, usize); 3] {
+        [
             (Role::Ledger, self.ledger_replicas),
             (Role::Gateway, self.gateways.saturating_add(self.spare_gateways)),
             (Role::Follower, self.followers),
-        ];
-        let ports =
-            Ports::claim(counts.iter().fold(0usize, |sum, (_, count)| sum.saturating_add(count.saturating_mul(2))))?;
-        let nodes = counts.into_iter().flat_map(|(role, count)| (0..count).map(move |n| (role, n)));
-        let placements = nodes.zip(ports.list().chunks(2)).map(|((role, n), pair)| Placement {
+        ]
+    }
+
+    /// Puts the nodes on free loopback ports. Keep the ports' claim for as long as the cluster runs.
+    pub fn on_loopback(&self) -> Result<(Vec<Placement>, Ports)> {
+        let wanted = self.counts().iter().fold(0usize, |sum, (_, count)| sum.saturating_add(count.saturating_mul(2)));
+        let ports = Ports::claim(wanted)?;
+        let places = ports.list().chunks(2).map(|pair| (Ipv4Addr::LOCALHOST, pair[0], pair[1]));
+        Ok((self.place(places)?, ports))
+    }
+
+    /// Gives each node the next host, port and API port: `ledger-0` on, `gateway-0` on (spares last), then `follower-0`
+    /// on. Node `n` of each role is in zone `zone-{n % zones}`.
+    pub fn place(&self, places: impl Iterator<Item = (Ipv4Addr, u16, u16)>) -> Result<Vec<Placement>> {
+        ensure!(self.zones > 0, "there must be at least one zone");
+        let nodes = self.counts().into_iter().flat_map(|(role, count)| (0..count).map(move |n| (role, n)));
+        let placements = nodes.zip(places).map(|((role, n), (host, port, api_port))| Placement {
             name: format!("{}-{n}", role.name()),
             role,
             zone: format!("zone-{}", n % self.zones),
-            host: Ipv4Addr::LOCALHOST.to_string(),
-            port: pair[0],
-            api_port: pair[1],
+            host: host.to_string(),
+            port,
+            api_port,
             spare: role == Role::Gateway && n >= self.gateways,
         });
-        Ok((placements.collect(), ports))
+        Ok(placements.collect())
     }
 }
 
