@@ -1,0 +1,53 @@
+# A takeover that rests on counting alone
+
+## The problem
+
+With seven witnesses and five receipts, `7de8819` took a slot over on five seals at once, or on three after a grace
+period of 2 s. Five receipts prove only three honest copies when two witnesses lie, and four when one does. Cut the leader
+and four honest holders off, let one holder lie to the other side, and the late path builds on a history without the
+saved fragment. No node crashes and the leader is honest. It happened in three runs of three on real processes.
+
+We had known this case, and had written it into the docs and the simulator's oracle as an exception ("all five holders
+fail at once"). That was the mistake: the checks were taught to accept the loss, so 48 lost fragments in a campaign counted as a pass.
+
+## Options
+
+| | Witnesses, receipts, seals | Safe with two liars | Saving goes on with | Takeover with |
+| --- | --- | --- | --- | --- |
+| Keep the late path, set convicted seals aside | 7, 5, 3 | No: a liar need not be convicted in time | 2 down | 4 down, after 2 s |
+| Drop the late path | 7, 5, 5 | Yes | 2 down | 2 down |
+| More witnesses | 10, 7, 6 | Yes | 3 down | 4 down |
+| One more still | 11, 7, 7 | Yes | 4 down | 4 down |
+
+How often the running slot is hit when random gateways of 64 die at once, by the hypergeometric distribution:
+
+| Rule | Needs a takeover: 6, 13, 21 die | Must wait: 6, 13, 21 die |
+| --- | --- | --- |
+| 7, 5, 5 | 1.4%, 14%, 42% | 1.4%, 14%, 42% |
+| 10, 7, 6 | 0.4%, 11%, 43% | 0.02%, 2.3%, 18% |
+| 11, 7, 7 | 0.03%, 3.7%, 26% | 0.03%, 3.7%, 26% |
+
+## What we chose
+
+10-7-6 for sets of 11 or more on new chains, and 7-5-5 elsewhere (`b2a30eb`). Existing chains cannot have more witnesses,
+because their clients draw the schedule and count receipts by themselves.
+
+## Old openings
+
+An opening's bytes could not change, since old clients decode them, so nothing in it says which rule made it. The two rules
+differ even without late seals: a restarted seal counts now, and did not then. We thought of marking new seals with an
+impossible `late_below`. A lying leader could then add one unmarked seal to have the marked ones read as late, which brings the
+late path back, so that needs a majority test and an assumption about who signs seals.
+
+Instead, on a chain of genesis 1 or 2 an opening is valid if either counting leads to its parent, and a proof is judged by
+the old counting if that does. Every stored opening is then judged exactly as it was. For a new opening, the old counting is only
+the new one on a subset of the seals, which the leader was free to choose anyway. Its late path needs a quorum of late seals,
+which no honest node signs.
+
+## Things that we had not foreseen
+
+- The ledger searched 64 seeds for an epoch whose first duties do not clash with the last ones before it. With ten witnesses
+  one seed in fifty does that, not one in ten, and 5 of 1,600 pairs clashed. New chains try eight seeds for each member.
+- After a sign-off, a slot used to be tried with three signers among its witnesses. It needs R now, or its own failure would call for
+  a second sign-off.
+- A contested takeover used to wait out the grace period for all witnesses. It now waits 150 ms, and only for gateways that it hears.
