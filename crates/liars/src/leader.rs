@@ -14,7 +14,7 @@ use crate::{
 
 /// How long it waits for a fragment with enough transactions to lie about.
 const WAIT_FOR_USERS: u64 = 60 * MS;
-/// How often it repeats a fragment to the five witnesses that it chose, and how many times before it tries the others too.
+/// How often it repeats a fragment to the witnesses that it chose, and how many times before it tries the others too.
 const WAIT_FOR_RECEIPTS: u64 = 15 * MS;
 const REPEATS: u32 = 4;
 /// How long it waits for seals that suit it better.
@@ -25,9 +25,9 @@ const MAX_HELD: usize = 8_192;
 const HUSHED_SLOTS: usize = 16;
 
 enum Scheme {
-    /// `others` get the second branch, and the rest the first.
-    Halves { branch: Branch, others: BTreeSet<PublicKey> },
-    /// The first fragment is with five witnesses. `others` get a longer branch once it is saved.
+    /// `others` get the second branch, and the rest the first. The second is at most `length` fragments long.
+    Halves { branch: Branch, others: BTreeSet<PublicKey>, length: u32 },
+    /// The first fragment is with just enough witnesses. `others` get a longer branch once it is saved.
     Bait { others: Vec<PublicKey>, receipts: BTreeSet<GatewayId>, retry_at: u64, repeats: u32 },
     /// The opening has not left yet.
     Collecting { until: u64 },
@@ -128,9 +128,10 @@ impl Leader {
             Lie::CloseEarly => self.armed > header.slot && !header.closing,
             _ => true,
         };
-        let lie = [Lie::Fork, Lie::EquivocateSaved, Lie::Equivocate, Lie::CloseEarly, Lie::Withhold]
-            .into_iter()
-            .find(applies);
+        let lie =
+            [Lie::Fork, Lie::EquivocateSaved, Lie::Equivocate, Lie::EquivocateOnce, Lie::CloseEarly, Lie::Withhold]
+                .into_iter()
+                .find(applies);
         let Some(lie) = lie.filter(|_| self.plot.as_ref().is_none_or(|plot| plot.slot() < header.slot)) else {
             self.waiting_since = None;
             return;
@@ -141,7 +142,7 @@ impl Leader {
         }
         let scheme = match lie {
             Lie::Fork => Scheme::Collecting { until: now + WAIT_FOR_SEALS },
-            Lie::Equivocate => halves(stage, fragment),
+            Lie::Equivocate | Lie::EquivocateOnce => halves(stage, lie, fragment),
             Lie::EquivocateSaved => {
                 let (others, retry_at) = (kept_in_the_dark(stage, header.slot), now + WAIT_FOR_RECEIPTS);
                 Scheme::Bait { others, receipts: BTreeSet::new(), retry_at, repeats: 0 }
@@ -200,7 +201,7 @@ impl Leader {
 }
 
 /// Splits the witnesses, and then everyone else, and shows the two halves the two sides of the fork.
-fn halves(stage: &mut Stage, honest: &Arc<Fragment>) -> Scheme {
+fn halves(stage: &mut Stage, lie: Lie, honest: &Arc<Fragment>) -> Scheme {
     let (slot, branch) = (honest.header().slot, Branch::against(stage, honest));
     let mut witnesses = stage.keys(stage.duty(slot).into_iter().flat_map(|duty| duty.witnesses));
     let mut rest: Vec<_> = stage.peers().into_iter().filter(|peer| !witnesses.contains(peer)).collect();
@@ -212,8 +213,9 @@ fn halves(stage: &mut Stage, honest: &Arc<Fragment>) -> Scheme {
         let segment = Segment { fragments: vec![fragment.clone()], certificates: Vec::new() };
         stage.send(half.to_vec(), Message::Log(segment));
     }
-    stage.report(Lie::Equivocate, slot, signed(&[honest, &branch.tip]));
-    Scheme::Halves { branch, others: witnesses.into_iter().chain(other_half.iter().copied()).collect() }
+    stage.report(lie, slot, signed(&[honest, &branch.tip]));
+    let length = if lie == Lie::EquivocateOnce { 1 } else { u32::MAX };
+    Scheme::Halves { branch, length, others: witnesses.into_iter().chain(other_half.iter().copied()).collect() }
 }
 
 /// Shows those who serve in the next slot a closing in place of `honest`.
@@ -285,9 +287,9 @@ impl Plot {
         let depth = honest.fragment.header().sequence - self.first.header().sequence;
         let witnesses = stage.duty(self.slot()).map(|duty| duty.witnesses).unwrap_or_default();
         match &mut self.scheme {
-            Scheme::Halves { branch, others } => {
+            Scheme::Halves { branch, others, length } => {
                 let (second, first) = to.into_iter().partition(|key| others.contains(key));
-                let shadow = branch.shadow(stage, &honest);
+                let shadow = if depth < *length { branch.shadow(stage, &honest) } else { None };
                 for (proposal, to) in [(honest, first)].into_iter().chain(shadow.map(|shadow| (shadow, second))) {
                     proposal.shared_among(&witnesses).send(stage, to, &[]);
                 }

@@ -30,8 +30,10 @@ pub enum Lie {
     Dawdle,
     /// As leader, signs two branches, shows each to half of its peers, and gives promises from both.
     Equivocate,
-    /// As leader, has five witnesses save a fragment, then shows the other two and its successor a longer branch.
+    /// As leader, has just enough witnesses save a fragment, then shows the others and its successor a longer branch.
     EquivocateSaved,
+    /// Like [`Lie::Equivocate`], but its second branch ends after one fragment, so later ones have no rival.
+    EquivocateOnce,
     /// As leader, has its last fragments saved out of its successor's sight, and falls silent.
     Withhold,
     /// Like [`Lie::Withhold`] at the end of its slot, and shows its successor a closing below what it has hidden.

@@ -154,7 +154,10 @@ impl World<'_> {
         let id = self.ledger.state.gateway_of(&host.key.public()).map(|gateway| gateway.member.id);
         let as_witness = matches!(action, Action::Twin | Action::Lie(Lie::Lie | Lie::Wild));
         let provable = as_witness
-            || matches!(action, Action::Lie(Lie::Equivocate | Lie::EquivocateSaved | Lie::CloseEarly | Lie::Fork));
+            || matches!(
+                action,
+                Action::Lie(Lie::Equivocate | Lie::EquivocateOnce | Lie::EquivocateSaved | Lie::CloseEarly | Lie::Fork)
+            );
         self.justice.suspects.extend(id.filter(|_| provable));
         self.justice.false_witnesses.extend(id.filter(|_| as_witness));
         self.justice.liars.push((index, action, self.time));

@@ -14,8 +14,15 @@ use crate::{
     plan::{pick, random_fault},
 };
 
-const LEADERS_LIES: [Lie; 6] =
-    [Lie::Equivocate, Lie::EquivocateSaved, Lie::Withhold, Lie::CloseEarly, Lie::Dawdle, Lie::Censor];
+const LEADERS_LIES: [Lie; 7] = [
+    Lie::Equivocate,
+    Lie::EquivocateOnce,
+    Lie::EquivocateSaved,
+    Lie::Withhold,
+    Lie::CloseEarly,
+    Lie::Dawdle,
+    Lie::Censor,
+];
 
 struct Intrigue {
     rng: Rng,
@@ -75,7 +82,8 @@ impl Intrigue {
             self.add(at_ms, successors, Action::Lie(Lie::Fork), 6_000);
         }
         let lies =
-            [Lie::Withhold, Lie::Withhold, Lie::CloseEarly, Lie::Equivocate, Lie::EquivocateSaved].map(Action::Lie);
+            [Lie::Withhold, Lie::Withhold, Lie::CloseEarly, Lie::Equivocate, Lie::EquivocateOnce, Lie::EquivocateSaved]
+                .map(Action::Lie);
         let action = if self.rng.u32(..6) == 0 { PowerLoss } else { pick(&mut self.rng, lies) };
         let for_ms = pick(&mut self.rng, [500, 4_000]);
         self.add(at_ms, Leader, action, for_ms);

@@ -85,6 +85,7 @@ impl World<'_> {
             (Lie::Dawdle, _) => "dawdle",
             (Lie::Equivocate, _) => "equivocate",
             (Lie::EquivocateSaved, _) => "equivocate-saved",
+            (Lie::EquivocateOnce, _) => "equivocate-once",
             (Lie::Withhold, _) => "withhold",
             (Lie::CloseEarly, _) => "close-early",
             (Lie::Wild, _) => "wild",
@@ -138,7 +139,7 @@ impl World<'_> {
         };
         let alone: Vec<_> = self.justice.baits.iter().filter(|(_, at)| is_alone(*at)).map(|(id, _)| *id).collect();
         let lost = alone.iter().filter(|id| self.ledger.log.binary_search_by_key(*id, |f| f.id()).is_err());
-        found.extend(lost.map(|id| format!("{id:?} had five receipts and lost to a longer branch")));
+        found.extend(lost.map(|id| format!("{id:?} was saved and lost to a longer branch")));
 
         self.oracle.add("equivocator exposed", exposed);
         self.oracle.add("saved branch beat a longer one", alone.len() as u64);

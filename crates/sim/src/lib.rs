@@ -33,7 +33,7 @@ pub use tidewater_liars::Lie;
 use tidewater_rules::Hash;
 
 /// Paths that ordinary traffic never takes. A campaign fails if one of them never ran.
-const RARE_PATHS: [&str; 16] = [
+const RARE_PATHS: &[&str] = &[
     "takeover from seven witnesses",
     "takeover from more witnesses",
     "takeover across a change of size",
@@ -53,9 +53,10 @@ const RARE_PATHS: [&str; 16] = [
 ];
 
 /// The same for a campaign with liars, beside those above.
-const LIARS_PATHS: [&str; 18] = [
+const LIARS_PATHS: &[&str] = &[
     "dawdle",
     "equivocate",
+    "equivocate-once",
     "equivocate-saved",
     "withhold",
     "close-early",
@@ -149,8 +150,8 @@ impl Campaign {
     }
 
     pub fn paths_never_run(&self, mix: Mix) -> Vec<&'static str> {
-        let liars = LIARS_PATHS.into_iter().filter(|_| mix == Mix::Liars);
-        RARE_PATHS.into_iter().chain(liars).filter(|path| !self.counts.contains_key(path)).collect()
+        let liars = LIARS_PATHS.iter().filter(|_| mix == Mix::Liars);
+        RARE_PATHS.iter().chain(liars).copied().filter(|path| !self.counts.contains_key(path)).collect()
     }
 }
 

@@ -109,6 +109,15 @@ fn what_five_of_ten_witnesses_hold_is_found_though_it_was_never_saved() {
     }
 }
 
+/// Half of the witnesses hold a rival that is one fragment long. The other half's later fragments have no rival.
+#[test]
+fn a_short_rival_with_as_many_holders_drops_nothing_above_it() {
+    let outcomes = each_seed(6, |seed| short(seed, 16).with(3_000, Leader, Lie(L::EquivocateOnce), Some(1_000)));
+    assert!(
+        count(&outcomes, "equivocate-once") == 6 && count(&outcomes, "five copies kept without a certificate") >= 6
+    );
+}
+
 /// All but one of the honest holders are away, so the takeover needs the old disks' seals and that one's.
 #[test]
 fn two_holders_that_come_back_on_old_disks_during_a_takeover_lose_nothing() {
