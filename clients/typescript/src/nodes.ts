@@ -61,6 +61,7 @@ export class Nodes {
     return within(timeoutMs, outer, (signal) => {
       return new Promise<T>((resolve, reject) => {
         let [left, hedge] = [waiting.length, undefined as ReturnType<typeof setTimeout> | undefined];
+        const attempts: AbortController[] = [];
         const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
         const startNext = () => {
           clearTimeout(hedge);
@@ -75,21 +76,25 @@ export class Nodes {
           startNext();
         };
         const persist = async (url: string) => {
+          // Each node has a signal of its own, since Node.js warns of a leak when more than ten listen to one.
+          const own = new AbortController();
+          attempts.push(own);
           for (let tries = 0; ; tries++) {
             try {
-              return resolve(await attempt(new Peer(url, this.verifier, signal)));
+              return resolve(await attempt(new Peer(url, this.verifier, own.signal)));
             } catch (error) {
               if (signal.aborted) return;
               failures.set(url, explain(error));
               if (tries === 0) passOver(url);
               const pause = error instanceof NodeError ? error.retryAfterMs : RETRY_MS.unreachable;
               if (once || pause === null) return --left === 0 ? fail() : undefined;
-              await sleep(Math.min(Math.max(pause, RETRY_MS.least), RETRY_MS.most), signal);
+              await sleep(Math.min(Math.max(pause, RETRY_MS.least), RETRY_MS.most), own.signal);
             }
           }
         };
         signal.addEventListener("abort", () => {
           clearTimeout(hedge);
+          for (const own of attempts) own.abort(signal.reason);
           fail();
         });
         startNext();
