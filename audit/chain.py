@@ -20,10 +20,22 @@ class UnscheduledError(InvalidError):
     """Evidence names a slot whose epoch is not known yet."""
 
 
+class Rule(NamedTuple):
+    """How many witnesses a slot has, and how many of them it takes to save and to take over."""
+
+    witnesses: int
+    receipts: int
+    seals: int
+
+
+SMALL, LARGE = Rule(7, 5, 5), Rule(10, 7, 6)
+
+
 class Duty(NamedTuple):
     leader: int
     witnesses: list[int]
     members: dict[int, Json]
+    rule: Rule
 
 
 class Fragment(NamedTuple):
@@ -56,7 +68,7 @@ def require_chain(headers: Sequence[Header]) -> None:
 class Chain:
     def __init__(self, genesis: Json) -> None:
         self.genesis = genesis
-        self.id = f.tagged("genesis", f.GENESIS, genesis)
+        self.id = f.tagged("genesis", f.GENESIS, {"grace_ms": 0, **genesis})
         end = genesis["lookahead_slots"] + genesis["epoch_slots"]
         self.epochs: list[Json] = [
             {"first_slot": 0, "end_slot": end, "seed": self.id, "members": genesis["gateways"]}
@@ -138,7 +150,11 @@ class Chain:
             raise UnscheduledError(f"slot {slot} is not scheduled")
         members = {member["id"]: member for member in epoch["members"]}
         size = len(members)
-        rounds, spacing = {1: (1, 0), 2: (16, min(4, (size - 8) // 4))}[self.genesis["version"]]
+        version = self.genesis["version"]
+        require(version in (1, 2, 3), "an unknown genesis version")
+        rule = LARGE if version == 3 and size > LARGE.witnesses else SMALL
+        seats = rule.witnesses
+        rounds, spacing = (1, 0) if version == 1 else (16, min(4, (size - seats - 1) // 4))
         turn = (slot - epoch["first_slot"]) % (rounds * size)
 
         def drawn(tag: str, turn: int) -> list[int]:
@@ -149,12 +165,12 @@ class Chain:
         near = {leaders[(turn + d) % size] for d in range(-spacing, spacing + 1)}
         order = sorted(drawn("witnesses", turn), key=lambda id: id in near)
         witnesses: list[int] = []
-        for cap in range(2, 8):
+        for cap in range(2, seats + 1):
             for id in order:
                 alike = sum(members[w]["zone"] == members[id]["zone"] for w in witnesses)
-                if len(witnesses) < 7 and id != leader and id not in witnesses and alike < cap:
+                if len(witnesses) < seats and id != leader and id not in witnesses and alike < cap:
                     witnesses.append(id)
-        return Duty(leader, witnesses, members)
+        return Duty(leader, witnesses, members, rule)
 
     def header(self, signed: Json) -> Header:
         header = Header.of(signed["header"])
@@ -176,8 +192,8 @@ class Chain:
     def certificate(self, certificate: Json) -> Header:
         header, signatures = self.header(certificate["header"]), certificate["signatures"]
         require_ascending(signer for signer, _ in signatures)
-        members = len(self.duty(header.slot).members)
-        needed = 5 if certificate["kind"] == "receipt" else quorum(members)
+        duty, is_receipt = self.duty(header.slot), certificate["kind"] == "receipt"
+        needed = duty.rule.receipts if is_receipt else quorum(len(duty.members))
         require(len(signatures) >= needed, "a certificate has too few signatures")
         self.votes(certificate["kind"], header.id, signatures)
         return header

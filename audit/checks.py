@@ -270,7 +270,7 @@ def once_only(h: History) -> Findings:
         if h.places[id][0] != place:
             yield f"{id} is at {h.places[id][0]} and at {place}"
     for sent in h.record[r.Sent]:
-        if h.refusal(sent) == "expired" and sent.id in h.places and not h.hits[sent.node]:
+        if h.refusal(sent) == "expired" and sent.id in h.places and sent.node not in h.liars:
             yield f"{sent} is refused as expired, and is at (index, slot) {h.places[sent.id]}"
 
 

@@ -157,12 +157,12 @@ class History:
 
     def called_for(self, sign_off: r.SignedOff) -> bool:
         """Whether a slot that may have been armed lacked a quorum, or its witnesses, for good."""
-        blank, restarted = (self._hit(kind, sign_off.stalled) for kind in (DISK_LOSSES, RESTARTS))
+        blank = self._hit(DISK_LOSSES, sign_off.stalled)
         for slot in range(self.running_slot(sign_off.stalled), sign_off.slot + 1):
             members, witnesses = self.chain.duty(slot).members, self.witnesses(slot)
             if len(set(map(self.chain.name, members)) - blank) < quorum(len(members)):
                 return True
-            if len(witnesses - blank) < 5 and len(witnesses - restarted) < 3:
+            if len(witnesses - blank) < self.chain.duty(slot).rule.seals:
                 return True
         return False
 
@@ -183,7 +183,8 @@ class History:
         signers = {name for fate in fates for name in self.receipts(fate)}
         served = {read.node for read in self.record[r.Read] if header.hash in read.fragments}
         holders = (served | {self.leader(header.slot)}) - self._hit(RESTARTS, sign_off.stalled)
-        gone = signers <= blank and len(self.witnesses(header.slot) & blank) >= 5
+        needed = self.chain.duty(header.slot).rule.receipts
+        gone = signers <= blank and len(self.witnesses(header.slot) & blank) >= needed
         return gone and holders.isdisjoint(sign_off.nodes)
 
     def _payable(self, header: Header) -> bool:

@@ -167,11 +167,17 @@ def _seal(chain: Chain, proof: Json) -> int:
 
 
 def _counted(chain: Chain, slot: int, basis: Json) -> list[Json]:
-    members = chain.duty(slot).members
-    seals = [s for s in _seals(basis) if s["signer"] in members and s["covers_from"] <= slot]
+    duty = chain.duty(slot)
+    seals = [s for s in _seals(basis) if s["signer"] in duty.members and s["covers_from"] <= slot]
     late = _are_a_quorum(chain, slot, (s for s in seals if s["late_below"] > slot))
-    late |= _is_signed_off(chain, slot, basis)
-    return [seal for seal in seals if late or seal["restarted_below"] <= slot]
+    if chain.genesis["version"] >= 3 or late or _is_signed_off(chain, slot, basis):
+        return seals
+    # On an older chain, restarted seals count only if the takeover could not do without them.
+    fresh = [seal for seal in seals if seal["restarted_below"] <= slot]
+    witnesses = sum(seal["signer"] in duty.witnesses for seal in fresh)
+    unarmed = _are_a_quorum(chain, slot, (s for s in fresh if slot not in s["armed"]))
+    enough = unarmed or (witnesses >= duty.rule.seals and _are_a_quorum(chain, slot, fresh))
+    return fresh if enough else seals
 
 
 def _lost_by_seal(chain: Chain, proof: Json) -> int:

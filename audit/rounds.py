@@ -107,7 +107,7 @@ class Rounds:
                 return [chain.name(chain.duty(slot + n).leader) for n in range(1, 8)]
             case "witnesses" | "next-witnesses":
                 witnesses = chain.duty(slot + (target != "witnesses")).witnesses
-                return [chain.name(id) for id in random.sample(witnesses, 7)]
+                return [chain.name(id) for id in random.sample(witnesses, len(witnesses))]
             case "gateways" | "followers" | "ledger":
                 return [node.name for node in nodes if node.role == target.removesuffix("s")]
             case "ledger-leader":

@@ -54,11 +54,26 @@ def test_schedule(chain: Chain) -> None:
         assert chain.duty(case["slot"])[:2] == (case["leader"], case["witnesses"])
 
 
-def test_the_draw_of_version_2() -> None:
+def test_the_draw_of_versions_2_and_3() -> None:
     for drawn in vectors("draw")["sets"]:
         chain = Chain(drawn["genesis"])
         for case in drawn["duties"]:
             assert chain.duty(case["slot"])[:2] == (case["leader"], case["witnesses"])
+
+
+def test_each_slot_needs_the_receipts_of_its_own_set() -> None:
+    def level(genesis: Json, printed: Json) -> int:
+        chain = Chain(genesis)
+        for epoch in printed["epochs"]:
+            chain.add_epoch(epoch)
+        return chain.promise(printed["evidence"])[1]
+
+    for made in vectors("receipts")["chains"]:
+        for case in made["valid"]:
+            assert level(made["genesis"], case["preconfirmation"]) == f.SAVED, case["name"]
+        for case in made["invalid"]:
+            with pytest.raises(InvalidError, match=r"too few|wrong gateway"):
+                level(made["genesis"], case["preconfirmation"])
 
 
 def test_transactions(chain: Chain) -> None:
