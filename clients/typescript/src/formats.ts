@@ -143,10 +143,30 @@ export const Item = variants({
   }),
   account: struct({ key: bytes32, balance: amount, nonce: amount, last_order: bytes32 }),
   claim: struct({ id: bytes32, slot: u64, sender: bytes32, saved: bool, gateway: u32, paid: option(amount) }),
+  charge: struct({
+    slot: u64,
+    proof: bytes32,
+    height: u64,
+    reported_slot: u64,
+    witnesses: list(struct({ gateway: u32, paid: amount })),
+    pool: amount,
+    paid: amount,
+    claims: u64,
+    rate: amount,
+    closes_height: option(u64),
+    closed: bool,
+  }),
 });
 export type Item = Value<typeof Item>;
 
-const ItemKey = variants({ totals: null, gateway: u32, slashing: u32, account: bytes32, claim: pair(bytes32, u64) });
+const ItemKey = variants({
+  totals: null,
+  gateway: u32,
+  slashing: u32,
+  account: bytes32,
+  claim: pair(bytes32, u64),
+  charge: u64,
+});
 export type ItemKey = Value<typeof ItemKey>;
 export const Query = struct({ first: ItemKey, last: ItemKey });
 export type Query = Value<typeof Query>;

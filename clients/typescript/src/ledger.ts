@@ -18,7 +18,8 @@ import type { Verifier } from "./verifier.js";
 
 const MAX_ITEMS = 4096;
 const State = struct({ count: u64, root: bytes32 });
-const SLASHINGS: Query = { first: { slashing: 0 }, last: { slashing: 0xffff_ffff } };
+const PENALTIES: Query = { first: { slashing: 0 }, last: { charge: Number.MAX_SAFE_INTEGER } };
+const DAY_MS = 86_400_000;
 
 export type Fate =
   | { fate: "pending" | "settled" | "lost" }
@@ -29,6 +30,7 @@ function keyOf(item: Item): ItemKey {
   if ("totals" in item) return "totals";
   if ("gateway" in item) return { gateway: item.gateway.member.id };
   if ("slashing" in item) return { slashing: item.slashing.gateway };
+  if ("charge" in item) return { charge: item.charge.slot };
   if ("account" in item) return { account: item.account.key };
   return { claim: [item.claim.id, item.claim.slot] };
 }
@@ -39,8 +41,9 @@ function rank(key: ItemKey): string {
   if (key === "totals") return "0";
   if ("gateway" in key) return `1${digits(key.gateway)}`;
   if ("slashing" in key) return `2${digits(key.slashing)}`;
-  if ("account" in key) return `3${key.account}`;
-  return `4${key.claim[0]}${digits(key.claim[1])}`;
+  if ("charge" in key) return `3${digits(key.charge)}`;
+  if ("account" in key) return `4${key.account}`;
+  return `5${key.claim[0]}${digits(key.claim[1])}`;
 }
 
 /** The items that `query` asks for, as of a verified block. `more` is where to ask again if they did not all fit. */
@@ -65,13 +68,37 @@ export function verifyAnswer(block: Block, query: Query, answer: StateAnswer): {
   return complete ? { items: asked } : { items: asked, more: highest };
 }
 
+/** A gateway whose stake takes claims now. Of several, the one with the lowest `order` gets the claim. */
+interface Payer {
+  gateway: number;
+  closesHeight: number | null;
+  order: number;
+}
+
+/** How `gateway` pays for a promise of `slot`: through its slashing or, if it has none, through the slot's charge. */
+function openPayer(penalties: Item[], gateway: number, slot: number, blockMs: number): Payer | undefined {
+  const slashings = penalties.flatMap((item) => ("slashing" in item ? item.slashing : []));
+  const charges = penalties.flatMap((item) => ("charge" in item ? item.charge : []));
+  const slashing = slashings.find((slashing) => slashing.gateway === gateway);
+  const charge = charges.find(
+    (charge) => charge.slot === slot && charge.witnesses.some((share) => share.gateway === gateway),
+  );
+  const source = slashing ?? charge;
+  if (!source || (source.closed && source.pool === 0n)) return undefined;
+  const lateBlocks = source.closed ? Math.ceil(DAY_MS / blockMs) : 0;
+  return {
+    gateway,
+    closesHeight: source.closes_height === null ? null : source.closes_height + lateBlocks,
+    order: (source.closed ? 2 : 0) + (slashing ? 0 : 1),
+  };
+}
+
 export function deriveFate(verifier: Verifier, promise: Evidence, judgement: Judgement): Fate {
   const [block, { winner }, { slot }] = [verifier.block(judgement.block), judgement, promise.fragment.header];
   const key: ItemKey = { claim: [promise.id, slot] };
   const [record] = verifyAnswer(block, { first: key, last: key }, judgement.claim).items;
-  const slashings = verifyAnswer(block, SLASHINGS, judgement.slashings).items.flatMap((item) =>
-    "slashing" in item ? item.slashing : [],
-  );
+  const penalties = verifyAnswer(block, PENALTIES, judgement.slashings).items;
+  const payer = (gateway: number) => openPayer(penalties, gateway, slot, verifier.genesis.block_ms);
   check(winner !== null || block.settled <= promise.index, "the settled entry is missing");
   check(
     !winner || (winner.index === promise.index && verifier.promise(winner) === "settled"),
@@ -80,14 +107,14 @@ export function deriveFate(verifier: Verifier, promise: Evidence, judgement: Jud
 
   if (record && "claim" in record) {
     const { gateway, paid } = record.claim;
-    const closesHeight = slashings.find((slashing) => slashing.gateway === gateway)?.closes_height ?? null;
+    const closesHeight = payer(gateway)?.closesHeight ?? null;
     return paid === null ? { fate: "claimed", gateway, closesHeight } : { fate: "paid", gateway, amount: paid };
   }
   if (winner?.id === promise.id) return { fate: "settled" };
   if (!winner && block.tip.position.slot <= slot) return { fate: "pending" };
   const signers = certificateOf(promise.backing)?.signatures.map(([signer]) => signer) ?? [];
-  const [open] = [verifier.duty(slot).leader.id, ...signers].flatMap((liable) =>
-    slashings.filter(({ gateway, closed }) => gateway === liable && !closed),
-  );
-  return open ? { fate: "claimable", gateway: open.gateway, closesHeight: open.closes_height } : { fate: "lost" };
+  const [open] = [verifier.duty(slot).leader.id, ...signers]
+    .flatMap((liable) => payer(liable) ?? [])
+    .sort((a, b) => a.order - b.order);
+  return open ? { fate: "claimable", gateway: open.gateway, closesHeight: open.closesHeight } : { fate: "lost" };
 }

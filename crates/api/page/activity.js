@@ -1,5 +1,5 @@
 /** The three lists: latest entries, handoffs, and slashings. */
-/** @import { Ledger, NodeEvent, Slashing, Status } from "./api.js" */
+/** @import { Charge, Ledger, NodeEvent, Slashing, Status } from "./api.js" */
 
 import { byId, compact, count, counted, el, fill, payloadOf, senderOf, terms } from "./dom.js";
 import { call } from "./node.js";
@@ -93,6 +93,13 @@ function slashed({ name, offence, height, stake, pool, paid, saved_claims, signe
   );
 }
 
+/** @param {Charge} charge */
+function charged({ slot, witnesses, paid, claims }) {
+  const absent = counted(witnesses.length, "absent gateway");
+  const state = `${compact(paid)} paid, ${counted(claims, "claim")}`;
+  return row("charged", "warn", `The sign-off of slot ${count(slot)} lost promises, charged to ${absent}; ${state}`);
+}
+
 /**
  * @param {Status} status
  * @param {Ledger | undefined} ledger
@@ -103,7 +110,9 @@ export function showSlashings({ offences }, ledger) {
   const proved = offences
     .filter(({ offender }) => !slashings.some(({ gateway }) => gateway === offender))
     .map(({ name }) => row("proof", "warn", `${name} lied; the ledger shows no slashing for it`));
-  fill(byId("slashings"), [...proved, ...slashings.sort((a, b) => b.height - a.height).map(slashed)]);
+  const charges = items.flatMap(({ charge }) => charge ?? []).reverse();
+  slashings.sort((a, b) => b.height - a.height);
+  fill(byId("slashings"), [...proved, ...slashings.map(slashed), ...charges.map(charged)]);
 
   const totals = items[0]?.totals;
   if (!totals) return;

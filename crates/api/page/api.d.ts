@@ -85,6 +85,13 @@ export interface Slashing {
   closed: boolean;
 }
 
+export interface Charge {
+  slot: number;
+  witnesses: { gateway: number; paid: number }[];
+  paid: number;
+  claims: number;
+}
+
 export interface Ledger {
   block: SignedBlock;
   answer: {
@@ -92,6 +99,7 @@ export interface Ledger {
       totals?: { stakes: number; pools: number; burnt: number };
       gateway?: { member: { id: number; name: string }; standing: string };
       slashing?: Slashing;
+      charge?: Charge;
       claim?: { id: string; paid: number | null };
     }[];
   };

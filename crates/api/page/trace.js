@@ -20,8 +20,8 @@ const VERDICTS = {
   saved: "Saved: enough witnesses have it on disk.",
   final: "Final: a quorum holds it, and no handoff can drop it.",
   settled: "Settled: it is on the base ledger, at the promised position.",
-  lost: "Another transaction took its position, and no slashed stake is open to claims.",
-  claimable: "Another transaction took its position. A slashed stake is open to claims.",
+  lost: "Another transaction took its position, and no stake is open to claims.",
+  claimable: "Another transaction took its position. A stake is open to claims.",
   claimed: "The claim is recorded, and is paid when the claim window closes.",
   paid: "Its sender has been compensated",
 };

@@ -57,24 +57,41 @@ impl Peer {
     /// Passes evidence on to the node, and gives the proof if it is one or contradicts the stored log.
     pub async fn report(&self, evidence: Evidence) -> Result<Option<Conviction>, RpcError> {
         let header = match evidence {
-            Evidence::Offence(offence) => return self.convict(offence).await.map(Some),
+            Evidence::Offence(offence) => return self.convict(offence).await,
             Evidence::Header(header) => *header,
             Evidence::Promise(promise) => promise.fragment,
         };
         self.verify(header).await?;
         self.backend.report_header(header);
         match self.blocking(move |backend| contradiction(backend.log(), &header)).await {
-            Some(stored) => self.convict(Arc::new(Offence::ConflictingHeaders(stored, header))).await.map(Some),
+            Some(stored) => self.convict(Arc::new(Offence::ConflictingHeaders(stored, header))).await,
             None => Ok(None),
         }
     }
 
-    async fn convict(&self, offence: Arc<Offence>) -> Result<Conviction, RpcError> {
+    /// `None` for a valid proof that convicts nobody.
+    async fn convict(&self, offence: Arc<Offence>) -> Result<Option<Conviction>, RpcError> {
         let proof = offence.clone();
         let offender =
             self.checked(move |schedule| proof.verify(schedule).and_then(|()| proof.offender(schedule))).await?;
-        self.backend.report_offence(offence.clone());
-        Ok(Conviction { offender, offence })
+        let (proof, schedule) = (offence.clone(), self.backend.schedule());
+        let convicts = offence.convicts(schedule.genesis());
+        if convicts {
+            self.backend.report_offence(offence.clone());
+        }
+        // The node spreads and reports only a conviction whose epochs it still has.
+        if !convicts || self.blocking(move |_| proof.verify(&schedule)).await.is_err() {
+            self.hand_in(offence.clone()).await?;
+        }
+        Ok(convicts.then_some(Conviction { offender, offence }))
+    }
+
+    /// Gives the ledger a proof, and returns whether it was news there.
+    async fn hand_in(&self, offence: Arc<Offence>) -> Result<bool, RpcError> {
+        match self.backend.ledger().request(Request::Report { offence, reporter: self.identity.key }).await {
+            Err(error) if error.data.cause != Cause::LedgerRejected => Err(error),
+            outcome => Ok(outcome.is_ok()),
+        }
     }
 
     /// The settled promise of entry `index`, if a block with `settled` entries has one.
@@ -92,10 +109,10 @@ impl Peer {
     pub async fn judge(&self, promise: Promise) -> Result<Judgement, RpcError> {
         self.verify(promise.clone()).await?;
         let ledger = self.backend.ledger();
-        let mut slashings = ledger.query(Query::SLASHINGS).await?;
+        let mut slashings = ledger.query(Query::PENALTIES).await?;
         let claim = ledger.query(Query::claim(promise.id, promise.fragment.slot)).await?;
         if slashings.answer.height != claim.answer.height {
-            slashings = ledger.query(Query::SLASHINGS).await?;
+            slashings = ledger.query(Query::PENALTIES).await?;
         }
         if slashings.answer.height != claim.answer.height {
             return Err(RpcError::new(Cause::LedgerUnavailable, "the ledger's answers are of different blocks"));
@@ -125,23 +142,34 @@ impl Peer {
             Ok(_) | Err(Rejection::AlreadyClaimed) => Ok(true),
             // A block has settled the index since the latest one was read.
             Err(Rejection::NotLost) if unsettled => Err(rejected(Rejection::NotSettled)),
-            Err(Rejection::NobodySlashed) => {
-                self.accuse(loss).await?;
-                Err(rejected(Rejection::NobodySlashed))
+            Err(refusal @ (Rejection::NobodySlashed | Rejection::WindowClosed)) => {
+                // That answer asks for a retry, which a stake that has only just opened will take.
+                Err(rejected(if self.accuse(loss).await? { Rejection::NobodySlashed } else { refusal }))
             }
             Err(rejection) => Err(rejected(rejection)),
         }
     }
 
-    /// Reports the gateways whose old disks or whose absence lost a saved promise, so that its claim finds a stake.
-    async fn accuse(&self, loss: Option<LostPromise>) -> Result<(), RpcError> {
-        let Some(loss) = loss.filter(|loss| loss.saved.level() == Level::Saved) else { return Ok(()) };
-        let Some(takeover) = self.backend.ledger().opening_after(loss.saved.fragment.slot).await? else {
-            return Ok(());
-        };
-        let arms = self.backend.dropped_arms(loss.saved.fragment.slot);
-        let proofs = self.checked(move |schedule| loss.proofs(schedule, &takeover, &arms)).await?;
-        proofs.into_iter().for_each(|proof| self.backend.report_offence(Arc::new(proof)));
-        Ok(())
+    /// Reports the gateways whose rival, old disks or absence lost a promise, so that its claim finds a stake. Returns
+    /// whether the ledger has slashed or charged anyone for it.
+    async fn accuse(&self, loss: Option<LostPromise>) -> Result<bool, RpcError> {
+        let Some(loss) = loss else { return Ok(false) };
+        let (lost, rival) = (loss.saved.fragment, loss.winner.fragment);
+        let mut proofs =
+            Vec::from_iter(rival.conflicts_with(&lost).then_some(Offence::ConflictingHeaders(rival, lost)));
+        if loss.saved.level() == Level::Saved
+            && let Some(takeover) = self.backend.ledger().opening_after(lost.slot).await?
+        {
+            let arms = self.backend.dropped_arms(lost.slot);
+            proofs.extend(self.checked(move |schedule| loss.proofs(schedule, &takeover, &arms)).await?);
+        }
+        let mut opened = false;
+        for proof in proofs.into_iter().map(Arc::new) {
+            if proof.convicts(self.backend.schedule().genesis()) {
+                self.backend.report_offence(proof.clone());
+            }
+            opened |= self.hand_in(proof).await?;
+        }
+        Ok(opened)
     }
 }

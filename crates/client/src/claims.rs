@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_inbox::{Fate, Page, Query};
+use tidewater_inbox::{Fate, Key, Page, Query};
 use tidewater_rules::{Block, Promise, PublicKey, Transaction};
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +52,8 @@ impl Client {
 
     /// Claims compensation for a promise, which is paid to the transaction's sender when the claim window closes.
     ///
+    /// The gateway that gave the promise out does this by itself, so it is needed only if that gateway is gone.
+    ///
     /// It reports the promise, waits for its position to settle, and returns once a block proves one of
     /// [`Fate::Claimed`], [`Fate::Paid`] or, if the promise was kept after all, [`Fate::Settled`]. Calling it twice is safe.
     pub async fn claim(&self, promise: &Promise, transaction: &Transaction) -> Result<Fate, Error> {
@@ -77,7 +79,14 @@ impl Client {
         }
     }
 
-    /// Waits for an accepted claim to be paid, and gives the amount.
+    /// Whether a claim that the block at `closes_height` pays has missed the first window, and so waits for up to a day.
+    pub async fn is_late(&self, closes_height: Option<u64>) -> Result<bool, Error> {
+        let (block, _) = self.ledger(Query { first: Key::Totals, last: Key::Totals }).await?;
+        let first_window_ends_by = block.height + self.verifier().genesis().claim_blocks;
+        Ok(closes_height.is_some_and(|height| height > first_window_ends_by))
+    }
+
+    /// Waits for an accepted claim to be paid, and gives the amount. It does not wait for [a late one](Client::is_late).
     pub async fn payment(&self, promise: &Promise) -> Result<u64, Error> {
         let genesis = self.verifier().genesis();
         let deadline =

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{
-    Backing, Batch, Block, GatewayId, Hash, Invalid, Level, Promise, PublicKey, Schedule, Slot, Transaction,
-};
+use tidewater_rules::{Batch, Block, GatewayId, Hash, Invalid, Level, Promise, PublicKey, Schedule, Slot, Transaction};
 
 use crate::{
-    ClaimRecord, Rejection, Slashing,
+    ClaimRecord, Page, Rejection,
+    payer::liable,
     rejection::{ensure, valid},
 };
 
@@ -38,15 +37,6 @@ pub struct Loss {
     pub displaced: bool,
     /// The gateways that answer for the promise, in the order in which their stakes are tried.
     pub liable: Vec<GatewayId>,
-}
-
-/// The promise's leader, and then those who vouched for it.
-fn liable(schedule: &Schedule, promise: &Promise) -> Result<Vec<GatewayId>, Invalid> {
-    let mut liable = vec![schedule.duty(promise.fragment.slot)?.leader];
-    if let Backing::Certificate { certificate, .. } = &promise.backing {
-        liable.extend(certificate.signatures.iter().map(|(signer, _)| *signer));
-    }
-    Ok(liable)
 }
 
 /// Verifies promises, paying once for the signatures that those of one fragment share.
@@ -86,7 +76,7 @@ impl Promises<'_> {
             sender: transaction.fields().sender(),
             saved: promise.level() >= Level::Saved,
             displaced: winner.is_some(),
-            liable: liable(self.schedule, promise)?,
+            liable: liable(self.schedule, promise.fragment.slot, &promise.backing)?,
         };
         Ok((loss, transaction))
     }
@@ -118,7 +108,7 @@ pub enum Fate {
     Pending,
     /// It was kept.
     Settled,
-    /// It lost, and no stake is open to a claim: no signer has been slashed, or the window has closed.
+    /// It lost, and no stake is open to a claim: no signer is slashed or charged, or the last window has closed.
     Lost,
     /// It lost, and can be claimed until the block at `closes_height`, which is unknown until the window starts to run.
     Claimable {
@@ -138,26 +128,29 @@ pub enum Fate {
 
 impl Fate {
     /// Judges a verified promise as of `block`, from the id of the settled entry at its index (`None` if there is none),
-    /// the ledger's slashings, and its record under [`crate::Query::claim`].
+    /// the answer to [`crate::Query::PENALTIES`], and its record under [`crate::Query::claim`].
     pub fn of(
         schedule: &Schedule,
         promise: &Promise,
         block: &Block,
         settled_id: Option<Hash>,
-        slashings: &[Slashing],
+        penalties: &Page,
         record: Option<&ClaimRecord>,
     ) -> Result<Fate, Invalid> {
-        let slashing = |id: GatewayId| slashings.iter().find(|slashing| slashing.gateway == id);
+        let slot = promise.fragment.slot;
         if let Some(&ClaimRecord { gateway, paid, .. }) = record {
-            let closes_height = slashing(gateway).and_then(|slashing| slashing.closes_height);
+            let closes_height =
+                penalties.payer(gateway, slot).and_then(|payer| payer.closes_height(schedule.genesis()));
             return Ok(paid.map_or(Fate::Claimed { gateway, closes_height }, |amount| Fate::Paid { gateway, amount }));
         }
         match settled_id {
             Some(id) if id == promise.id => return Ok(Fate::Settled),
-            None if !left_vacant(block, promise.fragment.slot, promise.index) => return Ok(Fate::Pending),
+            None if !left_vacant(block, slot, promise.index) => return Ok(Fate::Pending),
             _ => {}
         }
-        let open = liable(schedule, promise)?.into_iter().filter_map(slashing).find(|slashing| !slashing.closed);
-        Ok(open.map_or(Fate::Lost, |open| Fate::Claimable { gateway: open.gateway, closes_height: open.closes_height }))
+        Ok(penalties.payer_for(schedule, slot, &promise.backing)?.map_or(Fate::Lost, |payer| Fate::Claimable {
+            gateway: payer.gateway,
+            closes_height: payer.closes_height(schedule.genesis()),
+        }))
     }
 }

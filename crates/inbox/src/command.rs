@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Block, Epoch, GatewayId, Hash, Offence, PublicKey};
+use tidewater_rules::{Block, Epoch, GatewayId, Hash, Offence, PublicKey, Slot};
 
 use crate::{BatchSummary, Loss, Order, Rejection};
 
@@ -43,6 +43,8 @@ pub enum Outcome {
     Slashed(GatewayId),
     /// For each claim, the gateway whose stake will pay it.
     Claims(Vec<Result<GatewayId, Rejection>>),
+    /// The proof was of a sign-off, and the absent witnesses of this slot are charged.
+    Charged(Slot),
 }
 
 /// A new block, for the replicas to sign along with its epochs.

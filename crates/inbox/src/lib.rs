@@ -6,9 +6,14 @@
 
 mod accounts;
 mod batch;
+mod charge;
 mod claim;
 mod command;
 mod epochs;
+mod horizon;
+mod payer;
+mod payment;
+mod penalties;
 mod query;
 mod registry;
 mod rejection;
@@ -18,11 +23,15 @@ mod state;
 
 pub use accounts::Account;
 pub use batch::{BatchCheck, BatchSummary, Posting, check_batch};
+pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};
+pub use payer::Payer;
+pub use payment::Window;
+pub use penalties::ClaimRecord;
 pub use query::{Answer, Item, Key, MAX_ANSWER_ITEMS, Page, Query, Totals};
 pub use registry::{Gateway, Standing};
 pub use rejection::Rejection;
 pub use request::{Action, Order, Request, SignedOrder};
-pub use slashing::{ClaimRecord, Slashing};
+pub use slashing::Slashing;
 pub use state::State;

@@ -3,13 +3,13 @@
 //! A block's `state_root` commits to a list of items in order of key. An answer is a run of that list which includes
 //! the neighbours of what was asked for, so it proves absence as well as presence.
 
-use std::io;
+use std::{cmp::Ordering, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, GatewayId, Hash, Invalid, PublicKey, Slot, merkle::Tree};
 
-use crate::{Account, ClaimRecord, Gateway, Slashing};
+use crate::{Account, Charge, ClaimRecord, Gateway, Slashing};
 
 /// The most items in one answer.
 pub const MAX_ANSWER_ITEMS: usize = 4096;
@@ -32,11 +32,10 @@ pub enum Item {
     Slashing(Box<Slashing>),
     Account(Account),
     Claim(ClaimRecord),
+    Charge(Box<Charge>),
 }
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Key {
     Totals,
@@ -44,6 +43,33 @@ pub enum Key {
     Slashing(GatewayId),
     Account(PublicKey),
     Claim(Hash, Slot),
+    Charge(Slot),
+}
+
+impl Key {
+    /// Charges come right after slashings, so that one answer shows everyone who pays.
+    fn rank(&self) -> (u8, [u8; 32], u64) {
+        match *self {
+            Key::Totals => (0, [0; 32], 0),
+            Key::Gateway(id) => (1, [0; 32], id.into()),
+            Key::Slashing(id) => (2, [0; 32], id.into()),
+            Key::Charge(slot) => (3, [0; 32], slot),
+            Key::Account(key) => (4, key.0, 0),
+            Key::Claim(id, slot) => (5, id.0, slot),
+        }
+    }
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Key) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Item {
@@ -52,6 +78,7 @@ impl Item {
             Item::Totals(_) => Key::Totals,
             Item::Gateway(gateway) => Key::Gateway(gateway.member.id),
             Item::Slashing(slashing) => Key::Slashing(slashing.gateway),
+            Item::Charge(charge) => Key::Charge(charge.slot),
             Item::Account(account) => Key::Account(account.key),
             Item::Claim(claim) => Key::Claim(claim.id, claim.slot),
         }
@@ -74,10 +101,12 @@ pub struct Query {
 }
 
 impl Query {
-    /// The totals, the registry and the slashings.
-    pub const OVERVIEW: Query = Query { first: Key::Totals, last: Key::Slashing(GatewayId::MAX) };
+    /// The totals, the registry, the slashings and the charges.
+    pub const OVERVIEW: Query = Query { first: Key::Totals, last: Query::PENALTIES.last };
     pub const GATEWAYS: Query = Query { first: Key::Gateway(0), last: Key::Gateway(GatewayId::MAX) };
     pub const SLASHINGS: Query = Query { first: Key::Slashing(0), last: Key::Slashing(GatewayId::MAX) };
+    /// The slashings and the charges. No slot comes near the last key, which is the largest that JSON holds exactly.
+    pub const PENALTIES: Query = Query { first: Key::Slashing(0), last: Key::Charge((1 << 53) - 1) };
     pub const ACCOUNTS: Query =
         Query { first: Key::Account(PublicKey([0; 32])), last: Key::Account(PublicKey([255; 32])) };
     pub const CLAIMS: Query = Query { first: Key::Claim(Hash::ZERO, 0), last: Key::Claim(Hash([255; 32]), Slot::MAX) };
@@ -110,6 +139,8 @@ pub struct Page {
     pub totals: Option<Totals>,
     pub gateways: Vec<Gateway>,
     pub slashings: Vec<Slashing>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub charges: Vec<Charge>,
     pub accounts: Vec<Account>,
     pub claims: Vec<ClaimRecord>,
     /// Asks for the rest, if they did not all fit.
@@ -140,6 +171,7 @@ impl Answer {
                 Item::Totals(totals) => page.totals = Some(totals),
                 Item::Gateway(gateway) => page.gateways.push(*gateway),
                 Item::Slashing(slashing) => page.slashings.push(*slashing),
+                Item::Charge(charge) => page.charges.push(*charge),
                 Item::Account(account) => page.accounts.push(account),
                 Item::Claim(claim) => page.claims.push(claim),
             }

@@ -5,13 +5,21 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     Block, Epoch, GatewayId, Genesis, Hash, Header, LedgerStatement, Member, Offence, PublicKey, Schedule, Scheme,
-    merkle,
+    Slot, merkle,
 };
 
 use crate::{
-    Account, Action, Answer, BatchSummary, ClaimRecord, Command, Gateway, Item, Order, Outcome, Posting, Query,
-    Rejection, Sealed, Slashing, Standing, Totals, accounts::Accounts, batch::Inbox, epochs, query::View,
-    registry::Registry, rejection::ensure, slashing::Slashings,
+    Account, Action, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, Item, Loss, Order, Outcome, Posting,
+    Query, Rejection, Sealed, Slashing, Standing, Totals,
+    accounts::Accounts,
+    batch::Inbox,
+    epochs,
+    horizon::Horizon,
+    payment::late_blocks,
+    penalties::{Penalties, Report, Sealing},
+    query::View,
+    registry::Registry,
+    rejection::ensure,
 };
 
 /// The version of a snapshot.
@@ -22,14 +30,14 @@ const DUST_PARTS: u64 = 10_000;
 /// The ledger's state. Its Borsh encoding is a snapshot.
 ///
 /// The getters show every command applied so far. [`State::answer`] shows the last block, with proofs.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct State {
-    #[borsh(serialize_with = "write_head", deserialize_with = "read_head")]
     schedule: Schedule,
     inbox: Inbox,
     registry: Registry,
     accounts: Accounts,
-    slashings: Slashings,
+    penalties: Penalties,
+    horizon: Horizon,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
     period: u64,
     last: Option<(Block, Arc<View>)>,
@@ -42,8 +50,16 @@ impl State {
         genesis.balances.iter().for_each(|&(key, amount)| accounts.credit(key, amount));
         genesis.gateways.iter().for_each(|gateway| accounts.credit(gateway.key, 0));
         let inbox = Inbox { tip: Header::genesis(&genesis.chain()), unsealed: Vec::new() };
-        let (registry, slashings) = (Registry::new(&genesis), Slashings::default());
-        State { schedule: Schedule::new(genesis), inbox, registry, accounts, slashings, period: 0, last: None }
+        State {
+            registry: Registry::new(&genesis),
+            schedule: Schedule::new(genesis),
+            inbox,
+            accounts,
+            penalties: Penalties::default(),
+            horizon: Horizon::default(),
+            period: 0,
+            last: None,
+        }
     }
 
     /// Gives [`State::schedule`] another signature algorithm. A snapshot does not record it.
@@ -61,18 +77,41 @@ impl State {
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
             Command::Slash { offender, offence, reporter } => {
-                let (now, height) = (self.genesis().slot_at(time_ms), self.height() + 1);
+                self.require_recent(offence.slot())?;
+                let report = Report { offence, slot: self.genesis().slot_at(time_ms), height: self.height() + 1 };
+                if !report.offence.convicts(self.genesis()) {
+                    return self
+                        .penalties
+                        .charge(self.schedule.genesis(), &self.registry, report)
+                        .map(Outcome::Charged);
+                }
                 let gateway = self.registry.gateways.get_mut(&offender).ok_or(Rejection::NotRegistered)?;
-                let reward = self.slashings.slash(gateway, offence, reporter, now, height)?;
+                let reward = self.penalties.slash(gateway, report, reporter)?;
                 self.accounts.credit(reporter, reward);
                 Ok(Outcome::Slashed(offender))
             }
-            Command::Claims(losses) => {
-                let block = self.block().copied();
-                let verdicts = losses.into_iter().map(|loss| self.slashings.claim(&loss?, block.as_ref()));
-                Ok(Outcome::Claims(verdicts.collect()))
-            }
+            Command::Claims(losses) => Ok(Outcome::Claims(losses.into_iter().map(|loss| self.claim(&loss?)).collect())),
         }
+    }
+
+    /// Refuses a verified proof that can add nothing to what the ledger knows.
+    pub fn screen_proof(&self, offender: GatewayId, offence: &Offence) -> Result<(), Rejection> {
+        if offence.convicts(self.genesis()) {
+            ensure(self.proof(offender).is_none(), Rejection::Slashed)
+        } else {
+            self.penalties.uncharged(&self.registry, offence).map(drop)
+        }
+    }
+
+    /// A block can be sealed between a request's check and its turn, and forget the records that prevent a repeat.
+    fn require_recent(&self, slot: Slot) -> Result<(), Rejection> {
+        let recent = late_blocks(self.genesis()).is_none() || slot >= self.oldest_evidence_slot();
+        ensure(recent, Rejection::UnknownSlot(slot))
+    }
+
+    fn claim(&mut self, loss: &Loss) -> Result<GatewayId, Rejection> {
+        self.require_recent(loss.slot)?;
+        self.penalties.claim(loss, self.last.as_ref().map(|(block, _)| block))
     }
 
     fn post(&mut self, batch: &BatchSummary, time_ms: u64) -> Result<Outcome, Rejection> {
@@ -114,6 +153,8 @@ impl State {
                 }
             }
             Action::Withdraw => {
+                let id = self.registry.operated_by(&key)?.member.id;
+                ensure(!self.penalties.locks(id), Rejection::Locked)?;
                 let stake = self.registry.withdraw(&key, self.height())?;
                 self.accounts.credit(key, stake);
             }
@@ -127,7 +168,10 @@ impl State {
         let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, tip.slot, entropy);
         let genesis = self.schedule.genesis();
         self.registry.start_unlocking(genesis, tip.slot, height);
-        self.slashings.advance(&mut self.accounts, tip.slot, height, genesis.claim_blocks);
+        let sealing = Sealing { genesis, height, settled: tip.slot };
+        self.penalties.pay_from_slashings(sealing, &mut self.accounts);
+        self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
+        self.horizon.advance(sealing);
         self.forget_old(height);
 
         let (view, fragments) = (View::new(self.items()), std::mem::take(&mut self.inbox.unsealed));
@@ -147,11 +191,10 @@ impl State {
 
     fn forget_old(&mut self, height: u64) {
         epochs::forget_old(&mut self.schedule, self.inbox.tip.slot);
-        let gateways = &mut self.registry.gateways;
-        for id in self.slashings.forget_old(height, |id| gateways[&id].unlock_height.is_some_and(|at| at <= height)) {
-            gateways.remove(&id);
-        }
-        let keys: BTreeSet<_> = gateways.values().map(|gateway| gateway.member.key).collect();
+        let oldest_evidence = self.oldest_evidence_slot();
+        let sealing = Sealing { genesis: self.schedule.genesis(), height, settled: self.inbox.tip.slot };
+        self.penalties.forget_old(sealing, &mut self.registry, oldest_evidence);
+        let keys: BTreeSet<_> = self.gateways().map(|gateway| gateway.member.key).collect();
         self.accounts.forget_empty(|key| keys.contains(key));
     }
 
@@ -160,6 +203,7 @@ impl State {
         let mut items = vec![Item::Totals(self.totals())];
         items.extend(self.gateways().map(|gateway| Item::Gateway(Box::new(gateway.clone()))));
         items.extend(self.slashings().map(|slashing| Item::Slashing(Box::new(slashing.clone()))));
+        items.extend(self.charges().map(|charge| Item::Charge(Box::new(charge.clone()))));
         items.extend(self.accounts.iter().copied().map(Item::Account));
         items.extend(self.claims().copied().map(Item::Claim));
         items
@@ -187,6 +231,13 @@ impl State {
     /// The schedule that requests and batches are checked against.
     pub fn schedule(&self) -> &Schedule {
         &self.schedule
+    }
+
+    /// The first slot that a proof or claim may be about. It can lie before the epochs of [`State::schedule`], and
+    /// whoever checks requests then adds the older ones that they need.
+    pub fn oldest_evidence_slot(&self) -> Slot {
+        let kept = self.schedule.epochs().next().map_or(0, |epoch| epoch.first_slot);
+        if late_blocks(self.genesis()).is_some() { kept.min(self.horizon.oldest_slot()) } else { kept }
     }
 
     /// The last fragment that the inbox has accepted, which the next batch must continue.
@@ -225,16 +276,20 @@ impl State {
     }
 
     pub fn slashings(&self) -> impl Iterator<Item = &Slashing> {
-        self.slashings.by_gateway.values()
+        self.penalties.slashings.values()
+    }
+
+    pub fn charges(&self) -> impl Iterator<Item = &Charge> {
+        self.penalties.v3.charges.values()
     }
 
     /// The proof that a gateway was slashed on.
     pub fn proof(&self, gateway: GatewayId) -> Option<&Arc<Offence>> {
-        self.slashings.proofs.get(&gateway)
+        self.penalties.proofs.get(&gateway)
     }
 
     pub fn claims(&self) -> impl Iterator<Item = &ClaimRecord> {
-        self.slashings.claims.values()
+        self.penalties.claims.values()
     }
 
     pub fn totals(&self) -> Totals {
@@ -243,8 +298,32 @@ impl State {
             balances: self.accounts.iter().map(|account| account.balance).sum(),
             stakes: self.gateways().map(|gateway| gateway.stake).sum(),
             pools: self.slashings().map(|slashing| slashing.pool).sum(),
-            burnt: self.slashings.burnt,
+            burnt: self.penalties.burnt,
         }
+    }
+}
+
+impl BorshSerialize for State {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_head(&self.schedule, writer)?;
+        (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
+        if late_blocks(self.genesis()).is_some() {
+            (&self.penalties.v3, self.horizon).serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for State {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
+        let schedule = read_head(reader)?;
+        let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;
+        let horizon = Horizon::default();
+        let mut state = State { schedule, inbox, registry, accounts, penalties, horizon, period, last };
+        if late_blocks(state.genesis()).is_some() {
+            (state.penalties.v3, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        Ok(state)
     }
 }
 

@@ -82,6 +82,7 @@ pub trait Site: Sync {
             let (_, page) = self.ask_ledger(rest)?;
             all.gateways.extend(page.gateways);
             all.slashings.extend(page.slashings);
+            all.charges.extend(page.charges);
             all.accounts.extend(page.accounts);
             all.claims.extend(page.claims);
             all.next = page.next;

@@ -2,14 +2,13 @@
 
 use std::{io, time::Duration};
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use openraft::ReadPolicy;
 use tidewater_inbox::{Outcome, Query, Rejection};
 use tidewater_ledger_client::wire::{LONG_POLL, Request, Response};
 use tokio::time::timeout;
 
-use crate::{archive::blocking, replica::Shared, state::Command};
+use crate::{replica::Shared, state::Command};
 
 /// How long a request waits for its turn, or for the leader to confirm its majority.
 pub const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -140,21 +139,10 @@ impl Shared {
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
         use tidewater_inbox::Command::{Claims, Order, Slash};
         self.leading()?;
-        let schedule = self.views.state.borrow().inbox.schedule().clone();
-        let turn = timeout(QUEUE_TIMEOUT, self.limits.checks.clone().acquire_owned()).await;
-        let turn = turn.map_err(|_| unavailable("it is busy"))?;
-        let check = move || {
-            // The check goes on if the client hangs up, so it is the check that holds the turn.
-            let _turn = turn;
-            let malformed = |error| Rejection::Invalid(format!("the request is malformed: {error}"));
-            tidewater_inbox::Request::try_from_slice(&body).map_err(malformed)?.check(&schedule)
-        };
-        let command = blocking(check).await?;
+        let command = self.check_request(body).await?;
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
-            (Slash { offender, .. }, state) if state.proof(*offender).is_some() => {
-                return Err(Rejection::Slashed.into());
-            }
+            (Slash { offender, offence, .. }, state) => state.screen_proof(*offender, offence).map(|()| None)?,
             (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
             (Claims(losses), _) => losses.iter().map(|loss| loss.clone().err().map(Err)).collect::<Option<Vec<_>>>(),
             _ => None,

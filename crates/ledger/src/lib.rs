@@ -8,6 +8,7 @@ mod archive;
 mod clock;
 #[cfg(test)]
 mod damage;
+mod evidence;
 mod forward;
 mod frame;
 mod gateway_clocks;

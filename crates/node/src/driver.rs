@@ -150,7 +150,11 @@ impl Driver {
                 shared.metrics.event(&event);
                 self.announce(event);
             }
-            Output::Saved { .. } | Output::Signed { .. } | Output::Found { .. } | Output::Refused { .. } => {
+            Output::Saved { .. }
+            | Output::Signed { .. }
+            | Output::Found { .. }
+            | Output::Refused { .. }
+            | Output::Promised(_) => {
                 audience.deliver(output);
             }
         }

@@ -5,6 +5,7 @@
 
 mod address_book;
 mod backend;
+mod claiming;
 pub mod cluster;
 pub mod config;
 mod driver;
@@ -19,6 +20,7 @@ mod metrics;
 mod outlets;
 mod peers;
 mod process;
+mod promises;
 mod pump;
 mod queue;
 mod relaying;

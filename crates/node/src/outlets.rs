@@ -8,6 +8,8 @@ use tidewater_rules::{Certificate, Fragment, Offence, Position, Record, Recovere
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
 
+use crate::claiming::AnswerQueue;
+
 /// The journal's appending end, as in [`Writer`].
 pub trait Journal: Send {
     fn on_notice(&self, listener: Box<dyn Fn(Notice) + Send + Sync>);
@@ -67,11 +69,19 @@ impl StoredLog for Log {
 pub(crate) struct ApiAndLedger {
     pub answers: Answers,
     pub settler: Settler,
+    pub answered: Arc<AnswerQueue>,
 }
 
 impl Audience for ApiAndLedger {
     fn deliver(&self, answer: Output) {
-        self.answers.deliver(answer);
+        match answer {
+            Output::Promised(promised) => self.answered.promised(promised),
+            Output::Found { index, .. } => {
+                self.answers.deliver(answer);
+                self.answered.found(index);
+            }
+            _ => self.answers.deliver(answer),
+        }
     }
 
     fn wants_signed(&self) -> bool {

@@ -20,8 +20,10 @@ use crate::{
     Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
     backend::NodeBackend,
+    claiming::{AnswerQueue, Claiming},
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
+    promises::Promises,
 };
 
 /// How long the ledger is tried on a client's behalf.
@@ -91,11 +93,19 @@ fn start(
     }
     let address_book = AddressBook::open(disk.clone(), &dir);
     let names = address_book.names.clone();
-    let ledger = tidewater_ledger_client::Client::new(genesis).with_names(names.clone()).with_gate(me, ledger_gate);
+    let connect = || {
+        tidewater_ledger_client::Client::new(genesis.clone())
+            .with_names(names.clone())
+            .with_gate(me, ledger_gate.clone())
+    };
+    let ledger = connect();
+    let promises = gateway.then(|| Promises::open(disk.clone(), &dir)).transpose();
+    let claiming = promises.context("cannot read the promises given out")?.map(|promises| (promises, connect()));
     let settings = config.settlement.clone();
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
     let answers = Answers::default();
+    let answered = Arc::new(AnswerQueue::default());
     let changed_addresses = names.changes();
     let parts = Parts {
         key,
@@ -107,7 +117,11 @@ fn start(
         journal: Box::new(writer),
         log: Box::new(log.clone()),
         recovered,
-        audience: Box::new(ApiAndLedger { answers: answers.clone(), settler: settler.clone() }),
+        audience: Box::new(ApiAndLedger {
+            answers: answers.clone(),
+            settler: settler.clone(),
+            answered: answered.clone(),
+        }),
         machine,
         decode_bundle: Box::new(|bundle| borsh::from_slice(bundle).ok()),
         failures,
@@ -124,6 +138,10 @@ fn start(
     tokio::spawn(settler.clone().run(log.clone(), updates));
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
+    if let Some((promises, client)) = claiming {
+        Claiming { core: core.clone(), log: log.clone(), settler: settler.clone(), answered, promises, client }
+            .start()?;
+    }
     let saved = log.lengths().saved;
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {

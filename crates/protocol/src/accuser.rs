@@ -91,6 +91,7 @@ impl Accuser {
 
     fn convict(&mut self, ctx: &mut Context, offence: Arc<Offence>) {
         if let Ok(offender) = offence.offender(&ctx.schedule)
+            && offence.convicts(ctx.schedule.genesis())
             && !self.is_convicted(offender)
             && !predates(&ctx.schedule, offence.slot(), offender)
         {

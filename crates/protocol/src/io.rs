@@ -117,9 +117,21 @@ pub enum Output {
         ticket: Ticket,
         refusal: Refusal,
     },
+    /// Follows each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
+    Promised(Promised),
     /// A proof that this node had not seen, to be handed to the ledger.
     Offence(Arc<Offence>),
     Event(Event),
+}
+
+/// Promises from one fragment that have been given to users.
+#[derive(Debug)]
+pub struct Promised {
+    pub header: SignedHeader,
+    pub backing: Backing,
+    pub tree: Arc<Tree>,
+    /// Each after its offset in the fragment, which `tree` proves.
+    pub transactions: Vec<(u32, Transaction)>,
 }
 
 /// Something worth a log line or a metric.

@@ -104,6 +104,12 @@ impl Tree {
         }
         path
     }
+
+    /// A run of the leaves, under the same condition as [`Tree::path`].
+    pub fn leaves(&self, run: Range<usize>) -> &[Hash] {
+        let first = self.levels.first().map_or(0, |(first, _)| *first);
+        &self.nodes[run.start - first..run.end - first]
+    }
 }
 
 pub fn root(leaves: &[Hash]) -> Hash {

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Batch, FinalOpening, FragmentId, GatewayId, Header, Invalid, LostPromise, Schedule, Seal, SignedHeader,
-    SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
+    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Genesis, Header, Invalid, LostPromise, Schedule,
+    Seal, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
 };
 
 /// The most headers that a proof may use to connect two receipts.
@@ -133,6 +133,19 @@ impl Offence {
             Offence::SignedOff { witness, .. } => *witness,
             Offence::LostBySeal { denied, .. } => denied.signer(),
         })
+    }
+
+    /// Whether it takes its offender's stake and bars it from leading. From genesis version 3 on a sign-off does
+    /// neither, since being cut off is no lie: the [`Offence::absent_witnesses`] only pay its victims.
+    pub fn convicts(&self, genesis: &Genesis) -> bool {
+        genesis.version < 3 || !matches!(self, Offence::SignedOff { .. })
+    }
+
+    /// For a sign-off, all those signers of the lost promise's receipts that its takeover did without.
+    pub fn absent_witnesses(&self) -> Vec<GatewayId> {
+        let Offence::SignedOff { loss, takeover, .. } = self else { return Vec::new() };
+        let signers = loss.certificate().into_iter().flat_map(Certificate::votes).map(|vote| vote.signer);
+        signers.filter(|signer| loss.went_unheard(*signer, takeover)).collect()
     }
 
     /// The slot that the lie is about.

@@ -410,7 +410,7 @@ impl<'a> World<'a> {
             Output::Signed { tickets, header, tree } => {
                 self.promised(&tickets, header, &tree, tidewater_rules::Backing::None)
             }
-            Output::Publish { .. } => {}
+            Output::Publish { .. } | Output::Promised(_) => {}
         }
     }
 

@@ -44,6 +44,15 @@ impl Log {
         })
     }
 
+    /// Whether the part of the final log that is held has this fragment. It reads no entries.
+    pub fn is_final(&self, header: &Header) -> bool {
+        let found = self.reading(|cursor| {
+            let number = cursor.seek(|other| other.position() >= header.position())?;
+            Ok(number < cursor.finalized.rows && cursor.row(number)?.header == *header)
+        });
+        found.unwrap_or(false)
+    }
+
     /// The block that settled an entry.
     pub fn block_for(&self, index: u64) -> Result<Arc<SignedBlock>, ReadError> {
         self.reading(|cursor| {

@@ -309,7 +309,8 @@ async fn ledger() {
 
     let (mut valid, mut invalid) = (Vec::new(), Vec::new());
     let (own, nobody) = (Query::account(user().public()), Query::account(PublicKey([7; 32])));
-    for (query, asked) in [(Query::OVERVIEW, Query::OVERVIEW), (own, own), (nobody, nobody), (own, Query::SLASHINGS)] {
+    let overview = Query { last: Query::SLASHINGS.last, ..Query::OVERVIEW };
+    for (query, asked) in [(overview, overview), (own, own), (nobody, nobody), (own, Query::SLASHINGS)] {
         let result = world.query(asked).await.unwrap();
         let verdict = result.answer.clone().verify(&query, &result.block.value);
         assert_eq!(verdict.is_ok(), query == asked);

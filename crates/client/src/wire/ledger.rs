@@ -8,7 +8,7 @@ use tidewater_rules::{Invalid, Level, Promise, Schedule, SignedBlock, Verify};
 
 use super::Hex;
 
-/// `tw_ledger`. Without a query it gives the totals, the registry and the slashings.
+/// `tw_ledger`. Without a query it gives the totals, the registry, the slashings and the charges.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LedgerQuery {
@@ -46,7 +46,7 @@ pub struct Judgement {
     pub block: Arc<SignedBlock>,
     /// The settled promise of the same index, if the block's log is that long.
     pub winner: Option<Promise>,
-    /// Answers [`Query::SLASHINGS`].
+    /// Answers [`Query::PENALTIES`].
     pub slashings: Answer,
     /// Answers [`Query::claim`].
     pub claim: Answer,
@@ -63,8 +63,8 @@ impl Judgement {
             None if block.settled <= promise.index => {}
             _ => return Err(Invalid::Malformed("nothing shows which entry has settled at the promised index")),
         }
-        let slashings = self.slashings.clone().verify(&Query::SLASHINGS, block)?.slashings;
+        let penalties = self.slashings.clone().verify(&Query::PENALTIES, block)?;
         let claims = self.claim.clone().verify(&Query::claim(promise.id, promise.fragment.slot), block)?.claims;
-        Fate::of(schedule, promise, block, self.winner.as_ref().map(|winner| winner.id), &slashings, claims.first())
+        Fate::of(schedule, promise, block, self.winner.as_ref().map(|winner| winner.id), &penalties, claims.first())
     }
 }

@@ -1,8 +1,10 @@
 //! The ledger's state, driven through its public interface with real signatures.
 
 mod batches;
+mod charges;
 mod decoding;
 mod duties;
+mod late;
 mod membership;
 mod proofs;
 mod queries;

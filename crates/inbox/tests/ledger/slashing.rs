@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use tidewater_inbox::{Action, Claim, Fate, Outcome, Query, Rejection, Request, Slashing};
+use tidewater_inbox::{Action, Claim, Fate, Outcome, Rejection, Request, Slashing};
 use tidewater_rules::{ArmVote, Backing, Fragment, GatewayId, Offence, Transaction, VoteKind};
 
 use crate::{
@@ -9,20 +9,24 @@ use crate::{
 };
 
 /// Victim `n` has key `VICTIMS + n`.
-const VICTIMS: u32 = 10_000;
+pub const VICTIMS: u32 = 10_000;
 
 /// The leader of slot 1 has signed a rival to the fragment that will settle.
 pub struct Lie {
     pub world: World,
-    liar: GatewayId,
+    pub liar: GatewayId,
     winner: Arc<Fragment>,
-    loser: Arc<Fragment>,
+    pub loser: Arc<Fragment>,
     pub proof: Offence,
 }
 
 impl Lie {
     pub fn new(settling: u64, victims: u32) -> Lie {
-        let mut world = World::new(9);
+        Lie::of_version(3, settling, victims)
+    }
+
+    pub fn of_version(version: u32, settling: u64, victims: u32) -> Lie {
+        let mut world = World::of_version(version, 9);
         world.idle(1);
         let opening = world.extend(&[]);
         let winner = world.extend(&Vec::from_iter((0..settling).map(|n| world.transaction(100, n))));
@@ -45,32 +49,27 @@ impl Lie {
     }
 
     pub fn claim(&mut self, claims: &[Claim]) -> Vec<Result<GatewayId, Rejection>> {
-        let Ok(Outcome::Claims(verdicts)) = self.world.request(Request::Claims(claims.to_vec())) else { panic!() };
-        verdicts
+        self.world.claim(claims)
     }
 
-    fn slashing(&self) -> &Slashing {
+    pub fn slashing(&self) -> &Slashing {
         self.world.state.slashings().next().unwrap()
     }
 
-    fn paid_to(&self, victim: u32) -> u64 {
+    pub fn paid_to(&self, victim: u32) -> u64 {
         self.world.state.balance(&public(VICTIMS + victim))
     }
 
     /// The fate of a fragment's first entry, found as a client would.
-    fn fate(&self, fragment: &Fragment) -> Fate {
-        let (state, promise) = (&self.world.state, promise(fragment, 0, Backing::None));
-        let block = state.block().unwrap();
-        let read = |query| state.answer(&query).unwrap().verify(&query, block).unwrap();
-        let (slashings, claims) = (read(Query::SLASHINGS).slashings, read(Query::claim(promise.id, 1)).claims);
-        let settled_id = (block.settled > 0).then(|| self.winner.entries().ids()[0]);
-        Fate::of(state.schedule(), &promise, block, settled_id, &slashings, claims.first()).unwrap()
+    pub fn fate(&self, fragment: &Fragment) -> Fate {
+        let settled_id = (self.world.state.block().unwrap().settled > 0).then(|| self.winner.entries().ids()[0]);
+        self.world.fate(&promise(fragment, 0, Backing::None), settled_id)
     }
 }
 
 #[test]
-fn a_victim_follows_its_promise_from_pending_to_paid() {
-    let mut lie = Lie::new(2, 2);
+fn a_victim_on_an_old_chain_follows_its_promise_from_pending_to_paid() {
+    let mut lie = Lie::of_version(2, 2, 2);
     let gateway = lie.liar;
     lie.world.idle(1);
     assert_eq!(lie.fate(&lie.loser), Fate::Pending);
@@ -114,7 +113,12 @@ fn a_claim_is_paid_once_and_a_saved_promise_replaces_a_signed_one() {
 
 #[test]
 fn a_liar_that_reports_itself_and_floods_the_pool_loses_half_and_cannot_dilute_saved_promises() {
-    let mut lie = Lie::new(2_000, 2);
+    flood(2, STAKE * 44 / 100);
+    flood(3, STAKE * 35 / 100);
+}
+
+fn flood(version: u32, left_for_signed: u64) {
+    let mut lie = Lie::of_version(version, 2_000, 2);
     lie.world.report(&lie.proof, lie.liar).unwrap();
     lie.world.run(3);
     let mut claims = vec![lie.claims(true).remove(0), lie.claims(false).remove(1)];
@@ -129,18 +133,20 @@ fn a_liar_that_reports_itself_and_floods_the_pool_loses_half_and_cannot_dilute_s
     );
     assert!(claims.chunks(4_096).all(|chunk| lie.claim(chunk).iter().all(Result::is_ok)));
     lie.world.run(4);
-    assert_eq!((lie.paid_to(0), lie.paid_to(1)), (STAKE / 100, STAKE * 44 / 100 / 6_001));
+    assert_eq!((lie.paid_to(0), lie.paid_to(1)), (STAKE / 100, left_for_signed / 6_001));
     assert!(lie.world.state.balance(&public(lie.liar)) < STAKE / 2);
 }
 
 #[test]
 fn saved_promises_share_a_pool_that_runs_short_and_leave_nothing_for_signed_ones() {
-    let mut lie = Lie::new(91, 91).exposed();
-    lie.claim(&lie.claims(false)[90..]);
-    lie.claim(&lie.claims(true)[..90]);
-    lie.world.run(4);
-    assert!((0..90).all(|victim| lie.paid_to(victim) == STAKE / 200));
-    assert_eq!(lie.paid_to(90), 0);
+    for (version, share) in [(2, STAKE / 200), (3, STAKE / 250)] {
+        let mut lie = Lie::of_version(version, 91, 91).exposed();
+        lie.claim(&lie.claims(false)[90..]);
+        lie.claim(&lie.claims(true)[..90]);
+        lie.world.run(4);
+        assert!((0..90).all(|victim| lie.paid_to(victim) == share));
+        assert_eq!(lie.paid_to(90), 0);
+    }
 }
 
 #[test]
@@ -251,8 +257,8 @@ fn false_claims_are_refused_one_by_one() {
 }
 
 #[test]
-fn a_paid_slashing_is_forgotten_in_the_end_and_stays_unrepeatable() {
-    let mut lie = Lie::new(1, 1).exposed();
+fn a_paid_slashing_on_an_old_chain_is_forgotten_in_the_end_and_stays_unrepeatable() {
+    let mut lie = Lie::of_version(2, 1, 1).exposed();
     lie.claim(&lie.claims(false));
     lie.world.run(30);
     lie.world.idle(14_400);

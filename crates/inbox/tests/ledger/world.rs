@@ -2,13 +2,17 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tidewater_inbox::{Action, Claim, Command, Outcome, Posting, Rejection, Request, Sealed, State, check_batch};
+use tidewater_inbox::{
+    Action, Claim, Command, Fate, Outcome, Posting, Query, Rejection, Request, Sealed, State, check_batch,
+};
 use tidewater_rules::{
     ArmVote, Backing, Basis, Certificate, ChainId, Fragment, GatewayId, Genesis, Hash, Header, LedgerStatement, Member,
     Offence, Opening, Promise, PublicKey, Replica, Schedule, SecretKey, Segment, SignedBlock, Slot, Transaction, Vote,
     VoteKind, merkle::Tree,
 };
 
+/// A day of the blocks of a [`World`].
+pub const DAY_BLOCKS: u64 = 21_600;
 pub const STAKE: u64 = 1_000_000_000;
 /// The keys of the ledger's replica, of the only funded account, and of a reporter. Gateway `n` has key `n`.
 const REPLICA: u32 = 5_000;
@@ -58,9 +62,14 @@ pub struct World {
 impl World {
     /// Blocks come every two slots, epochs last 16, and the lookahead is 8.
     pub fn new(gateways: u32) -> World {
+        World::of_version(3, gateways)
+    }
+
+    pub fn of_version(version: u32, gateways: u32) -> World {
         let ledger = vec![Replica { name: "l".into(), key: public(REPLICA), address: "l.invalid:1".into() }];
         let mut genesis = Genesis::new("test", 1_000_000, ledger, (0..gateways).map(member).collect());
         (genesis.block_ms, genesis.epoch_slots, genesis.lookahead_slots, genesis.claim_blocks) = (4_000, 16, 8, 2);
+        genesis.version = version;
         genesis.balances = vec![(public(TREASURY), 100 * STAKE)];
         genesis.validate().unwrap();
         let (log, blocks, down) = Default::default();
@@ -173,6 +182,33 @@ impl World {
                 self.blocks.push(*sealed);
             }
         }
+    }
+
+    /// Lets the ledger run by itself up to the block at `height`, faster than [`World::idle`].
+    pub fn idle_until(&mut self, height: u64) {
+        while self.state.height() + 1 < height {
+            self.now += 2;
+            self.state.apply(Command::Seal { entropy: Hash::ZERO }, self.time_ms()).unwrap();
+        }
+        self.idle(2);
+    }
+
+    /// Goes on from a snapshot.
+    pub fn restart(&mut self) {
+        self.state = borsh::from_slice(&borsh::to_vec(&self.state).unwrap()).unwrap();
+    }
+
+    /// The fate of a promise, found as a client would.
+    pub fn fate(&self, promise: &Promise, settled_id: Option<Hash>) -> Fate {
+        let block = self.state.block().unwrap();
+        let read = |query| self.state.answer(&query).unwrap().verify(&query, block).unwrap();
+        let claims = read(Query::claim(promise.id, promise.fragment.slot)).claims;
+        Fate::of(self.schedule(), promise, block, settled_id, &read(Query::PENALTIES), claims.first()).unwrap()
+    }
+
+    pub fn claim(&mut self, claims: &[Claim]) -> Vec<Result<GatewayId, Rejection>> {
+        let Ok(Outcome::Claims(verdicts)) = self.request(Request::Claims(claims.to_vec())) else { panic!() };
+        verdicts
     }
 
     /// In each slot, a leader that is up adds an empty fragment and posts all that is not posted.

@@ -16,7 +16,7 @@ use std::{
 
 use foldhash::HashMap;
 use tidewater_rules::{
-    Backing, Certificate, Fragment, FragmentId, Hash, Position, Refusal, Slot, Transaction, merkle::Tree,
+    Backing, Certificate, Fragment, FragmentId, Hash, Position, Refusal, SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
 use self::streams::Stream;
@@ -26,7 +26,7 @@ use super::{
     seen::Seen,
 };
 use crate::{
-    Message, Output, Ticket,
+    Message, Output, Promised, Ticket,
     chain::Chain,
     context::{Context, MS},
     pace::{Fading, Throughput},
@@ -54,6 +54,35 @@ struct Item {
     repeat: bool,
     submitted_at: u64,
     forwarded_at: u64,
+}
+
+/// The submissions that one fragment answers, each with its offset there.
+#[derive(Default)]
+struct Answered {
+    tickets: Vec<(Ticket, u32)>,
+    transactions: Vec<(u32, Transaction)>,
+}
+
+impl Answered {
+    fn add(&mut self, place: u32, transaction: &Transaction, tickets: impl Iterator<Item = Ticket>) {
+        let before = self.tickets.len();
+        self.tickets.extend(tickets.map(|ticket| (ticket, place)));
+        if self.tickets.len() > before {
+            self.transactions.push((place, transaction.clone()));
+        }
+    }
+
+    fn give(self, ctx: &mut Context, header: SignedHeader, backing: Backing, tree: Arc<Tree>) {
+        let Answered { tickets, transactions } = self;
+        if tickets.is_empty() {
+            return;
+        }
+        ctx.outputs.push(match &backing {
+            Backing::None => Output::Signed { tickets, header, tree: tree.clone() },
+            _ => Output::Saved { tickets, header, backing: backing.clone(), tree: tree.clone() },
+        });
+        ctx.outputs.push(Output::Promised(Promised { header, backing, tree, transactions }));
+    }
 }
 
 #[derive(Default)]
@@ -198,9 +227,10 @@ impl Outbox {
         tickets.0.into_iter().chain(tickets.1)
     }
 
-    /// Marks those of `ids` that are waiting as saved in `fragment`, and gives their tickets with their offsets in it.
-    fn save(&mut self, ctx: &mut Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Vec<(Ticket, u32)> {
-        let (mut tickets, mut measured) = (Vec::new(), false);
+    /// Marks those of `ids` that are waiting as saved in `fragment`.
+    fn save(&mut self, ctx: &mut Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Answered {
+        let mut answered = Answered::default();
+        let mut measured = false;
         for (id, place) in ids.iter().zip(first..) {
             let Some(offset) = self.waiting.get(id).copied() else { continue };
             if !std::mem::replace(&mut measured, true) {
@@ -211,9 +241,10 @@ impl Outbox {
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);
             }
-            tickets.extend(self.resolve(id, State::Saved(fragment)).map(|ticket| (ticket, place)));
+            let tickets = self.resolve(id, State::Saved(fragment));
+            answered.add(place, &self.item(offset).transaction, tickets);
         }
-        tickets
+        answered
     }
 
     /// The quick way to an answer: a fragment of which only this gateway's part is known, with or without receipts.
@@ -229,22 +260,17 @@ impl Outbox {
                 ctx.distance.note(ctx.now, ctx.since(forwarded_at.max(submitted_at)));
                 self.load.expect_at_least(ctx.distance.get());
             }
-            let tickets = self.save(ctx, header.id(), *first, ids);
-            let (header, backing) = (*header, Backing::Certificate { links: Vec::new(), certificate });
-            return ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Saved {
-                tickets,
-                header,
-                backing,
-                tree,
-            }));
+            let backing = Backing::Certificate { links: Vec::new(), certificate };
+            return self.save(ctx, header.id(), *first, ids).give(ctx, *header, backing, tree);
         }
-        let mut tickets = Vec::new();
+        let mut answered = Answered::default();
         for (offset, place) in ids.iter().zip(*first..).filter_map(|(id, place)| Some((self.waiting.get(id)?, place))) {
-            if let State::Waiting { ticket, repeats } = &self.queue[(offset - self.front) as usize].state {
-                tickets.extend(ticket.iter().chain(repeats).map(|ticket| (*ticket, place)));
+            let item = &self.queue[(offset - self.front) as usize];
+            if let State::Waiting { ticket, repeats } = &item.state {
+                answered.add(place, &item.transaction, ticket.iter().chain(repeats).copied());
             }
         }
-        ctx.outputs.extend((!tickets.is_empty()).then_some(Output::Signed { tickets, header: *header, tree }));
+        answered.give(ctx, *header, Backing::None, tree);
     }
 
     /// The sure way: the log itself, which also shows repeats sent elsewhere and tails adopted in a takeover.
@@ -253,17 +279,12 @@ impl Outbox {
             if self.waiting.is_empty() {
                 return;
             }
-            let tickets = self.save(ctx, fragment.id(), 0, fragment.entries().ids());
-            if !tickets.is_empty() {
+            let answered = self.save(ctx, fragment.id(), 0, fragment.entries().ids());
+            if !answered.tickets.is_empty() {
                 let between = fragments[..fragments.len() - 1].iter().skip(n + 1);
                 let links = between.map(|link| link.header().header).collect();
                 let backing = Backing::Certificate { links, certificate: certificate.clone() };
-                ctx.outputs.push(Output::Saved {
-                    tickets,
-                    header: *fragment.header(),
-                    backing,
-                    tree: fragment.tree().clone(),
-                });
+                answered.give(ctx, *fragment.header(), backing, fragment.tree().clone());
             }
         }
     }

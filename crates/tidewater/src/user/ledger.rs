@@ -31,7 +31,7 @@ pub fn describe(fate: Fate) -> String {
 pub struct Claim {
     #[command(flatten)]
     network: Network,
-    /// Return once a block shows the claim, without waiting for the payment.
+    /// Return once a block shows the claim, without waiting for the payment. A late claim never waits.
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
@@ -48,7 +48,9 @@ impl Claim {
         let transaction = preconfirmation.transaction().context("a claim needs the file's `transaction` field")?;
         let fate = match client.claim(&preconfirmation.evidence, &transaction).await? {
             Fate::Settled => bail!("the promise was kept, so there is nothing to claim"),
-            fate @ Fate::Claimed { gateway, .. } if !self.no_wait => {
+            fate @ Fate::Claimed { gateway, closes_height }
+                if !self.no_wait && !client.is_late(closes_height).await? =>
+            {
                 eprintln!("{}; waiting", describe(fate));
                 Fate::Paid { gateway, amount: client.payment(&preconfirmation.evidence).await? }
             }
@@ -103,7 +105,12 @@ impl OffenceFile {
         let (id, name) = (member.id, member.name.escape_debug());
         anyhow::ensure!(self.offender.is_none_or(|named| named == id), "the proof convicts another gateway, {id}");
         let value = json!({ "valid": true, "offender": id, "name": member.name, "key": member.key, "kind": kind, "slot": slot });
-        Ok((value, format!("gateway {id} ({name}) is guilty of {kind} in slot {slot}")))
+        let finding = if self.offence.convicts(schedule.genesis()) {
+            format!("is guilty of {kind} in slot {slot}")
+        } else {
+            format!("was absent when slot {slot} was signed off, and shares the cost of its lost promises")
+        };
+        Ok((value, format!("gateway {id} ({name}) {finding}")))
     }
 }
 

@@ -1,0 +1,100 @@
+//! The promises that a gateway still answers for.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewater_rules::{Header, Position, Slot};
+
+use crate::{Given, given::Key};
+
+struct Held {
+    given: Arc<Given>,
+    bytes: usize,
+    /// The final log has gone past it, and does not show its fragment.
+    suspect: bool,
+}
+
+/// When it is full the oldest records go, those of signed promises first. A liar can sign any number of those, and
+/// they never push a saved one out.
+pub struct Book {
+    saved: BTreeMap<Key, Held>,
+    signed: BTreeMap<Key, Held>,
+    bytes: usize,
+    max_bytes: usize,
+    evicted: u64,
+}
+
+impl Book {
+    pub fn new(max_bytes: usize) -> Book {
+        Book { saved: BTreeMap::new(), signed: BTreeMap::new(), bytes: 0, max_bytes, evicted: 0 }
+    }
+
+    fn shelf(&mut self, given: &Given) -> &mut BTreeMap<Key, Held> {
+        if given.is_saved() { &mut self.saved } else { &mut self.signed }
+    }
+
+    /// Returns whether the record is new and has found room.
+    pub fn hold(&mut self, given: Arc<Given>) -> bool {
+        let key = given.key();
+        if self.shelf(&given).contains_key(&key) {
+            return false;
+        }
+        let bytes = given.size();
+        self.bytes += bytes;
+        self.shelf(&given).insert(key.clone(), Held { given: given.clone(), bytes, suspect: false });
+        while self.bytes > self.max_bytes
+            && let Some((_, oldest)) = self.signed.pop_first().or_else(|| self.saved.pop_first())
+        {
+            self.bytes -= oldest.bytes;
+            self.evicted += 1;
+        }
+        self.shelf(&given).contains_key(&key)
+    }
+
+    /// How many records have gone for want of room since the last call.
+    pub fn take_evicted(&mut self) -> u64 {
+        std::mem::take(&mut self.evicted)
+    }
+
+    /// Drops the records whose fragments are in the final log, which ends at `tip`. The others up to there become suspects.
+    pub fn review(&mut self, tip: Position, is_final: impl Fn(&Header) -> bool) {
+        for shelf in [&mut self.saved, &mut self.signed] {
+            shelf.retain(|key, held| {
+                if !held.suspect && key.fragment.position <= tip {
+                    if is_final(&held.given.header) {
+                        self.bytes -= held.bytes;
+                        return false;
+                    }
+                    held.suspect = true;
+                }
+                true
+            });
+        }
+    }
+
+    /// Saved ones first, since a claim for a saved promise covers the signed promise before it.
+    pub fn suspects(&self) -> Vec<Arc<Given>> {
+        let held = self.saved.values().chain(self.signed.values());
+        held.filter(|held| held.suspect).map(|held| held.given.clone()).collect()
+    }
+
+    pub fn release(&mut self, given: &Given) {
+        if let Some(held) = self.shelf(given).remove(&given.key()) {
+            self.bytes -= held.bytes;
+        }
+    }
+
+    fn in_slot(&self, slot: Slot) -> impl Iterator<Item = &Held> {
+        let onward = [&self.saved, &self.signed].map(|shelf| shelf.range(Key::first_in(slot)..));
+        onward.into_iter().flat_map(move |onward| {
+            onward.take_while(move |(key, _)| key.fragment.position.slot == slot).map(|(_, held)| held)
+        })
+    }
+
+    pub fn held_in(&self, slot: Slot) -> Vec<Arc<Given>> {
+        self.in_slot(slot).map(|held| held.given.clone()).collect()
+    }
+
+    pub fn has_suspect_in(&self, slot: Slot) -> bool {
+        self.in_slot(slot).any(|held| held.suspect)
+    }
+}

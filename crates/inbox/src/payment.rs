@@ -1,0 +1,102 @@
+//! When a pool pays its claims, and how much. Slashings and charges follow the same rules.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_rules::Genesis;
+
+use crate::{ClaimRecord, accounts::Accounts};
+
+/// The reporter gets one part in this many of the stake.
+const REWARD_PARTS: u64 = 20;
+/// One part in this many is burnt at once, so a liar that reports and compensates itself still loses that.
+const BURN_PARTS: u64 = 2;
+/// A saved promise is worth one part in this many of the stake, if the pool suffices.
+const SAVED_PARTS: u64 = 100;
+/// The same for a promise that was only signed.
+const SIGNED_PARTS: u64 = 10_000;
+/// The first payment leaves at least one part in this many of the pool for late claims.
+const RESERVE_PARTS: u64 = 5;
+const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+
+/// How many blocks the late window lasts. `None` on a chain that has no such window.
+pub(crate) fn late_blocks(genesis: &Genesis) -> Option<u64> {
+    (genesis.version >= 3).then(|| DAY_MS.div_ceil(genesis.block_ms))
+}
+
+/// The parts of a slashed stake.
+pub(crate) struct Split {
+    pub reward: u64,
+    pub burnt: u64,
+    pub pool: u64,
+}
+
+impl Split {
+    pub fn of(stake: u64) -> Split {
+        let reward = stake / REWARD_PARTS;
+        let burnt = stake.div_ceil(BURN_PARTS);
+        Split { reward, burnt, pool: stake - reward - burnt }
+    }
+}
+
+/// The time in which a pool takes claims. Each window ends with a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Window {
+    First,
+    /// The day after the first, on chains of version 3 or later.
+    Late,
+}
+
+impl Window {
+    /// The open window of a pool with this much left, whose first window may have `closed`.
+    pub(crate) fn open(closed: bool, pool: u64) -> Option<Window> {
+        if closed { (pool > 0).then_some(Window::Late) } else { Some(Window::First) }
+    }
+
+    /// The block that ends it, given the one that ends the first window.
+    pub(crate) fn closes_height(self, genesis: &Genesis, first_closes_height: Option<u64>) -> Option<u64> {
+        match self {
+            Window::First => first_closes_height,
+            Window::Late => Some(first_closes_height? + late_blocks(genesis)?),
+        }
+    }
+
+    /// Whether no window follows it.
+    pub(crate) fn is_last(self, genesis: &Genesis) -> bool {
+        self == Window::Late || late_blocks(genesis).is_none()
+    }
+
+    /// How much of `pool` its payment may use.
+    pub(crate) fn budget(self, genesis: &Genesis, pool: u64) -> u64 {
+        if self.is_last(genesis) { pool } else { pool - pool / RESERVE_PARTS }
+    }
+}
+
+/// The amount for one claim of each kind.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Rates {
+    pub saved: u64,
+    pub signed: u64,
+}
+
+/// What one window has paid.
+pub(crate) struct Payment {
+    pub rates: Rates,
+    pub total: u64,
+}
+
+impl Rates {
+    pub fn full(stake: u64) -> Rates {
+        Rates { saved: stake / SAVED_PARTS, signed: stake / SIGNED_PARTS }
+    }
+
+    /// Pays `claims` out of `budget` at these rates or, if it runs short, in equal shares with saved promises first.
+    pub fn pay(self, budget: u64, claims: Vec<&mut ClaimRecord>, accounts: &mut Accounts) -> Payment {
+        let saved_claims = claims.iter().filter(|claim| claim.saved).count() as u64;
+        let signed_claims = claims.len() as u64 - saved_claims;
+        let saved = self.saved.min(budget / saved_claims.max(1));
+        let signed = self.signed.min((budget - saved * saved_claims) / signed_claims.max(1));
+        for claim in claims {
+            accounts.credit(claim.sender, *claim.paid.insert(if claim.saved { saved } else { signed }));
+        }
+        Payment { rates: Rates { saved, signed }, total: saved * saved_claims + signed * signed_claims }
+    }
+}

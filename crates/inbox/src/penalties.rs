@@ -1,0 +1,315 @@
+//! The ledger's slashings and charges, and the claims against them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tidewater_rules::{Block, GatewayId, Genesis, Hash, Offence, PublicKey, Slot};
+
+use crate::{
+    Charge, Gateway, Loss, Payer, Rejection, Share, Slashing, Standing, Window,
+    accounts::Accounts,
+    claim::left_vacant,
+    payment::{Rates, Split, late_blocks},
+    registry::Registry,
+    rejection::ensure,
+};
+
+/// The most claims of each of the two kinds against one pool: three slots at peak.
+const MAX_CLAIMS: u64 = 250_000;
+/// How long a pool and its claims can be looked up after its last payment, at the least: a day of 12 s blocks.
+const KEPT_BLOCKS: u64 = 7_200;
+
+/// An accepted claim. There is at most one for each transaction and slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ClaimRecord {
+    pub id: Hash,
+    pub slot: Slot,
+    pub sender: PublicKey,
+    pub saved: bool,
+    /// Whose stake pays. If that gateway is not slashed, it pays together with the others in the slot's [`Charge`].
+    pub gateway: GatewayId,
+    pub paid: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Penalties {
+    pub slashings: BTreeMap<GatewayId, Slashing>,
+    pub proofs: BTreeMap<GatewayId, Arc<Offence>>,
+    pub claims: BTreeMap<(Hash, Slot), ClaimRecord>,
+    pub burnt: u64,
+    /// A snapshot has this at its end, and only on the chains that use it.
+    #[borsh(skip)]
+    pub v3: Version3,
+}
+
+/// What stays empty on chains of genesis version 1 and 2.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version3 {
+    pub charges: BTreeMap<Slot, Charge>,
+    /// What each gateway has paid for charges since it registered.
+    charged: BTreeMap<GatewayId, u64>,
+    /// The rates of the first payment of each slashing that is in its late window.
+    first_rates: BTreeMap<GatewayId, Rates>,
+}
+
+/// A verified proof, as the ledger took it in.
+pub(crate) struct Report {
+    pub offence: Arc<Offence>,
+    /// The ledger's slot at that time.
+    pub slot: Slot,
+    /// The block that will record it.
+    pub height: u64,
+}
+
+impl Report {
+    fn proof(&self) -> Hash {
+        Hash::tagged("offence", &self.offence)
+    }
+}
+
+/// A key can register again, and what it signed under its earlier id is over and done with.
+fn concerns(offence: &Offence, gateway: &Gateway) -> bool {
+    gateway.first_slot.is_some_and(|first| first <= offence.slot())
+}
+
+/// The block that is being sealed.
+#[derive(Clone, Copy)]
+pub(crate) struct Sealing<'a> {
+    pub genesis: &'a Genesis,
+    pub height: u64,
+    /// The slot in which its settled log ends.
+    pub settled: Slot,
+}
+
+impl Sealing<'_> {
+    /// The open `window`, if this block ends it. The first window is started once the log has passed `slot`.
+    fn ends(self, window: Option<Window>, slot: Slot, first_closes_height: &mut Option<u64>) -> Option<Window> {
+        if self.settled > slot {
+            first_closes_height.get_or_insert(self.height + self.genesis.claim_blocks);
+        }
+        window.filter(|window| {
+            window.closes_height(self.genesis, *first_closes_height).is_some_and(|closes| closes <= self.height)
+        })
+    }
+}
+
+impl Version3 {
+    /// How a gateway's stake would be split. What it has paid for charges counts as paid from its pool already, so a
+    /// liar cannot save any of the burnt half by first paying itself through a charge.
+    fn split(&self, gateway: &Gateway) -> Split {
+        let charged = self.charged.get(&gateway.member.id).copied().unwrap_or(0);
+        let whole = Split::of(gateway.stake + charged);
+        Split { pool: whole.pool - charged, ..whole }
+    }
+
+    /// What a gateway can still pay for charges.
+    fn means(&self, registry: &Registry, id: GatewayId) -> u64 {
+        let gateway = registry.gateways.get(&id).filter(|gateway| gateway.standing != Standing::Slashed);
+        gateway.map_or(0, |gateway| self.split(gateway).pool)
+    }
+}
+
+impl Penalties {
+    /// Takes the gateway's whole stake. Gives the reporter's reward.
+    pub fn slash(&mut self, gateway: &mut Gateway, report: Report, reporter: PublicKey) -> Result<u64, Rejection> {
+        ensure(gateway.standing != Standing::Slashed, Rejection::Slashed)?;
+        ensure(concerns(&report.offence, gateway), Rejection::NotRegistered)?;
+        let id = gateway.member.id;
+        let Split { reward, burnt, pool } = self.v3.split(gateway);
+        gateway.standing = Standing::Slashed;
+        let slashing = Slashing {
+            gateway: id,
+            name: gateway.member.name.clone(),
+            offence: report.offence.kind().into(),
+            proof: report.proof(),
+            height: report.height,
+            slot: report.slot.max(report.offence.slot()),
+            reporter,
+            stake: std::mem::take(&mut gateway.stake),
+            reward,
+            burnt,
+            pool,
+            paid: 0,
+            saved_claims: self.take_over_claims(id),
+            signed_claims: 0,
+            closes_height: None,
+            closed: false,
+        };
+        self.burnt += burnt;
+        self.slashings.insert(id, slashing);
+        self.proofs.insert(id, report.offence);
+        Ok(reward)
+    }
+
+    /// Makes a liar answer for the unpaid claims of the charges that list it, and says how many those are.
+    fn take_over_claims(&mut self, liar: GatewayId) -> u64 {
+        let mut moved = 0;
+        for charge in self.v3.charges.values_mut().filter(|charge| charge.lists(liar)) {
+            for claim in unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot) {
+                claim.gateway = liar;
+                charge.claims -= 1;
+                moved += 1;
+            }
+        }
+        moved
+    }
+
+    /// The witnesses that a sign-off's proof would add to the charge of its slot.
+    pub fn uncharged(&self, registry: &Registry, offence: &Offence) -> Result<Vec<GatewayId>, Rejection> {
+        let charge = self.v3.charges.get(&offence.slot());
+        ensure(charge.is_none_or(|charge| charge.window().is_some()), Rejection::WindowClosed)?;
+        let mut witnesses = offence.absent_witnesses();
+        witnesses.retain(|id| registry.gateways.get(id).is_some_and(|gateway| concerns(offence, gateway)));
+        ensure(!witnesses.is_empty(), Rejection::NotRegistered)?;
+        witnesses.retain(|id| !self.slashings.contains_key(id) && charge.is_none_or(|charge| !charge.lists(*id)));
+        ensure(!witnesses.is_empty(), Rejection::Slashed)?;
+        Ok(witnesses)
+    }
+
+    /// Charges every absent witness that the proof shows, so that its reporter cannot pick one to pay alone.
+    pub fn charge(&mut self, genesis: &Genesis, registry: &Registry, report: Report) -> Result<Slot, Rejection> {
+        let witnesses = self.uncharged(registry, &report.offence)?;
+        let slot = report.offence.slot();
+        let charge = self.v3.charges.entry(slot).or_insert_with(|| Charge {
+            slot,
+            proof: report.proof(),
+            height: report.height,
+            reported_slot: report.slot.max(slot),
+            witnesses: Vec::new(),
+            pool: Split::of(genesis.stake).pool,
+            paid: 0,
+            claims: 0,
+            rate: Rates::full(genesis.stake).saved,
+            closes_height: None,
+            closed: false,
+        });
+        charge.witnesses.extend(witnesses.into_iter().map(|gateway| Share { gateway, paid: 0 }));
+        charge.witnesses.sort_by_key(|share| share.gateway);
+        Ok(slot)
+    }
+
+    /// Whether a charge may still take from this gateway's stake.
+    pub fn locks(&self, gateway: GatewayId) -> bool {
+        self.v3.charges.values().any(|charge| charge.window().is_some() && charge.lists(gateway))
+    }
+
+    /// Records a claim, or raises one from signed to saved. `block` is the last one sealed.
+    pub fn claim(&mut self, loss: &Loss, block: Option<&Block>) -> Result<GatewayId, Rejection> {
+        let Loss { id, slot, index, sender, saved, .. } = *loss;
+        let block = block.ok_or(Rejection::NotSettled)?;
+        let unshown = if index < block.settled { Rejection::NotLost } else { Rejection::NotSettled };
+        ensure(loss.displaced || left_vacant(block, slot, index), unshown)?;
+        let earlier = self.claims.get(&(id, slot)).copied();
+        ensure(earlier.is_none_or(|e| saved && !e.saved && e.paid.is_none()), Rejection::AlreadyClaimed)?;
+
+        let charge = self.v3.charges.get(&slot);
+        let mut payers = loss.liable.iter().filter_map(|id| Payer::of(*id, self.slashings.get(id), charge)).peekable();
+        ensure(payers.peek().is_some(), Rejection::NobodySlashed)?;
+        let gateway = Payer::choose(payers).ok_or(Rejection::WindowClosed)?.gateway;
+        let count = match self.slashings.get_mut(&gateway) {
+            Some(slashing) => slashing.claims(saved),
+            None => &mut self.v3.charges.get_mut(&slot).expect("a payer is slashed or charged").claims,
+        };
+        ensure(*count < MAX_CLAIMS, Rejection::TooMany("claims against this stake".into()))?;
+        *count += 1;
+        if let Some(earlier) = earlier {
+            self.slashings.entry(earlier.gateway).and_modify(|slashing| slashing.signed_claims -= 1);
+        }
+        self.claims.insert((id, slot), ClaimRecord { id, slot, sender, saved, gateway, paid: None });
+        Ok(gateway)
+    }
+
+    /// Starts and closes the slashings' windows.
+    pub fn pay_from_slashings(&mut self, block: Sealing, accounts: &mut Accounts) {
+        for slashing in self.slashings.values_mut() {
+            let Some(window) = block.ends(slashing.window(), slashing.slot, &mut slashing.closes_height) else {
+                continue;
+            };
+            let is_due = |claim: &&mut ClaimRecord| claim.gateway == slashing.gateway && claim.paid.is_none();
+            let claims = self.claims.values_mut().filter(is_due).collect();
+            let rates = self.v3.first_rates.remove(&slashing.gateway).unwrap_or(Rates::full(slashing.stake));
+            let payment = rates.pay(window.budget(block.genesis, slashing.pool), claims, accounts);
+            slashing.pool -= payment.total;
+            slashing.paid += payment.total;
+            slashing.closed = true;
+            if window.is_last(block.genesis) {
+                let unclaimed = std::mem::take(&mut slashing.pool);
+                slashing.burnt += unclaimed;
+                self.burnt += unclaimed;
+            } else if slashing.window().is_some() {
+                self.v3.first_rates.insert(slashing.gateway, payment.rates);
+            }
+        }
+    }
+
+    /// Starts and closes the charges' windows.
+    pub fn pay_from_charges(&mut self, block: Sealing, accounts: &mut Accounts, registry: &mut Registry) {
+        let mut charges = std::mem::take(&mut self.v3.charges);
+        for charge in charges.values_mut() {
+            if let Some(window) = block.ends(charge.window(), charge.reported_slot, &mut charge.closes_height) {
+                let means = |id| self.v3.means(registry, id);
+                let available = charge.pool.min(charge.witnesses.iter().map(|share| means(share.gateway)).sum());
+                let claims = unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot);
+                let rates = Rates { saved: charge.rate, signed: 0 };
+                let payment = rates.pay(window.budget(block.genesis, available), claims, accounts);
+                for debit in charge.divide(payment.total, means) {
+                    registry.gateways.entry(debit.gateway).and_modify(|gateway| gateway.stake -= debit.paid);
+                    *self.v3.charged.entry(debit.gateway).or_default() += debit.paid;
+                }
+                charge.closed = true;
+                match window {
+                    Window::First => charge.rate = payment.rates.saved,
+                    Window::Late => charge.pool = 0,
+                }
+            }
+            if let Some(end) = charge.window().and(Window::Late.closes_height(block.genesis, charge.closes_height)) {
+                let listed = registry.gateways.values_mut().filter(|gateway| charge.lists(gateway.member.id));
+                for unlock_height in listed.filter_map(|gateway| gateway.unlock_height.as_mut()) {
+                    *unlock_height = end.max(*unlock_height);
+                }
+            }
+        }
+        self.v3.charges = charges;
+    }
+
+    /// Forgets the pools that made their last payment long ago, with their claims and their slashed gateways.
+    ///
+    /// A record also keeps its promise from being paid again. So on a chain with late windows it stays until the
+    /// ledger takes no more evidence about its slot, which holds for those below `oldest_evidence`.
+    pub fn forget_old(&mut self, block: Sealing, registry: &mut Registry, oldest_evidence: Slot) {
+        let late = late_blocks(block.genesis);
+        let is_old = |first_closes_height: Option<u64>| {
+            first_closes_height.is_some_and(|closed| closed + late.unwrap_or(0) + KEPT_BLOCKS <= block.height)
+        };
+        let is_needed = |claim: &ClaimRecord| late.is_some() && claim.slot >= oldest_evidence;
+        self.slashings.retain(|id, slashing| {
+            let forget = is_old(slashing.closes_height)
+                && registry.gateways[id].unlock_height.is_some_and(|at| at <= block.height)
+                && !self.claims.values().any(|claim| claim.gateway == *id && is_needed(claim));
+            if forget {
+                registry.gateways.remove(id);
+                self.proofs.remove(id);
+                self.claims.retain(|_, claim| claim.gateway != *id);
+            }
+            !forget
+        });
+        self.v3.charges.retain(|slot, charge| {
+            let forget = is_old(charge.closes_height) && *slot < oldest_evidence;
+            if forget {
+                self.claims.retain(|_, claim| claim.slot != *slot || self.slashings.contains_key(&claim.gateway));
+            }
+            !forget
+        });
+        self.v3.charged.retain(|id, _| registry.gateways.contains_key(id));
+    }
+}
+
+fn unpaid_of_charge<'a>(
+    claims: &'a mut BTreeMap<(Hash, Slot), ClaimRecord>,
+    slashings: &BTreeMap<GatewayId, Slashing>,
+    slot: Slot,
+) -> Vec<&'a mut ClaimRecord> {
+    let unpaid = claims.values_mut().filter(|claim| claim.slot == slot && claim.paid.is_none());
+    unpaid.filter(|claim| !slashings.contains_key(&claim.gateway)).collect()
+}

@@ -1,0 +1,76 @@
+//! The day that holders have after a slashing's first window.
+
+use tidewater_inbox::{Fate, Outcome, Rejection, Request};
+
+use crate::{
+    slashing::Lie,
+    world::{DAY_BLOCKS, STAKE},
+};
+
+/// The first `prompt` of these victims have been paid for saved promises. Gives the block that ends the late window.
+fn after_first_window(victims: u32, prompt: usize) -> (Lie, u64) {
+    let mut lie = Lie::new(victims.into(), victims).exposed();
+    lie.claim(&lie.claims(true)[..prompt]);
+    lie.world.run(4);
+    assert!(lie.slashing().closed);
+    let end = lie.slashing().closes_height.unwrap() + DAY_BLOCKS;
+    (lie, end)
+}
+
+#[test]
+fn a_holder_who_comes_on_the_last_block_of_the_day_is_paid_and_then_the_rest_is_burnt() {
+    let (mut lie, end) = after_first_window(3, 0);
+    let (gateway, closes_height) = (lie.liar, Some(end));
+    let (saved, signed) = (lie.claims(true), lie.claims(false));
+    assert_eq!(lie.fate(&lie.loser), Fate::Claimable { gateway, closes_height });
+    assert_eq!(lie.claim(&saved[..1]), [Ok(gateway)]);
+    lie.world.idle_until(end - 1);
+    assert_eq!((lie.fate(&lie.loser), lie.paid_to(0)), (Fate::Claimed { gateway, closes_height }, 0));
+    assert_eq!(lie.claim(&signed[1..2]), [Ok(gateway)]);
+    lie.world.restart();
+    lie.world.idle(2);
+    assert_eq!(lie.fate(&lie.loser), Fate::Paid { gateway, amount: STAKE / 100 });
+    assert_eq!(lie.claim(&saved[1..]), [Err(Rejection::AlreadyClaimed), Err(Rejection::WindowClosed)]);
+    assert_eq!([0, 1, 2].map(|victim| lie.paid_to(victim)), [STAKE / 100, STAKE / 10_000, 0]);
+    assert_eq!(lie.world.state.totals().burnt, STAKE - STAKE / 20 - STAKE / 100 - STAKE / 10_000);
+}
+
+#[test]
+fn late_holders_get_no_more_than_prompt_ones_and_share_a_reserve_that_runs_short() {
+    // Ninety prompt claims get 0.4% of the stake each, and leave 9%.
+    for (late, share) in [(1, STAKE / 250), (45, STAKE / 500)] {
+        let (mut lie, end) = after_first_window(90 + late, 90);
+        let verdicts = lie.claim(&lie.claims(true));
+        assert!(verdicts[..90].iter().all(|verdict| *verdict == Err(Rejection::AlreadyClaimed)));
+        lie.world.restart();
+        lie.world.idle_until(end);
+        assert!((0..90).all(|victim| lie.paid_to(victim) == STAKE / 250));
+        assert!((90..90 + late).all(|victim| lie.paid_to(victim) == share));
+    }
+}
+
+#[test]
+fn evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it() {
+    let (mut lie, end) = after_first_window(2, 1);
+    // The replicas take old epochs from their archives.
+    let archived = lie.world.schedule().clone();
+    let [paid, late] = [0, 1].map(|n| Request::Claims(vec![lie.claims(true).remove(n)]).check(&archived).unwrap());
+    let verdict = |verdict| Ok(Outcome::Claims(vec![verdict]));
+    let settle_and_wait_until = |lie: &mut Lie, height| {
+        lie.world.run(2);
+        lie.world.idle_until(height);
+    };
+    lie.world.idle_until(DAY_BLOCKS - 10);
+    settle_and_wait_until(&mut lie, end - 1);
+    assert!(lie.world.schedule().epoch(1).is_err() && lie.world.state.oldest_evidence_slot() == 0);
+    assert_eq!(lie.world.apply(late), verdict(Ok(lie.liar)));
+
+    settle_and_wait_until(&mut lie, 2 * DAY_BLOCKS - 1);
+    assert_eq!(lie.world.apply(paid.clone()), verdict(Err(Rejection::AlreadyClaimed)));
+    lie.world.restart();
+    lie.world.idle(2);
+    let state = &lie.world.state;
+    assert_eq!((state.slashings().count(), state.claims().count(), state.gateways().count()), (0, 0, 8));
+    assert_eq!(lie.world.apply(paid), verdict(Err(Rejection::UnknownSlot(1))));
+    assert_eq!([0, 1].map(|victim| lie.paid_to(victim)), [STAKE / 100; 2]);
+}

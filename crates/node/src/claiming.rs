@@ -1,0 +1,234 @@
+//! The two threads with which a gateway claims for its users' lost promises. One keeps the promises, and one talks to
+//! the ledger. The protocol's thread only queues what it has answered, and wakes nobody.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tidewater_claimant::{Book, Claimant, Given, Ledger, Unavailable};
+use tidewater_inbox::{Outcome, Query, Rejection, Request};
+use tidewater_ledger_client::{Client, Cursor, Error, Page};
+use tidewater_protocol::Promised;
+use tidewater_rules::{ArmVote, Backing, Block, Epoch, Fragment, Level, Position, Promise, Slot};
+use tidewater_settle::Settler;
+use tidewater_store::Log;
+use tokio::runtime::Runtime;
+
+use crate::{Core, promises::Promises, shared::Shared};
+
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A promise outlives the process once this long has passed.
+const RECORD_EVERY: Duration = Duration::from_millis(20);
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+/// How often the claiming thread looks for a new block or a new suspect.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A loss is judged by the pages of its own position, of its slot's end and of its winners.
+const CACHED_PAGES: usize = 3;
+
+/// What the protocol has answered, on its way to the book.
+#[derive(Default)]
+pub struct AnswerQueue(Mutex<Queued>);
+
+#[derive(Default)]
+struct Queued {
+    promised: Vec<Promised>,
+    /// The indexes at which repeated submissions were found. Those got the promises that the log has there.
+    found: BTreeSet<u64>,
+    bytes: usize,
+    dropped: u64,
+}
+
+impl Queued {
+    fn admit(&mut self, bytes: usize) -> bool {
+        let has_room = self.bytes < MAX_QUEUED_BYTES;
+        self.bytes += bytes;
+        self.dropped += u64::from(!has_room);
+        has_room
+    }
+}
+
+impl AnswerQueue {
+    pub fn promised(&self, promised: Promised) {
+        let bytes: usize = promised.transactions.iter().map(|(_, transaction)| transaction.bytes().len()).sum();
+        let mut queued = self.0.lock();
+        if queued.admit(bytes + size_of::<Promised>()) {
+            queued.promised.push(promised);
+        }
+    }
+
+    pub fn found(&self, index: u64) {
+        let mut queued = self.0.lock();
+        if queued.admit(size_of_val(&index)) {
+            queued.found.insert(index);
+        }
+    }
+}
+
+/// The promises that the log has for those of `indexes` that are not final yet.
+fn from_log(log: &Log, mut indexes: BTreeSet<u64>) -> Vec<Given> {
+    let mut records = Vec::new();
+    indexes.retain(|index| *index >= log.checkpoint().header.end_index());
+    while let Some(first) = indexes.first().copied() {
+        let Ok(fragment) = log.fragment_at(first) else { break };
+        let header = *fragment.header();
+        let entries = (0..).zip(fragment.entries().transactions());
+        let promised = entries.filter(|(offset, _)| indexes.contains(&(header.first_index + u64::from(*offset))));
+        if let Ok(backing) = log.backing(&header, Level::Saved) {
+            records.extend(Given::new(header, backing, fragment.tree(), &Vec::from_iter(promised)));
+        }
+        indexes = indexes.split_off(&header.end_index());
+    }
+    records
+}
+
+/// What the two threads need.
+pub struct Claiming {
+    pub core: Core,
+    pub log: Log,
+    pub settler: Settler,
+    pub answered: Arc<AnswerQueue>,
+    pub promises: Promises,
+    /// It must not be shared, since its connections belong to the claiming thread's own runtime.
+    pub client: Client,
+}
+
+impl Claiming {
+    pub fn start(self) -> io::Result<()> {
+        let Claiming { core, log, settler, answered, promises, client } = self;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let remote = Remote { shared: core.shared.clone(), runtime, client, pages: VecDeque::new() };
+        let book = promises.book.clone();
+        thread::Builder::new().name("promises".into()).spawn(move || keep(&core.shared, &log, &answered, promises))?;
+        thread::Builder::new().name("claims".into()).spawn(move || claim(remote, &book, &settler))?;
+        Ok(())
+    }
+}
+
+fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promises) {
+    let mut reviewed_at = Instant::now();
+    let mut warned = false;
+    loop {
+        thread::sleep(RECORD_EVERY);
+        let queued = std::mem::take(&mut *answered.0.lock());
+        let records = queued.promised.into_iter().filter_map(|promised| {
+            Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)
+        });
+        let mut stored = promises.hold(records.chain(from_log(log, queued.found)));
+        let dropped = queued.dropped + promises.book.lock().take_evicted();
+        (0..dropped).for_each(|_| shared.metrics.overflowed("promises"));
+        if reviewed_at.elapsed() >= REVIEW_EVERY {
+            reviewed_at = Instant::now();
+            promises.book.lock().review(log.checkpoint().position(), |header| log.is_final(header));
+            stored = stored.and(promises.tidy());
+            warned &= stored.is_err();
+        }
+        if let Err(error) = stored
+            && !std::mem::replace(&mut warned, true)
+        {
+            tracing::warn!(%error, "cannot store the promises given out, so a restart would leave their claims to users");
+        }
+    }
+}
+
+fn claim(mut ledger: Remote, book: &Mutex<Book>, settler: &Settler) {
+    let mut claimant = Claimant::new(settler.schedule(), ledger.shared.me);
+    // The block and the suspects of the last round that went through.
+    let mut last_round = None;
+    loop {
+        thread::sleep(LOOK_EVERY);
+        let round = (settler.status().height, book.lock().suspects());
+        if last_round.as_ref() == Some(&round) {
+            continue;
+        }
+        let outcome = claimant.round(&mut ledger, &round.1, |given| book.lock().release(given));
+        ledger.pages.clear();
+        last_round = outcome.is_ok().then_some(round);
+        if let Err(Unavailable(cause)) = outcome {
+            tracing::debug!(cause, "claims wait for the ledger");
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+}
+
+struct Remote {
+    shared: Arc<Shared>,
+    runtime: Runtime,
+    client: Client,
+    /// Each with the cursor that it was read at, the newest first.
+    pages: VecDeque<(Cursor, Page)>,
+}
+
+/// The claimant asks only for what a block has shown to exist.
+fn required<T>(answer: Result<Option<T>, Error>) -> Result<T, Unavailable> {
+    answer.map_err(|error| Unavailable(error.to_string()))?.ok_or_else(|| Unavailable("the ledger lacks it".into()))
+}
+
+impl Remote {
+    /// What `find` gives for a cached page, or else for the page at `cursor`.
+    fn in_page<T>(&mut self, cursor: Cursor, find: impl Fn(Cursor, &Page) -> Option<T>) -> Result<T, Unavailable> {
+        if let Some(found) = self.pages.iter().find_map(|(read_at, page)| find(*read_at, page)) {
+            return Ok(found);
+        }
+        let page = required(self.runtime.block_on(self.client.read(cursor)))?;
+        let found = find(cursor, &page);
+        self.pages.truncate(CACHED_PAGES - 1);
+        self.pages.push_front((cursor, page));
+        required(Ok(found))
+    }
+}
+
+impl Ledger for Remote {
+    fn penalties(&mut self) -> Result<(Block, tidewater_inbox::Page), Unavailable> {
+        required(self.runtime.block_on(self.client.query(Query::PENALTIES))).map(|(block, page)| (block.value, page))
+    }
+
+    fn epoch(&mut self, slot: Slot) -> Result<Epoch, Unavailable> {
+        let first = self.client.genesis().first_epoch();
+        if slot < first.end_slot {
+            return Ok(first);
+        }
+        required(self.runtime.block_on(self.client.epoch_at(slot))).map(|epoch| epoch.value.clone())
+    }
+
+    fn settled_promise(&mut self, index: u64) -> Result<Promise, Unavailable> {
+        self.in_page(Cursor::Index(index), |_, page| page.promise(index))
+    }
+
+    fn settled_from(&mut self, position: Position) -> Result<(Arc<Fragment>, Backing), Unavailable> {
+        let cursor = Cursor::At(position);
+        self.in_page(cursor, |read_at, page| {
+            let fragments = &page.segment.fragments;
+            let at = fragments.partition_point(|fragment| fragment.id().position < position);
+            let fragment = fragments.get(at)?;
+            // A page that starts beyond the position may have left out the fragment that is wanted.
+            (at > 0 || read_at == cursor || fragment.id().position == position)
+                .then(|| (fragment.clone(), page.backing(at)))
+        })
+    }
+
+    fn dropped_arms(&mut self, slot: Slot) -> Vec<ArmVote> {
+        self.shared.protocol.inspect(|driver| driver.machine().dropped_arms(slot)).unwrap_or_default()
+    }
+
+    fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
+        let outcome = match self.runtime.block_on(self.client.submit(&request)) {
+            Ok(outcome) => outcome,
+            Err(Error::Rejected(rejection)) => return Ok(Err(rejection)),
+            Err(Error::Unavailable(cause)) => return Err(Unavailable(cause)),
+        };
+        match &outcome {
+            Outcome::Claims(verdicts) => {
+                let accepted = verdicts.iter().filter(|verdict| verdict.is_ok()).count();
+                tracing::info!(accepted, refused = verdicts.len() - accepted, "claimed for promises that lost");
+            }
+            outcome => tracing::info!(?outcome, "reported who answers for a lost promise"),
+        }
+        Ok(Ok(outcome))
+    }
+}

@@ -1,0 +1,105 @@
+//! Keeps the promises that a gateway has given out, in memory and on disk, until they are final or claimed for.
+//!
+//! Each slot has a file in the folder `promises`. Records are appended within a moment, which is enough to outlive
+//! the process. A file is synced only when its promises are in doubt, so a healthy chain's journal never waits behind it.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tidewater_claimant::{Book, Given};
+use tidewater_rules::{Slot, encode};
+use tidewater_store::{Disk, Mode};
+
+/// More than the log can hold above its last checkpoint.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// A slot's promises are all final well within this time of its first, unless the chain is in trouble.
+const OVERDUE: Duration = Duration::from_secs(4);
+
+struct SlotFile {
+    created: Instant,
+    /// How many records it held when it was last synced, if nothing has been appended since.
+    synced_records: Option<usize>,
+}
+
+pub struct Promises {
+    pub book: Arc<Mutex<Book>>,
+    disk: Arc<dyn Disk>,
+    dir: PathBuf,
+    files: BTreeMap<Slot, SlotFile>,
+}
+
+impl Promises {
+    /// Reads what an earlier process has left in `data_dir`.
+    pub fn open(disk: Arc<dyn Disk>, data_dir: &Path) -> io::Result<Promises> {
+        let dir = data_dir.join("promises");
+        disk.create_dir(&dir)?;
+        let book = Arc::new(Mutex::new(Book::new(MAX_HELD_BYTES)));
+        let mut promises = Promises { book, disk, dir, files: BTreeMap::new() };
+        for name in promises.disk.list(&promises.dir)? {
+            let path = promises.dir.join(&name);
+            let Ok(slot) = name.parse() else {
+                // A rewrite was cut short, and the file that it was to replace is still there.
+                promises.disk.remove(&path)?;
+                continue;
+            };
+            for given in Given::decode_all(&promises.disk.read(&path)?) {
+                promises.book.lock().hold(Arc::new(given));
+            }
+            // Nothing may be appended behind a torn record.
+            promises.rewrite(slot)?;
+        }
+        Ok(promises)
+    }
+
+    fn path(&self, slot: Slot) -> PathBuf {
+        self.dir.join(slot.to_string())
+    }
+
+    /// The book has them even if the disk fails.
+    pub fn hold(&mut self, records: impl IntoIterator<Item = Given>) -> io::Result<()> {
+        let mut appended: BTreeMap<Slot, Vec<u8>> = BTreeMap::new();
+        for given in records.into_iter().map(Arc::new) {
+            if self.book.lock().hold(given.clone()) {
+                appended.entry(given.slot()).or_default().extend(encode(&given));
+                let file = SlotFile { created: Instant::now(), synced_records: None };
+                self.files.entry(given.slot()).or_insert(file).synced_records = None;
+            }
+        }
+        appended.into_iter().try_for_each(|(slot, bytes)| {
+            let file = self.disk.open(&self.path(slot), Mode::Write)?;
+            file.write_at(file.size()?, &bytes)
+        })
+    }
+
+    /// Deletes the files that the book no longer needs, and syncs those whose promises are in doubt.
+    pub fn tidy(&mut self) -> io::Result<()> {
+        for slot in Vec::from_iter(self.files.keys().copied()) {
+            let file = &self.files[&slot];
+            let book = self.book.lock();
+            let records = book.held_in(slot).len();
+            let in_doubt = book.has_suspect_in(slot) || file.created.elapsed() > OVERDUE;
+            drop(book);
+            if records == 0 {
+                self.files.remove(&slot);
+                self.disk.remove(&self.path(slot))?;
+            } else if in_doubt && file.synced_records != Some(records) {
+                self.rewrite(slot)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn rewrite(&mut self, slot: Slot) -> io::Result<()> {
+        let held = self.book.lock().held_in(slot);
+        self.disk.replace(&self.path(slot), &Vec::from_iter(held.iter().flat_map(encode)))?;
+        let file = SlotFile { created: Instant::now(), synced_records: None };
+        self.files.entry(slot).or_insert(file).synced_records = Some(held.len());
+        Ok(())
+    }
+}
