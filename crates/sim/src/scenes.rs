@@ -9,6 +9,7 @@ use crate::{
     Fault, Mix, Plan,
     Target::*,
     plan::{pick, random_fault},
+    service::NUISANCES,
 };
 
 /// The largest set that has seven witnesses on any chain.
@@ -43,6 +44,12 @@ pub fn vary(mut plan: Plan, mix: Mix) -> Plan {
         partition(&mut plan, rng);
     } else if rng.u32(..4) == 0 {
         old_disks_in_a_takeover(&mut plan, rng);
+    }
+    if rng.u32(..10) == 0 {
+        clock_blip(&mut plan, rng);
+    }
+    if mix == Mix::Liars && rng.u32(..10) == 0 {
+        nuisances(&mut plan, rng);
     }
     plan
 }
@@ -128,4 +135,27 @@ fn old_disks_in_a_takeover(plan: &mut Plan, rng: &mut Rng) {
     }
     let (others, action) = (Holders(rng.usize(1..=5)), pick(rng, [PowerLoss, PowerLoss, Isolate, Pause]));
     plan.add(at_ms + rng.u64(..60), others, action, Some(pick(rng, [20, 150, 600, 2_500])));
+}
+
+/// Most clocks are wrong together for a while, so that their median is too.
+fn clock_blip(plan: &mut Plan, rng: &mut Rng) {
+    let (at_ms, seconds) = (moment(plan, rng), pick(rng, [5, 20, 120, 3_600, -5, -120]));
+    let wrong = if rng.bool() { All } else { Gateways(plan.gateways / 2 + 1) };
+    plan.add(at_ms, wrong, ClockJump(seconds), Some(pick(rng, [150, 1_200, 3_000])));
+}
+
+/// Half of the time they are all that happens, so that the service can be judged.
+fn nuisances(plan: &mut Plan, rng: &mut Rng) {
+    if rng.bool() {
+        let Plan { epoch_slots, lookahead_slots, .. } = Plan::calm(plan.seed, plan.gateways);
+        (plan.epoch_slots, plan.lookahead_slots, plan.spares) = (epoch_slots, lookahead_slots, 0);
+        (plan.loss, plan.heal_ms) = (0.0, 6 * SLOT_MS);
+        plan.faults.clear();
+    }
+    for action in rng.choose_multiple(NUISANCES, 3) {
+        match action {
+            SendExpired => plan.add(moment(plan, rng), All, action, None),
+            _ => plan.add(moment(plan, rng), Gateways(1), action, Some(2_500)),
+        }
+    }
 }

@@ -26,6 +26,11 @@ fn saving_and_settlement_go_on_after_most_clocks_were_wrong() {
 }
 
 #[test]
+fn two_crashes_after_most_clocks_were_wrong_stop_saving_only_while_they_last() {
+    [20, 120, 3_600, -20, -3_600].into_iter().for_each(|seconds| blips(seconds, true));
+}
+
+#[test]
 fn a_takeover_while_most_clocks_are_wrong_leaves_no_stall_behind() {
     for seconds in [120, 3_600, -120] {
         each_seed(4, |seed| {

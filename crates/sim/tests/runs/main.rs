@@ -4,6 +4,7 @@ mod clocks;
 mod crashes;
 mod hostile;
 mod liars;
+mod nuisances;
 mod witnesses;
 
 use tidewater_rules::WitnessRule;
