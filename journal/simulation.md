@@ -26,7 +26,7 @@ the attack grows to fit.
 | A lone follower, or a gateway that had left the set, was in nobody's sample and got proofs only from the ledger. | 4 of the first 1,000 seeds | 2965167: proofs also go to the nodes that call | `a_gateway_that_has_just_left_the_set_gets_the_proof` |
 | A gateway with any sample never compared headers with other gateways. One had only the equivocator to talk to, by its trace. | 1 of 5,000 seeds | 10cb0a1 | the random plans only |
 | A header's first index plus its count could overflow, and the promise reached a user. | a panic under `wild` | f72d1f2 | `a_header_whose_indexes_overflow_is_refused` |
-| Loose fragments were bounded in bytes only: room for 1.5 million empty ones, all gone through at each checkpoint. | from reading; the stall was not measured | 5fa1777 | `a_flood_of_empty_fragments_for_a_slot_to_come_is_not_kept` |
+| Loose fragments were bounded in bytes only: room for 1.5 million empty ones, all gone through at each checkpoint. | from reading; the stall was not measured | 5fa1777 | `a_flood_of_empty_fragments_is_not_kept_for_a_slot_to_come_and_only_in_part_for_one_that_is_due` |
 | A few gateways sealed far ahead when their disks or links came back. The rest counted them as fit, and tried slot after slot that could not be armed, for 2 to 4 s each. | crash seeds 200980, 203302 and 206091 of 6,100 on 72b9243, and 222844 of 5,600 after a first fix | 9273b3d, 8a0c09a | `seeds_that_once_failed_pass`, whose runs have drifted with the code |
 
 No run lost a saved fragment outside the stated exceptions. On d24b55a, with overflow checks on, liar seeds 5000 to 6999

@@ -114,8 +114,6 @@ pub struct Plan {
     pub spares: usize,
     pub followers: usize,
     pub zones: usize,
-    /// All addresses name one host, which changes how gateways route pieces and answers.
-    pub one_machine: bool,
     /// One way between zones.
     pub delay_us: u64,
     pub jitter_us: u64,
@@ -147,7 +145,6 @@ impl Plan {
             spares: 0,
             followers: 0,
             zones: 4,
-            one_machine: false,
             delay_us: 6_000,
             jitter_us: 2_000,
             loss: 0.0,
@@ -201,7 +198,6 @@ impl Plan {
             jitter_us: pick(rng, [100, 2_000, 10_000]),
             loss: pick(rng, [0.0, 0.0, 0.002, 0.02, 0.05]),
             skew_ms: pick(rng, [0, 50, 300]),
-            one_machine: seed.is_multiple_of(3),
             turn_us: [0, 300, 1_000, 3_000][seed as usize % 4],
             ..Plan::calm(seed, gateways)
         };
@@ -220,9 +216,9 @@ impl Plan {
         let rng = &mut Rng::with_seed(seed ^ 0x6c6f_7373_0000_0000);
         let cluster = Plan::random_cluster(seed, rng);
         let (gateways, at_ms) = (rng.usize(14..=24), rng.u64(1_000..7_000));
-        let Plan { followers, zones, one_machine, delay_us, jitter_us, loss, skew_ms, turn_us, .. } = cluster;
+        let Plan { followers, zones, delay_us, jitter_us, loss, skew_ms, turn_us, .. } = cluster;
         let calm = Plan::calm(seed, gateways);
-        let mut plan = Plan { followers, zones, one_machine, delay_us, jitter_us, loss, skew_ms, turn_us, ..calm };
+        let mut plan = Plan { followers, zones, delay_us, jitter_us, loss, skew_ms, turn_us, ..calm };
         let (holders, anyone) = (rng.usize(4..=7), rng.usize(3..=8));
         let target = pick(rng, [LeaderAndWitnesses(holders), Witnesses(holders), Gateways(anyone)]);
         plan = plan.with(at_ms, target, Wipe, Some(rng.u64(20..3_000)));

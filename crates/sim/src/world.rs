@@ -76,13 +76,12 @@ fn key(seed: u64, number: usize) -> SecretKey {
     SecretKey::from_seed(Hash::tagged("simulated key", &(seed, number as u64)).0)
 }
 
-fn address(host: usize, plan: &Plan) -> SocketAddr {
-    let machine = if plan.one_machine { 0 } else { host };
-    SocketAddr::from(([127, 1, (machine >> 8) as u8, machine as u8], 9_000 + host as u16))
+fn address(host: usize) -> SocketAddr {
+    SocketAddr::from(([127, 1, (host >> 8) as u8, host as u8], 9_000 + host as u16))
 }
 
 pub fn member(host: usize, key: &SecretKey, plan: &Plan) -> Member {
-    let (name, zone, address) = (format!("gateway-{host}"), format!("zone-{}", host % plan.zones), address(host, plan));
+    let (name, zone, address) = (format!("gateway-{host}"), format!("zone-{}", host % plan.zones), address(host));
     Member {
         id: host as u32,
         name,
@@ -264,9 +263,7 @@ impl<'a> World<'a> {
                     process.machine.handle(now, Input::Message(checked));
                 }
             }
-            Happening::Relayed(_, _, bytes) => {
-                process.relay.receive(now, from, bytes, || Some(address(sender, self.plan)))
-            }
+            Happening::Relayed(_, _, bytes) => process.relay.receive(now, from, bytes, || Some(address(sender))),
             Happening::Input(_, input) => process.machine.handle(now, *input),
             Happening::Synced(_, life, sync, len) if life == host.life => {
                 host.disk.sync_up_to(len);

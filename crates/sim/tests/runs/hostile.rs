@@ -54,10 +54,11 @@ fn liars_cannot_talk_restarted_gateways_out_of_voting() {
     assert!(count(&each_seed(24, plan), "takeover") >= 24);
 }
 
-#[test]
-fn a_flood_of_empty_fragments_for_a_slot_to_come_is_not_kept() {
+/// Whether a gateway whose clock is in `clock_slot` keeps the first and the last of 40,000 empty fragments of slot 100.
+fn kept_of_a_flood(clock_slot: u64) -> [bool; 2] {
     let Tape { config, schedule, .. } = Tape::record(&Plan { heal_ms: 0, ..short(1, 8) }, 0);
-    let (chain, now, liar) = (schedule.chain(), Now { micros: 0, unix_ms: 0 }, schedule.key(1).unwrap());
+    let now = Now { micros: 0, unix_ms: schedule.genesis().slot_start_ms(clock_slot) };
+    let (chain, liar) = (schedule.chain(), schedule.key(1).unwrap());
     let mut node = Node::new(config.clone(), schedule.clone(), Recovered::empty(chain), now);
     let mut is_answered = |message| {
         let checked = check(&schedule, &config.key.public(), vec![(liar, message)]).remove(0).unwrap();
@@ -72,5 +73,11 @@ fn a_flood_of_empty_fragments_for_a_slot_to_come_is_not_kept() {
         is_answered(Message::Log(Segment { fragments: vec![fragment.into()], certificates: Vec::new() }));
     }
     let fetch = |tip: Option<&_>| Message::Fetch { after: Position::default(), tip: tip.copied() };
-    assert!(!is_answered(fetch(hashes.first())) && is_answered(fetch(hashes.last())));
+    [hashes.first(), hashes.last()].map(|tip| is_answered(fetch(tip)))
+}
+
+#[test]
+fn a_flood_of_empty_fragments_is_not_kept_for_a_slot_to_come_and_only_in_part_for_one_that_is_due() {
+    assert_eq!(kept_of_a_flood(0), [false, false]);
+    assert_eq!(kept_of_a_flood(100), [false, true]);
 }

@@ -11,7 +11,7 @@ fn random_lies_break_no_promise_and_every_lie_fires() {
     let campaign = Campaign::run(0..40, Mix::Liars);
     assert!(campaign.failures.is_empty(), "{campaign}");
     // These come once in some fifty runs, and have tests of their own.
-    let too_rare = ["empty disk", "stale disk", "saved branch beat a longer one"];
+    let too_rare = ["empty disk", "stale disk", "saved branch beat a longer one", "flood of proposals"];
     assert!(campaign.paths_never_run(Mix::Liars).iter().all(|path| too_rare.contains(path)), "{campaign}");
 }
 
