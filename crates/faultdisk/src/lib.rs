@@ -2,11 +2,13 @@
 
 mod appends;
 mod corrupt;
+mod counts;
 
 use std::{
     collections::BTreeMap,
     fs::File,
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -21,6 +23,7 @@ use tidewater_store::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Mode, OsDisk
 
 pub use appends::drop_unsynced_appends;
 pub use corrupt::{corrupt, data_files, flip_bit, tear};
+pub use counts::{CountingDisk, Counts};
 
 const SLOW_SYNC: Duration = Duration::from_millis(200);
 const SECTOR_BYTES: usize = 512;
@@ -31,6 +34,8 @@ struct Switches {
     full: AtomicBool,
     volatile: AtomicBool,
     failing_syncs: AtomicBool,
+    garbling: AtomicBool,
+    no_direct_io: AtomicBool,
     /// One more than the number of changes left before the power goes; zero if it stays on.
     fuse: AtomicU64,
     dead: AtomicBool,
@@ -120,6 +125,17 @@ impl FaultDisk {
         self.switches.failing_syncs.store(on, SeqCst);
     }
 
+    /// [`FaultDisk::cut_power`] fills some of the 4 KiB blocks that unsynced writes touch with noise, whole, as a drive may
+    /// that loses power while it writes. Synced bytes that share such a block are lost with it.
+    pub fn set_garbling(&self, on: bool) {
+        self.switches.garbling.store(on, SeqCst);
+    }
+
+    /// Files cannot be opened for direct I/O, as on a file system that lacks it.
+    pub fn set_no_direct_io(&self, on: bool) {
+        self.switches.no_direct_io.store(on, SeqCst);
+    }
+
     /// Writes stay in this process's memory until they are synced, so that killing it is a power loss. Turning this
     /// off writes them out.
     ///
@@ -150,14 +166,34 @@ impl FaultDisk {
                         file.write_at(offset, sector)?;
                     }
                 }
+                if self.switches.garbling.load(SeqCst) {
+                    garble(&*file, write.offset..write.end(), &mut rng)?;
+                }
             }
         }
         Ok(())
     }
 }
 
+/// Overwrites about half of the blocks that `written` touches. The file does not grow.
+fn garble(file: &dyn DiskFile, written: Range<u64>, rng: &mut StdRng) -> io::Result<()> {
+    let size = file.size()?;
+    let first_block = written.start - written.start % BLOCK_BYTES as u64;
+    for offset in (first_block..written.end.min(size)).step_by(BLOCK_BYTES) {
+        if rng.random_bool(0.5) {
+            let mut noise = vec![0; BLOCK_BYTES.min((size - offset) as usize)];
+            rng.fill(&mut noise[..]);
+            file.write_at(offset, &noise)?;
+        }
+    }
+    Ok(())
+}
+
 impl Disk for FaultDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
+        if matches!(mode, Mode::ReadDirect | Mode::WriteDirect) && self.switches.no_direct_io.load(SeqCst) {
+            return Err(rustix::io::Errno::INVAL.into());
+        }
         if mode.writes() && !path.exists() {
             self.switches.change()?;
             self.switches.need_space()?;

@@ -10,10 +10,11 @@ use std::{
 };
 
 use rand::RngExt;
+use tidewater_faultdisk::CountingDisk;
 use tidewater_rules::{
     Certificate, ChainId, Entries, Fragment, Hash, Header, Level, Record, SecretKey, Transaction, VoteKind,
 };
-use tidewater_store::{Disk, Notice, Options, OsDisk, Store};
+use tidewater_store::{Disk, Notice, Options, Store};
 
 /// Fragments of 200-byte entries with random ids.
 fn fragments(chain: &ChainId, count: usize, entries: usize) -> Vec<Arc<Fragment>> {
@@ -87,7 +88,7 @@ fn main() -> io::Result<()> {
     let [nodes, entries, micros, seconds] = numbers[..] else {
         return Err(io::Error::other("usage: DIR NODES ENTRIES_PER_FRAGMENT INTERVAL_MICROS SECONDS"));
     };
-    let disk: Arc<dyn Disk> = Arc::new(OsDisk);
+    let disk = Arc::new(CountingDisk::default());
     let (root, chain) = (tempfile::tempdir_in(&arguments[0])?, ChainId::new(Hash::ZERO));
     let (log, gap) = (fragments(&chain, seconds * 1_000_000 / micros, entries), Duration::from_micros(micros as u64));
     let (mut appends, mut syncs) = (Vec::new(), Vec::new());
@@ -100,6 +101,7 @@ fn main() -> io::Result<()> {
         }
     });
     println!("sync {}; append {}", percentiles(syncs), percentiles(appends));
+    println!("{} fragments; {:?}", nodes * log.len(), disk.counts());
 
     let start = Instant::now();
     let (_writer, stored, _) =

@@ -61,7 +61,15 @@ fn surviving(steps: &[Step], rig: &Rig, recovered: &Recovered) -> Model {
     Model::after(&steps[..longest.expect("the recovered state never existed")])
 }
 
-fn survive_crashes(seed: u64, with_corruption: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Harm {
+    PowerLoss,
+    /// A power loss that leaves noise in blocks of the segments that were being written.
+    GarbledBlocks,
+    Corruption,
+}
+
+fn survive_crashes(seed: u64, harm: Harm) {
     println!("seed {seed}");
     let (dir, mut rng, mut model) = (initialised(), StdRng::seed_from_u64(seed), Model::new());
     let options = Options { retain_bytes: if seed.is_multiple_of(2) { 40_000 } else { u64::MAX }, ..small() };
@@ -94,7 +102,7 @@ fn survive_crashes(seed: u64, with_corruption: bool) {
             }
         }
         rig.check_reads(&model, &mut rng, damaged);
-        if with_corruption && rng.random_bool(0.5) {
+        if harm == Harm::Corruption && rng.random_bool(0.5) {
             // A killed process, whose page cache outlives it.
             rig.disk.cut_power_after(0);
             rig.disk.set_volatile(false);
@@ -109,19 +117,49 @@ fn survive_crashes(seed: u64, with_corruption: bool) {
             }
             damaged = true;
         } else {
+            // The mark waits in the page cache, so it is as a rule not being written, and is out of date.
+            let mark = dir.path().join("synced");
+            let stale_mark = fs::read(&mark).unwrap();
+            rig.disk.set_garbling(harm == Harm::GarbledBlocks);
             rig.disk.cut_power(rng.random()).unwrap();
+            if harm == Harm::GarbledBlocks {
+                drop(rig);
+                fs::write(mark, stale_mark).unwrap();
+            }
         }
     }
 }
 
 #[test]
 fn power_loss_keeps_all_that_was_synced() {
-    seeds().for_each(|seed| survive_crashes(seed, false));
+    seeds().for_each(|seed| survive_crashes(seed, Harm::PowerLoss));
+}
+
+#[test]
+fn a_power_loss_that_garbles_blocks_keeps_all_that_was_synced() {
+    seeds().for_each(|seed| survive_crashes(seed, Harm::GarbledBlocks));
+}
+
+#[test]
+fn a_garbled_mark_is_noticed_and_costs_no_record() {
+    let mut garbled = 0;
+    for seed in seeds() {
+        let (dir, rig, mut model, mut rng) = filled(&small(), 20);
+        rig.grow(&mut model, &mut rng, 20);
+        assert!(rig.sync(&model));
+        rig.disk.set_garbling(true);
+        rig.disk.cut_power(seed).unwrap();
+        drop(rig);
+        let (_rig, recovered) = Rig::open(dir.path(), &small());
+        assert!(model.matches(&recovered) && (recovered.votes.is_none() || recovered.votes == model.votes));
+        garbled += u32::from(recovered.votes.is_none());
+    }
+    assert!(garbled > 0);
 }
 
 #[test]
 fn corruption_never_gives_a_wrong_answer_or_hides_a_loss() {
-    seeds().for_each(|seed| survive_crashes(seed, true));
+    seeds().for_each(|seed| survive_crashes(seed, Harm::Corruption));
 }
 
 #[test]
