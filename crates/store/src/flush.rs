@@ -183,9 +183,7 @@ impl Flusher {
         // The mark only has to be a lower bound, so it is left to the page cache. But recovery may have left one that
         // says "records were lost", which has to be gone for good before any sync counts.
         self.mark.write_at(0, &encode_mark(synced))?;
-        if self.marked.is_none() {
-            self.mark.sync()?;
-        }
+        self.mark.sync()?;
         let mut state = self.journal.state.lock();
         state.mark_synced(synced);
         if self.marked.replace(synced).is_none_or(|before| before.segment < synced.segment) {
