@@ -40,6 +40,10 @@ struct Tail {
     synced: u32,
     /// The part of the block at `synced` that comes before it.
     synced_part: Vec<u8>,
+    /// Two slots, which hold the unfinished block in turn.
+    shadow: Arc<dyn DiskFile>,
+    turn: u64,
+    unsynced_blocks: bool,
 }
 
 impl Tail {
@@ -48,22 +52,38 @@ impl Tail {
             return Ok(());
         }
         let length = self.buffer.len();
-        let (at, mut padded) = (u64::from(self.offset) - length as u64, length.next_multiple_of(BLOCK_BYTES));
+        let (at, mut padded) = (u64::from(self.offset) - length as u64, length - length % BLOCK_BYTES);
+        if padded == 0 {
+            return Ok(());
+        }
+        let part = self.buffer[padded..].to_vec();
+        self.buffer.resize(padded);
+        self.unsynced_blocks = true;
         if hot && length <= SMALL_WRITE_BYTES && at + padded as u64 > self.size {
             padded += ZEROS_BYTES;
         }
         self.buffer.resize(padded);
         self.file.write_at(at, &self.buffer)?;
         (self.written, self.size) = (self.offset, self.size.max(at + padded as u64));
-        self.buffer.copy_within(length - length % BLOCK_BYTES..length, 0);
-        self.buffer.resize(length % BLOCK_BYTES);
+        self.buffer.resize(0);
+        self.buffer.extend(&part);
         Ok(())
     }
 
     fn sync(&mut self, hot: bool) -> io::Result<()> {
         if self.synced < self.offset {
             self.write(hot)?;
-            self.file.sync()?;
+            let at = self.offset - self.buffer.len() as u32;
+            let body = tidewater_rules::encode(&(self.name.number, self.name.salt, at, &self.buffer[..]));
+            let mut slot = Blocks::default();
+            slot.extend(&tidewater_rules::encode(&(crc32fast::hash(&body), body)));
+            slot.resize(slot.len().next_multiple_of(BLOCK_BYTES));
+            self.shadow.write_at(self.turn % 2 * 8192, &slot)?;
+            if self.unsynced_blocks {
+                self.file.sync()?;
+            }
+            self.shadow.sync()?;
+            (self.turn, self.unsynced_blocks) = (self.turn + 1, false);
             (self.synced, self.synced_part) = (self.offset, self.buffer.to_vec());
         }
         Ok(())
@@ -183,7 +203,9 @@ impl Flusher {
         // The mark only has to be a lower bound, so it is left to the page cache. But recovery may have left one that
         // says "records were lost", which has to be gone for good before any sync counts.
         self.mark.write_at(0, &encode_mark(synced))?;
-        self.mark.sync()?;
+        if self.marked.is_none() {
+            self.mark.sync()?;
+        }
         let mut state = self.journal.state.lock();
         state.mark_synced(synced);
         if self.marked.replace(synced).is_none_or(|before| before.segment < synced.segment) {
@@ -195,12 +217,32 @@ impl Flusher {
     fn tail_for(&mut self, segment: u32) -> io::Result<&mut Tail> {
         if self.tail.as_ref().is_none_or(|tail| tail.name.number != segment) {
             self.sync()?;
+            if let Some(tail) = &self.tail {
+                let mut block = Blocks::default();
+                block.extend(&tail.buffer);
+                block.resize(block.len().next_multiple_of(BLOCK_BYTES));
+                tail.file.write_at(u64::from(tail.offset) - tail.buffer.len() as u64, &block)?;
+                tail.file.sync()?;
+            }
             let (folder, name) = (&self.journal.folder, self.journal.state.lock().segments[&segment]);
             optional(folder.disk.rename(&folder.spare(), &folder.segment(name)))?;
             let file = folder.disk.open(&folder.segment(name), Mode::WriteDirect)?;
+            let shadow = folder.disk.open(&folder.dir.join("shadow"), Mode::WriteDirect)?;
             folder.sync()?;
             let (size, buffer, synced_part) = (file.size()?, Blocks::default(), Vec::new());
-            self.tail = Some(Tail { name, file, size, offset: 0, buffer, written: 0, synced: 0, synced_part });
+            self.tail = Some(Tail {
+                name,
+                file,
+                size,
+                offset: 0,
+                buffer,
+                written: 0,
+                synced: 0,
+                synced_part,
+                shadow,
+                turn: 0,
+                unsynced_blocks: false,
+            });
         }
         Ok(self.tail.as_mut().expect("set above"))
     }

@@ -172,7 +172,12 @@ impl Journal {
             self.publish(state);
         }
         while state.recent_bytes > self.options.cache_bytes {
-            let Some(evicted) = state.recent.pop_front_if(|recent| recent.address < state.synced) else { break };
+            let Some(evicted) = state.recent.pop_front_if(|recent| {
+                let end = recent.address.offset + (recent.weight + crate::BLOCK_BYTES) as u32;
+                Address { offset: end, ..recent.address } < state.synced
+            }) else {
+                break;
+            };
             state.recent_bytes -= evicted.weight;
         }
         if (state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing) || state.fatal.is_some() {

@@ -47,6 +47,7 @@ impl Recovery<'_> {
         let folder = self.folder;
         // Refuse another chain's or version's folder before changing anything in it.
         self.newest_start(&folder.segments()?)?;
+        self.put_shadows_back()?;
         loop {
             let segments = folder.segments()?;
             match self.attempt(&segments) {
@@ -65,6 +66,22 @@ impl Recovery<'_> {
                 }
             }
         }
+    }
+
+    fn put_shadows_back(&self) -> io::Result<()> {
+        let (disk, path) = (&self.folder.disk, self.folder.dir.join("shadow"));
+        let Some(bytes) = crate::folder::optional(disk.read(&path))? else { return Ok(()) };
+        for mut slot in bytes.chunks(8192) {
+            let Ok((sum, body)) = <(u32, Vec<u8>) as borsh::BorshDeserialize>::deserialize(&mut slot) else { continue };
+            let Ok((number, salt, at, part)) = borsh::from_slice::<(u32, u32, u32, Vec<u8>)>(&body) else { continue };
+            let name = Name { number, salt };
+            if sum == crc32fast::hash(&body) && self.folder.segments()?.get(&number) == Some(&name) {
+                let file = disk.open(&self.folder.segment(name), Mode::Write)?;
+                file.write_at(at.into(), &part)?;
+                file.sync()?;
+            }
+        }
+        disk.remove(&path)
     }
 
     fn cut(&self, segments: &BTreeMap<u32, Name>, at: Address) -> Result<(), Error> {
