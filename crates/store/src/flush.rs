@@ -37,13 +37,8 @@ struct Tail {
     offset: u32,
     buffer: Blocks,
     written: u32,
+    /// On a block boundary, unless the segment has ended.
     synced: u32,
-    /// The part of the block at `synced` that comes before it.
-    synced_part: Vec<u8>,
-    /// Two slots, which hold the unfinished block in turn.
-    shadow: Arc<dyn DiskFile>,
-    turn: u64,
-    unsynced_blocks: bool,
 }
 
 impl Tail {
@@ -52,39 +47,23 @@ impl Tail {
             return Ok(());
         }
         let length = self.buffer.len();
-        let (at, mut padded) = (u64::from(self.offset) - length as u64, length - length % BLOCK_BYTES);
-        if padded == 0 {
-            return Ok(());
-        }
-        let part = self.buffer[padded..].to_vec();
-        self.buffer.resize(padded);
-        self.unsynced_blocks = true;
+        let (at, mut padded) = (u64::from(self.offset) - length as u64, length.next_multiple_of(BLOCK_BYTES));
         if hot && length <= SMALL_WRITE_BYTES && at + padded as u64 > self.size {
             padded += ZEROS_BYTES;
         }
         self.buffer.resize(padded);
         self.file.write_at(at, &self.buffer)?;
         (self.written, self.size) = (self.offset, self.size.max(at + padded as u64));
-        self.buffer.resize(0);
-        self.buffer.extend(&part);
+        self.buffer.copy_within(length - length % BLOCK_BYTES..length, 0);
+        self.buffer.resize(length % BLOCK_BYTES);
         Ok(())
     }
 
     fn sync(&mut self, hot: bool) -> io::Result<()> {
         if self.synced < self.offset {
             self.write(hot)?;
-            let at = self.offset - self.buffer.len() as u32;
-            let body = tidewater_rules::encode(&(self.name.number, self.name.salt, at, &self.buffer[..]));
-            let mut slot = Blocks::default();
-            slot.extend(&tidewater_rules::encode(&(crc32fast::hash(&body), body)));
-            slot.resize(slot.len().next_multiple_of(BLOCK_BYTES));
-            self.shadow.write_at(self.turn % 2 * 8192, &slot)?;
-            if self.unsynced_blocks {
-                self.file.sync()?;
-            }
-            self.shadow.sync()?;
-            (self.turn, self.unsynced_blocks) = (self.turn + 1, false);
-            (self.synced, self.synced_part) = (self.offset, self.buffer.to_vec());
+            self.file.sync()?;
+            self.synced = self.offset;
         }
         Ok(())
     }
@@ -93,7 +72,6 @@ impl Tail {
     fn rewind(&mut self) {
         (self.offset, self.written) = (self.synced, self.synced);
         self.buffer.resize(0);
-        self.buffer.extend(&self.synced_part);
     }
 }
 
@@ -137,7 +115,7 @@ impl Flusher {
             wanted = state.wanted.take().or(wanted);
             let closing = state.closing;
             let sync = wanted.is_some() || due || closing || state.unsynced_bytes >= SYNC_BYTES;
-            let (end, bytes) = if sync { (state.end, state.unwritten_bytes) } else { state.next_part(self.next()) };
+            let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
             drop(state);
@@ -168,7 +146,7 @@ impl Flusher {
         self.tail.as_ref().map_or(self.first, |tail| Address { segment: tail.name.number, offset: tail.offset })
     }
 
-    /// Writes the frames before `end`.
+    /// Writes the frames before `end`. A sync needs an `end` from [`crate::journal::State::end_block`].
     pub fn flush(&mut self, end: Address, sync: bool) -> io::Result<()> {
         loop {
             let next = self.next();
@@ -217,32 +195,12 @@ impl Flusher {
     fn tail_for(&mut self, segment: u32) -> io::Result<&mut Tail> {
         if self.tail.as_ref().is_none_or(|tail| tail.name.number != segment) {
             self.sync()?;
-            if let Some(tail) = &self.tail {
-                let mut block = Blocks::default();
-                block.extend(&tail.buffer);
-                block.resize(block.len().next_multiple_of(BLOCK_BYTES));
-                tail.file.write_at(u64::from(tail.offset) - tail.buffer.len() as u64, &block)?;
-                tail.file.sync()?;
-            }
             let (folder, name) = (&self.journal.folder, self.journal.state.lock().segments[&segment]);
             optional(folder.disk.rename(&folder.spare(), &folder.segment(name)))?;
             let file = folder.disk.open(&folder.segment(name), Mode::WriteDirect)?;
-            let shadow = folder.disk.open(&folder.dir.join("shadow"), Mode::WriteDirect)?;
             folder.sync()?;
-            let (size, buffer, synced_part) = (file.size()?, Blocks::default(), Vec::new());
-            self.tail = Some(Tail {
-                name,
-                file,
-                size,
-                offset: 0,
-                buffer,
-                written: 0,
-                synced: 0,
-                synced_part,
-                shadow,
-                turn: 0,
-                unsynced_blocks: false,
-            });
+            let size = file.size()?;
+            self.tail = Some(Tail { name, file, size, offset: 0, buffer: Blocks::default(), written: 0, synced: 0 });
         }
         Ok(self.tail.as_mut().expect("set above"))
     }

@@ -75,6 +75,8 @@ pub enum Item {
     Record(Record),
     /// A ledger block and its tip.
     Block(Arc<SignedBlock>, Box<Point>),
+    /// Zeros that fill the last block of a sync.
+    Padding(Vec<u8>),
 }
 
 impl Item {

@@ -10,7 +10,7 @@ use tidewater_rules::{Certificate, Record, SignedBlock, merkle::Tree};
 use tokio::sync::watch;
 
 use crate::{
-    Lengths, Notice, Options,
+    BLOCK_BYTES, Lengths, Notice, Options,
     folder::{Folder, Name},
     frame::{Address, Item, MAX_FRAME_BYTES},
     view::View,
@@ -83,6 +83,19 @@ impl State {
             Some(end) => (end, (end.offset - from.offset) as usize),
             None => (self.end, self.unwritten_bytes),
         }
+    }
+
+    /// Pads the journal to a block boundary, and gives the end and the size of what a sync has to write.
+    ///
+    /// A power cut can garble a block that is being written, so no later frame may share one with a synced frame.
+    pub fn end_block(&mut self) -> (Address, usize) {
+        let end = self.end.offset as usize;
+        if !end.is_multiple_of(BLOCK_BYTES) {
+            let least = Item::Padding(Vec::new()).frame_bytes();
+            let frame_bytes = (end + least).next_multiple_of(BLOCK_BYTES) - end;
+            self.push(frame_bytes, Item::Padding(vec![0; frame_bytes - least]));
+        }
+        (self.end, self.unwritten_bytes)
     }
 
     pub fn mark_synced(&mut self, synced: Address) {
@@ -172,12 +185,7 @@ impl Journal {
             self.publish(state);
         }
         while state.recent_bytes > self.options.cache_bytes {
-            let Some(evicted) = state.recent.pop_front_if(|recent| {
-                let end = recent.address.offset + (recent.weight + crate::BLOCK_BYTES) as u32;
-                Address { offset: end, ..recent.address } < state.synced
-            }) else {
-                break;
-            };
+            let Some(evicted) = state.recent.pop_front_if(|recent| recent.address < state.synced) else { break };
             state.recent_bytes -= evicted.weight;
         }
         if (state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing) || state.fatal.is_some() {

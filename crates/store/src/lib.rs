@@ -44,7 +44,7 @@ impl Store {
         }
         let (options, first_votes) = (&Options::default(), Some(Votes::default()));
         let (journal, _) = Recovery { folder: &folder, chain, options, first_votes }.run()?;
-        let end = journal.state.lock().end;
+        let (end, _) = journal.state.lock().end_block();
         Ok(Flusher::new(journal)?.flush(end, true)?)
     }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use tidewater_rules::{Certificate, ChainId, Recovered, Votes};
 
 use crate::{
-    Error, Mode, Options,
+    BLOCK_BYTES, Error, Mode, Options,
     cursor::{Cursor, Fault},
     folder::{Folder, Name},
     frame::{Address, Item, Reader, Start, VERSION},
@@ -47,7 +47,6 @@ impl Recovery<'_> {
         let folder = self.folder;
         // Refuse another chain's or version's folder before changing anything in it.
         self.newest_start(&folder.segments()?)?;
-        self.put_shadows_back()?;
         loop {
             let segments = folder.segments()?;
             match self.attempt(&segments) {
@@ -66,22 +65,6 @@ impl Recovery<'_> {
                 }
             }
         }
-    }
-
-    fn put_shadows_back(&self) -> io::Result<()> {
-        let (disk, path) = (&self.folder.disk, self.folder.dir.join("shadow"));
-        let Some(bytes) = crate::folder::optional(disk.read(&path))? else { return Ok(()) };
-        for mut slot in bytes.chunks(8192) {
-            let Ok((sum, body)) = <(u32, Vec<u8>) as borsh::BorshDeserialize>::deserialize(&mut slot) else { continue };
-            let Ok((number, salt, at, part)) = borsh::from_slice::<(u32, u32, u32, Vec<u8>)>(&body) else { continue };
-            let name = Name { number, salt };
-            if sum == crc32fast::hash(&body) && self.folder.segments()?.get(&number) == Some(&name) {
-                let file = disk.open(&self.folder.segment(name), Mode::Write)?;
-                file.write_at(at.into(), &part)?;
-                file.sync()?;
-            }
-        }
-        disk.remove(&path)
     }
 
     fn cut(&self, segments: &BTreeMap<u32, Name>, at: Address) -> Result<(), Error> {
@@ -141,7 +124,8 @@ impl Recovery<'_> {
             for name in segments.split_off(&(end.segment + 1)).into_values() {
                 folder.remove_segment(name)?;
             }
-            self.shorten(segments[&end.segment], end.offset)?;
+            // Cutting inside a block would make the file system write that block again.
+            self.shorten(segments[&end.segment], end.offset.next_multiple_of(BLOCK_BYTES as u32))?;
             folder.sync()?;
             if mark.is_some_and(|mark| mark < end) {
                 // The node now relies on all that it has found. A full disk must not keep it from starting, though.

@@ -129,6 +129,7 @@ impl View {
     pub fn apply(&mut self, address: Address, item: &Item) {
         match item {
             Item::Start(start) => self.begin(address.segment, start),
+            Item::Padding(_) => {}
             Item::Record(record) if !self.needs(record) => {}
             Item::Record(Record::Fragment(fragment)) => self.stage(address, fragment),
             Item::Record(Record::Certificate(certificate)) => self.certify(address, certificate),
