@@ -23,8 +23,8 @@ const PAUSE_MICROS: Range<u64> = 4_000..36_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_WRITE_BYTES: usize = 1 << 20;
 /// A sync that grows the file has to write metadata too. So when syncs come this close together and are this small,
-/// one of them grows the file by zeros for the next ones.
-const HOT_INTERVAL: Duration = Duration::from_millis(20);
+/// one of them grows the file by zeros for the next ones. That includes a witness of an idle leader.
+const HOT_INTERVAL: Duration = Duration::from_millis(40);
 const SMALL_WRITE_BYTES: usize = 32 << 10;
 const ZEROS_BYTES: usize = 256 << 10;
 
