@@ -77,7 +77,7 @@ impl Server {
             Some(what) => format!("it is waiting for {what}"),
             None if lag > 0 => format!("it lacks {lag} saved entries"),
             None if node.idle_ms >= 1_000 => format!("it has not seen the log grow for {} s", node.idle_ms / 1_000),
-            None => "it is starting, catching up or stopping".into(),
+            None => "it is starting, catching up, sitting out the slot of its restart, or stopping".into(),
         })
     }
 

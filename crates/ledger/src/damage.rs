@@ -25,7 +25,7 @@ use crate::{
     raft::{
         Encoded, Entry, LogId, SnapshotMeta, Types, Vote,
         image::{Change, Image},
-        journal::{Journal, replay},
+        journal::{Journal, Marks, SALT_BYTES, replay},
         rejoin::Standing,
     },
     state::{Command, State},
@@ -73,6 +73,13 @@ struct Written {
     images: Vec<Image>,
 }
 
+/// A journal's frame without its zeros, where most edits would otherwise fall.
+fn unpadded(frame: &[u8]) -> Vec<u8> {
+    let payload = &frame[frame::HEADER_BYTES..];
+    let (_, rest) = postcard::take_from_bytes::<(Marks, Vec<Change>)>(payload).unwrap();
+    frame::wrap(&[&payload[..payload.len() - rest.len()], &rest[rest.len() - SALT_BYTES..]].concat())
+}
+
 /// A journal with every kind of change.
 static WRITTEN: LazyLock<Written> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
@@ -92,7 +99,7 @@ static WRITTEN: LazyLock<Written> = LazyLock::new(|| {
     ] {
         runtime.block_on(journal.write(|_| change)).unwrap();
         let file = std::fs::read(&path).unwrap();
-        written.frames.push(file[std::mem::replace(&mut length, file.len())..].to_vec());
+        written.frames.push(unpadded(&file[std::mem::replace(&mut length, file.len())..]));
         written.images.push(journal.image().clone());
     }
     written

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -12,6 +12,7 @@ use std::{
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use openraft::async_runtime::WatchReceiver;
 use tidewater_rules::{Position, encode};
 use tokio::time::sleep;
 
@@ -23,6 +24,7 @@ use crate::{
 
 const PARALLEL_FETCHES: usize = 4;
 const RETRY: Duration = Duration::from_millis(500);
+const RESTORED_POLL: Duration = Duration::from_millis(50);
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3_600);
 
 pub struct Healing {
@@ -30,15 +32,21 @@ pub struct Healing {
     healed: AtomicU64,
     /// The replica that gave the last file.
     source: AtomicUsize,
+    restored: AtomicBool,
 }
 
 impl Healing {
     pub fn new(whole: u64) -> Healing {
-        Healing { whole: whole.into(), healed: 0.into(), source: 0.into() }
+        Healing { whole: whole.into(), healed: 0.into(), source: 0.into(), restored: false.into() }
     }
 
     pub fn whole(&self) -> u64 {
         self.whole.load(Relaxed)
+    }
+
+    /// Whether it has every file that it may have acknowledged before this start.
+    pub fn is_restored(&self) -> bool {
+        self.restored.load(Relaxed)
     }
 
     pub fn healed(&self) -> u64 {
@@ -87,14 +95,43 @@ impl Shared {
     }
 
     async fn complete(&self, height: u64) -> io::Result<()> {
-        let ((record, mut keys, before), archive) = (self.contents(height).await?, self.archive.clone());
-        let missing = blocking(move || {
-            keys.retain(|key| !archive.exists(*key));
-            archive.sweep(before, &record).map(|()| keys)
-        });
-        let fetches = stream::iter(missing.await?).map(|key| async move { self.fetch(key).await?.1 });
+        let (record, keys, before) = self.contents(height).await?;
+        let archive = self.archive.clone();
+        blocking(move || archive.sweep(before, &record)).await?;
+        self.fetch_missing(keys).await
+    }
+
+    async fn fetch_missing(&self, keys: Vec<Key>) -> io::Result<()> {
+        let archive = self.archive.clone();
+        let missing: Vec<Key> = blocking(move || keys.into_iter().filter(|key| !archive.exists(*key)).collect()).await;
+        let fetches = stream::iter(missing).map(|key| async move { self.fetch(key).await?.1 });
         fetches.buffer_unordered(PARALLEL_FETCHES).try_collect().await
     }
+}
+
+/// Finds out when the archive has all that the ledger had accepted by the time that this replica rejoined. Until then,
+/// losing another replica's disk could lose a batch.
+pub async fn restore(shared: Arc<Shared>) {
+    while !shared.status().ready {
+        sleep(RESTORED_POLL).await;
+    }
+    let reach = shared.standing().reach.map(|last| last.index);
+    let applied = || Some(shared.raft()?.metrics().borrow_watched().last_applied?.index);
+    while applied() < reach {
+        sleep(RESTORED_POLL).await;
+    }
+    let (height, pending): (u64, Vec<Key>) = {
+        let state = shared.views.state.borrow();
+        let height = state.latest.as_ref().map_or(0, |record| record.block().height);
+        (height, state.pending_pieces().map(|piece| Key::Piece(piece.id)).collect())
+    };
+    while shared.fetch_missing(pending.clone()).await.is_err() {
+        sleep(RETRY).await;
+    }
+    while shared.healing.whole() < height {
+        sleep(RESTORED_POLL).await;
+    }
+    shared.healing.restored.store(true, Relaxed);
 }
 
 /// Follows the head, and makes sure that each block has all its files.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, wire::Response};
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, Hash, Schedule, SecretKey, Slot, encode};
-use tidewater_store::Disk;
+use tidewater_store::{Disk, claim_folder};
 use tokio::{
     net::TcpSocket,
     sync::{mpsc, oneshot, watch},
@@ -158,13 +158,19 @@ impl Replica {
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
+        shared.spawn(heal::restore(shared.clone()));
         shared.spawn(heal::scrub(shared.clone()));
         shared.tasks.spawn(shared.clone().supervise());
         Ok(Replica { shared, released: Some(released) })
     }
 
+    /// A replica votes and leads as soon as it has Raft's log, but is ready only once it has the batches too.
     pub fn status(&self) -> Status {
-        self.shared.status()
+        let status = self.shared.status();
+        if status.ready && !self.shared.healing.is_restored() {
+            return Status { ready: false, waiting_for: Some("it is fetching batches that it lacks".into()), ..status };
+        }
+        status
     }
 
     pub fn clock_offsets(&self) -> ClockOffsets {
@@ -204,9 +210,7 @@ impl Shared {
         let me = genesis.ledger.iter().position(|replica| replica.key == key.public());
         let me = me.ok_or_else(|| invalid("the key belongs to no ledger replica of the genesis file"))?;
         let (replicas, base) = (genesis.ledger.len(), Schedule::new(genesis.clone()));
-        disk.create_dir(&dir)?;
-        let lock =
-            disk.lock(&dir).map_err(|e| io::Error::new(e.kind(), format!("cannot lock {}: {e}", dir.display())))?;
+        let lock = claim_folder(&*disk, &dir).map_err(io::Error::other)?;
         let claim = Arc::new((lock, release));
         let journal = Journal::open(disk.clone(), dir.join("raft"), (me, replicas), claim.clone())?;
         let owner = Hash::tagged("replica", &(base.chain().hash, key.public()));

@@ -73,6 +73,11 @@ impl State {
         }
     }
 
+    /// The pieces that have been accepted, and are in no signed block yet.
+    pub fn pending_pieces(&self) -> impl Iterator<Item = &Piece> {
+        self.unsigned.iter().flat_map(|unsigned| &unsigned.pieces).chain(&self.pieces)
+    }
+
     pub fn apply(&mut self, command: Command) -> (Response, Option<Published>) {
         match command {
             Command::Inbox { command, time_ms, pieces } => {

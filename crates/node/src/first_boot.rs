@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::{keys, read_genesis};
-use tidewater_store::{OsDisk, Store};
+use tidewater_store::{OsDisk, Owner, Store, claim_folder};
 
 use crate::{Config, Role, read_text, write_atomically};
 
@@ -16,7 +16,7 @@ use crate::{Config, Role, read_text, write_atomically};
 /// A note beside the key outlives the data folder, so that a wiped node is not initialised again by mistake.
 pub fn init(config: &Config) -> Result<()> {
     let chain = read_genesis(&config.genesis)?.chain();
-    keys::load(&config.key)?;
+    let key = keys::load(&config.key)?.public();
     let note = config.key.with_added_extension("chains");
     let chains = if note.exists() { read_text(&note)? } else { String::new() };
     ensure!(
@@ -26,8 +26,8 @@ pub fn init(config: &Config) -> Result<()> {
         note.display()
     );
     let prepared = match config.role {
-        Role::Ledger => Ok(()),
-        Role::Gateway | Role::Follower => Store::init(&config.data_dir, &chain, Arc::new(OsDisk)),
+        Role::Ledger => claim_folder(&OsDisk, &config.data_dir).map(drop),
+        Role::Gateway | Role::Follower => Store::init(&config.data_dir, &Owner { chain, key }, Arc::new(OsDisk)),
     };
     prepared.with_context(|| format!("cannot initialise {}", config.data_dir.display()))?;
     write_atomically(&note, &format!("{chains}{}\n", chain.hash))

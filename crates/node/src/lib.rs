@@ -8,6 +8,7 @@ mod backend;
 mod claiming;
 pub mod cluster;
 pub mod config;
+mod data_folder;
 mod driver;
 mod environment;
 mod files;

@@ -20,6 +20,7 @@ use tidewater_rules::{Genesis, SecretKey, Slot};
 use crate::{
     Config, Environment, Role,
     address_book::AddressBook,
+    data_folder,
     metrics::Sheet,
     process::{Signals, bind_api},
 };
@@ -71,7 +72,7 @@ pub async fn run(
 ) -> Result<()> {
     let names = genesis.ledger.iter().map(|replica| replica.name.clone()).collect();
     let Environment { disk, clock, ledger_gate: gate, .. } = environment;
-    let (dir, listen, settings) = (config.data_dir, config.network.listen, config.ledger);
+    let (dir, listen, settings) = (config.data_dir.clone(), config.network.listen, config.ledger);
     let address_book = AddressBook::open(disk.clone(), &dir);
     let hosts = address_book.names.clone();
     let replica = tidewater_ledger::Config { genesis, key, dir, listen, clock, gate, names: hosts.clone(), settings };
@@ -88,8 +89,10 @@ pub async fn run(
         .with_state(Arc::new(Service { name: config.name, names, hosts, replica }));
     tokio::spawn(axum::serve(bind_api(config.api.listen)?, router).into_future());
     tracing::info!(peers = %listen, api = %config.api.listen, "listening");
-    signals.next().await;
-    Ok(())
+    tokio::select! {
+        _ = signals.next() => Ok(()),
+        cause = data_folder::until_gone(&config.data_dir) => Err(cause),
+    }
 }
 
 #[derive(Deserialize)]

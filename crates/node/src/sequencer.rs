@@ -9,7 +9,7 @@ use tidewater_net::{Entropy, UdpSocket};
 use tidewater_rules::{Genesis, SecretKey};
 use tidewater_runtime::Runtime;
 use tidewater_settle::{Settler, Update};
-use tidewater_store::{Options, Store};
+use tidewater_store::Options;
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
@@ -21,6 +21,7 @@ use crate::{
     address_book::AddressBook,
     backend::NodeBackend,
     claiming::{AnswerQueue, Claiming},
+    data_folder,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
     promises::Promises,
@@ -53,6 +54,7 @@ pub async fn run(
     let outcome = tokio::select! {
         () = life => Ok(()),
         Some(cause) = failed.recv() => Err(cause),
+        cause = data_folder::until_gone(&config.data_dir) => Err(cause),
     };
     // Dropping the driver syncs the journal. Nothing depends on that, so a disk that hangs does not hold up the stop.
     _ = timeout(FLUSH_WAIT, spawn_blocking(move || core.stop())).await;
@@ -84,8 +86,7 @@ fn start(
     let Environment { socket, network: on_network, disk, clock, ledger_gate, machine } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
     let options = Options { check_replay: gateway, ..config.storage.clone() };
-    let opened = Store::open(&dir, &genesis.chain(), options, disk.clone());
-    let (writer, log, recovered) = opened.with_context(|| format!("cannot open {}", dir.display()))?;
+    let (writer, log, recovered) = data_folder::open_journal(&dir, me, &genesis, options, disk.clone())?;
     if gateway && recovered.votes.is_none() {
         tracing::warn!(
             "the disk is empty or damaged, so the gateway recovers from its peers (a new chain needs `init`)"

@@ -10,12 +10,16 @@ mod post;
 mod report;
 mod time;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
-use tidewater_rules::{Certificate, Offence, Position, Schedule, SecretKey, Segment, SignedEpoch, Slot};
+use tidewater_rules::{Certificate, Genesis, Offence, Position, Schedule, SecretKey, Segment, SignedEpoch, Slot};
 use tidewater_store::{Disk, Log};
 use tokio::sync::{mpsc, watch};
 
@@ -109,6 +113,11 @@ impl Tasks<'_> {
 /// Sleeps for a random time, so that many nodes do not act at once.
 async fn scatter(ms: std::ops::Range<u64>) {
     tokio::time::sleep(Duration::from_millis(rand::random_range(ms))).await;
+}
+
+/// The schedule that a data folder has cached.
+pub fn cached_schedule(genesis: &Genesis, disk: &dyn Disk, dir: &Path) -> Schedule {
+    Epochs::load(genesis, disk, dir).schedule
 }
 
 impl Settler {

@@ -14,7 +14,7 @@ use tidewater_inbox::{Query, Standing};
 use tidewater_ledger_client::{ClockOffsets, system_clock};
 use tidewater_rules::{Genesis, Level, Offence, Record, Segment, Slot, VALIDITY_SLOTS, Verify};
 use tidewater_settle::{Config, Settings, Settler, Update};
-use tidewater_store::{Log, Options, OsDisk, Store, Writer};
+use tidewater_store::{Log, Options, OsDisk, Owner, Store, Writer};
 use tokio::{sync::mpsc, task::JoinSet};
 
 #[derive(Default)]
@@ -44,8 +44,9 @@ fn settler(cluster: &Cluster, n: u32, dir: &Path, settings: Settings) -> Settler
 
 fn node(cluster: &Cluster, n: u32, settings: Settings) -> Node {
     let (dir, chain) = (cluster.dir.path().join(format!("node-{n}")), cluster.genesis.chain());
-    Store::init(&dir, &chain, Arc::new(OsDisk)).unwrap();
-    let (writer, log, _) = Store::open(&dir, &chain, Options::default(), Arc::new(OsDisk)).unwrap();
+    let owner = Owner { chain, key: key(n).public() };
+    Store::init(&dir, &owner, Arc::new(OsDisk)).unwrap();
+    let (writer, log, _) = Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
     let (settler, (sender, mut updates)) = (settler(cluster, n, &dir, settings), mpsc::channel(1));
     let (writer, seen, mut tasks) = (Arc::new(writer), Arc::<Mutex<Seen>>::default(), JoinSet::new());
     let (mut schedule, store, notes) = (settler.schedule(), writer.clone(), seen.clone());

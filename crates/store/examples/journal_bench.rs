@@ -14,7 +14,7 @@ use tidewater_faultdisk::CountingDisk;
 use tidewater_rules::{
     Certificate, ChainId, Entries, Fragment, Hash, Header, Level, Record, SecretKey, Transaction, VoteKind,
 };
-use tidewater_store::{Disk, Notice, Options, Store};
+use tidewater_store::{Disk, Notice, Options, Owner, Store};
 
 /// Fragments of 200-byte entries with random ids.
 fn fragments(chain: &ChainId, count: usize, entries: usize) -> Vec<Arc<Fragment>> {
@@ -48,14 +48,8 @@ fn timed(work: impl FnOnce()) -> Duration {
 }
 
 /// Returns the times of appends, and those from each request for a sync to its notice.
-fn witness(
-    dir: &Path,
-    chain: &ChainId,
-    disk: Arc<dyn Disk>,
-    log: &[Arc<Fragment>],
-    gap: Duration,
-) -> [Vec<Duration>; 2] {
-    let (writer, _, _) = Store::open(dir, chain, Options::default(), disk).expect("cannot open the store");
+fn witness(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>, log: &[Arc<Fragment>], gap: Duration) -> [Vec<Duration>; 2] {
+    let (writer, _, _) = Store::open(dir, owner, Options::default(), disk).expect("cannot open the store");
     let synced = Arc::new(Mutex::new(Vec::new()));
     let notices = synced.clone();
     writer.on_notice(move |notice| match notice {
@@ -90,10 +84,11 @@ fn main() -> io::Result<()> {
     };
     let disk = Arc::new(CountingDisk::default());
     let (root, chain) = (tempfile::tempdir_in(&arguments[0])?, ChainId::new(Hash::ZERO));
+    let owner = Owner { chain, key: SecretKey::from_seed([1; 32]).public() };
     let (log, gap) = (fragments(&chain, seconds * 1_000_000 / micros, entries), Duration::from_micros(micros as u64));
     let (mut appends, mut syncs) = (Vec::new(), Vec::new());
     std::thread::scope(|scope| {
-        let run = |node: usize| witness(&root.path().join(node.to_string()), &chain, disk.clone(), &log, gap);
+        let run = |node: usize| witness(&root.path().join(node.to_string()), &owner, disk.clone(), &log, gap);
         let threads: Vec<_> = (0..nodes).map(|node| scope.spawn(move || run(node))).collect();
         for [append, sync] in threads.into_iter().map(|thread| thread.join().expect("a node failed")) {
             appends.extend(append);
@@ -105,7 +100,7 @@ fn main() -> io::Result<()> {
 
     let start = Instant::now();
     let (_writer, stored, _) =
-        Store::open(&root.path().join("0"), &chain, Options::default(), disk).map_err(io::Error::other)?;
+        Store::open(&root.path().join("0"), &owner, Options::default(), disk).map_err(io::Error::other)?;
     let (restart, sample) = (start.elapsed(), || log.iter().step_by(log.len().div_ceil(100)));
     let finds =
         sample().map(|f| timed(|| assert_eq!(stored.find(&f.entries().ids()[0]), Ok(Some(f.header().first_index)))));

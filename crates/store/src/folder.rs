@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Disk, DiskFile, Mode, frame::Address};
+use crate::{Disk, DiskFile, Error, Mode, frame::Address};
 
 /// Identifies a segment file and its index. The salt seeds their checksums, so that neither what a reused file held
 /// before nor a user's payload can pass for a frame.
@@ -45,17 +45,19 @@ impl Folder {
         self.dir.join("spare")
     }
 
-    fn mark(&self) -> PathBuf {
+    pub fn mark(&self) -> PathBuf {
         self.dir.join("synced")
     }
 
-    pub fn segments(&self) -> io::Result<BTreeMap<u32, Name>> {
+    pub fn segments(&self) -> Result<BTreeMap<u32, Name>, Error> {
         let parse = |file: &str| {
             let (number, salt) = file.strip_suffix(".log")?.split_once('-')?;
             let name = Name { number: number.parse().ok()?, salt: u32::from_str_radix(salt, 16).ok()? };
             (self.segment(name) == self.dir.join(file)).then_some((name.number, name))
         };
-        Ok(self.disk.list(&self.dir)?.iter().filter_map(|file| parse(file)).collect())
+        let found: Vec<_> = self.disk.list(&self.dir)?.iter().filter_map(|file| parse(file)).collect();
+        let segments = BTreeMap::from_iter(found.iter().copied());
+        if segments.len() == found.len() { Ok(segments) } else { Err(Error::Mixed) }
     }
 
     /// Says whether there was such a file.

@@ -14,7 +14,9 @@ use crate::{
     folder::{Folder, Name, optional},
 };
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
+/// It has no padding, and its [`Start::owner`] is the chain's id alone.
+pub const OWNERLESS_VERSION: u32 = 1;
 const HEAD_BYTES: usize = 16;
 /// Several times the largest fragment with the largest opening.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -55,7 +57,8 @@ pub struct Origin {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Start {
     pub version: u32,
-    pub chain: Hash,
+    /// The hash of the chain's id and the node's key.
+    pub owner: Hash,
     /// The length of the segment before, all of which was synced before this one was created.
     pub previous_length: u32,
     pub origin: Origin,
@@ -140,6 +143,12 @@ impl Reader {
             read?;
         }
         Ok(self.buffer.get(offset - self.start..offset - self.start + length))
+    }
+
+    /// Whether a frame begins there. It reads the head alone.
+    pub fn has_frame_at(&mut self, folder: &Folder, name: Name, offset: u32) -> io::Result<bool> {
+        let head = self.bytes(folder, name, offset as usize, HEAD_BYTES)?;
+        Ok(head.is_some_and(|head| word(head, 2) == offset && word(head, 1) > 0))
     }
 
     pub fn frame(&mut self, folder: &Folder, name: Name, offset: u32) -> io::Result<Option<Frame<'_>>> {

@@ -42,6 +42,8 @@ pub struct State {
     pub end: Address,
     frames: u32,
     pub synced: Address,
+    /// `None` until the first sync since the start.
+    pub last_synced_frame: Option<Address>,
     /// The number of the latest sync that the writer's thread has not taken up yet.
     pub wanted: Option<u64>,
     /// The writer's thread will write soon without being woken.
@@ -63,6 +65,7 @@ impl State {
             end,
             frames: 0,
             synced: end,
+            last_synced_frame: None,
             wanted: None,
             writer_pausing: false,
             upkeep_due: false,
@@ -100,7 +103,9 @@ impl State {
 
     pub fn mark_synced(&mut self, synced: Address) {
         let covered = self.recent_from(self.synced).take_while(|recent| recent.address < synced);
-        self.unsynced_bytes -= covered.map(|recent| recent.weight).sum::<usize>();
+        let (bytes, last) = covered.fold((0, None), |(bytes, _), recent| (bytes + recent.weight, Some(recent.address)));
+        self.unsynced_bytes -= bytes;
+        self.last_synced_frame = last.or(self.last_synced_frame);
         self.synced = synced;
     }
 
@@ -191,6 +196,12 @@ impl Journal {
         if (state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing) || state.fatal.is_some() {
             self.wake_writer.notify_one();
         }
+    }
+
+    /// Stops the writer's thread, which reports no further sync.
+    pub fn fail(&self, reason: String) {
+        self.state.lock().fatal.get_or_insert(reason);
+        self.wake_writer.notify_one();
     }
 
     pub fn publish(&self, state: &State) {

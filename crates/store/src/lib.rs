@@ -3,6 +3,7 @@
 //! A [`Writer`] appends records without blocking, and a [`Log`] shows them at once. One thread writes and syncs the
 //! segment files; another indexes and prunes them. `docs/storage.md` describes the files and what recovery does.
 
+mod claim;
 mod cursor;
 mod disk;
 mod evidence;
@@ -12,6 +13,7 @@ mod frame;
 mod index;
 mod journal;
 mod log;
+mod presence;
 mod recover;
 mod types;
 mod upkeep;
@@ -24,39 +26,60 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use tidewater_rules::{Certificate, ChainId, Record, Recovered, Votes};
+use tidewater_rules::{Certificate, Record, Recovered, Votes};
 
-use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};
 pub use crate::{
+    claim::claim_folder,
     disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Mode, OsDisk},
     log::Log,
-    types::{Error, Lengths, Notice, Options, ReadError},
+    types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
+use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};
 
 pub struct Store;
 
 impl Store {
     /// Marks a first boot: the journal says that this node has never voted, which an empty folder cannot say.
-    pub fn init(dir: &Path, chain: &ChainId, disk: Arc<dyn Disk>) -> Result<(), Error> {
+    pub fn init(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>) -> Result<(), Error> {
         let (folder, _lock) = lock(dir, disk)?;
         if !folder.segments()?.is_empty() {
             return Err(Error::Exists(dir.into()));
         }
         let (options, first_votes) = (&Options::default(), Some(Votes::default()));
-        let (journal, _) = Recovery { folder: &folder, chain, options, first_votes }.run()?;
-        let (end, _) = journal.state.lock().end_block();
-        Ok(Flusher::new(journal)?.flush(end, true)?)
+        let (journal, _) = Recovery { folder: &folder, owner, options, first_votes }.run()?;
+        sync_new_segment(journal)
+    }
+
+    /// Gives a journal that names no owner to this one, if `is_own` agrees with what is in it.
+    pub fn adopt(
+        dir: &Path,
+        owner: &Owner,
+        options: &Options,
+        disk: Arc<dyn Disk>,
+        is_own: impl FnOnce(&Recovered) -> bool,
+    ) -> Result<(), Error> {
+        let (folder, _lock) = lock(dir, disk)?;
+        let recovery = Recovery { folder: &folder, owner, options, first_votes: None };
+        if !recovery.is_ownerless()? {
+            return Ok(());
+        }
+        let (journal, recovered) = recovery.run()?;
+        if is_own(&recovered) { sync_new_segment(journal) } else { Err(Error::Foreign) }
     }
 
     /// Recovers the journal in `dir`, which is created if need be, and locks it until the writer is dropped.
     pub fn open(
         dir: &Path,
-        chain: &ChainId,
+        owner: &Owner,
         options: Options,
         disk: Arc<dyn Disk>,
     ) -> Result<(Writer, Log, Recovered), Error> {
         let (folder, lock) = lock(dir, disk)?;
-        let (journal, recovered) = Recovery { folder: &folder, chain, options: &options, first_votes: None }.run()?;
+        let recovery = Recovery { folder: &folder, owner, options: &options, first_votes: None };
+        if recovery.is_ownerless()? {
+            return Err(Error::NoOwner);
+        }
+        let (journal, recovered) = recovery.run()?;
         let (flusher, kept) = (Flusher::new(journal.clone())?, journal.clone());
         let mut writer = Writer { journal: journal.clone(), threads: Vec::new(), _lock: lock };
         writer.threads.push(thread::Builder::new().name("store-write".into()).spawn(|| flusher.run())?);
@@ -66,12 +89,13 @@ impl Store {
 }
 
 fn lock(dir: &Path, disk: Arc<dyn Disk>) -> Result<(Folder, DirLock), Error> {
-    disk.create_dir(dir)?;
-    match disk.lock(dir) {
-        Ok(lock) => Ok((Folder { disk, dir: dir.into() }, lock)),
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(Error::Locked(dir.into())),
-        Err(error) => Err(error.into()),
-    }
+    let lock = claim_folder(&*disk, dir)?;
+    Ok((Folder { disk, dir: dir.into() }, lock))
+}
+
+fn sync_new_segment(journal: Arc<Journal>) -> Result<(), Error> {
+    let (end, _) = journal.state.lock().end_block();
+    Ok(Flusher::new(journal)?.flush(end, true)?)
 }
 
 /// The appending end of a journal. Dropping it makes one last attempt to sync.

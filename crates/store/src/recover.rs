@@ -5,13 +5,13 @@
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
-use tidewater_rules::{Certificate, ChainId, Recovered, Votes};
+use tidewater_rules::{Certificate, Recovered, Votes};
 
 use crate::{
-    BLOCK_BYTES, Error, Mode, Options,
+    BLOCK_BYTES, Error, Mode, Options, Owner,
     cursor::{Cursor, Fault},
     folder::{Folder, Name},
-    frame::{Address, Item, Reader, Start, VERSION},
+    frame::{Address, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
     index::Span,
     journal::{Journal, State},
     view::View,
@@ -35,18 +35,21 @@ const EVERYTHING: Setback = Setback::Lost(Address { segment: 0, offset: 0 });
 
 pub struct Recovery<'a> {
     pub folder: &'a Folder,
-    pub chain: &'a ChainId,
+    pub owner: &'a Owner,
     pub options: &'a Options,
     /// The votes to start with if there is no journal.
     pub first_votes: Option<Votes>,
 }
 
 impl Recovery<'_> {
+    /// Whether there is a journal that names no owner. It fails on another owner's or version's, and changes nothing.
+    pub fn is_ownerless(&self) -> Result<bool, Error> {
+        Ok(self.newest_start(&self.folder.segments()?)?.is_some_and(|start| start.version == OWNERLESS_VERSION))
+    }
+
     /// The journal that it returns has a new segment begun, in memory only.
     pub fn run(&self) -> Result<(Arc<Journal>, Recovered), Error> {
         let folder = self.folder;
-        // Refuse another chain's or version's folder before changing anything in it.
-        self.newest_start(&folder.segments()?)?;
         loop {
             let segments = folder.segments()?;
             match self.attempt(&segments) {
@@ -100,9 +103,14 @@ impl Recovery<'_> {
         let Some(frame) = reader.frame(self.folder, name, 0)? else { return Ok(None) };
         // Every version begins with a zero byte and its number.
         let version = frame.body.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |bytes| u32::from_le_bytes(*bytes));
+        let owner = match version {
+            VERSION => self.owner.hash(),
+            OWNERLESS_VERSION => self.owner.chain.hash,
+            _ => return Err(Error::Version(version)),
+        };
         match frame.item() {
-            Some(Item::Start(start)) if version == VERSION && start.chain == self.chain.hash => Ok(Some(start)),
-            Some(Item::Start(_)) if version == VERSION => Err(Error::WrongChain),
+            Some(Item::Start(start)) if start.owner == owner => Ok(Some(start)),
+            Some(Item::Start(_)) => Err(Error::Foreign),
             _ => Err(Error::Version(version)),
         }
     }
@@ -111,8 +119,8 @@ impl Recovery<'_> {
         let (mut segments, folder) = (segments.clone(), self.folder);
         let (view, end) = if segments.is_empty() {
             folder.reset_mark(Address::default())?;
-            let genesis = Arc::new(Certificate::genesis(self.chain));
-            (View::new(1, &Start::first(self.chain.hash, 1, genesis, self.first_votes.clone())), Address::default())
+            let genesis = Arc::new(Certificate::genesis(&self.owner.chain));
+            (View::new(1, &Start::first(self.owner.hash(), 1, genesis, self.first_votes.clone())), Address::default())
         } else {
             let (mut view, end) = self.replay(&segments)?;
             let mark = folder.read_mark()?;
@@ -194,6 +202,7 @@ impl Recovery<'_> {
             return Err(Setback::Lost(end));
         }
         view.forget_final();
+        view.owner = self.owner.hash();
         Ok((view, end))
     }
 

@@ -3,7 +3,20 @@
 use std::{io, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::Position;
+use tidewater_rules::{ChainId, Hash, Position, PublicKey};
+
+/// Whose journal it is. The votes and receipts in it are this key's, and mean nothing for another.
+#[derive(Clone, Copy, Debug)]
+pub struct Owner {
+    pub chain: ChainId,
+    pub key: PublicKey,
+}
+
+impl Owner {
+    pub(crate) fn hash(&self) -> Hash {
+        Hash::tagged("journal", &(self.chain.hash, self.key))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -76,12 +89,19 @@ pub enum ReadError {
 pub enum Error {
     #[error("the store's disk failed: {0}")]
     Io(#[from] io::Error),
-    #[error("another process is using {0}")]
+    #[error("cannot lock {0}: another process is using it")]
     Locked(PathBuf),
     #[error("{0} already holds a journal")]
     Exists(PathBuf),
-    #[error("the journal belongs to another chain")]
-    WrongChain,
+    #[error("{0} is on a file system without direct I/O; use one that has it, such as ext4 or XFS")]
+    NoDirectIo(PathBuf),
+    #[error("the journal belongs to another chain or another node; with an empty folder, this node recovers")]
+    Foreign,
+    /// See [`crate::Store::adopt`].
+    #[error("the journal does not name its owner")]
+    NoOwner,
+    #[error("the folder mixes the files of two journals; with an empty folder, this node recovers")]
+    Mixed,
     #[error("the journal has format version {0}, which this program cannot read")]
     Version(u32),
     #[error("the log can only start from a checkpoint above its last one")]

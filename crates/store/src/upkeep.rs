@@ -1,6 +1,6 @@
-//! The thread that writes index files, prunes, and records the ledger blocks that had to wait.
+//! The thread that writes index files, prunes, records the ledger blocks that had to wait, and sees that the files are there.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Instant};
 
 use tidewater_rules::VALIDITY_SLOTS;
 
@@ -10,23 +10,26 @@ use crate::{
     frame::Address,
     index::{self, Row, Span},
     journal::Journal,
+    presence::Presence,
     view::{FreshRow, View},
 };
 
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
 pub fn run(journal: Arc<Journal>) {
     let (log, mut failed) = (Log::new(journal.clone()), false);
+    let mut presence = Presence::new();
     loop {
         let mut state = journal.state.lock();
-        if failed && !state.closing {
-            journal.wake_upkeep.wait_for(&mut state, RETRY_INTERVAL);
-        } else {
-            journal.wake_upkeep.wait_while(&mut state, |state| !state.upkeep_due && !state.closing);
-        }
+        journal.wake_upkeep.wait_while_until(&mut state, |state| !state.upkeep_due && !state.closing, presence.due);
         state.upkeep_due = false;
         let closing = state.closing;
         drop(state);
+        if closing || Instant::now() >= presence.due {
+            match presence.find_loss(&journal) {
+                Ok(None) => {}
+                Ok(Some(loss)) => return journal.fail(loss),
+                Err(error) => tracing::warn!(%error, "cannot check the journal's files"),
+            }
+        }
         if let Err(error) = log.record_blocks() {
             tracing::error!(%error, "a ledger block was dropped");
         }

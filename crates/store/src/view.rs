@@ -23,7 +23,8 @@ pub struct FreshRow {
 }
 
 pub struct View {
-    chain: Hash,
+    /// What new segments are marked with.
+    pub owner: Hash,
     pub origin: Origin,
     pub votes: Option<Votes>,
     pub checkpoint: Arc<Certificate>,
@@ -50,11 +51,11 @@ pub struct View {
 
 impl Start {
     /// The start of a log that has nothing but `checkpoint`.
-    pub fn first(chain: Hash, segment: u32, checkpoint: Arc<Certificate>, votes: Option<Votes>) -> Start {
+    pub fn first(owner: Hash, segment: u32, checkpoint: Arc<Certificate>, votes: Option<Votes>) -> Start {
         let point = Point { header: checkpoint.header.header, rows: 0, bytes: 0 };
         Start {
             version: VERSION,
-            chain,
+            owner,
             previous_length: 0,
             origin: Origin { segment, position: checkpoint.position() },
             resume: segment,
@@ -76,7 +77,7 @@ impl View {
     /// The view at the start of `segment`, without the records above the checkpoint.
     pub fn new(segment: u32, start: &Start) -> View {
         View {
-            chain: start.chain,
+            owner: start.owner,
             origin: start.origin,
             votes: start.votes.clone(),
             checkpoint: start.checkpoint.clone(),
@@ -108,7 +109,7 @@ impl View {
             previous_length,
             resume: resume.unwrap_or(segment),
             witnessed: last.into_values().collect(),
-            ..Start::first(self.chain, segment, checkpoint, self.votes.clone())
+            ..Start::first(self.owner, segment, checkpoint, self.votes.clone())
         };
         match origin {
             Some(_) => start,

@@ -8,7 +8,7 @@ use tidewater_api::Ledger;
 use tidewater_client::wire::{Cause, LedgerState, Page, PageFragment, RpcError};
 use tidewater_inbox::{Command, Outcome, Posting, Query, Request, State, check_batch};
 use tidewater_rules::*;
-use tidewater_store::{Log, Options, OsDisk, Store, Writer};
+use tidewater_store::{Log, Options, OsDisk, Owner, Store, Writer};
 
 pub fn key(kind: u8, number: u32) -> SecretKey {
     SecretKey::from_seed(Hash::tagged("test key", &(kind, number)).0)
@@ -54,7 +54,8 @@ pub fn genesis() -> Genesis {
 
 pub fn open_store(chain: &ChainId) -> (Writer, Log, TempDir) {
     let folder = tempfile::tempdir().unwrap();
-    let (writer, log, _) = Store::open(folder.path(), chain, Options::default(), Arc::new(OsDisk)).unwrap();
+    let owner = Owner { chain: *chain, key: SecretKey::from_seed([1; 32]).public() };
+    let (writer, log, _) = Store::open(folder.path(), &owner, Options::default(), Arc::new(OsDisk)).unwrap();
     (writer, log, folder)
 }
 

@@ -5,6 +5,9 @@
 //!
 //! A bad frame is a torn one unless a good one follows. Users choose some bytes of an entry, such as the key that they
 //! pay, and these can form a frame. So each payload ends in a random salt, which never leaves the disk.
+//!
+//! Zeros before the salt fill a frame up to whole blocks. A power cut can garble a block that is being written, and would
+//! otherwise take the end of the frame before with it, which would pass for a torn one.
 
 use std::{
     fmt::Debug,
@@ -21,7 +24,7 @@ use openraft::{
 };
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_ledger_client::link::invalid;
-use tidewater_store::{Disk, DiskFile, Mode};
+use tidewater_store::{BLOCK_BYTES, Disk, DiskFile, Mode};
 use tokio::sync::oneshot;
 
 use super::{
@@ -32,6 +35,7 @@ use crate::frame::{self, Unreadable};
 
 /// About how many bytes of entries go to a peer in one message.
 const MESSAGE_BYTES: usize = 2 << 20;
+pub const SALT_BYTES: usize = 16;
 
 /// For each replica, the most frames that it is known to have synced. They expose a disk that has gone back in time.
 pub type Marks = Vec<u64>;
@@ -66,6 +70,7 @@ pub fn replay(path: &Path, mut rest: &[u8]) -> io::Result<(Image, Marks)> {
             Ok(payload) => {
                 let changes: Vec<Change>;
                 ((marks, changes), salt) = postcard::take_from_bytes(&rest[payload.clone()]).map_err(invalid)?;
+                salt = &salt[salt.len().saturating_sub(SALT_BYTES)..];
                 changes.into_iter().for_each(|change| image.apply(change));
                 rest = &rest[payload.end..];
             }
@@ -136,7 +141,7 @@ struct Writer {
     path: PathBuf,
     me: usize,
     marks: Arc<Mutex<Marks>>,
-    salt: [u8; 16],
+    salt: [u8; SALT_BYTES],
     /// The file and its length. `None` before the first image and after a failure.
     file: Option<(Arc<dyn DiskFile>, u64)>,
 }
@@ -158,13 +163,20 @@ impl Writer {
         let image = changes.iter().rposition(|change| matches!(change, Change::Image(_)));
         let mut marks = self.marks.lock().clone();
         marks[self.me] += 1;
-        let payload = (&marks, &changes[image.unwrap_or(0)..], self.salt);
-        let frame = frame::wrap(&postcard::to_stdvec(&payload).map_err(invalid)?);
+        let mut payload = postcard::to_stdvec(&(&marks, &changes[image.unwrap_or(0)..])).map_err(invalid)?;
+        let overhead = frame::HEADER_BYTES + SALT_BYTES;
+        payload.resize((payload.len() + overhead).next_multiple_of(BLOCK_BYTES) - overhead, 0);
+        payload.extend(self.salt);
+        let frame = frame::wrap(&payload);
         let (file, length) = if image.is_some() {
             self.disk.replace(&self.path, &frame)?;
             (self.disk.open(&self.path, Mode::Write)?, 0)
         } else {
             let (file, length) = open.ok_or_else(|| io::Error::other("an earlier write to the journal failed"))?;
+            // A file that was deleted or replaced takes writes too. After this error, Raft starts again with a new file.
+            if self.disk.open(&self.path, Mode::Read)?.size()? != length {
+                return Err(io::Error::other(format!("{} has been replaced", self.path.display())));
+            }
             file.write_at(length, &frame)?;
             file.sync()?;
             (file, length)
@@ -238,6 +250,7 @@ impl RaftLogStorage<Types> for Journal {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_faultdisk::FaultDisk;
     use tidewater_rules::Hash;
     use tidewater_store::OsDisk;
 
@@ -270,6 +283,41 @@ mod tests {
             let mut torn = whole.clone();
             torn[third..third + lost].fill(0);
             assert_eq!(vote_in(&path, &torn), Some(Vote::new(2, 0)), "{lost} bytes lost");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_power_cut_that_garbles_blocks_keeps_the_synced_vote() {
+        for seed in 0..32 {
+            let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+            let path = dir.path().join("raft");
+            disk.set_volatile(true);
+            disk.set_garbling(true);
+            let mut journal = Journal::open(disk.clone(), path.clone(), (0, 3), ()).unwrap();
+            journal.rewrite(|image| image.vote = Some(Vote::new(1, 0))).await.unwrap();
+            journal.save_vote(&Vote::new(2, 0)).await.unwrap();
+            disk.cut_power_after(1);
+            assert!(journal.save_vote(&Vote::new(3, 0)).await.is_err());
+            disk.cut_power(seed).unwrap();
+            assert!(read(&OsDisk, &path).unwrap().0.vote >= Some(Vote::new(2, 0)), "seed {seed}");
+        }
+    }
+
+    #[tokio::test]
+    async fn nothing_is_acknowledged_into_a_file_that_was_deleted_or_overwritten() {
+        let harms: [fn(&Path, &[u8]); 2] =
+            [|path, _| std::fs::remove_file(path).unwrap(), |path, older| std::fs::write(path, older).unwrap()];
+        for harm in harms {
+            let dir = tempfile::tempdir().unwrap();
+            let path = dir.path().join("raft");
+            let mut journal = Journal::open(Arc::new(OsDisk), path.clone(), (0, 3), ()).unwrap();
+            journal.rewrite(|_| {}).await.unwrap();
+            let older = std::fs::read(&path).unwrap();
+            journal.save_vote(&Vote::new(1, 0)).await.unwrap();
+            harm(&path, &older);
+            assert!(journal.save_vote(&Vote::new(2, 0)).await.is_err());
+            journal.rewrite(|_| {}).await.unwrap();
+            assert_eq!(read(&OsDisk, &path).unwrap().0.vote, Some(Vote::new(2, 0)));
         }
     }
 

@@ -69,6 +69,19 @@ async fn every_disk_can_be_lost_in_turn() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_on_a_new_disk_is_not_ready_until_it_has_the_batches() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, wiped, _] = cluster.by_rank().await[..] else { unreachable!() };
+    until(|| cluster.status(leader).height >= 10).await;
+    cluster.stop(wiped).await;
+    fs::remove_dir_all(cluster.data(wiped)).unwrap();
+    cluster.nodes[wiped].disk.set_slow(true);
+    cluster.start(wiped).await;
+    until(|| cluster.status(wiped).ready).await;
+    assert!(cluster.status(wiped).whole_height >= 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_of_five_that_has_lost_its_disk_waits_for_all_the_others() {
     let mut cluster = Cluster::running(5).await;
     let [first, second, ..] = cluster.by_rank().await[..] else { unreachable!() };

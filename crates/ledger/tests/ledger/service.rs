@@ -150,6 +150,14 @@ async fn junk_gets_a_refusal_and_harms_nobody() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_start_without_direct_io() {
+    let node = &Cluster::plan(1, 0, |_| {}).nodes[0];
+    node.disk.set_no_direct_io(true);
+    let refusal = Replica::start(node.config.clone(), node.disk.clone()).await.err().unwrap();
+    assert!(refusal.to_string().contains("without direct I/O"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_data_folder_serves_one_replica_of_one_chain() {
     let mut cluster = Cluster::running(1).await;
     let (mut config, disk) = (cluster.nodes[0].config.clone(), Arc::new(tidewater_store::OsDisk));

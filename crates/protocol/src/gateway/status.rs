@@ -35,6 +35,8 @@ impl Gateway {
     pub fn describe(&self, base: &Base, status: &mut Status) {
         let (ctx, running) = (&base.ctx, base.chain.running());
         status.ready &= self.closed(base) != Some(Refusal::Unavailable);
+        // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
+        status.ready &= self.voter().is_some_and(|voter| voter.fit_from <= running);
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         status.pending = self.outbox.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();

@@ -1,5 +1,6 @@
 //! The store against a model, under crashes, corruption and failing disks.
 
+mod folder;
 mod model;
 mod rig;
 
@@ -8,11 +9,11 @@ use std::{fs, path::PathBuf, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 use tidewater_faultdisk::{corrupt, data_files, flip_bit, tear};
-use tidewater_rules::{ChainId, Hash, Level, Record, Recovered, VoteKind, Votes};
+use tidewater_rules::{Hash, Level, Record, Recovered, VoteKind, Votes};
 use tidewater_store::{Error, Notice, Options, OsDisk, ReadError, Store};
 
-use model::{Model, Step, certificate, chain, fragment};
-use rig::{Rig, small};
+use model::{Model, Step, certificate, fragment};
+use rig::{Rig, owner, small};
 
 /// `STORE_SEEDS` asks for a longer run.
 fn seeds() -> std::ops::Range<u64> {
@@ -21,7 +22,7 @@ fn seeds() -> std::ops::Range<u64> {
 
 fn initialised() -> TempDir {
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    Store::init(dir.path(), &chain(), Arc::new(OsDisk)).unwrap();
+    Store::init(dir.path(), &owner(), Arc::new(OsDisk)).unwrap();
     dir
 }
 
@@ -168,18 +169,8 @@ fn only_an_explicit_init_gives_votes() {
     for _ in 0..2 {
         assert_eq!(Rig::open(dir.path(), &small()).1.votes, None);
     }
-    assert!(matches!(Store::init(dir.path(), &chain(), Arc::new(OsDisk)), Err(Error::Exists(_))));
+    assert!(matches!(Store::init(dir.path(), &owner(), Arc::new(OsDisk)), Err(Error::Exists(_))));
     assert_eq!(Rig::open(initialised().path(), &small()).1.votes, Some(Votes::default()));
-}
-
-#[test]
-fn a_locked_or_foreign_folder_is_refused_untouched() {
-    let (dir, rig, model, _) = filled(&small(), 200);
-    let open = |chain| Store::open(dir.path(), &chain, small(), Arc::new(OsDisk));
-    assert!(matches!(open(chain()), Err(Error::Locked(_))));
-    drop(rig);
-    assert!(matches!(open(ChainId::new(Hash::ZERO)), Err(Error::WrongChain)));
-    assert!(model.matches(&open(chain()).unwrap().2));
 }
 
 #[test]

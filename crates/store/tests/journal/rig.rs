@@ -8,8 +8,8 @@ use std::{
 
 use rand::{RngExt, rngs::StdRng};
 use tidewater_faultdisk::FaultDisk;
-use tidewater_rules::{Backing, Fragment, Header, Level, Recovered, Segment, VALIDITY_SLOTS, merkle};
-use tidewater_store::{Log, Notice, Options, ReadError, Store, Writer};
+use tidewater_rules::{Backing, Fragment, Header, Level, Recovered, SecretKey, Segment, VALIDITY_SLOTS, merkle};
+use tidewater_store::{Log, Notice, Options, Owner, ReadError, Store, Writer};
 
 use crate::model::{Model, Step, chain};
 
@@ -18,6 +18,10 @@ pub struct Rig {
     pub log: Log,
     pub disk: Arc<FaultDisk>,
     notices: mpsc::Receiver<Notice>,
+}
+
+pub fn owner() -> Owner {
+    Owner { chain: chain(), key: SecretKey::from_seed([1; 32]).public() }
 }
 
 /// Small enough that a few hundred records reach every tier.
@@ -29,7 +33,7 @@ impl Rig {
     pub fn open(dir: &Path, options: &Options) -> (Rig, Recovered) {
         let disk = FaultDisk::new();
         disk.set_volatile(true);
-        let (writer, log, recovered) = Store::open(dir, &chain(), options.clone(), disk.clone()).unwrap();
+        let (writer, log, recovered) = Store::open(dir, &owner(), options.clone(), disk.clone()).unwrap();
         let (sender, notices) = mpsc::channel();
         writer.on_notice(move |notice| drop(sender.send(notice)));
         (Rig { writer, log, disk, notices }, recovered)
@@ -37,6 +41,12 @@ impl Rig {
 
     pub fn notice(&self) -> Notice {
         self.notices.recv_timeout(Duration::from_secs(60)).expect("the writer says nothing")
+    }
+
+    /// Closes the store, and gives the notices that were not read.
+    pub fn close(self) -> Vec<Notice> {
+        drop(self.writer);
+        self.notices.try_iter().collect()
     }
 
     /// Whether all steps so far reached the disk at the first attempt.

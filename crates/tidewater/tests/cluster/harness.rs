@@ -66,8 +66,12 @@ impl Process {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }
 
-    pub async fn stop(mut self, signal: Signal) -> ExitStatus {
+    pub async fn stop(self, signal: Signal) -> ExitStatus {
         self.signal(signal);
+        self.exit().await
+    }
+
+    async fn exit(mut self) -> ExitStatus {
         eventually("the process ends", async || self.0.try_wait().unwrap()).await
     }
 }
@@ -196,6 +200,12 @@ impl Bench {
     pub async fn stop(&mut self, name: &str, signal: Signal) -> ExitStatus {
         let place = self.place(name);
         self.processes[place].take().unwrap().stop(signal).await
+    }
+
+    /// Waits until the node stops by itself.
+    pub async fn exit_of(&mut self, name: &str) -> ExitStatus {
+        let place = self.place(name);
+        self.processes[place].take().unwrap().exit().await
     }
 
     pub fn signal(&self, name: &str, signal: Signal) {

@@ -1,6 +1,7 @@
 //! The `tidewater` program, run as real processes on loopback.
 
 mod devnet;
+mod disks;
 mod harness;
 mod operators;
 mod releases;

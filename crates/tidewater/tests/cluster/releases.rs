@@ -169,3 +169,26 @@ async fn a_chain_with_a_late_takeover_and_a_slashing_opens_whole_and_goes_on() {
     assert!(served.len() == 2 && served.iter().zip(&promised).all(|(new, old)| has_all_of(new, old)), "{served:?}");
     old_preconfirmations_hold(dir, &follower);
 }
+
+/// These journals name no owner. In their last slot gateway-0 was a witness, and gateway-3 was not.
+#[tokio::test]
+async fn an_ownerless_journal_with_other_receipts_is_refused() {
+    let (folder, _ports) = unpack("genesis-2").await;
+    let dir = folder.path();
+    let names = ["gateway-0", "gateway-3"];
+    let folders = names.map(|name| config(dir, name).data_dir);
+    let aside = dir.join("aside");
+    let swap = || {
+        for (from, to) in [(&folders[0], &aside), (&folders[1], &folders[0]), (&aside, &folders[1])] {
+            fs::rename(from, to).unwrap();
+        }
+    };
+    swap();
+    for name in names {
+        fails(dir, &format!("run --config nodes/{name}/config.toml"), "another node");
+    }
+    swap();
+    for name in names {
+        node_serves_its_log(dir, name, &old_log(dir)).await;
+    }
+}

@@ -1,0 +1,82 @@
+//! Keeps a node to a data folder that is its own, and that stays where a restart would look for it.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Error, Result, anyhow};
+use tidewater_rules::{FragmentId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind};
+use tidewater_store::{Disk, Log, Options, Owner, Store, Writer};
+use tokio::{task::spawn_blocking, time::sleep};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Opens the journal of `key`. One from before journals named their owner becomes its own, unless its receipts say otherwise.
+pub fn open_journal(
+    dir: &Path,
+    key: PublicKey,
+    genesis: &Genesis,
+    options: Options,
+    disk: Arc<dyn Disk>,
+) -> Result<(Writer, Log, Recovered)> {
+    let owner = Owner { chain: genesis.chain(), key };
+    let open = || Store::open(dir, &owner, options.clone(), disk.clone());
+    let opened = match open() {
+        Err(tidewater_store::Error::NoOwner) => {
+            let schedule = tidewater_settle::cached_schedule(genesis, &*disk, dir);
+            let is_own = |recovered: &Recovered| receipts_fit(recovered, key, &schedule);
+            Store::adopt(dir, &owner, &options, disk.clone(), is_own).and_then(|()| open())
+        }
+        opened => opened,
+    };
+    opened.with_context(|| format!("cannot open {}", dir.display()))
+}
+
+/// Whether the receipts that a journal records can be those of `key`: it was a witness of their slots, and they reach
+/// every fragment whose certificate has its signature.
+fn receipts_fit(recovered: &Recovered, key: PublicKey, schedule: &Schedule) -> bool {
+    let me = schedule.id_of(&key);
+    let mut last_receipts: BTreeMap<Slot, Position> = BTreeMap::new();
+    let mut signed: Vec<Position> = Vec::new();
+    for record in &recovered.records {
+        match record {
+            Record::Witnessed(FragmentId { position, .. }) => _ = last_receipts.insert(position.slot, *position),
+            Record::Certificate(certificate) if certificate.kind == VoteKind::Receipt => {
+                signed.extend(certificate.votes().any(|vote| Some(vote.signer) == me).then(|| certificate.position()));
+            }
+            _ => {}
+        }
+    }
+    let was_witness =
+        |slot: &Slot| schedule.duty(*slot).map_or(true, |duty| me.is_some_and(|me| duty.witnesses.contains(&me)));
+    let remembered_from = recovered.votes.as_ref().map_or(Slot::MAX, |votes| votes.covers_from);
+    let is_recorded = |at: &Position| at.slot < remembered_from || last_receipts.get(&at.slot) >= Some(at);
+    last_receipts.keys().all(was_witness) && signed.iter().all(is_recorded)
+}
+
+/// Returns once the folder that is at `dir` now is no longer there. Its lock has then gone with it.
+pub async fn until_gone(dir: &Path) -> Error {
+    let watch = async {
+        // While it is open, no other folder can get its inode number.
+        let folder = File::open(dir)?;
+        let own = folder.metadata()?;
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            let path = dir.to_owned();
+            let found = spawn_blocking(move || fs::metadata(path)).await??;
+            if (found.dev(), found.ino()) != (own.dev(), own.ino()) {
+                return io::Result::Ok(());
+            }
+        }
+    };
+    match watch.await {
+        Ok(()) => anyhow!("the data folder {} has been replaced", dir.display()),
+        Err(cause) => anyhow!("the data folder {} is gone: {cause}", dir.display()),
+    }
+}
