@@ -74,8 +74,8 @@ impl Peer {
             }
             Err(miss) => Err(miss),
         };
-        // A gateway answers before its log has the fragment. The answer stands unless the final log has another entry.
-        let answered = answered.filter(|promise| promise.index >= checkpoint.header.end_index());
+        // A gateway answers before its log has the fragment. The answer stands until the final log has passed it.
+        let answered = answered.filter(|promise| promise.fragment.position() > checkpoint.position());
         Ok(Search { checkpoint, found: stored.or_else(|miss| answered.ok_or(miss)) })
     }
 

@@ -146,7 +146,7 @@ async fn the_client_waits_for_finality_or_expiry_and_believes_no_early_refusal()
 }
 
 #[tokio::test]
-async fn a_gateway_stands_by_its_own_answer_until_the_final_log_has_another_entry() {
+async fn a_gateway_stands_by_its_own_answer_until_the_final_log_has_passed_it() {
     let world = World::new();
     let (first, _) = world.save(&world.transactions(1, 0));
     let behind = Latecomer::start(&world);
@@ -157,10 +157,13 @@ async fn a_gateway_stands_by_its_own_answer_until_the_final_log_has_another_entr
         assert!(behind.node.log().lengths().saved <= promise.index, "its log lacks the fragment");
         assert_eq!(client.lookup(promise.id).await.unwrap(), Some(promise));
     }
-    let lost = world.log.fragment_at(1).unwrap().entries().ids()[0];
+    let lost = [1, 2].map(|index| world.log.fragment_at(index).unwrap().entries().ids()[0]);
+    // Another entry takes the first one's index, and the final log ends before the second one's.
     world.fork(first.header(), &world.transactions(1, 0));
     behind.catch_up(&world);
-    assert_eq!(client.lookup(lost).await.unwrap(), None);
+    for id in lost {
+        assert_eq!(client.lookup(id).await.unwrap(), None);
+    }
 }
 
 #[tokio::test]
