@@ -20,7 +20,7 @@ load 20 in the first figure of each cell, and 33 in the second.
 
 Zeroing whole segments was expected to win, and does for one node. With several, the fills queue in front of other nodes' syncs, and at
 800 MB/s writing every byte twice is more than the disk can do. The chosen layout gets most of the gain for small writes, and writes
-no zeros for writes over 32 KiB or syncs more than 20 ms apart. Once the retention window is full, pruned files are overwritten, which
+no zeros for writes over 32 KiB or syncs more than 20 ms apart (40 ms since [syncs are padded](garbled-blocks.md)). Once the retention window is full, pruned files are overwritten, which
 needs no zeros. In the last column the chosen layout should issue the same writes as the plain direct one, so the gap between them is probably noise.
 
 The last column misses the 3.5 ms that a LAN needs, in every layout. Later runs of the chosen one gave 1.2 / 5.0 for one node at 100 MB/s,
