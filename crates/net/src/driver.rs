@@ -203,7 +203,7 @@ impl Driver {
     /// Sends a message now or passes it to workers.
     pub fn send(&self, message: &Arc<Outgoing>, to: &[PublicKey]) {
         let (class, bytes, urgent_workers) = (message.class, message.shape.message_bytes, self.workers.len() - 1);
-        if class == Class::Urgent && bytes > SMALL_BYTES {
+        if class.is_urgent() && bytes > SMALL_BYTES {
             let portions = ((bytes + RECEIVER_BYTES) * to.len() / PORTION_BYTES).clamp(1, (urgent_workers - 1).max(1));
             for (portion, to) in to.chunks(to.len().div_ceil(portions).max(1)).enumerate() {
                 self.hand_over(urgent_workers - portion, message, to.to_vec());
@@ -211,7 +211,7 @@ impl Driver {
             return;
         }
         // A peer's small messages all go through one worker, and so seldom pass each other.
-        let workers = if class == Class::Urgent { 1..1 + urgent_workers.div_ceil(2) } else { BACKGROUND..1 };
+        let workers = if class.is_urgent() { 1..1 + urgent_workers.div_ceil(2) } else { BACKGROUND..1 };
         let worker_of = |key: &PublicKey| workers.start + usize::from(key.0[0]) % workers.len();
         let idle = to.iter().all(|key| self.workers[worker_of(key)].backlog.load(Relaxed) == 0);
         if to.len() <= INLINE_PEERS && class != Class::Bulk && bytes <= SMALL_BYTES && idle {
@@ -236,7 +236,7 @@ impl Driver {
             worker.backlog.fetch_add(job.weight(), Relaxed);
             job
         };
-        let is_large = message.class != Class::Urgent && message.shape.message_bytes > UNSPACED_BYTES;
+        let is_large = !message.class.is_urgent() && message.shape.message_bytes > UNSPACED_BYTES;
         if is_large && self.endpoint.shared.config.spaced {
             to.into_iter().for_each(|key| worker.spaced.lock().push(self.now(), job(vec![key])));
         } else {

@@ -29,11 +29,21 @@ pub enum Class {
     Bulk,
     /// Lightly repeated, never acknowledged or repaired.
     Gossip,
+    /// Sent like `Urgent`, but never acknowledged or repaired.
+    Fleeting,
 }
 
 impl Class {
-    pub(crate) const ALL: [Class; 3] = [Class::Urgent, Class::Bulk, Class::Gossip];
+    pub(crate) const ALL: [Class; 4] = [Class::Urgent, Class::Bulk, Class::Gossip, Class::Fleeting];
     pub(crate) const REPAIRED: [Class; 2] = [Class::Urgent, Class::Bulk];
+
+    pub(crate) fn is_repaired(self) -> bool {
+        Self::REPAIRED.contains(&self)
+    }
+
+    pub(crate) fn is_urgent(self) -> bool {
+        matches!(self, Class::Urgent | Class::Fleeting)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

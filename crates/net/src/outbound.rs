@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use crate::{
-    Class, Micros, SECOND,
+    Micros, SECOND,
     code::MAX_SHARDS,
     message::{Outgoing, SMALL_BYTES},
     wire::{MAX_HOLES, Progress, ShardHeader, WHOLE_BLOCK, WINDOW_BLOCKS},
@@ -111,7 +111,7 @@ impl Outbound {
     /// Numbers a new block, of which `shards` go out now.
     pub fn push(&mut self, block: Block, shards: usize, departure: Departure) -> Burst {
         let mut burst = self.burst(self.next_sequence(), &block, 0..shards);
-        if block.message.class == Class::Gossip {
+        if !block.message.class.is_repaired() {
             burst.header.behind = GOSSIP_REORDER_BLOCKS;
             self.base += 1;
         } else {

@@ -234,7 +234,7 @@ impl Path {
         }
         let mut node = shared.redundancy.lock();
         // Only `Urgent` messages to peers with priority may use the last half of the node's allowance.
-        let reserved = if self.priority && class == Class::Urgent { 0 } else { shared.redundancy_reserve() };
+        let reserved = if self.priority && class.is_urgent() { 0 } else { shared.redundancy_reserve() };
         let allowed = self.redundancy.available(now).min(node.available(now).saturating_sub(reserved));
         // A peer that is short of processor time looks congested too. Followers live on `Gossip`, which is never
         // repaired, so their links keep the redundancy that they had before the delay.

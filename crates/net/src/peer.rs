@@ -53,7 +53,7 @@ pub struct Peer {
     /// Hellos sent since the peer last answered in a session. A peer that is full finishes the handshake, then resets.
     hellos: usize,
     dial_at: Micros,
-    queues: [Queue; 3],
+    queues: [Queue; 4],
     unreachable_since: Micros,
     rationed_until: Micros,
     /// Set whenever `ids` changes.
@@ -161,7 +161,7 @@ impl Peer {
             match class {
                 Class::Bulk => step.path.pace.spend(bytes),
                 Class::Gossip => step.out.unrationed_bytes += step.out.rationed_bytes() - before,
-                Class::Urgent => {}
+                Class::Urgent | Class::Fleeting => {}
             }
         }
     }
@@ -291,6 +291,7 @@ impl Peer {
     /// Sends what a new session or a report has made room for. `Bulk` is left to the timer, off the receiving thread.
     fn resume(&mut self, now: Micros, shared: &Shared, out: &mut Output) {
         self.pump(now, shared, Class::Urgent, out);
+        self.pump(now, shared, Class::Fleeting, out);
         self.pump(now, shared, Class::Gossip, out);
         self.connect(now, shared, out);
     }

@@ -80,7 +80,7 @@ impl Loss {
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.
     pub fn shards(self, class: Class, needed: usize) -> usize {
         type Table = OnceLock<Box<[u16; MAX_DATA_SHARDS + 1]>>;
-        static TABLES: [[[Table; 3]; STAY_STEPS + 1]; RATES.len()] =
+        static TABLES: [[[Table; 4]; STAY_STEPS + 1]; RATES.len()] =
             [const { [const { [const { OnceLock::new() }; _] }; _] }; _];
 
         if self.rate < 0.0002 {
@@ -96,7 +96,7 @@ impl Loss {
     /// Steps the chain one datagram at a time, keeping the chance of each number of arrivals.
     fn table(self, class: Class) -> [u16; MAX_DATA_SHARDS + 1] {
         let (target, most): (f64, fn(usize) -> usize) = match class {
-            Class::Urgent => (1.0 / 3000.0, |needed| 3 * needed + 24),
+            Class::Urgent | Class::Fleeting => (1.0 / 3000.0, |needed| 3 * needed + 24),
             Class::Bulk => (1.0 / 20.0, |needed| 2 * needed + 2),
             Class::Gossip => (1.0 / 50.0, |needed| 2 * needed + 2),
         };

@@ -98,7 +98,7 @@ pub struct Session {
     pub retired: bool,
 
     next_number: u32,
-    outbound: [Outbound; 3],
+    outbound: [Outbound; 4],
     departures: VecDeque<Departure>,
     reported_counts: LossCounts,
     unanswered_since: Micros,
@@ -107,7 +107,7 @@ pub struct Session {
     probes: u32,
 
     arrivals: Arrivals,
-    inbound: [Inbound; 3],
+    inbound: [Inbound; 4],
     unreported_bytes: [usize; 2],
     reported_at: Micros,
     report_at: Micros,
@@ -201,7 +201,7 @@ impl Session {
 
     fn transmit(&mut self, step: &mut Step, burst: &Burst, ask: bool) {
         let (now, class, shape) = (step.now, burst.header.class, burst.message.shape);
-        if class != Class::Gossip {
+        if class.is_repaired() {
             self.expect_report(now, step.path.timeout(class));
         }
         self.depart(step, ask);

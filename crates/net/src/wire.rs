@@ -21,9 +21,9 @@ pub const MAX_HOLES: usize = 48;
 /// In place of a number of missing shards: none of the block has arrived.
 pub const WHOLE_BLOCK: u8 = u8::MAX;
 
-const ASK: u8 = 0b100;
-const REPORT: u8 = 0b1000;
-const CLASS_MASK: u8 = 0b11;
+const ASK: u8 = 0b1000;
+const REPORT: u8 = 0b1_0000;
+const CLASS_MASK: u8 = 0b111;
 
 /// The first byte of a datagram. Its high half is the format's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,7 +165,7 @@ impl<'a> Body<'a> {
         let shard = match usize::from(flags & CLASS_MASK) {
             0 if input.is_empty() => None,
             0 => return None,
-            class => Some(decode_shard(Class::ALL[class - 1], input)?),
+            class => Some(decode_shard(*Class::ALL.get(class - 1)?, input)?),
         };
         Some(Self { ask: flags & ASK != 0, report, shard })
     }

@@ -62,6 +62,7 @@ pub fn decode(bytes: &[u8]) -> Option<Message> {
 pub fn class(delivery: Delivery) -> Class {
     match delivery {
         Delivery::Urgent | Delivery::Repeat => Class::Urgent,
+        Delivery::Fleeting => Class::Fleeting,
         Delivery::Bulk => Class::Bulk,
         Delivery::Gossip => Class::Gossip,
     }

@@ -68,6 +68,8 @@ pub enum Delivery {
     Urgent,
     /// Urgent, unless earlier messages to the peer are still on their way. Its sender will try again.
     Repeat,
+    /// As quick and as redundant as `Urgent`, but never repaired: a later message supersedes it, or its sender retries.
+    Fleeting,
     Bulk,
     Gossip,
 }

@@ -81,7 +81,7 @@ impl Links {
         }
         let repair = self.retries(
             match class {
-                Delivery::Urgent | Delivery::Repeat => 0.001,
+                Delivery::Urgent | Delivery::Fleeting | Delivery::Repeat => 0.001,
                 Delivery::Bulk => BULK_FAILURE,
                 Delivery::Gossip => 0.0,
             },

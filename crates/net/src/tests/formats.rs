@@ -29,7 +29,7 @@ fn sample() -> Vec<u8> {
 #[test]
 fn the_body_format_is_pinned() {
     let hex: String = sample().iter().map(|byte| format!("{byte:02x}")).collect();
-    let expected = "0e 01000000 02000000 03000000 04000000 05000000 09000000 01 020002 00000000 00 \
+    let expected = "1a 01000000 02000000 03000000 04000000 05000000 09000000 01 020002 00000000 00 \
                     06000000 0100 06000000 02000000 0000 00 6869";
     assert_eq!(hex, expected.replace(' ', ""));
 }
