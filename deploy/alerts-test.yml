@@ -33,3 +33,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a, queue: votes }
             exp_annotations: { summary: a drops work from its votes queue. }
+
+  - name: a clock that is behind the ledger is off, though the gateways agree with it
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_clock_ahead_of_ledger_seconds{instance="a"}', values: -10x30 }
+      - { series: 'tidewater_clock_ahead_of_gateways_seconds{instance="a"}', values: 0.02x30 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TidewaterClockOff
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The clock of a differs from others; `tidewater status` says from whose." }

@@ -31,6 +31,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} drops work from its {{ $labels.queue }} queue."
+      - alert: TidewaterClockOff
+        expr: abs(tidewater_clock_ahead_of_gateways_seconds) > 1 or abs(tidewater_clock_ahead_of_ledger_seconds) > 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from others; `tidewater status` says from whose."
+      - alert: TidewaterNamesFailing
+        expr: tidewater_failing_names > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot look up some hosts, and would not notice if they moved."
+      - alert: TidewaterLogLinesDropped
+        expr: increase(tidewater_dropped_log_lines_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Nothing reads the log of {{ $labels.instance }} fast enough, so lines are lost."
 
   - name: tidewater-chain
     rules:

@@ -38,6 +38,11 @@ pub trait Backend: Send + Sync + 'static {
     /// The node's metrics as Prometheus text, without an end marker.
     fn metrics(&self) -> String;
 
+    /// How the node's wall clock differs from the others', if it does.
+    fn clock_warning(&self) -> Option<String> {
+        None
+    }
+
     fn unix_ms(&self) -> u64 {
         tidewater_client::unix_ms()
     }

@@ -30,7 +30,7 @@ use crate::{
 };
 
 const UPGRADE: [(header::HeaderName, &str); 2] = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
-const JSON: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/json");
+pub(crate) const JSON: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/json");
 
 pub(crate) fn router() -> Router {
     monitoring()
@@ -54,13 +54,13 @@ fn monitoring() -> Router {
 }
 
 /// No call depends on cookies or on where it comes from, so any page may make one.
-async fn allow_any_origin(mut response: Response) -> Response {
+pub(crate) async fn allow_any_origin(mut response: Response) -> Response {
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
 }
 
-async fn preflight() -> impl IntoResponse {
+pub(crate) async fn preflight() -> impl IntoResponse {
     let headers = [
         (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"),
         (header::ACCESS_CONTROL_ALLOW_HEADERS, "content-type"),
@@ -171,7 +171,11 @@ async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<At>, QueryR
 }
 
 async fn ready(Extension(peer): Extension<Peer>) -> impl IntoResponse {
-    match peer.server.why_not_ready() {
+    readiness(peer.server.why_not_ready())
+}
+
+pub(crate) fn readiness(why_not_ready: Option<String>) -> (StatusCode, String) {
+    match why_not_ready {
         None => (StatusCode::OK, "ready\n".into()),
         Some(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
     }

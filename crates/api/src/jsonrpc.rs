@@ -31,6 +31,59 @@ struct Envelope<'a> {
     params: Option<&'a RawValue>,
 }
 
+impl<'a> Envelope<'a> {
+    fn parse(text: &'a RawValue) -> Result<Envelope<'a>, RpcError> {
+        let envelope = match serde_json::from_str::<Envelope>(text.get()) {
+            Ok(envelope) if envelope.jsonrpc == "2.0" && text.get().starts_with('{') => envelope,
+            Ok(_) => return Err(invalid(Cause::InvalidRequest, "expected an object with jsonrpc \"2.0\"")),
+            Err(error) => return Err(invalid(Cause::InvalidRequest, error)),
+        };
+        if envelope.id.is_some_and(|id| id.get().len() > MAX_ID_BYTES || id.get().starts_with(['{', '[', 't', 'f'])) {
+            return Err(invalid(Cause::InvalidRequest, "the id must be a number or a short string"));
+        }
+        Ok(envelope)
+    }
+}
+
+fn invalid(cause: Cause, why: impl ToString) -> RpcError {
+    RpcError::new(cause, shorten(&why.to_string()))
+}
+
+fn is_batch(bytes: &[u8]) -> bool {
+    bytes.trim_ascii_start().starts_with(b"[")
+}
+
+/// The calls of a batch, or the one call.
+fn split(bytes: &[u8]) -> Result<Vec<&RawValue>, RpcError> {
+    let parsed = if is_batch(bytes) {
+        serde_json::from_slice(bytes)
+    } else {
+        serde_json::from_slice(bytes).map(|one| vec![one])
+    };
+    match parsed {
+        Ok(calls) if (1..=MAX_BATCH).contains(&Vec::len(&calls)) => Ok(calls),
+        Ok(_) => Err(invalid(Cause::InvalidRequest, "a batch holds 1 to 1000 calls")),
+        Err(error) => Err(invalid(Cause::ParseError, error)),
+    }
+}
+
+/// Answers a message whose methods take no parameters and no time. `None` if it held only notifications.
+pub(crate) fn answer_at_once(bytes: &[u8], run: impl Fn(&str) -> Result<Vec<u8>, RpcError>) -> Option<Vec<u8>> {
+    let calls = match split(bytes) {
+        Ok(calls) => calls,
+        Err(error) => return Some(failure(&error)),
+    };
+    let answer = |call| match Envelope::parse(call) {
+        Ok(Envelope { id, method, .. }) => Some(match run(&method) {
+            Ok(result) => envelope(id?, "result", &result),
+            Err(error) => envelope(id?, "error", &to_json(&error)),
+        }),
+        Err(error) => Some(failure(&error)),
+    };
+    let answers = calls.into_iter().filter_map(answer).collect::<Vec<_>>().join(&b',');
+    (!answers.is_empty()).then(|| if is_batch(bytes) { [b"[", &answers[..], b"]"].concat() } else { answers })
+}
+
 fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<&'de RawValue>, D::Error> {
     Deserialize::deserialize(deserializer).map(Some)
 }
@@ -49,20 +102,15 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    fn invalid(peer: &Peer, cause: Cause, why: impl ToString) -> Request {
-        let work = Work::Failed(RpcError::new(cause, shorten(&why.to_string())));
-        Request { id: Some(RawValue::NULL.to_owned()), work, lease: Lease::new(&peer.quota) }
+    fn invalid(peer: &Peer, error: RpcError) -> Request {
+        Request { id: Some(RawValue::NULL.to_owned()), work: Work::Failed(error), lease: Lease::new(&peer.quota) }
     }
 
     fn parse(peer: &Peer, text: &RawValue) -> Request {
-        let envelope = match serde_json::from_str::<Envelope>(text.get()) {
-            Ok(envelope) if envelope.jsonrpc == "2.0" && text.get().starts_with('{') => envelope,
-            Ok(_) => return Request::invalid(peer, Cause::InvalidRequest, "expected an object with jsonrpc \"2.0\""),
-            Err(error) => return Request::invalid(peer, Cause::InvalidRequest, error),
+        let envelope = match Envelope::parse(text) {
+            Ok(envelope) => envelope,
+            Err(error) => return Request::invalid(peer, error),
         };
-        if envelope.id.is_some_and(|id| id.get().len() > MAX_ID_BYTES || id.get().starts_with(['{', '[', 't', 'f'])) {
-            return Request::invalid(peer, Cause::InvalidRequest, "the id must be a number or a short string");
-        }
         let mut lease = Lease::new(&peer.quota);
         let call = lease.admit(CALL_BYTES + text.get().len()).and_then(|()| {
             Call::parse(&envelope.method, envelope.params.map_or("{}", RawValue::get))
@@ -91,21 +139,18 @@ pub(crate) struct Message {
 impl Message {
     pub fn parse(peer: &Peer, bytes: &[u8]) -> Message {
         let single = |request| Message { requests: vec![request], batch: false };
-        let batch = bytes.trim_ascii_start().starts_with(b"[");
-        let parsed =
-            if batch { serde_json::from_slice(bytes) } else { serde_json::from_slice(bytes).map(|one| vec![one]) };
-        match parsed {
-            Ok(calls) if (1..=MAX_BATCH).contains(&Vec::len(&calls)) => {
+        let batch = is_batch(bytes);
+        match split(bytes) {
+            Ok(calls) => {
                 let mut requests: Vec<_> = calls.into_iter().map(|call| Request::parse(peer, call)).collect();
                 let unadmitted = requests.iter().filter(|request| request.lease.held(Resource::InFlight) == 0).count();
                 if batch && !requests[0].lease.grow(Resource::BufferBytes, unadmitted * ERROR_BYTES) {
                     let error = Resource::BufferBytes.exhausted();
-                    return single(Request::invalid(peer, error.cause(), error.message));
+                    return single(Request::invalid(peer, invalid(error.cause(), error.message)));
                 }
                 Message { requests, batch }
             }
-            Ok(_) => single(Request::invalid(peer, Cause::InvalidRequest, "a batch holds 1 to 1000 calls")),
-            Err(error) => single(Request::invalid(peer, Cause::ParseError, error)),
+            Err(error) => single(Request::invalid(peer, error)),
         }
     }
 

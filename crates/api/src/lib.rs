@@ -22,6 +22,7 @@ pub mod page;
 mod quota;
 mod reads;
 mod recent;
+pub mod replica;
 mod server;
 mod socket;
 mod status;

@@ -35,7 +35,7 @@ use crate::{
 
 /// How long a connection may wait between requests, or take over a request's headers.
 const IDLE_TIME: Duration = Duration::from_secs(30);
-const MAX_HEAD_BYTES: usize = 32 * 1024;
+pub(crate) const MAX_HEAD_BYTES: usize = 32 * 1024;
 /// Connections past the limits that may wait, in case they are health checks. The oldest makes way for a new one.
 const SPARE_PLACES: usize = 128;
 /// How long such a connection may take to begin its request.
@@ -77,18 +77,21 @@ pub fn serve(
     Ok(accept(listener, Arc::new(Server::new(identity, limits, backend, answers)?)))
 }
 
+pub(crate) async fn next_client(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => tracing::warn!(%error, "cannot accept a client's connection"),
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 async fn accept(listener: TcpListener, server: Arc<Server>) {
     let (router, spare_router) = (http::router(), http::spare_router());
     let mut spares: VecDeque<(oneshot::Sender<()>, JoinHandle<()>)> = VecDeque::new();
     loop {
-        let (socket, address) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client's connection");
-                sleep(Duration::from_millis(100)).await;
-                continue;
-            }
-        };
+        let (socket, address) = next_client(&listener).await;
         let quota = server.quotas.of(address.ip());
         let peer = |connection| Peer { server: server.clone(), quota: quota.clone(), connection: Arc::new(connection) };
         if let Ok(connection) = server.connections.admit(&quota) {

@@ -54,6 +54,7 @@ impl Server {
             leader,
             witnesses: witnesses.unwrap_or_default(),
             clock_slot: schedule.genesis().slot_at(now),
+            clock_warning: self.backend.clock_warning(),
             schedule_end: schedule.end_slot(),
             lengths,
             first_index: self.backend.log().first_index(),

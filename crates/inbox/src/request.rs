@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{ChainId, Hash, Invalid, Offence, PublicKey, Purpose, Schedule, SecretKey, Signature, Verify};
+use tidewater_rules::{
+    ChainId, Hash, Invalid, Offence, PublicKey, Purpose, Schedule, SecretKey, Signature, Verify,
+    naming::{check_address, check_api, check_label},
+};
 
 use crate::{
     Claim, Command, Rejection, claim,
     rejection::{ensure, valid},
 };
-
-const MAX_LABEL_BYTES: usize = 64;
-const MAX_ADDRESS_BYTES: usize = 255;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -45,8 +45,8 @@ impl Action {
     fn check(&self) -> Result<(), Rejection> {
         match self {
             Action::Register { name, zone, address, api, .. } => {
-                valid(is_label(name), "a name is 1 to 64 letters, digits, dots, dashes and underscores")?;
-                valid(is_label(zone), "a zone is 1 to 64 letters, digits, dots, dashes and underscores")?;
+                check_label("name", name).map_err(Rejection::Invalid)?;
+                check_label("zone", zone).map_err(Rejection::Invalid)?;
                 check_addresses(address, api)
             }
             Action::ChangeAddress { address, api } => check_addresses(address, api),
@@ -59,20 +59,8 @@ impl Action {
     }
 }
 
-fn is_label(text: &str) -> bool {
-    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-    (1..=MAX_LABEL_BYTES).contains(&text.len()) && text.bytes().all(allowed)
-}
-
 fn check_addresses(address: &str, api: &str) -> Result<(), Rejection> {
-    let plain = |text: &str| text.len() <= MAX_ADDRESS_BYTES && text.bytes().all(|byte| byte.is_ascii_graphic());
-    let host_and_port = |(host, port): (&str, &str)| {
-        let named = !host.is_empty() && host.bytes().all(|b| b.is_ascii_alphanumeric() || b"._-".contains(&b));
-        (named || address.parse::<std::net::SocketAddr>().is_ok()) && port.parse::<u16>().is_ok_and(|port| port > 0)
-    };
-    valid(plain(address) && address.rsplit_once(':').is_some_and(host_and_port), "the address must be HOST:PORT")?;
-    let rest = api.strip_prefix("http://").or(api.strip_prefix("https://"));
-    valid(plain(api) && rest.is_some_and(|rest| !rest.is_empty()), "the API must be an http or https URL")
+    check_address(address).and_then(|()| check_api(api)).map_err(Rejection::Invalid)
 }
 
 /// An action of one account.

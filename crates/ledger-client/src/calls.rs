@@ -139,7 +139,7 @@ impl Client {
     ///
     /// If a leader fails, the request is sent again, so the answer can be that it has been carried out already.
     pub async fn submit(&self, request: &tidewater_inbox::Request) -> Result<Outcome, Error> {
-        let (body, mut attempts) = (encode(request), self.attempts(Route::Leader));
+        let (body, mut attempts) = (encode(request), self.attempts(Route::Leader).await?);
         if body.len() > MAX_REQUEST.body {
             return Err(Rejection::TooMany("bytes in one request".into()).into());
         }
@@ -165,7 +165,7 @@ impl Client {
 
     /// Posts the fragments from the one after [`Client::tip`] up to the posting's checkpoint.
     pub async fn post(&self, posting: &Posting, fragments: &[Arc<Fragment>]) -> Result<(), Error> {
-        let mut attempts = self.attempts(Route::Leader);
+        let mut attempts = self.attempts(Route::Leader).await?;
         loop {
             let attempt = async {
                 let mut link = attempts.link().await?;

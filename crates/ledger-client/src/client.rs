@@ -16,7 +16,10 @@ use parking_lot::Mutex;
 use tidewater_inbox::Rejection;
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, PublicKey, Schedule, encode};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, sleep, timeout_at},
+};
 
 use crate::{
     Gate,
@@ -56,6 +59,8 @@ pub struct Client {
     key: Option<PublicKey>,
     gate: Option<Arc<dyn Gate>>,
     timeout: Duration,
+    /// A permit for each call that may run at once.
+    calls: Arc<Semaphore>,
 }
 
 pub(crate) struct Shared {
@@ -117,6 +122,7 @@ impl Client {
             key: None,
             gate: None,
             timeout: Duration::from_secs(10),
+            calls: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
         }
     }
 
@@ -133,6 +139,11 @@ impl Client {
     /// After this long (10 s by default) a call tries no further replica.
     pub fn with_timeout(self, timeout: Duration) -> Client {
         Client { timeout, ..self }
+    }
+
+    /// This client and its clones make at most `calls` at once. A further one waits, within its timeout.
+    pub fn with_max_calls(self, calls: usize) -> Client {
+        Client { calls: Arc::new(Semaphore::new(calls)), ..self }
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -188,7 +199,7 @@ impl Client {
         request: Request,
         accept: impl Fn(Response) -> io::Result<T>,
     ) -> Result<T, Error> {
-        let mut attempts = self.attempts(route);
+        let mut attempts = self.attempts(route).await?;
         loop {
             match accept(attempts.ask(&request, &[]).await?.0) {
                 Ok(value) => return Ok(value),
@@ -197,18 +208,13 @@ impl Client {
         }
     }
 
-    pub(crate) fn attempts(&self, route: Route) -> Attempts<'_> {
-        let replica = self.shared.first[route as usize].load(Relaxed);
+    pub(crate) async fn attempts(&self, route: Route) -> Result<Attempts<'_>, Error> {
         let deadline = Instant::now() + self.timeout;
-        Attempts {
-            client: self,
-            route,
-            path: Path::direct(replica),
-            redirected: false,
-            failures: 0,
-            silences: 0,
-            deadline,
-        }
+        let Ok(Ok(_permit)) = timeout_at(deadline, self.calls.acquire()).await else {
+            return Err(Error::Unavailable("too many calls to it are waiting".into()));
+        };
+        let path = Path::direct(self.shared.first[route as usize].load(Relaxed));
+        Ok(Attempts { client: self, route, path, redirected: false, failures: 0, silences: 0, deadline, _permit })
     }
 }
 
@@ -222,6 +228,7 @@ pub(crate) struct Attempts<'a> {
     failures: u32,
     silences: u32,
     deadline: Instant,
+    _permit: SemaphorePermit<'a>,
 }
 
 impl Attempts<'_> {

@@ -81,7 +81,7 @@ impl Client {
     ///
     /// For [`Cursor::At`], that nothing was skipped shows only in the first fragment's parent.
     pub async fn read(&self, cursor: Cursor) -> Result<Option<Page>, Error> {
-        let mut attempts = self.attempts(Route::Any);
+        let mut attempts = self.attempts(Route::Any).await?;
         loop {
             let page = match attempts.ask(&Request::Read(cursor), &[]).await? {
                 (Response::Page(head), body) => self.check(head, body, cursor).await,
@@ -164,7 +164,7 @@ impl Drop for Fetch {
 impl Pages {
     fn fetch(&self, cursor: Cursor) -> Fetch {
         let client = self.client.clone();
-        let fetch = async move { client.attempts(Route::Any).ask(&Request::Read(cursor), &[]).await };
+        let fetch = async move { client.attempts(Route::Any).await?.ask(&Request::Read(cursor), &[]).await };
         Fetch { cursor, task: tokio::spawn(fetch) }
     }
 

@@ -67,6 +67,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Lowers `max_clients` until clients and the connections that have yet to say hello take at most `descriptors`.
+    pub fn fit_connections(&mut self, descriptors: usize) {
+        self.max_clients = self.max_clients.min(descriptors.saturating_sub(serve::stranger_places(descriptors)).max(1));
+    }
+
     pub fn validate(&self) -> io::Result<()> {
         let values = [
             ("max_clients", self.max_clients as u64),

@@ -48,10 +48,15 @@ pub struct Limits {
     pub checks: Arc<Semaphore>,
 }
 
+/// How many connections may have yet to say who they are, beside this many clients.
+pub fn stranger_places(clients: usize) -> usize {
+    (clients / 8).clamp(32, 1_024)
+}
+
 impl Limits {
     pub fn new(clients: usize) -> Limits {
         Limits {
-            strangers: Arc::new(Semaphore::new(1_024)),
+            strangers: Arc::new(Semaphore::new(stranger_places(clients))),
             clients: Semaphore::new(clients.min(Semaphore::MAX_PERMITS)),
             large_answers: Semaphore::new(64),
             follower_pages: Semaphore::new(32),

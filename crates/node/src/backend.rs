@@ -75,7 +75,11 @@ impl Backend for NodeBackend {
     }
 
     fn metrics(&self) -> String {
-        metrics::scrape(&self.core.shared, &self.log, self.settler.status())
+        metrics::scrape(&self.core.shared, &self.log, &self.settler)
+    }
+
+    fn clock_warning(&self) -> Option<String> {
+        self.settler.clock_offsets().warning()
     }
 
     fn unix_ms(&self) -> u64 {

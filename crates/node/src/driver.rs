@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use tidewater_net::{Class, Entropy};
 use tidewater_protocol::{Config, Delivery, Event, Input, Machine, Node, Now, Output};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
@@ -178,12 +178,7 @@ impl Driver {
             }
             Event::Rejoined { from, blank, stale } => tracing::info!(from, blank, stale, "voting again"),
             Event::Rewound { index } => tracing::warn!(index, "a lying leader's saved entries were replaced"),
-            Event::Diverged { position } => self.shared.fail(anyhow!(
-                "a certified chain at slot {}, fragment {} does not extend the final log: more gateways have lied than \
-                 the protocol can bear; keep the data folder as evidence",
-                position.slot,
-                position.sequence
-            )),
+            Event::Diverged { position } => self.shared.fail(crate::exit::Diverged(position).into()),
             Event::Stage { .. } => {}
         }
     }

@@ -6,11 +6,14 @@
 mod address_book;
 mod backend;
 mod claiming;
+mod clock_watch;
 pub mod cluster;
 pub mod config;
 mod data_folder;
+mod descriptors;
 mod driver;
 mod environment;
+mod exit;
 mod files;
 mod first_boot;
 mod inbound;
@@ -34,9 +37,11 @@ mod wire;
 mod wiring;
 
 pub use config::{Config, Role};
+pub use descriptors::allow_many_files;
 pub use environment::{Environment, WrapMachine, WrapSocket};
+pub use exit::exit_status;
 pub use files::{read_json, read_text, read_toml, write_atomically, write_json};
 pub use first_boot::init;
 pub use outlets::{Audience, Journal, StoredLog};
-pub use process::{allow_many_files, run};
+pub use process::run;
 pub use wiring::{Core, DecodeBundle, Parts, Unconnected};

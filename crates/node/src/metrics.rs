@@ -7,11 +7,13 @@ use prometheus::{
     TextEncoder, core::Collector, proto::MetricFamily,
 };
 use rustix::time::{ClockId, clock_gettime};
+use tidewater_ledger_client::ClockOffsets;
 use tidewater_names::Names;
 use tidewater_protocol::Event;
+use tidewater_settle::Settler;
 use tidewater_store::Log;
 
-use crate::shared::Shared;
+use crate::{logging, shared::Shared};
 
 const WELL_NAMED: &str = "metrics have valid and distinct names";
 
@@ -54,7 +56,15 @@ impl Sheet {
     }
 
     /// Adds what a node of any role knows of its surroundings.
-    pub fn surroundings(&mut self, names: &Names) {
+    pub fn surroundings(&mut self, names: &Names, clock: ClockOffsets) {
+        for (name, help, offset_ms) in [
+            ("ledger", "How far the wall clock is ahead of ledger time", clock.ledger_ms),
+            ("gateways", "How far the wall clock is ahead of the gateways' median", clock.gateways_ms),
+        ] {
+            let seconds = offset_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
+            self.level(&format!("tidewater_clock_ahead_of_{name}_seconds"), help, seconds);
+        }
+        self.counter("dropped_log_lines", "Log lines that standard error did not take", logging::dropped_lines());
         self.gauge("failing_names", "Host names that cannot be looked up", names.failing().len() as u64);
     }
 
@@ -151,11 +161,11 @@ impl Metrics {
     }
 }
 
-pub fn scrape(shared: &Shared, log: &Log, link: tidewater_settle::Status) -> String {
+pub fn scrape(shared: &Shared, log: &Log, settler: &Settler) -> String {
     let mut sheet = Sheet::new();
     add_progress(&mut sheet, shared, log);
-    sheet.surroundings(&shared.names);
-    add_link(&mut sheet, link);
+    sheet.surroundings(&shared.names, settler.clock_offsets());
+    add_link(&mut sheet, settler.status());
     add_core(&mut sheet, shared);
     sheet.finish()
 }

@@ -2,8 +2,7 @@
 
 use std::{io, net::SocketAddr, thread};
 
-use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use anyhow::Result;
 use tidewater_client::{keys, read_genesis};
 use tidewater_runtime::Priority;
 use tokio::{
@@ -11,15 +10,24 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 
-use crate::{Config, Environment, Role, replica, sequencer};
+use crate::{Config, Environment, Role, descriptors, exit, logging, replica, sequencer};
 
 const REPLICA_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
 
-/// Runs a node until SIGTERM or SIGINT, or until it cannot go on. The process should end when this returns.
+/// Runs a node until SIGTERM or SIGINT, or until it cannot go on. The process must end when this returns, and is ended if it
+/// does not.
 pub fn run(config: Config, environment: Environment) -> Result<()> {
     config.validate()?;
     config.log.install()?;
+    let outcome = live(config, environment);
+    let status = outcome.as_ref().map_or_else(exit::exit_status, |()| 0);
+    exit::at_the_latest(move || std::process::exit(status.into()));
+    logging::finish();
+    outcome
+}
+
+fn live(mut config: Config, environment: Environment) -> Result<()> {
     if config.role == Role::Gateway {
         Priority::Brief.apply();
     }
@@ -27,13 +35,16 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
     // A node that has lost a thread must not stay half alive.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        exit::at_the_latest(|| std::process::abort());
+        logging::finish();
         report(panic);
         std::process::abort();
     }));
-    allow_many_files()?;
 
     let (name, role, version) = (&config.name, config.role.name(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, role, version, key = %key.public(), chain = %genesis.chain().hash, "starting");
+    descriptors::allow_many_files()?;
+    descriptors::fit_clients(&mut config);
     if config.role == Role::Follower && genesis.gateways.iter().any(|gateway| gateway.key == key.public()) {
         tracing::warn!("the key is a gateway's, but the role is follower, so the node does none of its duties");
     }
@@ -50,12 +61,6 @@ pub fn run(config: Config, environment: Environment) -> Result<()> {
     });
     runtime.shutdown_background();
     outcome.inspect(|()| tracing::info!("stopped"))
-}
-
-/// Lets this process open as many files as its hard limit allows.
-pub fn allow_many_files() -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).context("cannot raise the limit on files")
 }
 
 pub fn cores() -> usize {

@@ -3,16 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use axum::{
-    Json, Router,
-    extract::{DefaultBodyLimit, State},
-    http::{StatusCode, header::CONTENT_TYPE},
-    response::IntoResponse,
-    routing::{get, post},
-};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::{Value, json};
-use tidewater_client::wire::{Cause, RpcError, SlotDuty};
+use tidewater_api::replica::Monitor;
+use tidewater_client::wire::SlotDuty;
 use tidewater_ledger::{Replica, Status};
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, SecretKey, Slot};
@@ -20,12 +14,10 @@ use tidewater_rules::{Genesis, SecretKey, Slot};
 use crate::{
     Config, Environment, Role,
     address_book::AddressBook,
-    data_folder,
+    clock_watch, data_folder,
     metrics::Sheet,
     process::{Signals, bind_api},
 };
-
-const MAX_REQUEST_BYTES: usize = 4096;
 
 struct Service {
     name: String,
@@ -47,6 +39,7 @@ struct Report {
     saved: u64,
     /// The Raft leader's name.
     leader_name: Option<String>,
+    clock_warning: Option<String>,
     #[serde(flatten)]
     status: Status,
 }
@@ -58,7 +51,8 @@ impl Service {
         let (slot, schedule) = self.replica.slot();
         let (leader, witnesses) = SlotDuty::of(&schedule, slot).map(|duty| (duty.leader, duty.witnesses)).unzip();
         let (name, witnesses, saved) = (self.name.clone(), witnesses.unwrap_or_default(), status.posted);
-        Report { name, role: Role::Ledger, slot, leader, witnesses, saved, leader_name, status }
+        let clock_warning = self.replica.clock_offsets().warning();
+        Report { name, role: Role::Ledger, slot, leader, witnesses, saved, leader_name, clock_warning, status }
     }
 }
 
@@ -78,16 +72,9 @@ pub async fn run(
     let replica = tidewater_ledger::Config { genesis, key, dir, listen, clock, gate, names: hosts.clone(), settings };
     let replica = Replica::start(replica, disk).await.context("cannot start the ledger replica")?;
     tokio::spawn(address_book.keep());
-    let router = Router::new()
-        .route("/", post(call).get(tidewater_api::page::index))
-        .route("/page/{file}", get(tidewater_api::page::file))
-        .route("/status", get(async |State(service): State<Arc<Service>>| Json(service.report())))
-        .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(ready))
-        .route("/metrics", get(metrics))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .with_state(Arc::new(Service { name: config.name, names, hosts, replica }));
-    tokio::spawn(axum::serve(bind_api(config.api.listen)?, router).into_future());
+    let service = Arc::new(Service { name: config.name, names, hosts, replica });
+    tokio::spawn(tidewater_api::replica::serve(bind_api(config.api.listen)?, service.clone()));
+    tokio::spawn(clock_watch::watch(move || service.replica.clock_offsets()));
     tracing::info!(peers = %listen, api = %config.api.listen, "listening");
     tokio::select! {
         _ = signals.next() => Ok(()),
@@ -95,44 +82,26 @@ pub async fn run(
     }
 }
 
-#[derive(Deserialize)]
-struct Call {
-    #[serde(default)]
-    id: Value,
-    method: String,
-}
-
-async fn call(State(service): State<Arc<Service>>, Json(Call { id, method }): Json<Call>) -> Json<Value> {
-    Json(if method == "tw_status" {
-        json!({ "jsonrpc": "2.0", "id": id, "result": service.report() })
-    } else {
-        let error = RpcError::new(
-            Cause::MethodNotFound,
-            "a ledger replica answers only tw_status; ask a gateway or a follower",
-        );
-        json!({ "jsonrpc": "2.0", "id": id, "error": error })
-    })
-}
-
-async fn ready(State(service): State<Arc<Service>>) -> (StatusCode, String) {
-    match service.replica.status() {
-        Status { ready: true, .. } => (StatusCode::OK, "ready\n".into()),
-        Status { waiting_for, .. } => {
-            (StatusCode::SERVICE_UNAVAILABLE, waiting_for.unwrap_or("not ready".into()) + "\n")
-        }
+impl Monitor for Service {
+    fn status(&self) -> Value {
+        json!(self.report())
     }
-}
 
-async fn metrics(State(service): State<Arc<Service>>) -> impl IntoResponse {
-    let (status, mut sheet) = (service.replica.status(), Sheet::new());
-    sheet.gauge("ready", "1 if the node is doing its job", status.ready);
-    sheet.gauge("ledger_is_leader", "1 on the Raft leader", status.is_leader);
-    sheet.gauge("ledger_term", "The Raft term", status.term);
-    sheet.gauge("ledger_height", "Height of the latest signed block", status.height);
-    sheet.gauge("ledger_whole_height", "The replica holds all data up to this height", status.whole_height);
-    sheet.gauge("ledger_posted_entries", "Length of the log that the next block will settle", status.posted);
-    sheet.gauge("settled_entries", "Length of the settled log", status.settled);
-    sheet.counter("ledger_healed_files", "Files fetched from other replicas", status.healed);
-    sheet.surroundings(&service.hosts);
-    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], sheet.finish())
+    fn why_not_ready(&self) -> Option<String> {
+        self.replica.status().waiting_for
+    }
+
+    fn metrics(&self) -> String {
+        let (status, mut sheet) = (self.replica.status(), Sheet::new());
+        sheet.gauge("ready", "1 if the node is doing its job", status.ready);
+        sheet.gauge("ledger_is_leader", "1 on the Raft leader", status.is_leader);
+        sheet.gauge("ledger_term", "The Raft term", status.term);
+        sheet.gauge("ledger_height", "Height of the latest signed block", status.height);
+        sheet.gauge("ledger_whole_height", "The replica holds all data up to this height", status.whole_height);
+        sheet.gauge("ledger_posted_entries", "Length of the log that the next block will settle", status.posted);
+        sheet.gauge("settled_entries", "Length of the settled log", status.settled);
+        sheet.counter("ledger_healed_files", "Files fetched from other replicas", status.healed);
+        sheet.surroundings(&self.hosts, self.replica.clock_offsets());
+        sheet.finish()
+    }
 }

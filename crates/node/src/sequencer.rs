@@ -21,7 +21,7 @@ use crate::{
     address_book::AddressBook,
     backend::NodeBackend,
     claiming::{AnswerQueue, Claiming},
-    data_folder,
+    clock_watch, data_folder,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
     promises::Promises,
@@ -29,6 +29,8 @@ use crate::{
 
 /// How long the ledger is tried on a client's behalf.
 const CLIENT_LEDGER_WAIT: Duration = Duration::from_secs(4);
+/// How many such calls run at once. Each takes a descriptor, here and on a replica.
+const CLIENT_LEDGER_CALLS: usize = 64;
 const DRAIN_POLL: Duration = Duration::from_millis(10);
 /// Lets the last answers and messages leave after a handover.
 const LINGER: Duration = Duration::from_millis(100);
@@ -143,13 +145,15 @@ fn start(
         Claiming { core: core.clone(), log: log.clone(), settler: settler.clone(), answered, promises, client }
             .start()?;
     }
+    let timekeeper = settler.clone();
+    tokio::spawn(clock_watch::watch(move || timekeeper.clock_offsets()));
     let saved = log.lengths().saved;
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
         core: core.clone(),
         log,
         settler,
-        ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT),
+        ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
         status: Default::default(),
     });
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainId, Epoch, Hash, Invalid, Member, PublicKey, SLOT_MS, Slot, error::require};
+use crate::{ChainId, Epoch, Hash, Invalid, Member, PublicKey, SLOT_MS, Slot, error::require, naming};
 
 /// A replica of the base ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -70,7 +70,28 @@ impl Genesis {
     pub fn from_json(text: &str) -> Result<Genesis, String> {
         let genesis: Genesis = serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|e| e.to_string())?;
         genesis.validate().map_err(|e| e.to_string())?;
+        // Chains of earlier versions may be running with such a file.
+        if genesis.version >= 3 {
+            genesis.check_for_slips()?;
+        }
         Ok(genesis)
+    }
+
+    /// Finds the mistakes of someone who has edited the file, which cannot be mended once the chain has begun.
+    fn check_for_slips(&self) -> Result<(), String> {
+        naming::check_time(self.time_ms).map_err(|why| format!("time_ms: {why}"))?;
+        self.ledger.iter().try_for_each(|replica| naming::check_address(&replica.address))?;
+        for gateway in &self.gateways {
+            naming::check_address(&gateway.address)?;
+            let first = naming::zone_among(self.gateways.iter().map(|other| &*other.zone), &gateway.zone);
+            if first != gateway.zone {
+                return Err(format!(
+                    "the zones `{first}` and `{}` differ only in case; spell them alike",
+                    gateway.zone
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {

@@ -17,6 +17,7 @@ mod header;
 mod lengths;
 mod loss;
 pub mod merkle;
+pub mod naming;
 mod offence;
 mod opening;
 mod promise;

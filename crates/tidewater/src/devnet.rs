@@ -9,18 +9,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tidewater_client::{keys, unix_ms};
+use tidewater_client::unix_ms;
 use tidewater_node::{
     Config, Role,
     cluster::{Cluster, Plan, Ports, Shape},
 };
 
+use crate::funding::write_funded;
 use crate::supervisor::{Supervisor, until_interrupted};
 
 /// The cluster as it was laid out. `cluster.json` exists only while it runs.
 const LAYOUT: &str = "layout.json";
-/// The key of an account that can pay for this many stakes.
-const FUNDED_KEY: (&str, u64) = ("funded.key", 1_000);
 const READY_WAIT: Duration = Duration::from_secs(180);
 
 #[derive(clap::Args, Default)]
@@ -112,11 +111,8 @@ impl Drop for Devnet {
 
 fn create(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {
     let (placements, ports) = args.shape().on_loopback()?;
-    let mut plan = Plan::new("devnet", unix_ms(), rand::random(), placements);
-    let (funded_file, stakes) = FUNDED_KEY;
-    let funded = keys::create(&dir.join(funded_file))?;
-    plan.genesis.balances.push((funded.public(), stakes * plan.genesis.stake));
-    let cluster = plan.write(dir, dir, &std::env::current_exe()?)?;
+    let plan = Plan::new("devnet", unix_ms(), rand::random(), placements);
+    let cluster = write_funded(plan, dir, dir, &std::env::current_exe()?)?;
     for node in &cluster.nodes {
         tidewater_node::init(&Config::load(&node.config)?)?;
     }

@@ -2,6 +2,7 @@
 
 mod demo;
 mod devnet;
+mod funding;
 mod operator;
 mod supervisor;
 mod user;
@@ -50,7 +51,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            tidewater_node::exit_status(&error).into()
         }
     }
 }

@@ -19,6 +19,8 @@ pub struct Status {
     pub witnesses: Vec<String>,
     /// The slot by the node's clock. After a failed leader the chain runs ahead of it.
     pub clock_slot: Slot,
+    /// How that clock differs from the ledger's or from most gateways', if it does by over a second.
+    pub clock_warning: Option<String>,
     /// One past the last slot that the node has a schedule for.
     pub schedule_end: Slot,
     #[serde(flatten)]

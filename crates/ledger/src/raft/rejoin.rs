@@ -48,7 +48,9 @@ fn decide(own: &Standing, others: &[Standing], waited: bool) -> Result<Rejoin, &
     let majority = replicas / 2 + 1;
     if others.len() + 1 < replicas {
         if own.forgetful {
-            return Err("its disk is empty, damaged or old, and some replicas have not answered");
+            return Err(
+                "its disk is new, empty, damaged or old, so it needs every other replica, and some have not answered",
+            );
         }
         if !waited || others.len() + 1 < majority {
             return Err("too few replicas have answered");

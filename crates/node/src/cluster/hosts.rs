@@ -1,11 +1,14 @@
 //! Placing nodes on the machines of a plain list.
 
-use std::{collections::HashMap, net::IpAddr};
+use std::collections::HashMap;
 
-use anyhow::{Context, Result, bail, ensure};
-use clap::ValueEnum;
+use anyhow::{Result, bail, ensure};
 
-use super::{Placement, ports};
+use super::{
+    Placement,
+    list::{self, Host},
+    ports,
+};
 use crate::Role;
 
 /// How nodes are dealt out over hosts.
@@ -26,32 +29,6 @@ pub struct Deal {
     /// Each node of a host takes the next two ports from here [default: 7400]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     pub first_port: Option<u16>,
-}
-
-struct Host {
-    name: String,
-    zone: Option<String>,
-    roles: Vec<Role>,
-}
-
-fn parse_host(line: &str) -> Result<Option<Host>> {
-    let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
-    let Some(name) = words.next() else { return Ok(None) };
-    let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
-    ensure!(plain || name.parse::<IpAddr>().is_ok(), "`{name}` is not a host name or an IP address without a port");
-    let zone = words.next();
-    if let Some(zone) = zone.filter(|zone| parse_roles(zone).is_ok()) {
-        bail!("`{zone}` is a role, but the zone comes first");
-    }
-    let roles = words.map(parse_roles).collect::<Result<Vec<_>>>()?.concat();
-    Ok(Some(Host { name: name.into(), zone: zone.map(Into::into), roles }))
-}
-
-fn parse_roles(word: &str) -> Result<Vec<Role>> {
-    let (role, count) = word.split_once('*').unwrap_or((word, "1"));
-    let role =
-        Role::from_str(role, true).ok().with_context(|| format!("`{role}` is not ledger, gateway or follower"))?;
-    Ok(vec![role; count.parse::<u16>().with_context(|| format!("`{count}` is not a count"))?.into()])
 }
 
 impl Deal {
@@ -79,11 +56,9 @@ impl Deal {
         Ok(roles.concat().into_iter().zip(turns).collect())
     }
 
-    /// Reads a list with one host a line: `HOST [ZONE [ROLE[*COUNT]]...]`. `#` starts a comment.
+    /// Reads a list with one host a line: `HOST [ZONE [ROLE[*COUNT]]...]`.
     pub fn place(&self, list: &str) -> Result<Vec<Placement>> {
-        let lines = list.lines().zip(1..).map(|(line, n)| parse_host(line).with_context(|| format!("line {n}")));
-        let hosts: Vec<Host> = lines.filter_map(Result::transpose).collect::<Result<_>>()?;
-        ensure!(!hosts.is_empty(), "it names no host");
+        let hosts = list::read(list)?;
         let (mut ports, mut numbers) = (HashMap::new(), HashMap::new());
         let mut placements = Vec::new();
         for (role, n) in self.roles(&hosts)? {

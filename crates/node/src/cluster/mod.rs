@@ -3,6 +3,7 @@
 //! Describe the nodes as [`Placement`]s, make a [`Plan`] of them, adjust it, and [`Plan::write`] it.
 
 mod hosts;
+mod list;
 mod plan;
 mod ports;
 

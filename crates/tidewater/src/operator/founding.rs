@@ -2,11 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{keys, unix_ms};
 use tidewater_node::{Config, Role, read_json, write_json};
-use tidewater_rules::{GatewayId, Genesis, Member, PublicKey, Replica};
+use tidewater_rules::{
+    GatewayId, Genesis, Member, PublicKey, Replica,
+    naming::{check_address, check_api, check_label, check_time, zone_among},
+};
 
 /// What an operator tells the others about a node.
 #[derive(Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub struct DescribeArgs {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Where other nodes reach it.
-    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    #[arg(long, value_name = "HOST:PORT")]
     address: String,
     /// A gateway's failure domain.
     #[arg(long)]
@@ -45,7 +48,7 @@ pub struct GenesisArgs {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// When the first slot starts, in Unix milliseconds [default: now]
-    #[arg(long, value_name = "MS")]
+    #[arg(long, value_name = "MS", value_parser = time_ms)]
     time_ms: Option<u64>,
     /// An opening balance on the ledger. May be repeated.
     #[arg(long, value_name = "KEY=AMOUNT", value_parser = balance)]
@@ -55,11 +58,10 @@ pub struct GenesisArgs {
     descriptors: Vec<PathBuf>,
 }
 
-pub fn host_and_port(text: &str) -> Result<String> {
-    let (host, port) = text.rsplit_once(':').with_context(|| format!("`{text}` has no port"))?;
-    let valid = !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok_and(|port| port > 0);
-    ensure!(valid, "`{text}` is not HOST:PORT");
-    Ok(text.into())
+fn time_ms(text: &str) -> Result<u64> {
+    let time_ms = text.parse().ok().context("it must be a number of Unix milliseconds")?;
+    check_time(time_ms).map_err(Error::msg)?;
+    Ok(time_ms)
 }
 
 fn balance(text: &str) -> Result<(PublicKey, u64)> {
@@ -71,11 +73,13 @@ impl Descriptor {
     fn add_to(self, genesis: &mut Genesis) -> Result<()> {
         let Descriptor { version, role, name, key, address, zone, api } = self;
         ensure!(version == 1, "the descriptor's version is not 1");
-        let address = host_and_port(&address)?;
+        check_label("name", &name).and(check_address(&address)).map_err(Error::msg)?;
         match role {
             Role::Ledger => genesis.ledger.push(Replica { name, key, address }),
             Role::Gateway => {
                 let (zone, api) = zone.zip(api).context("a gateway needs --zone and --api")?;
+                check_label("zone", &zone).and(check_api(&api)).map_err(Error::msg)?;
+                let zone = zone_among(genesis.gateways.iter().map(|gateway| &*gateway.zone), &zone).into();
                 genesis.gateways.push(Member {
                     id: genesis.gateways.len() as GatewayId,
                     name,

@@ -13,11 +13,14 @@ use tidewater_node::{
     read_text,
 };
 
-use crate::supervisor::{Supervisor, until_interrupted};
+use crate::{
+    funding::{FUNDED_KEY, write_funded},
+    supervisor::{Supervisor, until_interrupted},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Write the genesis, cluster.json, and every node's key and configuration.
+    /// Write the genesis, cluster.json, every node's key and configuration, and a funded key.
     ///
     /// Whoever runs this sees every key. Independent operators use `describe` and `genesis` instead.
     New(NewArgs),
@@ -79,17 +82,18 @@ fn new(args: NewArgs) -> Result<()> {
         }
     }
     let program = args.program.map_or_else(std::env::current_exe, Ok)?;
-    let cluster = plan.write(&args.out, args.run_dir.as_deref().unwrap_or(&args.out), &program)?;
+    let cluster = write_funded(plan, &args.out, args.run_dir.as_deref().unwrap_or(&args.out), &program)?;
     let path = args.out.join(Cluster::FILE);
     cluster.write(&path)?;
     println!("Wrote {} nodes; see {}.", cluster.nodes.len(), path.display());
     println!("Give each host genesis.json, cluster.json and the folders of its own nodes.");
+    println!("Keep {} safe: its balance pays the stakes of gateways that join.", args.out.join(FUNDED_KEY).display());
     Ok(())
 }
 
 async fn run_host(path: &Path, host: &str, init: bool) -> Result<()> {
     let mut nodes = Cluster::read(path)?.nodes;
-    nodes.retain(|node| node.host == host);
+    nodes.retain(|node| node.host.eq_ignore_ascii_case(host));
     ensure!(!nodes.is_empty(), "{} has no node on the host {host}", path.display());
     let mut supervisor = Supervisor::default();
     for node in &nodes {

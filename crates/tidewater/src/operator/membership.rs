@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Gateway, Outcome, Query};
 use tidewater_ledger_client::Client;
-use tidewater_rules::PublicKey;
+use tidewater_rules::{PublicKey, naming::zone_among};
 
 use super::NodeArgs;
 
@@ -88,6 +88,9 @@ pub async fn run(command: Command) -> Result<()> {
     let (action, effect) = match command {
         Register { zone, addresses: Addresses { address, api }, stake, .. } => {
             let stake = stake.unwrap_or(ledger.genesis().stake);
+            let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
+            let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
+            let zone = zone_among(members.map(|member| &*member.zone), &zone).into();
             let action = Action::Register { stake, name: config.name, zone, address, api };
             (action, "Its duties begin with the next epoch to be published; have the node running by then.")
         }

@@ -1,5 +1,6 @@
 //! The commands of those who run nodes.
 
+mod check;
 mod founding;
 mod hosts;
 mod membership;
@@ -73,7 +74,7 @@ impl NodeArgs {
 pub enum ConfigCommand {
     /// Print every setting with its default.
     Defaults,
-    /// Check a configuration file, and print the settings that a node would run with.
+    /// Check a configuration file with its key and genesis, and print the settings that a node would run with.
     Check { file: PathBuf },
 }
 
@@ -82,13 +83,11 @@ impl Command {
         match self {
             Command::Run(node) => tidewater_node::run(Config::load(&node.config)?, Environment::default()),
             Command::Init(node) => block_on(init(&node.config)),
-            Command::Config(command) => {
-                match command {
-                    ConfigCommand::Defaults => print!("{}", tidewater_node::config::DEFAULTS),
-                    ConfigCommand::Check { file } => print!("{}", Config::load(&file)?.to_toml()?),
-                }
+            Command::Config(ConfigCommand::Defaults) => {
+                print!("{}", tidewater_node::config::DEFAULTS);
                 Ok(())
             }
+            Command::Config(ConfigCommand::Check { file }) => check::run(&file),
             Command::Describe(args) => founding::describe(args),
             Command::Genesis(args) => founding::genesis(args),
             Command::Cluster(command) => block_on(hosts::run(command)),

@@ -51,6 +51,10 @@ impl Process {
         Process(command(dir, line).stdout(Stdio::null()).stderr(log_in(dir)).spawn().unwrap())
     }
 
+    pub fn spawn(command: &mut Command) -> Process {
+        Process(command.spawn().unwrap())
+    }
+
     pub fn of(node: &NodeEntry) -> Process {
         let mut command = Command::new(&node.command[0]);
         Process(command.args(&node.command[1..]).stderr(log_in(node.config.parent().unwrap())).spawn().unwrap())
@@ -71,7 +75,7 @@ impl Process {
         self.exit().await
     }
 
-    async fn exit(mut self) -> ExitStatus {
+    pub async fn exit(mut self) -> ExitStatus {
         eventually("the process ends", async || self.0.try_wait().unwrap()).await
     }
 }
@@ -83,7 +87,7 @@ impl Drop for Process {
     }
 }
 
-fn log_in(dir: &Path) -> std::fs::File {
+pub fn log_in(dir: &Path) -> std::fs::File {
     std::fs::File::options().create(true).append(true).open(dir.join("node.log")).unwrap()
 }
 
@@ -169,20 +173,26 @@ pub struct Bench {
 
 impl Bench {
     pub async fn start(gateways: usize, followers: usize) -> Bench {
-        let shape = Shape { gateways, spare_gateways: 0, followers, ledger_replicas: 3, zones: 4 };
-        let ((placements, ports), folder) = (shape.on_loopback().unwrap(), Folder::new());
-        let mut plan = Plan::new("test", unix_ms(), rand::random(), placements);
-        plan.genesis.block_ms = 1_000;
-        let cluster = plan.write(folder.path(), folder.path(), PROGRAM.as_ref()).unwrap();
-        for node in &cluster.nodes {
-            tidewater_node::init(&Config::load(&node.config).unwrap()).unwrap();
-        }
-        let processes = cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
-        let bench = Bench { processes, cluster, folder, _ports: ports };
+        let mut bench = Bench::planned(gateways, followers, |_| {});
+        bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
         for node in bench.cluster.nodes.iter().filter(|node| node.role != Role::Ledger) {
             ready(&node.api).await;
         }
         bench
+    }
+
+    /// With its files in place, and no process yet.
+    pub fn planned(gateways: usize, followers: usize, edit: impl FnOnce(&mut Plan)) -> Bench {
+        let shape = Shape { gateways, spare_gateways: 0, followers, ledger_replicas: 3, zones: 4 };
+        let ((placements, ports), folder) = (shape.on_loopback().unwrap(), Folder::new());
+        let mut plan = Plan::new("test", unix_ms(), rand::random(), placements);
+        plan.genesis.block_ms = 1_000;
+        edit(&mut plan);
+        let cluster = plan.write(folder.path(), folder.path(), PROGRAM.as_ref()).unwrap();
+        for node in &cluster.nodes {
+            tidewater_node::init(&Config::load(&node.config).unwrap()).unwrap();
+        }
+        Bench { processes: Vec::new(), cluster, folder, _ports: ports }
     }
 
     fn place(&self, name: &str) -> usize {

@@ -6,4 +6,6 @@ mod harness;
 mod operators;
 mod releases;
 mod restarts;
+mod surroundings;
+mod typing;
 mod users;

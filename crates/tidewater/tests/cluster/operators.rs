@@ -3,7 +3,7 @@ use std::{fs, path::Path};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewater_client::{Rpc, keys};
-use tidewater_node::{Role, cluster::Ports};
+use tidewater_node::{Config, Role, cluster::Ports};
 
 use crate::harness::*;
 
@@ -106,7 +106,7 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
 fn the_printed_defaults_are_a_valid_file() {
     let folder = Folder::new();
     fs::write(folder.path().join("config.toml"), succeeds(folder.path(), "config defaults")).unwrap();
-    assert!(succeeds(folder.path(), "config check config.toml").contains("datagram_bytes = 1200"));
+    assert_eq!(Config::load(&folder.path().join("config.toml")).unwrap().network.datagram_bytes, 1200);
     fails(folder.path(), "run --config config.toml", "genesis.json");
     fails(folder.path(), "run --config missing.toml", "missing.toml");
 }

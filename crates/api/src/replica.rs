@@ -1,0 +1,91 @@
+//! The HTTP port of a ledger replica. It has the routes and the JSON-RPC envelope of other nodes, and one method.
+
+use std::{io, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    body::{Body, to_bytes},
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    middleware::map_response,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::TokioIo;
+use serde_json::Value;
+use tidewater_client::wire::{Cause, RpcError};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::timeout,
+};
+use tower_service::Service;
+
+use crate::{
+    http::{JSON, allow_any_origin, preflight, readiness},
+    jsonrpc,
+    listener::{MAX_HEAD_BYTES, next_client},
+    page,
+};
+
+/// Further connections wait to be accepted, so that they cannot take the descriptors that Raft and the disk need.
+pub const MAX_CONNECTIONS: usize = 64;
+/// A connection carries one request, and has this long for it.
+const REQUEST_TIME: Duration = Duration::from_secs(5);
+const MAX_BODY_BYTES: usize = 128 << 10;
+
+pub trait Monitor: Send + Sync + 'static {
+    fn status(&self) -> Value;
+    fn why_not_ready(&self) -> Option<String>;
+    /// As Prometheus text.
+    fn metrics(&self) -> String;
+}
+
+type Shared = State<Arc<dyn Monitor>>;
+
+/// Accepts connections until it is dropped.
+pub async fn serve(listener: TcpListener, monitor: Arc<dyn Monitor>) {
+    let metrics = async |State(monitor): Shared| ([(CONTENT_TYPE, "text/plain; version=0.0.4")], monitor.metrics());
+    let router = Router::new()
+        .route("/", get(page::index).post(call).options(preflight))
+        .route("/page/{file}", get(page::file))
+        .route("/status", get(async |State(monitor): Shared| ([JSON], jsonrpc::to_json(&monitor.status()))))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(async |State(monitor): Shared| readiness(monitor.why_not_ready())))
+        .route("/metrics", get(metrics))
+        .layer(map_response(allow_any_origin))
+        .with_state(monitor);
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let conversation = converse(next_client(&listener).await.0, router.clone());
+        tokio::spawn(async move {
+            _ = timeout(REQUEST_TIME, conversation).await;
+            drop(place);
+        });
+    }
+}
+
+async fn converse(socket: TcpStream, router: Router) -> io::Result<()> {
+    let service = service_fn(|request: Request<Incoming>| router.clone().call(request));
+    let mut builder = http1::Builder::new();
+    builder.keep_alive(false).half_close(true).max_buf_size(MAX_HEAD_BYTES);
+    builder.serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
+}
+
+async fn call(State(monitor): Shared, body: Body) -> Response {
+    let Ok(body) = to_bytes(body, MAX_BODY_BYTES).await else {
+        let error = RpcError::new(Cause::InvalidRequest, "the request is cut short or larger than 128 KiB");
+        return (StatusCode::PAYLOAD_TOO_LARGE, [JSON], jsonrpc::failure(&error)).into_response();
+    };
+    let status = jsonrpc::to_json(&monitor.status());
+    let unknown = "a ledger replica answers only tw_status; ask a gateway or a follower";
+    let run = |method: &str| match method {
+        "tw_status" => Ok(status.clone()),
+        _ => Err(RpcError::new(Cause::MethodNotFound, unknown)),
+    };
+    match jsonrpc::answer_at_once(&body, run) {
+        Some(response) => ([JSON], response).into_response(),
+        None => StatusCode::NO_CONTENT.into_response(),
+    }
+}

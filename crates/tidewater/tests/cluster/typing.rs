@@ -1,0 +1,73 @@
+//! Mistakes in what operators type are named before a chain or a node depends on them.
+
+use std::{fs, path::Path};
+
+use tidewater_client::{keys, read_genesis};
+
+use crate::harness::*;
+
+fn lay_out(dir: &Path) {
+    fs::write(dir.join("hosts.txt"), "Host Zone\n127.0.1.1 East\n127.0.1.2 east\n127.0.1.3 west\n").unwrap();
+    succeeds(dir, "cluster new --hosts hosts.txt --out .");
+}
+
+fn replace_in(path: &Path, old: &str, new: &str) {
+    let text = fs::read_to_string(path).unwrap();
+    assert!(text.contains(old));
+    fs::write(path, text.replacen(old, new, 1)).unwrap();
+}
+
+#[test]
+fn a_new_cluster_has_the_zones_that_were_meant_and_a_key_that_can_pay_stakes() {
+    let folder = Folder::new();
+    lay_out(folder.path());
+    let genesis = read_genesis(&folder.path().join("genesis.json")).unwrap();
+    assert!(genesis.gateways.iter().all(|gateway| ["East", "west"].contains(&&*gateway.zone)));
+    let funded = keys::load(&folder.path().join("funded.key")).unwrap().public();
+    assert_eq!(genesis.balances, [(funded, 1_000 * genesis.stake)]);
+}
+
+#[test]
+fn a_check_names_all_that_would_stop_a_node() {
+    let folder = Folder::new();
+    let dir = folder.path();
+    lay_out(dir);
+    fs::write(dir.join("config.toml"), succeeds(dir, "config defaults")).unwrap();
+    fails(dir, "config check config.toml", "node.key");
+    succeeds(dir, "key new node.key");
+    assert!(succeeds(dir, "config check config.toml").contains("datagram_bytes = 1200"));
+    for (config, cause) in [
+        ("genesis = 'missing.json'", "missing.json"),
+        ("role = 'gateway'\nname = 'Oslo 1'", "a name is 1 to 64 letters"),
+        ("role = 'ledger'", "no ledger replica"),
+        (
+            &format!("network.seeds = [{{ key = '{}', address = '10.0.0.300:1' }}]", keys::generate().public()),
+            "0 to 255",
+        ),
+    ] {
+        fs::write(dir.join("config.toml"), config).unwrap();
+        fails(dir, "config check config.toml", cause);
+    }
+    succeeds(dir, "config check nodes/ledger-0/config.toml");
+}
+
+#[test]
+fn a_genesis_refuses_seconds_and_mistyped_addresses_and_zones() {
+    let folder = Folder::new();
+    let dir = folder.path();
+    lay_out(dir);
+    fails(dir, "genesis --name a --out a.json --time-ms 1800000000 b.json", "is in seconds");
+    fails(dir, "describe --config nodes/ledger-0/config.toml --address 127.0.1.555:7400", "0 to 255");
+
+    let path = dir.join("genesis.json");
+    let (sound, time_ms) = (fs::read(&path).unwrap(), read_genesis(&path).unwrap().time_ms);
+    for (old, new, cause) in [
+        (&*time_ms.to_string(), &*(time_ms / 1_000).to_string(), "is in seconds"),
+        ("127.0.1.1:", "127.0.1.555:", "0 to 255"),
+        ("\"East\"", "\"east\"", "differ only in case"),
+    ] {
+        fs::write(&path, &sound).unwrap();
+        replace_in(&path, old, new);
+        fails(dir, "init --config nodes/gateway-0/config.toml", cause);
+    }
+}
