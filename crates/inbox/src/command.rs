@@ -12,8 +12,8 @@ use crate::{BatchSummary, Loss, Order, Rejection};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Command {
-    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
-    Seal {
+    /// [`Command::Seal`] as release 0.1.0 has stored it. It lengthened epochs by the time since the last settled slot.
+    SealOfFirstRelease {
         entropy: Hash,
     },
     Batch(BatchSummary),
@@ -25,6 +25,10 @@ pub enum Command {
     },
     /// The verdict of the check on each claim of a request.
     Claims(Vec<Result<Loss, Rejection>>),
+    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
+    Seal {
+        entropy: Hash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

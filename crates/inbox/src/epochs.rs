@@ -8,12 +8,35 @@ use crate::{Gateway, Standing, registry::Registry};
 
 /// Epochs are kept for at least this long after they have settled, so that proofs about them can be checked: an hour.
 const EVIDENCE_SLOTS: Slot = 1_800;
-/// While nothing settles, an epoch lasts at least the backlog divided by this, so that they do not pile up.
+/// While nothing settles, epochs double in length after this many, so that they do not pile up.
 const BACKLOG_SHARE: Slot = 16;
+const MAX_DOUBLINGS: u64 = 32;
 /// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart with seven witnesses, and
 /// one in fifty with ten.
 const SEED_TRIES: usize = 64;
 const SEED_TRIES_PER_MEMBER: usize = 8;
+
+/// How the unsettled part of the schedule is measured.
+#[derive(Clone, Copy)]
+pub(crate) enum Backlog {
+    /// A time in which the ledger did not run is one epoch, however long, and so does not lengthen those after it.
+    InEpochs,
+    /// Only for replaying stored commands.
+    InSlots,
+}
+
+impl Backlog {
+    fn epoch_slots(self, schedule: &Schedule, now: Slot, settled: Slot) -> Slot {
+        let usual = schedule.genesis().epoch_slots;
+        match self {
+            Backlog::InEpochs => {
+                let unsettled = schedule.epochs().filter(|epoch| epoch.end_slot > settled && epoch.end_slot <= now);
+                usual << (unsettled.count() as u64 / BACKLOG_SHARE).min(MAX_DOUBLINGS)
+            }
+            Backlog::InSlots => usual.max(now.saturating_sub(settled) / BACKLOG_SHARE),
+        }
+    }
+}
 
 /// Publishes epochs until the schedule reaches the lookahead from slot `now`. The log has settled up to slot `settled`.
 pub(crate) fn extend(
@@ -22,6 +45,7 @@ pub(crate) fn extend(
     now: Slot,
     settled: Slot,
     entropy: Hash,
+    backlog: Backlog,
 ) -> Vec<Epoch> {
     let (usual, lookahead) = (schedule.genesis().epoch_slots, schedule.genesis().lookahead_slots);
     let mut published = Vec::new();
@@ -32,7 +56,7 @@ pub(crate) fn extend(
             // The ledger has stalled. The takeover that crosses the gap needs a quorum of its set, so that set stays.
             (now, last.members.iter().map(|member| member.id).collect())
         } else {
-            (first_slot + usual.max(now.saturating_sub(settled) / BACKLOG_SHARE), next_set(registry, first_slot))
+            (first_slot + backlog.epoch_slots(schedule, now, settled), next_set(registry, first_slot))
         };
         let mut members = Vec::new();
         for gateway in registry.gateways.values_mut().filter(|gateway| ids.contains(&gateway.member.id)) {

@@ -13,7 +13,7 @@ use crate::{
     Query, Rejection, Sealed, Slashing, Standing, Totals,
     accounts::Accounts,
     batch::Inbox,
-    epochs,
+    epochs::{self, Backlog},
     horizon::Horizon,
     payment::late_blocks,
     penalties::{Penalties, Report, Sealing},
@@ -70,10 +70,8 @@ impl State {
     /// Carries out a command. `time_ms` is the clock of the replica that proposed it, and may go back.
     pub fn apply(&mut self, command: Command, time_ms: u64) -> Result<Outcome, Rejection> {
         match command {
-            Command::Seal { entropy } => {
-                ensure(self.block_due(time_ms), Rejection::NotDue)?;
-                Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms))))
-            }
+            Command::Seal { entropy } => self.seal_if_due(entropy, time_ms, Backlog::InEpochs),
+            Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Backlog::InSlots),
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
             Command::Slash { offender, offence, reporter } => {
@@ -163,9 +161,14 @@ impl State {
         Ok(())
     }
 
-    fn seal(&mut self, entropy: Hash, time_ms: u64) -> Sealed {
+    fn seal_if_due(&mut self, entropy: Hash, time_ms: u64, backlog: Backlog) -> Result<Outcome, Rejection> {
+        ensure(self.block_due(time_ms), Rejection::NotDue)?;
+        Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, backlog))))
+    }
+
+    fn seal(&mut self, entropy: Hash, time_ms: u64, backlog: Backlog) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
-        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, tip.slot, entropy);
+        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, tip.slot, entropy, backlog);
         let genesis = self.schedule.genesis();
         self.registry.start_unlocking(genesis, tip.slot, height);
         let sealing = Sealing { genesis, height, settled: tip.slot };

@@ -41,6 +41,30 @@ fn epochs_are_contiguous_and_one_covers_a_stall() {
     world.run(2);
 }
 
+const MONTH_SLOTS: u64 = 30 * 43_200;
+
+#[test]
+fn a_chain_that_starts_a_month_after_its_genesis_takes_joiners_at_once() {
+    let mut world = World::new(8);
+    world.now += MONTH_SLOTS;
+    world.idle(1);
+    let genesis = world.schedule().genesis();
+    let usual_reach = genesis.lookahead_slots + genesis.epoch_slots;
+    assert!(world.schedule().end_slot() <= world.now + usual_reach);
+    join(&mut world, 8);
+    world.run(usual_reach);
+    assert!(newest_set(&world).contains(&8));
+}
+
+#[test]
+fn a_seal_that_the_first_release_stored_gives_the_epochs_that_it_gave_then() {
+    let mut world = World::new(8);
+    world.now += MONTH_SLOTS;
+    let stored: Command = borsh::from_slice(&[0; 33]).unwrap();
+    world.apply(stored).unwrap();
+    assert_eq!(world.schedule().end_slot(), world.now + world.now / 16);
+}
+
 #[test]
 fn a_ledger_that_hears_nothing_drops_nobody_and_keeps_few_epochs() {
     let mut world = World::new(12);
