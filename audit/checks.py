@@ -7,6 +7,7 @@ from itertools import pairwise
 from math import inf
 
 from . import formats as f
+from . import payments
 from . import record as r
 from .borsh import Json
 from .history import LIES, RESUME_S, History, promised
@@ -184,9 +185,11 @@ def liars_slashed(h: History) -> Findings:
         if gateway["member"]["name"] in slashings and gateway["stake"]:
             yield f"a slashed gateway keeps stake: {gateway}"
     for s in slashings.values():
-        pool = s["stake"] * 45 // 100
-        burnt = s["stake"] - s["reward"] - (s["paid"] if s["closed"] else pool)
-        if (s["reward"], s["burnt"]) != (s["stake"] // 20, burnt) or s["paid"] > pool:
+        reward, pool = payments.split(h, s)
+        left = pool - s["paid"] if h.has_late_window or not s["closed"] else 0
+        burnt = s["stake"] - reward - s["paid"] - left
+        overpaid = s["paid"] > payments.first_budget(h, pool)
+        if (s["reward"], s["burnt"], s["pool"]) != (reward, burnt, left) or overpaid:
             yield f"a stake is not split as the ledger's rules say: {s}"
     convicted: dict[str, float] = {}
     for polled in h.record[r.Polled]:
@@ -203,12 +206,23 @@ def honest_unharmed(h: History) -> Findings:
     accused = _proved(h) | {slashing["name"] for slashing in h.holdings("slashing")}
     losses = (fate for fate in h.record[r.Fate] if h.lost_with_disks(promised(fate)))
     careless = {name for fate in losses for name in h.receipts(fate)}
-    for name in sorted(accused - h.liars - careless):
+    # Where absence is only charged, it takes an old disk to be slashed without a lie.
+    restored = {name for fault in h.faults if fault.action == "rollback" for name in fault.nodes}
+    excused = careless & restored if h.has_late_window else careless
+    for name in sorted(accused - h.liars - excused):
         proof = next((p.offence for p in h.record[r.Proved] if p.offender == name), None)
         yield f"{name} is honest, and convicted by {str(proof)[:1500]}"
     for gateway in h.holdings("gateway"):
-        if gateway["member"]["name"] not in accused and gateway["stake"] < h.began.genesis["stake"]:
+        name, charged = gateway["member"]["name"], payments.charged(h, gateway["member"]["id"])
+        if name not in accused and gateway["stake"] + charged < h.began.genesis["stake"]:
             yield f"a gateway has lost stake with no proof against it: {gateway}"
+    for charge in h.holdings("charge"):
+        lost = (x for x in h.headers.values() if x.slot == charge["slot"])
+        due = payments.charge_share(h, charge) * charge["claims"]
+        if not any(map(h.lost_with_disks, lost)):
+            yield f"witnesses are charged for a slot that lost nothing with their disks: {charge}"
+        elif not sum(share["paid"] for share in charge["witnesses"]) == charge["paid"] <= due:
+            yield f"witnesses have paid more than their victims are due: {charge}"
 
 
 def losers_paid(h: History) -> Findings:
@@ -223,31 +237,38 @@ def losers_paid(h: History) -> Findings:
     for fate in fates.values():
         owed[fate.sender] += fate.amount
         slashing, told = slashings.get(h.leader(fate.slot)), fate._replace(promise=None)
-        liable = [slashing] if slashing else list(slashings.values())
         kept = h.entries.get(fate.promise["index"]) == fate.id
         if kept != (fate.fate == "settled"):
             yield f"the log contradicts {told}"
-        elif kept:
+        elif kept or fate.fate == "claimed_late":
             continue
         elif fate.fate != "paid":
             if fate.level >= f.SAVED or slashing:
                 yield f"not paid: {told}; the slashing is {slashing}"
-        elif fate.amount not in (_share(s, saved=fate.level >= f.SAVED) for s in liable):
-            yield f"paid another amount than its share: {told} from {liable}"
+        elif fate.amount not in (shares := _shares(h, fate, slashing)):
+            yield f"paid another amount than one of {shares}: {told}"
     balances = {account["key"]: account["balance"] for account in h.holdings("account")}
     unsure = {fate.sender for fate in fates.values() if fate.fate != "paid"}
-    for sender, amount in owed.items():
+    # Gateways claim too, also for promises that the audit's clients have not kept.
+    recorded: Counter[str] = Counter()
+    for claim in h.holdings("claim"):
+        recorded[claim["sender"]] += claim["paid"] or 0
+    for sender, amount in (owed | recorded).items():
         if balances.get(sender, 0) < amount or (
             balances.get(sender, 0) > amount and sender not in unsure
         ):
             yield f"{sender} was paid {amount} and has {balances.get(sender, 0)}"
 
 
-def _share(slashing: Json, *, saved: bool) -> int:
-    stake, pool = slashing["stake"], slashing["stake"] * 45 // 100
-    each = min(stake // 100, pool // max(1, slashing["saved_claims"]))
-    left = pool - each * slashing["saved_claims"]
-    return int(each if saved else min(stake // 10_000, left // max(1, slashing["signed_claims"])))
+def _shares(h: History, fate: r.Fate, leaders_slashing: Json | None) -> list[int]:
+    """What each stake that may be liable pays for such a promise."""
+    saved = fate.level >= f.SAVED
+    slashings = [leaders_slashing] if leaders_slashing else h.holdings("slashing")
+    charges = (charge for charge in h.holdings("charge") if charge["slot"] == fate.slot and saved)
+    return [
+        *(payments.slashing_share(h, slashing, saved=saved) for slashing in slashings),
+        *(payments.charge_share(h, charge) for charge in charges),
+    ]
 
 
 def money_adds_up(h: History) -> Findings:

@@ -76,8 +76,10 @@ class Wallet:
                 with suppress(NoAnswerError):
                     async with self._calls:
                         node, last = self.session.anyone(), self._leaving
-                        fate, amount = await self._fate(node, promise)
-                        if fate in ("paid", "settled"):
+                        found, amount = await self._fate(node, promise)
+                        # A claim that was in time has no business in the late window.
+                        fate = "claimed" if (fate, found) == ("claimed", "claimed_late") else found
+                        if fate in ("paid", "settled", "claimed_late"):
                             return
                         alone = fate == "lost" and not await self._convicted(node, held, promise)
                         # The claim for a saved promise is what convicts those who lost it.

@@ -82,6 +82,11 @@ ITEM = enum(
     ),
     account=struct(key=KEY, balance=U64, nonce=U64, last_order=HASH),
     claim=struct(id=HASH, slot=U64, sender=KEY, saved=BOOL, gateway=U32, paid=optional(U64)),
+    charge=struct(
+        slot=U64, proof=HASH, height=U64, reported_slot=U64,
+        witnesses=array(struct(gateway=U32, paid=U64)), pool=U64, paid=U64, claims=U64, rate=U64,
+        closes_height=optional(U64), closed=BOOL,
+    ),
 )  # fmt: skip
 REPORT = struct(ancestors=array(HEADER), tip=SIGNED_HEADER)
 SEAL = struct(

@@ -226,5 +226,10 @@ class History:
             start = max(start, fault.end or fault.start)
         yield start, self.ended
 
+    @property
+    def has_late_window(self) -> bool:
+        """Such a chain also charges absent witnesses, where an older one slashes them."""
+        return bool(self.began.genesis["version"] >= 3)
+
     def holdings(self, kind: str) -> list[Json]:
         return [i[kind] for state in self.record[r.Holdings] for i in state.items if kind in i]

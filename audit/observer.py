@@ -15,7 +15,6 @@ from .session import NoAnswerError, Node, Session
 
 POLL_S = 0.25
 PROBE_S = 30
-ACCOUNTS = {"first": {"account": "00" * 32}, "last": {"account": "ff" * 32}}
 
 
 class Observer:
@@ -90,21 +89,36 @@ class Observer:
         await self.session.verified(node, turns, check)
 
     async def record_holdings(self) -> None:
-        """Records the totals, gateways, slashings and accounts as of the newest block."""
-        session, query = self.session, {"first": "totals", "last": ACCOUNTS["last"]}
+        """Records the ledger's whole state as of the newest block."""
         newest: tuple[int, list[Json]] | None = None
-
-        def check(answer: Json) -> tuple[int, list[Json]]:
-            block = session.chain.block(answer["block"])
-            return block["height"], state.items(answer["answer"], query, block)
-
-        for node in session.random.sample(session.servers, 8):
+        for node in self.session.random.sample(self.session.servers, 8):
             with suppress(NoAnswerError):
-                answer = await session.call(node, "tw_ledger", query=query)
-                found = await session.verified(node, answer, partial(check, answer))
+                found = await self._whole_state(node)
                 newest = found if newest is None or found[0] > newest[0] else newest
         if newest:
-            session.add(Holdings(newest[1]))
+            self.session.add(Holdings(newest[1]))
+
+    async def _whole_state(self, node: Node) -> tuple[int, list[Json]]:
+        session, query = self.session, {"first": "totals", "last": state.LAST_KEY}
+        heights: set[int] = set()
+        held: list[Json] = []
+
+        def check(answer: Json) -> list[Json]:
+            block = session.chain.block(answer["block"])
+            heights.add(block["height"])
+            return state.items(answer["answer"], query, block, paged=True)
+
+        while True:
+            answer = await session.call(node, "tw_ledger", query=query)
+            page = await session.verified(node, answer, partial(check, answer))
+            if len(heights) > 1:
+                raise NoAnswerError("a block came between two pages of the state")
+            # Each later page starts with the last item of the one before.
+            held += page[1:] if held else page
+            run = answer["answer"]
+            if run["offset"] + len(run["items"]) == run["count"]:
+                return heights.pop(), held
+            query["first"] = state.key_of(page[-1])
 
     async def probe_readers(self) -> None:
         """Has every node serve the last settled entry."""

@@ -37,6 +37,7 @@ def summarize(record: r.Record) -> Json:
         "faults": Counter(fault.action for fault in h.faults),
         "forked_slots": sorted(h.forks),
         "slashed": [slashing["name"] for slashing in h.holdings("slashing")],
+        "charged_slots": [charge["slot"] for charge in h.holdings("charge")],
         "fates": Counter(fate.fate for fate in record[r.Fate]),
         "longest_gap_s": round(max(gaps, default=0), 2),
         "longest_calm_gap_s": round(max(b - a for a, b in calm_gaps(h)), 2),

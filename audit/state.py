@@ -4,9 +4,10 @@ from . import formats as f
 from .borsh import U64, Json, require, row, variant
 from .chain import Chain
 
-KINDS = ("totals", "gateway", "slashing", "account", "claim")
-SLASHINGS = {"first": {"slashing": 0}, "last": {"slashing": 2**32 - 1}}
-OVERVIEW = {"first": "totals", "last": SLASHINGS["last"]}
+KINDS = ("totals", "gateway", "slashing", "charge", "account", "claim")
+PENALTIES = {"first": {"slashing": 0}, "last": {"charge": 2**53 - 1}}
+LAST_KEY = {"claim": ["ff" * 32, 2**53 - 1]}
+MAX_ITEMS = 4096
 
 
 def only(key: Json) -> Json:
@@ -18,22 +19,28 @@ def _rank(key: Json) -> tuple[int, Json]:
     return KINDS.index(kind), 0 if value is None else value
 
 
-def _item_rank(item: Json) -> tuple[int, Json]:
+def key_of(item: Json) -> Json:
     kind, body = variant(item)
     match kind:
         case "gateway":
-            return _rank({kind: body["member"]["id"]})
+            return {kind: body["member"]["id"]}
         case "slashing":
-            return _rank({kind: body["gateway"]})
+            return {kind: body["gateway"]}
+        case "charge":
+            return {kind: body["slot"]}
         case "account":
-            return _rank({kind: body["key"]})
+            return {kind: body["key"]}
         case "claim":
-            return _rank({kind: [body["id"], body["slot"]]})
-    return _rank(kind)
+            return {kind: [body["id"], body["slot"]]}
+    return kind
 
 
-def items(answer: Json, query: Json, block: Json) -> list[Json]:
-    """The items within the query, given a block that has been verified."""
+def _item_rank(item: Json) -> tuple[int, Json]:
+    return _rank(key_of(item))
+
+
+def items(answer: Json, query: Json, block: Json, *, paged: bool = False) -> list[Json]:
+    """The items within the query, given a verified block. A `paged` one may stop short."""
     require(answer["height"] == block["height"], "an answer is for another block")
     run, first, last = answer["items"], _rank(query["first"]), _rank(query["last"])
     leaves = [f.tagged("item", f.ITEM, item) for item in run]
@@ -42,15 +49,32 @@ def items(answer: Json, query: Json, block: Json) -> list[Json]:
     require(state_root == block["state_root"], "an answer does not match the state root")
     require(answer["offset"] == 0 or _item_rank(run[0]) <= first, "an answer starts too late")
     at_end = answer["offset"] + len(run) == answer["count"]
+    at_end |= paged and len(run) == MAX_ITEMS
     require(at_end or _item_rank(run[-1]) >= last, "an answer ends too early")
     return [item for item in run if first <= _item_rank(item) <= last]
 
 
+def _payer(penalties: list[Json], gateway: int, slot: int) -> Json | None:
+    """The slashing, or else the charge, through which a gateway takes claims for a slot now."""
+    for kind, source in map(variant, penalties):
+        if kind == "slashing":
+            pays = source["gateway"] == gateway
+        else:
+            listed = (share["gateway"] for share in source["witnesses"])
+            pays = source["slot"] == slot and gateway in listed
+        if pays:
+            return source if not source["closed"] or source["pool"] else None
+    return None
+
+
 def fate(chain: Chain, promise: Json, evidence: Json) -> tuple[str, int]:
-    """A promise's fate by `tw_fate`'s evidence, and the amount paid for it."""
+    """A promise's fate by `tw_fate`'s evidence, and the amount paid for it.
+
+    A claim that waits for the end of the late window is `claimed_late`.
+    """
     block, winner = chain.block(evidence["block"]), evidence["winner"]
     slot = promise["fragment"]["header"]["slot"]
-    slashings = [item["slashing"] for item in items(evidence["slashings"], SLASHINGS, block)]
+    penalties = items(evidence["slashings"], PENALTIES, block)
     claims = items(evidence["claim"], only({"claim": [promise["id"], slot]}), block)
     require(winner or block["settled"] <= promise["index"], "the winner is missing")
     if winner:
@@ -59,8 +83,11 @@ def fate(chain: Chain, promise: Json, evidence: Json) -> tuple[str, int]:
             settled and winner["index"] == promise["index"], "the winner is not the settled one"
         )
     if claims:
-        paid = claims[0]["claim"]["paid"]
-        return ("claimed", 0) if paid is None else ("paid", paid)
+        claim = claims[0]["claim"]
+        if claim["paid"] is not None:
+            return "paid", claim["paid"]
+        payer = _payer(penalties, claim["gateway"], slot)
+        return "claimed_late" if payer and payer["closed"] else "claimed", 0
     if winner and winner["id"] == promise["id"]:
         return "settled", 0
     if not winner and block["tip"]["position"]["slot"] <= slot:
@@ -69,5 +96,5 @@ def fate(chain: Chain, promise: Json, evidence: Json) -> tuple[str, int]:
     kind, backing = variant(promise["backing"])
     if kind == "certificate":
         liable.update(signer for signer, _ in backing["certificate"]["signatures"])
-    payable = any(s["gateway"] in liable and not s["closed"] for s in slashings)
+    payable = any(_payer(penalties, gateway, slot) for gateway in liable)
     return "claimable" if payable else "lost", 0

@@ -21,9 +21,12 @@ KEY = SigningKey(bytes(32))
 
 
 class Story:
-    def __init__(self) -> None:
+    def __init__(self, version: int = 1) -> None:
         genesis = vectors("genesis") | {"lookahead_slots": 150, "stake": STAKE, "balances": []}
         genesis |= {"time_ms": 0, "block_ms": 12_000}
+        if version == 3:
+            # A set of ten still has seven witnesses.
+            genesis |= {"version": version, "gateways": genesis["gateways"][:10]}
         self.chain = chain = Chain(genesis)
         self.liar = chain.name(chain.duty(FORKED_SLOT).leader)
         self.honest = chain.name(chain.duty(1).leader)
@@ -110,12 +113,14 @@ class Story:
 
     def _close_the_books(self) -> None:
         members, paid, parent = self.chain.genesis["gateways"], STAKE // 100, self.chain.id
+        left = STAKE * 45 // 100 - paid if self.chain.genesis["version"] == 3 else 0
         totals = {"supply": STAKE * len(members), "stakes": STAKE * (len(members) - 1)}
         slashing = {"name": self.liar, "stake": STAKE, "saved_claims": 1, "signed_claims": 0}
-        slashing |= {"reward": STAKE // 20, "paid": paid, "closed": True}
-        slashing["burnt"] = STAKE - STAKE // 20 - paid
+        slashing |= {"reward": STAKE // 20, "paid": paid, "pool": left, "closed": True}
+        slashing["gateway"] = self.chain.duty(FORKED_SLOT).leader
+        slashing["burnt"] = STAKE - STAKE // 20 - paid - left
         self.holdings: list[Json] = [
-            {"totals": totals | {"balances": paid, "pools": 0, "burnt": STAKE - paid}},
+            {"totals": totals | {"balances": paid, "pools": left, "burnt": STAKE - paid - left}},
             {"slashing": slashing},
             {"account": {"key": bytes(KEY.verify_key).hex(), "balance": paid}},
             *(

@@ -8,18 +8,19 @@ import pytest
 
 from audit import formats as f
 from audit import record as r
+from audit.borsh import Json
 from audit.checks import CHECKS
 from audit.report import summarize
 
-from .story import FORKED_SLOT, Story
+from .story import FORKED_SLOT, STAKE, Story
 
 ROOT = Path(__file__).parents[2]
 Doctor = Callable[[Story], object]
-CASES: list[tuple[str, Doctor]] = []
+CASES: list[tuple[str, Doctor, int]] = []
 
 
-def breaks(check: str) -> Callable[[Doctor], None]:
-    return lambda doctor: CASES.append((check, doctor))
+def breaks(check: str, version: int = 1) -> Callable[[Doctor], None]:
+    return lambda doctor: CASES.append((check, doctor, version))
 
 
 @breaks("evidence")
@@ -394,6 +395,55 @@ def a_lost_disk_is_convicted_for_what_a_lie_lost(story: Story) -> None:
     story.events += [r.Fault(7, 7.5, "wipe", [name]), r.Proved(story.honest, name, {})]
 
 
+def _charge_for_the_tail(story: Story) -> Json:
+    """The same loss on a chain of version 3, where the five absent witnesses pay for it."""
+    _lose_the_tail(story, slice(5))
+    due, totals = STAKE // 100, story.holdings[0]["totals"]
+    totals["burnt"] += due
+    totals["stakes"] -= due
+    payers = [name for name in story.witnesses(10)[:5] if name != story.liar][:2]
+    gateways = [
+        i["gateway"] for i in story.holdings[3:] if i["gateway"]["member"]["name"] in payers
+    ]
+    for gateway in gateways:
+        gateway["stake"] -= due // 2
+    shares = [{"gateway": gateway["member"]["id"], "paid": due // 2} for gateway in gateways]
+    charge = {"slot": 10, "witnesses": shares, "paid": due, "claims": 1}
+    story.holdings.append({"charge": charge})
+    return charge
+
+
+@breaks("honest_unharmed", version=3)
+def absent_witnesses_pay_more_than_is_due(story: Story) -> None:
+    charge = _charge_for_the_tail(story)
+    charge["witnesses"][0]["paid"] += 1
+    charge["paid"] += 1
+
+
+@breaks("honest_unharmed", version=3)
+def witnesses_are_charged_for_a_slot_that_lost_nothing(story: Story) -> None:
+    _charge_for_the_tail(story)["slot"] = 5
+
+
+@breaks("honest_unharmed", version=3)
+def an_absent_witness_is_convicted_on_a_new_chain(story: Story) -> None:
+    _charge_for_the_tail(story)
+    story.events.append(r.Proved(story.honest, story.witnesses(10)[0], {}))
+
+
+@breaks("liars_slashed", version=3)
+def the_pool_for_late_claims_is_burnt(story: Story) -> None:
+    slashing = story.holdings[1]["slashing"]
+    slashing["burnt"] += slashing["pool"]
+    slashing["pool"] = 0
+
+
+def test_a_charge_for_what_five_disks_lost_passes() -> None:
+    story = Story(version=3)
+    _charge_for_the_tail(story)
+    assert summarize(r.Record(story.events))["violations"] == {}
+
+
 def test_the_honest_record_passes_and_survives_the_disk(tmp_path: Path) -> None:
     recorder = r.Recorder(tmp_path / "all.jsonl")
     for event in Story().events:
@@ -416,16 +466,16 @@ def test_a_rewind_of_what_five_disks_lost_passes() -> None:
     assert summarize(r.Record(story.events))["violations"] == {}
 
 
-@pytest.mark.parametrize(("check", "doctor"), CASES, ids=[doctor.__name__ for _, doctor in CASES])
-def test_a_doctored_record_is_caught(check: str, doctor: Doctor) -> None:
-    story = Story()
+@pytest.mark.parametrize(("check", "doctor", "version"), CASES, ids=[c[1].__name__ for c in CASES])
+def test_a_doctored_record_is_caught(check: str, doctor: Doctor, version: int) -> None:
+    story = Story(version)
     doctor(story)
     assert check in summarize(r.Record(story.events))["violations"]
 
 
 def test_every_check_has_a_doctored_record_and_a_listed_promise() -> None:
     names = {check.__name__ for check in CHECKS}
-    assert {check for check, _ in CASES} == names
+    assert {check for check, _, _ in CASES} == names
     for page in ("audit/README.md", "docs/checking.md"):
         assert [name for name in names if f"`{name}`" not in (ROOT / page).read_text()] == []
 

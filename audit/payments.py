@@ -1,0 +1,43 @@
+"""What the ledger's rules say that slashings and charges pay. No run reaches a late payment."""
+
+from .borsh import Json
+from .history import History
+
+
+def charged(h: History, gateway: int) -> int:
+    """What a gateway has paid as a witness that a sign-off did without."""
+    shares = (share for charge in h.holdings("charge") for share in charge["witnesses"])
+    return sum(share["paid"] for share in shares if share["gateway"] == gateway)
+
+
+def split(h: History, slashing: Json) -> tuple[int, int]:
+    """The reporter's reward, and the pool."""
+    whole = slashing["stake"] + charged(h, slashing["gateway"])
+    return whole // 20, slashing["stake"] - whole // 20 - (whole + 1) // 2
+
+
+def first_budget(h: History, pool: int) -> int:
+    return pool - pool // 5 if h.has_late_window else pool
+
+
+def slashing_share(h: History, slashing: Json, *, saved: bool) -> int:
+    """What the first window pays for one claim."""
+    late = [c["saved"] for c in _unpaid(h) if c["gateway"] == slashing["gateway"]]
+    saved_claims = slashing["saved_claims"] - late.count(True)
+    signed_claims = slashing["signed_claims"] - late.count(False)
+    stake, budget = slashing["stake"], first_budget(h, split(h, slashing)[1])
+    each = min(stake // 100, budget // max(1, saved_claims))
+    left = budget - each * saved_claims
+    return int(each if saved else min(stake // 10_000, left // max(1, signed_claims)))
+
+
+def charge_share(h: History, charge: Json) -> int:
+    stake = h.began.genesis["stake"]
+    slashed = {slashing["gateway"] for slashing in h.holdings("slashing")}
+    late = sum(c["slot"] == charge["slot"] and c["gateway"] not in slashed for c in _unpaid(h))
+    budget = first_budget(h, stake * 45 // 100)
+    return int(min(stake // 100, budget // max(1, charge["claims"] - late)))
+
+
+def _unpaid(h: History) -> list[Json]:
+    return [claim for claim in h.holdings("claim") if claim["paid"] is None]
