@@ -359,21 +359,11 @@ impl State {
     }
 
     fn place(&mut self, Placement { fragment, backing, tree }: &Placement, offsets: Vec<(u32, u32)>) {
-        let mut runs: Vec<Run> = Vec::new();
-        for (number, offset) in offsets {
-            let tag = match backing {
-                Backing::None => self.pending.get(&number).map(|pending| pending.tag),
-                _ => self.finish(number),
-            };
-            match (tag, runs.last_mut()) {
-                (Some(tag), Some(run)) if run.offset + run.tags.len() as u32 == offset => run.tags.push(tag),
-                (Some(tag), _) => runs.push(Run { offset, tags: vec![tag], path: Vec::new() }),
-                (None, _) => {}
-            }
-        }
-        for run in &mut runs {
-            run.path = tree.path(run.offset as usize..run.offset as usize + run.tags.len());
-        }
+        let tag = |(number, offset)| match backing {
+            Backing::None => Some((self.pending.get(&number)?.tag, offset)),
+            _ => Some((self.finish(number)?, offset)),
+        };
+        let runs = Run::group(offsets.into_iter().filter_map(tag), tree);
         if !runs.is_empty() {
             let placed = Placed { fragment: *fragment, backing: backing.clone(), runs };
             encode_answer(&mut self.output, &Answer::Placed(placed));

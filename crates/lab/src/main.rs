@@ -14,6 +14,7 @@ mod record;
 mod report;
 mod run;
 mod scenario;
+mod simulate;
 mod site;
 mod system;
 mod trace;
@@ -29,7 +30,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use tidewater_node::{
     Role,
-    cluster::{Deal, Placement, Ports, Shape},
+    cluster::{Deal, Placement},
     read_json, read_text,
 };
 use tidewater_sim::{Campaign, Mix, Plan};
@@ -52,6 +53,8 @@ const COVERING_RUNS: u64 = 1_000;
 enum Command {
     /// Run a scenario on this machine, check it, and write DIR/report.json. Fails if a promise was broken.
     Run(Common),
+    /// Run a scenario in virtual time, with the same checks and report. A seed replays exactly.
+    Simulate(Play),
     /// Run the nodes' logic under simulated time, network and disks, with random faults. Fails if a promise was broken.
     Sim {
         /// The faults: `crashes`, `liars` for every lie among crashes, or `losses` for many lost disks and a sign-off.
@@ -114,10 +117,10 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct Common {
+struct Play {
     #[arg(value_name = "SCENARIO.toml")]
     scenario: PathBuf,
-    /// For the nodes' folders and the results.
+    /// For the results, and the folders of real nodes.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Instead of the scenario's seed.
@@ -126,6 +129,12 @@ struct Common {
     /// Override a key, such as `network.loss_percent=5`, or `rate`, `duration`, `gateways` or `followers`.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    #[command(flatten)]
+    play: Play,
     /// Do not delete the nodes' data at the end.
     #[arg(long)]
     keep_data: bool,
@@ -135,16 +144,13 @@ impl Common {
     fn options(&self, with_traffic: bool) -> Options {
         Options { with_traffic, keep_data: self.keep_data }
     }
+}
 
+impl Play {
     fn scenario(&self) -> Result<Scenario> {
         let scenario = Scenario::load(&self.scenario, &self.overrides)?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
     }
-}
-
-fn on_loopback(scenario: &Scenario) -> Result<(Vec<Placement>, Ports)> {
-    let scenario::Size { gateways, followers, ledger_replicas, zones, spare_gateways } = scenario.cluster;
-    Shape { gateways, spare_gateways, followers, ledger_replicas, zones }.on_loopback()
 }
 
 fn on_hosts(scenario: &Scenario, file: &Path) -> Result<Vec<Placement>> {
@@ -175,7 +181,7 @@ fn publish(parts: Vec<Part>, out: &Path) -> Result<()> {
     std::process::exit((!kinds.is_empty()).into())
 }
 
-fn simulate(mix: Mix, seed: u64, runs: u64, trace: bool) -> Result<()> {
+fn campaign(mix: Mix, seed: u64, runs: u64, trace: bool) -> Result<()> {
     if trace {
         let plan = Plan::of(seed, mix);
         println!("{plan:?}");
@@ -195,18 +201,19 @@ fn simulate(mix: Mix, seed: u64, runs: u64, trace: bool) -> Result<()> {
 fn execute(command: Command) -> Result<()> {
     match command {
         Command::Run(common) => {
-            let scenario = common.scenario()?;
-            let (placements, _ports) = on_loopback(&scenario)?;
-            let run = Run::prepare(&scenario, placements, &common.out, None, common.options(true))?;
+            let scenario = common.play.scenario()?;
+            let (placements, _ports) = scenario.cluster.shape().on_loopback()?;
+            let run = Run::prepare(&scenario, placements, &common.play.out, None, common.options(true))?;
             let part = run.execute()?;
             drop(run);
-            publish(vec![part], &common.out)
+            publish(vec![part], &common.play.out)
         }
-        Command::Sim { mix, seed, runs, trace } => simulate(mix, seed, runs, trace),
+        Command::Simulate(play) => publish(vec![simulate::simulate(&play.scenario()?)?], &play.out),
+        Command::Sim { mix, seed, runs, trace } => campaign(mix, seed, runs, trace),
         Command::Cluster { common, linger } => {
-            let scenario = common.scenario()?;
-            let (placements, _ports) = on_loopback(&scenario)?;
-            let run = Run::prepare(&scenario, placements, &common.out, None, common.options(false))?;
+            let scenario = common.play.scenario()?;
+            let (placements, _ports) = scenario.cluster.shape().on_loopback()?;
+            let run = Run::prepare(&scenario, placements, &common.play.out, None, common.options(false))?;
             run.publish()?;
             println!("ready; measured time starts at {} (Unix ms)", run.measured_unix_ms());
             let unfired = run.play();
@@ -217,13 +224,18 @@ fn execute(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Host { common, hosts, me, start, data_root, linger } => {
-            let scenario = common.scenario()?;
+            let scenario = common.play.scenario()?;
             let host = Host { name: &me, start_unix_ms: start * 1000, data_root: data_root.as_deref() };
-            let run =
-                Run::prepare(&scenario, on_hosts(&scenario, &hosts)?, &common.out, Some(host), common.options(true))?;
+            let run = Run::prepare(
+                &scenario,
+                on_hosts(&scenario, &hosts)?,
+                &common.play.out,
+                Some(host),
+                common.options(true),
+            )?;
             let part = serde_json::to_string(&run.execute()?)?;
-            tidewater_node::write_atomically(&common.out.join(Part::FILE), &part)?;
-            println!("wrote {}", common.out.join(Part::FILE).display());
+            tidewater_node::write_atomically(&common.play.out.join(Part::FILE), &part)?;
+            println!("wrote {}", common.play.out.join(Part::FILE).display());
             std::thread::sleep(Duration::from_secs(linger));
             Ok(())
         }

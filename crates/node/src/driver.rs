@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use tidewater_net::{Class, Entropy};
 use tidewater_protocol::{Config, Delivery, Event, Input, Machine, Node, Now, Output};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
-use tidewater_runtime::Priority;
+use tidewater_runtime::{Priority, Work};
 
 use crate::{
     environment::WrapMachine,
@@ -201,6 +201,7 @@ impl Turns for Driver {
             self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));
             self.outlets.audience.gather_for(self.machine.gather_micros());
         }
+        self.shared.runtime.note(Work::Turn, commands.len());
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();
         for output in self.machine.poll(now) {

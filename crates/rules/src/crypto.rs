@@ -61,6 +61,11 @@ impl Purpose {
         }
     }
 
+    /// Whether only gateways and the ledger's replicas sign for it, so that strangers do not choose the key.
+    pub fn is_for_members(self) -> bool {
+        !matches!(self, Purpose::Transaction | Purpose::Ledger | Purpose::Link | Purpose::Operator)
+    }
+
     /// The signed bytes that come before the message: the namespace's length, and the namespace.
     pub(crate) fn prefix(self, chain: &Hash) -> SmallVec<[u8; 64]> {
         let mut prefix = SmallVec::from_slice(b"\0tidewater/1/");

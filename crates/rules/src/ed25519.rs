@@ -35,7 +35,6 @@ mod vector {
     use tidewater_sigcheck::{Signed, Verifier};
 
     use super::*;
-    use crate::Purpose;
 
     /// `None` if the processor lacks AVX-512 IFMA.
     pub fn ifma() -> Option<&'static dyn Scheme> {
@@ -55,13 +54,6 @@ mod vector {
         verifier: Box<dyn Verifier>,
         /// The libraries are quicker for a single signature by a key that has no table.
         alone: &'static dyn Scheme,
-    }
-
-    impl Purpose {
-        /// Whether only gateways and the ledger's replicas sign for it, so that strangers do not choose the key.
-        fn is_for_members(self) -> bool {
-            !matches!(self, Purpose::Transaction | Purpose::Ledger | Purpose::Link | Purpose::Operator)
-        }
     }
 
     fn with_signed<T>(chain: &Hash, checks: &[SignatureCheck], check: impl FnOnce(&[Signed]) -> T) -> T {

@@ -42,9 +42,11 @@ pub trait Alarm: Send + Sync {
     fn set(&self, at: Micros);
 }
 
-/// Work on so many bytes that a simulator cannot see from outside, and has to charge for.
+/// Work that a simulator cannot see from outside, and has to charge for. Its amount is in bytes, but for a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
+    /// A turn of the protocol, by the number of its inputs.
+    Turn,
     /// Decoding a message or a bundle, which hashes the transactions in it.
     Decode,
     /// Hashing a shard of the relay, and putting its bundle together.
@@ -62,7 +64,7 @@ pub trait Simulator: Sync {
     fn then(&self, rest: Box<dyn FnOnce() + Send>);
     fn in_background(&self) -> bool;
     fn waited_for_core(&self) -> Micros;
-    fn note(&self, work: Work, bytes: usize);
+    fn note(&self, work: Work, amount: usize);
 }
 
 #[derive(Clone, Copy)]
@@ -137,9 +139,9 @@ impl Runtime {
     }
 
     #[inline]
-    pub fn note(self, work: Work, bytes: usize) {
+    pub fn note(self, work: Work, amount: usize) {
         if let Runtime::Simulated(simulator) = self {
-            simulator.note(work, bytes);
+            simulator.note(work, amount);
         }
     }
 }

@@ -28,9 +28,13 @@ impl<T> Agenda<T> {
         self.order.push(Reverse(u128::from(time) << 80 | u128::from(self.serial) << 32 | u128::from(place)));
     }
 
+    pub fn next_time(&self) -> Option<u64> {
+        self.order.peek().map(|first| (first.0 >> 80) as u64)
+    }
+
     /// The next thing and its time, unless that is after `deadline`.
     pub fn next_by(&mut self, deadline: u64) -> Option<(u64, T)> {
-        let time = self.order.peek().map(|first| (first.0 >> 80) as u64).filter(|time| *time <= deadline)?;
+        let time = self.next_time().filter(|time| *time <= deadline)?;
         let place = self.order.pop()?.0 as u32;
         self.free.push(place);
         Some((time, self.things[place as usize].take()?))

@@ -28,6 +28,10 @@ impl Disk {
         self.journal.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.journal.is_empty()
+    }
+
     pub fn synced(&self) -> usize {
         self.synced
     }

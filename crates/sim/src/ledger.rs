@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tidewater_inbox::{Command, Outcome, Posting, Rejection, Request, State, check_batch};
 use tidewater_rules::{
-    Backing, Fragment, Genesis, Hash, LedgerStatement, Promise, Schedule, SecretKey, Segment, SignedBlock, merkle::Tree,
+    Backing, Fragment, Genesis, Hash, LedgerSigned, LedgerStatement, Promise, Schedule, SecretKey, Segment,
+    SignedBlock, Slot, merkle::Tree,
 };
 
 use crate::scheme::Checksum;
@@ -17,13 +18,19 @@ pub struct Ledger {
     pub log: Vec<Arc<Fragment>>,
     pub settled: usize,
     pub outages: u32,
-    key: SecretKey,
+    /// Of the replicas.
+    keys: Vec<SecretKey>,
     /// Each with the place in `log` of its first fragment, and the tree of its fragments.
     blocks: Vec<(usize, Arc<SignedBlock>, Tree)>,
 }
 
 impl Ledger {
     pub fn new(genesis: Genesis, key: SecretKey) -> Ledger {
+        Ledger::replicated(genesis, vec![key])
+    }
+
+    /// A ledger that signs as all of the genesis's replicas.
+    pub fn replicated(genesis: Genesis, keys: Vec<SecretKey>) -> Ledger {
         let schedule = Schedule::new(genesis.clone()).with_scheme(&Checksum);
         Ledger {
             state: State::new(genesis).with_scheme(&Checksum),
@@ -31,14 +38,19 @@ impl Ledger {
             log: Vec::new(),
             settled: 0,
             outages: 0,
-            key,
+            keys,
             blocks: Vec::new(),
         }
     }
 
     pub fn post(&mut self, key: &SecretKey, batch: Segment, unix_ms: u64) -> Result<(), Rejection> {
+        self.post_for(self.schedule.genesis().slot_at(unix_ms), key, batch, unix_ms)
+    }
+
+    /// Posts as the leader of `slot`.
+    pub fn post_for(&mut self, slot: Slot, key: &SecretKey, batch: Segment, unix_ms: u64) -> Result<(), Rejection> {
         let Some(checkpoint) = batch.certificates.last().cloned() else { return Ok(()) };
-        let posting = Posting::sign(self.schedule.chain(), key, self.schedule.genesis().slot_at(unix_ms), checkpoint);
+        let posting = Posting::sign(self.schedule.chain(), key, slot, checkpoint);
         let summary = check_batch(&self.schedule, &posting, &batch)?;
         if let Outcome::Batch { skipped, .. } = self.state.apply(Command::Batch(summary), unix_ms)? {
             self.log.extend(batch.fragments.into_iter().skip(skipped as usize));
@@ -69,11 +81,15 @@ impl Ledger {
         })
     }
 
+    pub fn sign<T: LedgerStatement>(&self, value: T) -> LedgerSigned<T> {
+        let signatures = (0..).zip(self.keys.iter().map(|key| value.sign(self.schedule.chain(), key))).collect();
+        LedgerSigned { value, signatures }
+    }
+
     /// Ends the block if it is due, and then says whether that changed the gateway set.
     pub fn seal(&mut self, entropy: Hash, unix_ms: u64) -> Option<bool> {
         let Ok(Outcome::Sealed(sealed)) = self.state.apply(Command::Seal { entropy }, unix_ms) else { return None };
-        let signatures = vec![(0, sealed.block.sign(self.schedule.chain(), &self.key))];
-        let block = Arc::new(SignedBlock { value: sealed.block, signatures });
+        let block = Arc::new(self.sign(sealed.block));
         self.blocks.push((self.settled, block, Tree::new(&sealed.fragments)));
         self.settled += sealed.fragments.len();
         let mut changed = false;

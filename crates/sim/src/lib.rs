@@ -26,8 +26,12 @@ mod world;
 
 use std::{cell::Cell, collections::BTreeMap, sync::Once};
 
+pub use agenda::Agenda;
+pub use disk::Disk;
+pub use ledger::Ledger;
 pub use plan::{Action, Fault, Mix, Plan, Target};
 use rayon::prelude::*;
+pub use scheme::Checksum;
 pub use tape::{Credulous, Tape};
 pub use tidewater_liars::Lie;
 use tidewater_rules::Hash;

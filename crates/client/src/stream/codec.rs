@@ -51,6 +51,23 @@ pub struct Run {
     pub path: Vec<Hash>,
 }
 
+impl Run {
+    /// Groups tags, given in order of their offsets in a fragment whose tree proves those.
+    pub fn group(tags_and_offsets: impl Iterator<Item = (u64, u32)>, tree: &Tree) -> Vec<Run> {
+        let mut runs: Vec<Run> = Vec::new();
+        for (tag, offset) in tags_and_offsets {
+            match runs.last_mut() {
+                Some(run) if run.offset + run.tags.len() as u32 == offset => run.tags.push(tag),
+                _ => runs.push(Run { offset, tags: vec![tag], path: Vec::new() }),
+            }
+        }
+        for run in &mut runs {
+            run.path = tree.path(run.offset as usize..run.offset as usize + run.tags.len());
+        }
+        runs
+    }
+}
+
 impl Placed {
     /// The answer that carries one promise.
     pub fn single(tag: u64, promise: Promise) -> Placed {

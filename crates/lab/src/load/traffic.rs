@@ -74,6 +74,13 @@ pub struct Draw {
     pub by_gateway: Vec<u64>,
 }
 
+impl Draw {
+    /// The gateway with the most traffic.
+    pub fn busiest(&self) -> usize {
+        (0..self.by_gateway.len()).max_by_key(|gateway| self.by_gateway[*gateway]).unwrap_or(0)
+    }
+}
+
 /// Draws the scenario's traffic of about `time`, and keeps that of the gateways for which `keep` holds, in order of time.
 pub fn draw(scenario: &Scenario, time: Range<u64>, keep: &[bool]) -> Draw {
     let (traffic, gateways) = (&scenario.traffic, scenario.cluster.gateways);

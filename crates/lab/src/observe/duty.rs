@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The two readings of a slot are this far from its ends, so that they do not disturb a handoff.
-const MARGIN_US: u64 = 100_000;
+pub const DUTY_MARGIN_US: u64 = 100_000;
 
 /// For each measured slot, the datagrams a second, in and out, of the busiest of this host's nodes on duty in it.
 pub async fn duty_packets_per_s(layout: &Layout, chain: &Chain, clock: Clock) -> BTreeMap<Slot, f64> {
@@ -28,10 +28,10 @@ pub async fn duty_packets_per_s(layout: &Layout, chain: &Chain, clock: Clock) ->
                 tokio::time::sleep(clock.until(at_us)).await;
                 Some((scrape([node]).await, clock.now_us())).filter(|(scrape, _)| !scrape.is_empty())
             };
-            let (first, first_us) = read_at(start_us + MARGIN_US).await?;
-            let (last, last_us) = read_at(end_us.saturating_sub(MARGIN_US)).await?;
+            let (first, first_us) = read_at(start_us + DUTY_MARGIN_US).await?;
+            let (last, last_us) = read_at(end_us.saturating_sub(DUTY_MARGIN_US)).await?;
             let seconds = (last_us - first_us) as f64 / 1e6;
-            (last_us > first_us + MARGIN_US)
+            (last_us > first_us + DUTY_MARGIN_US)
                 .then(|| Metrics::between(&first, &last).gateways_datagrams() as f64 / seconds)
         };
         let busiest = join_all(layout.readers().filter(on_duty).map(rate)).await.into_iter().flatten().reduce(f64::max);

@@ -31,17 +31,22 @@ type Sample = (u32, u64, u32);
 pub struct Lags(pub BTreeMap<String, Vec<Sample>>);
 
 impl Lags {
+    /// The times between the questions to one follower.
+    pub fn gaps_us(layout: &Layout, node: &Node) -> impl Iterator<Item = u64> + use<> {
+        let rate = (RATES.0 / layout.with_role(Role::Follower).count() as f64).min(RATES.1);
+        let mut rng = seeded(layout.scenario.seed, &node.name, 0);
+        std::iter::repeat_with(move || (rng.random_range(0.0..2e6) / rate) as u64)
+    }
+
     /// Samples this host's followers until measured time is over.
     pub async fn sample(layout: &Layout, clock: Clock) -> Lags {
-        let rate = (RATES.0 / layout.with_role(Role::Follower).count() as f64).min(RATES.1);
         let sample = async |node: &Node| {
             let (measured, mut samples, mut held) = (layout.scenario.measured(), Vec::new(), 0);
-            let mut rng = seeded(layout.scenario.seed, &node.name, 0);
             let mut next_us = measured.start;
-            loop {
-                next_us = next_us.max(clock.now_us()) + (rng.random_range(0.0..2e6) / rate) as u64;
+            for gap_us in Lags::gaps_us(layout, node) {
+                next_us = next_us.max(clock.now_us()) + gap_us;
                 if next_us >= measured.end {
-                    return (node.name.clone(), samples);
+                    break;
                 }
                 sleep(clock.until(next_us)).await;
                 let asked_us = clock.now_us();
@@ -49,6 +54,7 @@ impl Lags {
                 held = answer.ok().and_then(Result::ok).map_or(held, |lengths| lengths.saved);
                 samples.push((asked_us.midpoint(clock.now_us()).div_ceil(1000) as u32, held, 0));
             }
+            (node.name.clone(), samples)
         };
         let followers = layout.readers().filter(|node| node.role == Role::Follower);
         Lags(join_all(followers.map(sample)).await.into_iter().collect())

@@ -41,7 +41,7 @@ pub struct Traffic {
     pub sent_per_payload_byte: Option<f64>,
 }
 
-fn parse(text: &str) -> Series {
+pub fn parse_metrics(text: &str) -> Series {
     let names = [STAGES, SENT, PAYLOAD, RECEIVED, FETCHED, DATAGRAMS[0], DATAGRAMS[1]];
     let lines = text.lines().filter(|line| names.iter().any(|name| line.starts_with(name)));
     let series = lines.filter_map(|line| line.rsplit_once(' '));
@@ -60,7 +60,7 @@ pub async fn scrape(nodes: impl IntoIterator<Item = &Node>) -> Scrape {
     };
     let scrape = async |node: &Node| {
         let text = tokio::time::timeout(Duration::from_secs(1), fetch(node)).await.ok()??;
-        Some((node.name.clone(), (node.role.name(), parse(&String::from_utf8_lossy(&text)))))
+        Some((node.name.clone(), (node.role.name(), parse_metrics(&String::from_utf8_lossy(&text)))))
     };
     join_all(nodes.into_iter().map(scrape)).await.into_iter().flatten().collect()
 }
@@ -147,7 +147,7 @@ mod tests {
             let buckets = [("0.001", fast), ("0.004", all), ("+Inf", all)];
             let buckets = buckets.map(|(le, count)| format!("{STAGES}_bucket{{le=\"{le}\",stage=\"save\"}} {count}\n"));
             let totals = format!("{STAGES}_sum{{stage=\"save\"}} {seconds}\n{STAGES}_count{{stage=\"save\"}} {all}\n");
-            Scrape::from([("g".into(), ("gateway", parse(&(totals + &buckets.concat()))))])
+            Scrape::from([("g".into(), ("gateway", parse_metrics(&(totals + &buckets.concat()))))])
         };
         let stages = Metrics::between(&scrape(9000, 9000, 4.0), &scrape(9200, 9250, 4.5)).stages();
         assert_eq!(stages["save"], Stage { count: 250, mean_ms: 2.0, p99_under_ms: Some(4.0) });

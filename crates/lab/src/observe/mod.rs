@@ -6,10 +6,10 @@ mod machine;
 mod metrics;
 mod sizes;
 
-pub use duty::duty_packets_per_s;
+pub use duty::{DUTY_MARGIN_US, duty_packets_per_s};
 pub use lag::Lags;
 pub use machine::HostLoad;
-pub use metrics::{Metrics, Stage, Traffic};
+pub use metrics::{Metrics, Scrape, Stage, Traffic, parse_metrics};
 pub use sizes::Sizes;
 
 use crate::{

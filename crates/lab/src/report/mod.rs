@@ -281,7 +281,7 @@ impl Report {
             hog_saved_mbit_s: tally.hog_saved_mbit_s(&scenario),
             follower_wire_ratio: (owed_bytes > 0).then(|| sum.follower_bytes as f64 / owed_bytes as f64),
             cpu_s_per_million: (saved > 0).then(|| cpu_s * 1e6 / saved as f64),
-            max_rss_mb: sum.usage.iter().map(|node| node.max_rss_mb).reduce(f64::max),
+            max_rss_mb: sum.usage.iter().map(|node| node.max_rss_mb).reduce(f64::max).filter(|mb| *mb > 0.0),
             warnings: sum.stalled.iter().map(|why| format!("stalled: {why}")).chain(sum.warnings.clone()).collect(),
             longest_gap_at_s: gap.map(|gap| gap.start as f64 / 1e3 - scenario.warmup_s),
             recovery_p99_ms: tally.recoveries.values().map(|waits| waits.quantile_ms(0.99)).collect(),

@@ -7,7 +7,7 @@ use tidewater_rules::{Hash, Slot};
 
 use crate::{
     check::{Noted, Violations},
-    cluster::Usage,
+    cluster::{Layout, Usage},
     faults::History,
     floor::Floor,
     measure::{Growth, Histogram, Tally, Turns},
@@ -68,4 +68,9 @@ pub struct Findings {
 impl Part {
     pub const FILE: &str = "part.json";
     pub const VERSION: u32 = 4;
+
+    pub fn new(layout: &Layout, findings: Findings) -> Part {
+        let (scenario, chain) = (layout.scenario.clone(), layout.genesis.chain().hash);
+        Part { version: Part::VERSION, scenario, chain, cluster_size: layout.nodes.len(), findings }
+    }
 }

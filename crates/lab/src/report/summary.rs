@@ -94,7 +94,10 @@ pub fn summary(report: &Report) -> String {
     }
     for (role, cost) in &report.cost {
         let (mean, max, rss) = (cost.mean_cores, cost.max_cores, cost.max_rss_mb);
-        let mut text = format!("{} x {mean:.3} cores (most {max:.2}), at most {rss:.0} MB", cost.nodes);
+        let mut text = format!("{} x {mean:.3} cores (most {max:.2})", cost.nodes);
+        if rss > 0.0 {
+            text += &format!(", at most {rss:.0} MB");
+        }
         if let Some(traffic) = report.network.get(*role) {
             let (sent, ratio) = (traffic.sent_mbit_s / cost.nodes as f64, figure(traffic.sent_per_payload_byte));
             text += &format!("; each sends {sent:.1} Mbit/s, {ratio} bytes for a byte of payload");

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Mutex,
+    sync::{Mutex, atomic::Ordering::Relaxed},
 };
 
 use anyhow::Result;
@@ -15,7 +15,7 @@ use crate::{
     clock::Clock,
     cluster::Layout,
     faults::{History, too_few_nodes},
-    load::{self, Offer, Outcome},
+    load::{self, Live, Offer, Outcome},
     measure::{Growth, Tally, turns},
     observe::{Cost, Lags, Sizes},
     record::Record,
@@ -24,6 +24,8 @@ use crate::{
     wrapped::Note,
 };
 
+/// How often the traffic's progress is shown.
+pub const PROGRESS_US: u64 = 2_000_000;
 const POLL_US: u64 = 100_000;
 /// The lab stops waiting when this many blocks' time has brought nothing nearer, or ten times as many in all.
 const IDLE_BLOCKS: u64 = 3;
@@ -73,6 +75,14 @@ impl Judge<'_> {
     /// Prints a line of progress, with the measured second.
     pub fn say(&self, what: &str) {
         eprintln!("{:7.2} s  {what}", self.site.now_us() as f64 / 1e6 - self.layout.scenario.warmup_s);
+    }
+
+    /// Prints what has happened since the last call, [`PROGRESS_US`] ago.
+    pub fn show_progress(&self, live: &Live) {
+        let [sent, saved] = [&live.sent, &live.saved].map(|count| count.swap(0, Relaxed) * 1_000_000 / PROGRESS_US);
+        let longest_ms = live.longest_wait_us.swap(0, Relaxed) as f64 / 1e3;
+        let settled = self.site.latest().map_or(0, |block| block.settled);
+        self.say(&format!("sent {sent}/s, saved {saved}/s, longest wait {longest_ms:.1} ms, settled {settled}"));
     }
 
     pub fn conclude(&self, seen: Seen, claimant: &mut Claimant) -> Result<Findings> {

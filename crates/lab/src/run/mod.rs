@@ -9,14 +9,15 @@ mod stretches;
 use std::{
     path::Path,
     pin::pin,
-    sync::{Arc, Mutex, atomic::Ordering, mpsc},
+    sync::{Arc, Mutex, mpsc},
     time::{Duration, Instant},
 };
 
-pub use aftermath::{Books, Judge, Seen};
+pub use aftermath::{Books, Judge, PROGRESS_US, Seen};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::{join, select};
 use rayon::prelude::*;
+pub use readers::GLANCE_US;
 use tidewater_client::unix_ms;
 use tidewater_node::{Role, cluster::Placement};
 use tidewater_rules::SLOT_MS;
@@ -40,11 +41,10 @@ use crate::{
 
 /// How much later than planned a run may start, with its transactions' expiry still far enough ahead.
 const MAX_DELAY_MS: u64 = 30_000;
-const GATEWAYS_READY: Duration = Duration::from_secs(120);
-const FOLLOWERS_READY: Duration = Duration::from_secs(45);
+pub const GATEWAYS_READY: Duration = Duration::from_secs(120);
+pub const FOLLOWERS_READY: Duration = Duration::from_secs(45);
 /// With many hosts, the genesis lies this long before the start, which all of them know.
 const GENESIS_LEAD_MS: u64 = 20_000;
-const PROGRESS_US: u64 = 2_000_000;
 
 /// This host among others.
 pub struct Host<'a> {
@@ -94,7 +94,7 @@ impl Run {
         let local: Vec<bool> = gateways.map(is_local).collect();
         let draw = load::draw(scenario, scenario.stretches().swap_remove(0), &local);
         let signer = Signer::new(scenario, draw.offers.len());
-        let busiest = (0..local.len()).max_by_key(|gateway| draw.by_gateway[*gateway]).unwrap_or(0);
+        let busiest = draw.busiest();
         let probes = with_traffic.then(|| floor::timetable(scenario, &draw.by_gateway));
         let warmup_ms = scenario.measured().start / 1000;
         let (time_ms, planned_ms) = match &host {
@@ -212,10 +212,7 @@ impl Run {
         std::thread::scope(|scope| {
             scope.spawn(move || {
                 for fired in pending {
-                    let fault = &faults_fired(&History(vec![fired]), &self.layout.scenario)[0];
-                    let (at_s, verb) =
-                        fault.ended_s.filter(|end| *end > fault.at_s).map_or((fault.at_s, ""), |end| (end, "end of "));
-                    eprintln!("{at_s:7.2} s  {verb}{}", fault.describe());
+                    eprintln!("{}", describe_change(&fired, &self.layout.scenario));
                     if let Err(error) = self.publish() {
                         eprintln!("{error:#}");
                     }
@@ -243,16 +240,10 @@ impl Run {
     }
 
     fn show_progress(&self) {
-        let (measured, mut before) = (self.layout.scenario.measured(), [0; 2]);
+        let measured = self.layout.scenario.measured();
         for at_us in (PROGRESS_US..=measured.end).step_by(PROGRESS_US as usize).filter(|_| !self.traffic.is_empty()) {
             self.clock.sleep_until(at_us);
-            let now = [&self.live.sent, &self.live.saved].map(|count| count.load(Ordering::Relaxed));
-            let [sent, saved] = [0, 1].map(|n| (now[n] - before[n]) * 1_000_000 / PROGRESS_US);
-            let longest_ms = self.live.longest_wait_us.swap(0, Ordering::Relaxed) as f64 / 1e3;
-            let settled = self.chain.latest().map_or(0, |block| block.settled);
-            self.judge()
-                .say(&format!("sent {sent}/s, saved {saved}/s, longest wait {longest_ms:.1} ms, settled {settled}"));
-            before = now;
+            self.judge().show_progress(&self.live);
         }
     }
 
@@ -297,10 +288,15 @@ impl Run {
         let mut findings = self.judge().conclude(seen, &mut claimant)?;
         self.read_diaries(&mut findings);
         self.judge().say("done");
-        let (scenario, chain, cluster_size) =
-            (layout.scenario.clone(), layout.genesis.chain().hash, layout.nodes.len());
-        Ok(Part { version: Part::VERSION, scenario, chain, cluster_size, findings })
+        Ok(Part::new(layout, findings))
     }
+}
+
+/// The line that tells of a fault's start or end.
+pub fn describe_change(fired: &Fired, scenario: &Scenario) -> String {
+    let fault = &faults_fired(&History(vec![fired.clone()]), scenario)[0];
+    let (at_s, verb) = fault.ended_s.filter(|end| *end > fault.at_s).map_or((fault.at_s, ""), |end| (end, "end of "));
+    format!("{at_s:7.2} s  {verb}{}", fault.describe())
 }
 
 /// How long before the traffic the nodes have to be ready.

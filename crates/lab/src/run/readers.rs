@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// While the traffic runs, one node after another is asked for its last settled entry, this far apart.
-const GLANCE_US: u64 = 500_000;
+pub const GLANCE_US: u64 = 500_000;
 
 /// Splits a range into about as many as there are cores.
 fn shares(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> {

@@ -13,6 +13,7 @@ pub use hog::Hog;
 pub use network::Network;
 pub use overrides::overlay;
 use serde::{Deserialize, Serialize};
+use tidewater_node::cluster::Shape;
 use tidewater_rules::{MAX_GATEWAYS, MAX_PAYLOAD_BYTES, MIN_GATEWAYS};
 
 /// Traffic is signed beforehand and kept in memory.
@@ -62,6 +63,13 @@ pub struct Size {
     pub zones: usize,
     /// Gateways that run from the start, and are registered only by a `join`.
     pub spare_gateways: usize,
+}
+
+impl Size {
+    pub fn shape(&self) -> Shape {
+        let Size { gateways, followers, ledger_replicas, zones, spare_gateways } = *self;
+        Shape { gateways, spare_gateways, followers, ledger_replicas, zones }
+    }
 }
 
 impl Default for Size {

@@ -143,14 +143,18 @@ impl Plan {
         Plan { genesis, nodes }
     }
 
+    pub fn validate(&self) -> Result<()> {
+        self.genesis.validate().context("the cluster is not valid")?;
+        self.nodes.iter().try_for_each(|node| node.config.validate())
+    }
+
     /// Writes `genesis.json` and, for each node, `nodes/NAME/node.key` and `nodes/NAME/config.toml` into `dir`.
     ///
     /// The result, which is not written, describes the files as seen from `run_dir`, where they will be when the nodes
     /// run: on one machine, `dir` itself. Each command is `PROGRAM run --config FILE`. Before its first start, every
     /// node needs `init`.
     pub fn write(&self, dir: &Path, run_dir: &Path, program: &Path) -> Result<Cluster> {
-        self.genesis.validate().context("the cluster is not valid")?;
-        self.nodes.iter().try_for_each(|node| node.config.validate())?;
+        self.validate()?;
         let (genesis, run_dir) = (dir.join("genesis.json"), std::path::absolute(run_dir)?);
         ensure!(!genesis.exists(), "{} exists already", genesis.display());
         let mut nodes = Vec::new();

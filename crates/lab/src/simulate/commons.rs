@@ -1,0 +1,62 @@
+//! One copy of the log for all simulated nodes, so that thousands of them fit in memory.
+//!
+//! Which node's copy is kept depends on how the real threads happen to run. The copies are equal, but a fragment
+//! remembers whether it has been checked, and a check costs time. So gateways, who check, get private copies.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    hash::BuildHasher,
+    sync::{Arc, Mutex, RwLock},
+};
+
+use bytes::Bytes;
+use foldhash::quality::FixedState;
+use tidewater_rules::{Fragment, Hash, Segment};
+
+/// Several seconds of them.
+const RECENT_BUNDLES: usize = 512;
+
+#[derive(Default)]
+pub struct Commons {
+    /// Each with the size of the log through it.
+    fragments: RwLock<HashMap<Hash, (Arc<Fragment>, u64)>>,
+    /// By a hash of their bytes, the latest first.
+    bundles: Mutex<VecDeque<(u64, Segment)>>,
+}
+
+pub fn private_copy(fragment: &Fragment) -> Arc<Fragment> {
+    let copy = Fragment::assemble(*fragment.header(), fragment.opening().cloned(), fragment.entries().clone());
+    Arc::new(copy.expect("it was assembled before"))
+}
+
+impl Commons {
+    /// Its parent must have come first.
+    pub fn shared_copy(&self, fragment: &Arc<Fragment>) -> Arc<Fragment> {
+        let known = self.fragments.read().unwrap().get(&fragment.id().hash).map(|(known, _)| known.clone());
+        let shared = known.unwrap_or_else(|| {
+            let copy = private_copy(fragment);
+            let mut fragments = self.fragments.write().unwrap();
+            let before = fragments.get(&fragment.header().parent).map_or(0, |(_, bytes)| *bytes);
+            fragments.entry(fragment.id().hash).or_insert((copy, before + fragment.size() as u64)).0.clone()
+        });
+        // The hash leaves out the signature.
+        if shared.header() == fragment.header() { shared } else { fragment.clone() }
+    }
+
+    pub fn bytes_through(&self, fragment: &Fragment) -> u64 {
+        self.fragments.read().unwrap().get(&fragment.id().hash).map_or(0, |(_, bytes)| *bytes)
+    }
+
+    /// Decodes a bundle for a follower.
+    pub fn decode(&self, bundle: &Bytes) -> Option<Segment> {
+        let hash = FixedState::default().hash_one(bundle);
+        let known = self.bundles.lock().unwrap().iter().find(|known| known.0 == hash).map(|known| known.1.clone());
+        known.or_else(|| {
+            let segment: Segment = borsh::from_slice(bundle).ok()?;
+            let mut bundles = self.bundles.lock().unwrap();
+            bundles.truncate(RECENT_BUNDLES - 1);
+            bundles.push_front((hash, segment.clone()));
+            Some(segment)
+        })
+    }
+}

@@ -1,0 +1,48 @@
+//! The floor of a simulated run: the lab's probes on idle machines, as they run before a real run's traffic.
+
+use tidewater_node::Role;
+use tidewater_rules::{SLOT_MS, Schedule};
+use tidewater_sim::Agenda;
+
+use super::{
+    costs::{COSTS, Unit, nanos},
+    storage::sync_time,
+};
+use crate::{
+    cluster::Layout,
+    floor::{self, Floor, LEAD_US, Probe, Prober, Task},
+    load::seeded,
+};
+
+enum Event {
+    Start(Probe),
+    Datagram(Vec<u8>),
+}
+
+pub fn floor(layout: &Layout, schedule: &Schedule, traffic_by_gateway: &[u64]) -> Floor {
+    let scenario = &layout.scenario;
+    let mut prober = Prober::new(scenario, layout.with_role(Role::Gateway).map(|node| node.zone).collect());
+    let (mut agenda, mut rng) = (Agenda::default(), seeded(scenario.seed, "simulated probes", 0));
+    for (due_us, origin) in floor::timetable(scenario, traffic_by_gateway) {
+        if let Some(duty) = schedule.duty(1 + due_us / 1000 / SLOT_MS).ok().filter(|_| due_us < LEAD_US) {
+            agenda.add(due_us, Event::Start(Probe::new(due_us, origin, duty)));
+        }
+    }
+    let calls = [Unit::SendCall, Unit::Sleep, Unit::ReceiveCall].map(|unit| unit.time_for(1));
+    let hop = calls.iter().sum::<u64>() + nanos(COSTS.delays.wire_us + COSTS.delays.wake_us);
+    while let Some(now_us) = agenda.next_time().into_iter().chain(prober.deadline_us()).min() {
+        match agenda.next_by(now_us) {
+            Some((_, Event::Start(probe))) => prober.start(now_us, probe),
+            Some((_, Event::Datagram(datagram))) => prober.receive(now_us, &datagram),
+            None => {}
+        }
+        for task in prober.poll(now_us) {
+            let (takes, datagram) = match task {
+                Task::Send { datagram, .. } => (hop, datagram),
+                Task::Sync { datagram, .. } => (Unit::SyncCall.time_for(1) + sync_time(0, &mut rng), datagram),
+            };
+            agenda.add(now_us + takes / 1_000, Event::Datagram(datagram));
+        }
+    }
+    prober.finish()
+}

@@ -1,0 +1,106 @@
+//! A simulated process's UDP socket, with the kernel's receive buffer.
+
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Mutex};
+
+use super::{
+    costs::Unit,
+    step::{Effect, Outward, cause, charge},
+};
+
+/// The kernel doubles the 4 MiB that a node asks for, and counts its own bookkeeping for each batch against that.
+const BUFFER_BYTES: usize = 8 << 20;
+const BOOKKEEPING_BYTES: usize = 768;
+/// What one system call sends, and how many such batches one receives.
+const CALL_BYTES: usize = 64 << 10;
+const BATCHES_PER_CALL: usize = 16;
+
+/// Datagrams of `segment` bytes, laid end to end.
+pub struct Batch {
+    /// Where they go, or came from.
+    pub peer: SocketAddr,
+    pub bytes: Vec<u8>,
+    pub segment: usize,
+}
+
+impl Batch {
+    fn calls(&self) -> usize {
+        self.bytes.len().div_ceil(CALL_BYTES)
+    }
+
+    fn datagrams(&self) -> usize {
+        self.bytes.len().div_ceil(self.segment)
+    }
+
+    fn buffer_bytes(&self) -> usize {
+        self.bytes.len() + self.calls() * BOOKKEEPING_BYTES
+    }
+}
+
+#[derive(Default)]
+struct Buffer {
+    batches: VecDeque<Batch>,
+    bytes: usize,
+    overflows: u32,
+}
+
+#[derive(Default)]
+pub struct Socket(Mutex<Buffer>);
+
+impl Socket {
+    pub fn deliver(&self, batch: Batch) {
+        let mut buffer = self.0.lock().unwrap();
+        if buffer.bytes < BUFFER_BYTES {
+            buffer.bytes += batch.buffer_bytes();
+            buffer.batches.push_back(batch);
+        } else {
+            buffer.overflows = buffer.overflows.wrapping_add(1);
+        }
+    }
+
+    pub fn has_datagrams(&self) -> bool {
+        !self.0.lock().unwrap().batches.is_empty()
+    }
+
+    fn take(&self) -> Option<Batch> {
+        let mut buffer = self.0.lock().unwrap();
+        let batch = buffer.batches.pop_front()?;
+        buffer.bytes -= batch.buffer_bytes();
+        Some(batch)
+    }
+}
+
+/// The transport's own work is charged here too, since all of it passes through.
+impl tidewater_net::Socket for Socket {
+    fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()> {
+        let batch = Batch { peer: to, bytes: batch.to_vec(), segment: segment.max(1) };
+        charge(Unit::SealedDatagram, batch.datagrams());
+        charge(Unit::SealedByte, batch.bytes.len());
+        charge(Unit::SendCall, batch.calls());
+        charge(Unit::SentByte, batch.bytes.len());
+        cause(Effect::Outward(Outward::Datagrams(batch)));
+        Ok(())
+    }
+
+    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
+        let mut taken = 0;
+        while taken < BATCHES_PER_CALL
+            && let Some(mut batch) = self.take()
+        {
+            charge(Unit::ReceiveCall, usize::from(taken == 0));
+            charge(Unit::ReceivedBatch, batch.calls());
+            charge(Unit::ReceivedByte, batch.bytes.len());
+            charge(Unit::OpenedDatagram, batch.datagrams());
+            charge(Unit::OpenedByte, batch.bytes.len());
+            taken += batch.calls();
+            each(batch.peer, &mut batch.bytes, batch.segment);
+        }
+        cause(Effect::AwaitDatagrams);
+        Ok(())
+    }
+
+    fn overflows(&self) -> u32 {
+        self.0.lock().unwrap().overflows
+    }
+
+    fn close(&self) {}
+}

@@ -1,0 +1,232 @@
+//! What a simulated thread does in one step. The node's code runs at once, and leaves a list of costs and effects that
+//! the [processor](super::processor) then plays out in virtual time.
+
+use std::{cell::RefCell, sync::Arc};
+
+use tidewater_rules::{Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
+use tidewater_runtime::{Alarm, Micros, Priority, Runtime, Simulator, Step, Thread, Work};
+use tidewater_sim::Checksum;
+
+use super::{EPOCH_MS, Nanos, clients::Answers, costs::Unit, processor::CORES, socket::Batch};
+
+pub const RUNTIME: Runtime = Runtime::Simulated(&Imagined);
+
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Names a thread within its process.
+#[derive(Clone, Copy)]
+pub struct Handle(pub usize);
+
+pub enum Effect {
+    /// Keep a core busy.
+    Work(Nanos),
+    /// Wait, as for a disk.
+    Block(Nanos),
+    AwaitDatagrams,
+    Then(Job),
+    Spawn {
+        handle: Handle,
+        priority: Priority,
+        on_alarm: bool,
+        step: Step,
+    },
+    /// Have a thread of a pool do this.
+    Delegate(Job),
+    Wake(Handle),
+    SetAlarm(Handle, Nanos),
+    Outward(Outward),
+}
+
+/// What leaves the process.
+pub enum Outward {
+    Datagrams(Batch),
+    Answers(Answers),
+    Offence(Arc<Offence>),
+}
+
+/// What a step may ask about its thread and process.
+#[derive(Clone, Copy, Default)]
+pub struct Circumstances {
+    pub now: Nanos,
+    pub process_started_at: Nanos,
+    pub clock_error_ms: i64,
+    pub priority: Option<Priority>,
+    pub waited_for_core: Nanos,
+    /// How many threads the process has started.
+    pub threads: usize,
+}
+
+#[derive(Default)]
+struct Recording {
+    circumstances: Circumstances,
+    /// Since the last effect.
+    worked: Nanos,
+    effects: Vec<Effect>,
+    /// How much of each unit, while the costs are being measured.
+    counts: Vec<u32>,
+}
+
+thread_local!(static RECORDING: RefCell<Recording> = RefCell::default());
+
+/// Runs `code`, brings `circumstances` up to date, and adds its effects to `stack`, the first on top.
+pub fn record<R>(circumstances: &mut Circumstances, stack: &mut Vec<Effect>, code: impl FnOnce() -> R) -> R {
+    RECORDING.with_borrow_mut(|recording| recording.circumstances = *circumstances);
+    charge(Unit::Step, 1);
+    let result = code();
+    RECORDING.with_borrow_mut(|recording| {
+        *circumstances = recording.circumstances;
+        recording.close_work();
+        stack.extend(recording.effects.drain(..).rev());
+    });
+    result
+}
+
+impl Recording {
+    fn close_work(&mut self) {
+        if self.worked > 0 {
+            self.effects.push(Effect::Work(std::mem::take(&mut self.worked)));
+        }
+    }
+}
+
+pub fn charge(unit: Unit, count: usize) {
+    RECORDING.with_borrow_mut(|recording| {
+        let time = unit.time_for(count);
+        recording.worked += time;
+        recording.circumstances.now += time;
+        if let Some(total) = recording.counts.get_mut(unit as usize) {
+            *total += count as u32;
+        }
+    });
+}
+
+pub fn cause(effect: Effect) {
+    RECORDING.with_borrow_mut(|recording| {
+        recording.close_work();
+        recording.effects.push(effect);
+    });
+}
+
+fn circumstances() -> Circumstances {
+    RECORDING.with_borrow(|recording| recording.circumstances)
+}
+
+/// The true time.
+pub fn unix_micros() -> u64 {
+    EPOCH_MS * 1_000 + circumstances().now / 1_000
+}
+
+/// The machine's wall clock.
+pub fn unix_ms() -> u64 {
+    (unix_micros() / 1_000).saturating_add_signed(circumstances().clock_error_ms)
+}
+
+struct Imagined;
+
+fn spawn(priority: Priority, on_alarm: bool, step: Step) -> Arc<Handle> {
+    let handle = RECORDING.with_borrow_mut(|recording| {
+        recording.circumstances.threads += 1;
+        Handle(recording.circumstances.threads - 1)
+    });
+    cause(Effect::Spawn { handle, priority, on_alarm, step });
+    Arc::new(handle)
+}
+
+impl Simulator for Imagined {
+    fn micros(&self) -> Micros {
+        let Circumstances { now, process_started_at, .. } = circumstances();
+        (now - process_started_at) / 1_000
+    }
+
+    fn cores(&self) -> usize {
+        CORES
+    }
+
+    fn spawn(&self, _: &str, priority: Priority, step: Step) -> Arc<dyn Thread> {
+        spawn(priority, false, step)
+    }
+
+    fn spawn_on_alarm(&self, _: &str, step: Step) -> Arc<dyn Alarm> {
+        spawn(Priority::Inherited, true, step)
+    }
+
+    fn then(&self, rest: Job) {
+        cause(Effect::Then(rest));
+    }
+
+    fn in_background(&self) -> bool {
+        circumstances().priority == Some(Priority::Background)
+    }
+
+    fn waited_for_core(&self) -> Micros {
+        circumstances().waited_for_core / 1_000
+    }
+
+    fn note(&self, work: Work, amount: usize) {
+        match work {
+            Work::Turn => {
+                charge(Unit::Turn, 1);
+                charge(Unit::Input, amount);
+            }
+            Work::Decode => charge(Unit::DecodedByte, amount),
+            Work::Shard => charge(Unit::ShardByte, amount),
+            Work::Publish => charge(Unit::PublishedByte, amount),
+        }
+    }
+}
+
+impl Thread for Handle {
+    fn wake(&self) {
+        cause(Effect::Wake(*self));
+    }
+
+    /// A simulated process ends all at once.
+    fn join(&self) {}
+}
+
+impl Alarm for Handle {
+    fn set(&self, at: Micros) {
+        charge(Unit::SetAlarm, 1);
+        cause(Effect::SetAlarm(*self, at.saturating_mul(1_000).saturating_add(circumstances().process_started_at)));
+    }
+}
+
+/// Signs with checksums, and charges what Ed25519 would have cost.
+pub struct Charged;
+
+impl Scheme for Charged {
+    fn sign(&self, chain: &Hash, purpose: Purpose, key: &SecretKey, message: &[u8]) -> Signature {
+        charge(Unit::Signing, 1);
+        Checksum.sign(chain, purpose, key, message)
+    }
+
+    fn verify(&self, chain: &Hash, checks: &[SignatureCheck]) -> bool {
+        charge_for(checks);
+        Checksum.verify(chain, checks)
+    }
+
+    fn failures(&self, chain: &Hash, checks: &[SignatureCheck]) -> Vec<usize> {
+        let failures = Checksum.failures(chain, checks);
+        charge_for(checks);
+        // Finding a bad signature costs about as much again as its group.
+        failures.iter().for_each(|bad| charge_for(&checks[bad - bad % 64..checks.len().min(bad - bad % 64 + 64)]));
+        failures
+    }
+}
+
+fn charge_for(checks: &[SignatureCheck]) {
+    match checks {
+        [] => {}
+        [check] if check.purpose == Purpose::Link => charge(Unit::Handshake, 1),
+        _ if checks.iter().all(|check| check.purpose.is_for_members()) => {
+            charge(Unit::MembersCheck, 1);
+            charge(Unit::MembersSignature, checks.len());
+        }
+        [_] => charge(Unit::LoneUsersSignature, 1),
+        _ => {
+            charge(Unit::UsersCheck, 1);
+            charge(Unit::UsersSignature, checks.len());
+        }
+    }
+    charge(Unit::SignedByte, checks.iter().map(|check| check.message.len()).sum());
+}
