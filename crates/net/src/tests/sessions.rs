@@ -48,7 +48,9 @@ fn a_dead_peer_costs_little_and_is_greeted_when_it_returns() {
     let flood = |world: &mut World, seconds| {
         let before = world.bytes[&0];
         for _ in 0..seconds * 500 {
-            Class::ALL.into_iter().for_each(|class| world.send_stamped(0, 1, class, 16_000));
+            for class in [Class::Urgent, Class::Bulk, Class::Gossip] {
+                world.send_stamped(0, 1, class, 16_000);
+            }
             world.run(2 * MS);
         }
         world.bytes[&0] - before
