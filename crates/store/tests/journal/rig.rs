@@ -102,8 +102,7 @@ impl Rig {
             let (header, max_bytes) = (model.log[n].header().header, rng.random_range(0..20_000));
             // Pruning goes on meanwhile, and a block's path needs all of its fragments.
             let excused = |error, from: usize| {
-                let pruned =
-                    log.first_index() > model.origin.end_index() && log.first_index() >= model.header(from).end_index();
+                let pruned = log.last_unheld().position() > model.header(from).position();
                 assert!(error == ReadError::NotHeld && (damaged || pruned), "{error:?} at fragment {n}");
             };
             let after = model.header(n).position();
