@@ -46,6 +46,9 @@ written ahead when syncs came under 20 ms apart, and that pace is 25 ms. At 40 m
 
 Recovery cut a torn tail at the last good frame. Cutting a file inside a block makes the file system write that block again, so it now cuts at the next boundary.
 
+A longer run of the model test failed at seed 48, and the fault was the test's. It told pruning by entry index, and padded segments hold few enough records
+that the first one pruned had only empty fragments. It now goes by position, and its three kinds of crash passed 800 seeds each.
+
 ## The other files
 
 | file | finding |
