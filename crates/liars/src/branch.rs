@@ -79,7 +79,7 @@ impl Proposal {
         for origin in &self.origins {
             let mut gateway = stage.keys([origin.gateway]);
             gateway.retain(|key| !kept_from.contains(key));
-            Message::placed(&self.fragment, origin, Vec::new())
+            Message::placed(&self.fragment, origin, Vec::new(), Vec::new())
                 .into_iter()
                 .for_each(|m| stage.send(gateway.clone(), m));
         }

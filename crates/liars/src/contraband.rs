@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Message, Outline, Reference};
+use tidewater_protocol::{Message, Outline, Share};
 use tidewater_rules::{Entries, Fragment, Header, PublicKey, SignedHeader, Slot, Transaction, merkle};
 
 use crate::{junk::forged_transaction, stage::Stage};
@@ -22,13 +22,16 @@ fn contraband(stage: &mut Stage, slot: Slot) -> Vec<Transaction> {
 pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Message> {
     let (me, slot) = (stage.me().filter(|_| model.opening.is_none())?, model.slot);
     let entries: Entries = contraband(stage, slot).iter().collect();
-    let (count, first) = (entries.len() as u32, *entries.ids().first()?);
+    let count = Some(entries.len() as u32).filter(|count| *count > 0)?;
     let header = Header { count, entries_root: merkle::root(entries.ids()), ..*model };
     let header = SignedHeader::sign(stage.chain(), &stage.key, header);
-    let outline = |references, rest| Message::Outline(Arc::new(Outline { header, references, rest, origins: vec![] }));
+    let outline = |copied, rest| {
+        let shares = vec![Share { gateway: me, collector: me, count, taken: 1, copied, skipped: Vec::new() }];
+        Message::Outline(Arc::new(Outline { header, shares, rest, is_reply: false }))
+    };
     Some(match stage.rng.u32(..3) {
         0 => Message::Propose { fragment: Arc::new(Fragment::assemble(header, None, entries).ok()?), origins: vec![] },
-        1 => outline(Vec::new(), entries),
+        1 => outline(0, entries),
         _ => {
             let copy = Message::Forward {
                 slot,
@@ -41,7 +44,7 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
                 copied: true,
             };
             stage.send(to.to_vec(), copy);
-            outline(vec![Reference { gateway: me, first, count, skipped: Vec::new(), at: 0 }], Entries::default())
+            outline(1, Entries::default())
         }
     })
 }

@@ -109,7 +109,7 @@ impl Machine for Liar {
                 && !self.stage.is_on(Lie::Wild)
                 && let Some(fragment) = self.node.fragment(&outline.header.hash())
             {
-                *message = Message::Propose { fragment, origins: outline.origins.clone() };
+                *message = Message::Propose { fragment, origins: outline.origins() };
             }
             if let Output::Offence(offence) | Output::Send { message: Message::Offence(offence), .. } = &output
                 && self.is_against_itself(offence)

@@ -75,12 +75,13 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [slot, stream, from, to]),
         Message::Outline(outline) => {
             let outline = Arc::make_mut(outline);
-            outline.references.extend_from_within(..stage.rng.usize(..=outline.references.len()));
-            for reference in &mut outline.references {
-                reference.skipped.extend(stage.rng.bool().then(|| stage.rng.u32(..4)));
-                for number in [&mut reference.gateway, &mut reference.count, &mut reference.at] {
+            outline.shares.extend_from_within(..stage.rng.usize(..=outline.shares.len()));
+            for share in &mut outline.shares {
+                share.skipped.extend(stage.rng.bool().then(|| stage.rng.u32(..4)));
+                for number in [&mut share.gateway, &mut share.count, &mut share.collector] {
                     twist_short(stage, number);
                 }
+                twist_all(stage, [&mut share.taken, &mut share.copied]);
             }
         }
         Message::Lacking { position, .. } => twist_position(stage, position),

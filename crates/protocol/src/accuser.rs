@@ -44,10 +44,10 @@ impl Accuser {
     pub fn observe(&mut self, ctx: &mut Context, message: &Message) {
         let (watch, mut found) = (&mut self.watch, Vec::new());
         match message {
-            Message::Placed { header, .. } => match message.placed_certificate() {
-                Some(certificate) => found = watch.certificate(&certificate),
-                None => found.extend(watch.header(header)),
-            },
+            Message::Placed { header, .. } => {
+                found = message.placed_certificate().map(|receipts| watch.certificate(&receipts)).unwrap_or_default();
+                found.extend(watch.header(header));
+            }
             Message::Propose { fragment, .. } => {
                 found.extend(watch.header(fragment.header()));
                 // Only a witness has had the opening's signatures checked.

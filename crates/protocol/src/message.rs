@@ -4,19 +4,19 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    ArmVote, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES,
+    ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES,
     MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify,
     Vote, VoteKind,
 };
 
-use crate::{Outline, outline::MAX_REFERENCES};
+use crate::Outline;
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
 /// More transactions than a fragment can have.
-const MAX_REFERENCED: usize = MAX_FRAGMENT_BYTES / 100;
-/// The most headers in one [`Message::Headers`].
-const MAX_HEADERS: usize = 64;
+const MAX_SKIPPED: usize = MAX_FRAGMENT_BYTES / 100;
+/// The most headers in one [`Message::Headers`] or [`Message::Placed`].
+pub(crate) const MAX_HEADERS: usize = 64;
 
 /// A gateway's state, which it tells all the others once a second and whenever it changes. The link vouches for it; it binds nobody.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -78,7 +78,7 @@ pub enum Message {
         copied: bool,
     },
     /// Leader or collector to gateway: the fragment has these ids from offset `first`, and the gateway's stream has been
-    /// taken up to `taken`. A collector adds the receipts.
+    /// taken up to `taken`. A collector adds the receipts, which are for the last of the `later` fragments if there are any.
     Placed {
         header: SignedHeader,
         first: u32,
@@ -86,6 +86,7 @@ pub enum Message {
         path: Vec<Hash>,
         taken: u64,
         receipts: Vec<(GatewayId, Signature)>,
+        later: Vec<SignedHeader>,
     },
     /// Leader to witnesses, who send their receipts to the origins' collectors too.
     Propose {
@@ -134,10 +135,10 @@ pub enum Message {
     },
     /// Leader to witnesses, in place of a [`Message::Propose`] with copied pieces.
     Outline(Arc<Outline>),
-    /// Witness to leader: it cannot fill that outline. It has no copy `from` that gateway, or else a different one.
+    /// Witness to leader: it cannot fill that outline. It has no copies `from` these gateways, or with none a false copy.
     Lacking {
         position: Position,
-        from: Option<GatewayId>,
+        from: Vec<GatewayId>,
     },
     /// Leader to gateways, while it has no new saved fragment to show: it is alive and at work on `slot`.
     Working {
@@ -166,25 +167,34 @@ impl Message {
     }
 
     /// Tells `origin` where its transactions are. `None` if they are not within the fragment.
-    pub fn placed(fragment: &Fragment, origin: &Origin, receipts: Vec<(GatewayId, Signature)>) -> Option<Message> {
+    pub fn placed(
+        fragment: &Fragment,
+        origin: &Origin,
+        receipts: Vec<(GatewayId, Signature)>,
+        later: Vec<SignedHeader>,
+    ) -> Option<Message> {
         let Origin { first, count, taken, .. } = *origin;
         let run = first as usize..first as usize + count as usize;
         let ids = fragment.entries().ids().get(run.clone()).filter(|ids| !ids.is_empty())?.to_vec();
-        Some(Message::Placed {
-            header: *fragment.header(),
-            first,
-            ids,
-            path: fragment.tree().path(run),
-            taken,
-            receipts,
-        })
+        let (header, path) = (*fragment.header(), fragment.tree().path(run));
+        Some(Message::Placed { header, first, ids, path, taken, receipts, later })
     }
 
     /// The certificate in a collector's [`Message::Placed`].
     pub fn placed_certificate(&self) -> Option<Arc<Certificate>> {
-        let Message::Placed { header, receipts, .. } = self else { return None };
-        let certificate = || Certificate { kind: VoteKind::Receipt, header: *header, signatures: receipts.clone() };
+        let Message::Placed { header, receipts, later, .. } = self else { return None };
+        let header = *later.last().unwrap_or(header);
+        let certificate = || Certificate { kind: VoteKind::Receipt, header, signatures: receipts.clone() };
         (!receipts.is_empty()).then(|| Arc::new(certificate()))
+    }
+
+    /// What stands behind the fragment of a [`Message::Placed`].
+    pub(crate) fn placed_backing(&self) -> Backing {
+        let (Message::Placed { later, .. }, Some(certificate)) = (self, self.placed_certificate()) else {
+            return Backing::None;
+        };
+        let between = &later[..later.len().saturating_sub(1)];
+        Backing::Certificate { links: between.iter().map(|link| link.header).collect(), certificate }
     }
 }
 
@@ -196,22 +206,20 @@ impl Verify for Message {
                 bounded(entries.bytes().len() <= MAX_PIECE_BYTES)?;
                 entries.collect(schedule.chain(), batch)
             }
-            Message::Placed { header, .. } => match self.placed_certificate() {
-                Some(certificate) => certificate.collect(schedule, batch),
-                None => header.collect(schedule, batch),
-            },
+            Message::Placed { header, later, .. } => {
+                bounded(later.len() <= MAX_HEADERS)?;
+                self.placed_backing().collect(header, schedule, batch)
+            }
+            Message::Lacking { from, .. } => bounded(from.len() <= MAX_GATEWAYS),
             Message::Propose { fragment, origins } => {
                 bounded(origins.len() <= MAX_GATEWAYS)?;
                 fragment.header().collect(schedule, batch)
             }
             Message::Outline(outline) => {
-                let Outline { header, references, rest, origins } = &**outline;
-                let skipped: usize = references.iter().map(|reference| 1 + reference.skipped.len()).sum();
+                let Outline { header, shares, rest, .. } = &**outline;
+                let skipped: usize = shares.iter().map(|share| share.skipped.len()).sum();
                 bounded(
-                    origins.len() <= MAX_GATEWAYS
-                        && references.len() <= MAX_REFERENCES
-                        && skipped <= MAX_REFERENCED
-                        && rest.bytes().len() <= MAX_FRAGMENT_BYTES,
+                    shares.len() <= MAX_GATEWAYS && skipped <= MAX_SKIPPED && rest.bytes().len() <= MAX_FRAGMENT_BYTES,
                 )?;
                 rest.collect(schedule.chain(), batch)?;
                 header.collect(schedule, batch)
@@ -228,7 +236,6 @@ impl Verify for Message {
             }
             Message::Offence(offence) => offence.collect(schedule, batch),
             Message::Gap { .. }
-            | Message::Lacking { .. }
             | Message::Presence(_)
             | Message::Armed { .. }
             | Message::Working { .. }

@@ -248,19 +248,18 @@ impl Outbox {
     }
 
     /// The quick way to an answer: a fragment of which only this gateway's part is known, with or without receipts.
-    pub fn placed(&mut self, ctx: &mut Context, message: &Message, certificate: Option<Arc<Certificate>>) {
+    pub fn placed(&mut self, ctx: &mut Context, message: &Message) {
         let Message::Placed { header, first, ids, path, taken, .. } = message else { return };
         self.taken(ctx, header.slot, *taken);
         let tree = Tree::from_run(header.count as usize, *first as usize, ids, path);
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
-        if let Some(certificate) = certificate {
+        if let backing @ Backing::Certificate { .. } = message.placed_backing() {
             // Only here, since the log also shows what another gateway forwarded earlier.
             if let Some(offset) = ids.last().and_then(|id| self.waiting.get(id)).copied() {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 ctx.distance.note(ctx.now, ctx.since(forwarded_at.max(submitted_at)));
                 self.load.expect_at_least(ctx.distance.get());
             }
-            let backing = Backing::Certificate { links: Vec::new(), certificate };
             return self.save(ctx, header.id(), *first, ids).give(ctx, *header, backing, tree);
         }
         let mut answered = Answered::default();

@@ -65,22 +65,21 @@ impl Gateway {
                     }
                 }
             }
-            Message::Forward { entries, copied: true, .. } if is_open && ctx.witnesses(slot) => {
-                round.copies.add(from, entries);
+            Message::Forward { from: start, to, entries, copied: true, .. } if is_open && ctx.witnesses(slot) => {
+                round.copies.add(from, (start, to), entries);
             }
             Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.expect(ctx, outline)
             }
-            Message::Lacking { position, from: gateway } if round.duty.involves(from) => {
+            Message::Lacking { position, from: gateways } if round.duty.involves(from) => {
                 if let Some(leader) = &mut round.leader {
-                    leader.outliner.lacking(ctx, from, position, gateway);
+                    leader.outliner.lacking(ctx, &round.duty, from, position, &gateways);
                 }
             }
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
             Message::Placed { .. } if round.duty.involves(from) => {
-                let receipts = message.placed_certificate();
-                self.outbox.placed(ctx, &message, receipts.clone());
-                if let Some(receipts) = receipts {
+                self.outbox.placed(ctx, &message);
+                if let Some(receipts) = message.placed_certificate() {
                     chain.certify(ctx, receipts);
                 }
             }
@@ -171,7 +170,7 @@ impl Gateway {
                 let message = Message::Certified { certificate: certificate.clone(), vote: false };
                 ctx.send_keys(ctx.keys(self.roster.audience.iter().copied()), Delivery::Urgent, message);
             }
-            (VoteKind::Receipt, Some(round)) => round.collector.certified(ctx, &certificate),
+            (VoteKind::Receipt, Some(round)) => round.collector.certified(ctx, chain, &certificate),
             (VoteKind::Receipt, None) => {}
         }
         self.stirred |= certificate.header.closing;

@@ -19,7 +19,7 @@ use super::{
     round::intake::{Intake, Piece},
     *,
 };
-use crate::{Now, Origin, Output, Presence, Status, chain::Chain, gateway::outbox::WINDOW_BYTES};
+use crate::{Now, Origin, Outline, Output, Presence, Share, Status, chain::Chain, gateway::outbox::WINDOW_BYTES};
 
 fn key(id: GatewayId) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
@@ -207,9 +207,10 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     let (user, all) = ((0..8).find(|id| ![rig.me, rig.leader].contains(id)).unwrap(), rig.transactions(6, 0));
     let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
     let (fragment, _) = rig.saved(opening.header(), &[0, 1, 3, 4].map(|n| all[n].clone()));
-    let reference = crate::Reference { gateway: user, first: all[1].id(), count: 3, skipped: vec![1], at: 1 };
-    let (header, rest) = (*fragment.header(), [&all[0], &all[4]].into_iter().collect());
-    let outline = Arc::new(crate::Outline { header, references: vec![reference], rest, origins: Vec::new() });
+    let share = |count, taken, copied, skipped| Share { gateway: user, collector: 0, count, taken, copied, skipped };
+    let shares = vec![share(1, 0, 0, vec![]), share(2, 3, 3, vec![1]), share(1, 0, 0, vec![])];
+    let outline = Arc::new(Outline::new(&fragment, shares));
+    assert_eq!(outline.rest, [&all[0], &all[4]].into_iter().collect());
     let copy = |last: usize| {
         let entries = [&all[1], &all[2], &all[last]].into_iter().collect();
         Message::Forward {
@@ -231,7 +232,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     rig.hear(rig.leader, Message::Outline(outline.clone()));
     assert!(outcome(&mut rig).is_empty());
     rig.base.ctx.now = rig.gateway.rounds.deadline();
-    assert!(matches!(outcome(&mut rig)[..], [Message::Lacking { from: Some(from), .. }] if from == user));
+    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { from, .. }] if *from == [user]));
     rig.hear(user, copy(3));
     assert!(
         matches!(&outcome(&mut rig)[..], [Message::Propose { fragment: got, .. }] if got.entries() == fragment.entries())
@@ -239,7 +240,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
 
     rig.hear(user, copy(5));
     rig.hear(rig.leader, Message::Outline(outline));
-    assert!(matches!(outcome(&mut rig)[..], [Message::Lacking { from: None, .. }]));
+    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { from, .. }] if from.is_empty()));
 }
 
 /// Every turn of the protocol goes through the outlines that wait, so none may be large or stay for long.
@@ -249,15 +250,15 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     let schedule = rig.base.ctx.schedule.clone();
     let later = (60..150).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap();
     let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
-    let outline = |slot, references| {
+    let outline = |slot, shares| {
         let leader = schedule.duty(slot).unwrap().leader;
         let header = Header { slot, sequence: 1, opening: None, ..opening.header().header };
         let header = tidewater_rules::SignedHeader::sign(schedule.chain(), &key(leader), header);
-        let reference = crate::Reference { gateway: leader, first: header.hash(), count: 1, skipped: vec![], at: 0 };
-        let (references, rest, origins) = (vec![reference; references], Default::default(), Vec::new());
-        (leader, Message::Outline(Arc::new(crate::Outline { header, references, rest, origins })))
+        let share = Share { gateway: leader, collector: 0, count: 1, taken: 1, copied: 1, skipped: vec![] };
+        let outline = Outline { header, shares: vec![share; shares], rest: Default::default(), is_reply: false };
+        (leader, Message::Outline(Arc::new(outline)))
     };
-    let passes = |references| tidewater_rules::Verify::verify(&outline(later, references).1, &schedule).is_ok();
+    let passes = |shares| tidewater_rules::Verify::verify(&outline(later, shares).1, &schedule).is_ok();
     assert!(passes(256) && !passes(257));
 
     for slot in [1].into_iter().chain([later; 200]) {

@@ -3,13 +3,18 @@
 //! Witnesses that each wrote to every gateway in a fragment would send hundreds of messages for it. So each
 //! gateway is given a collector in its own zone, which gathers the receipts and passes them on in one message.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Vote, VoteKind};
 
 use crate::{
     Delivery, Message, Origin,
+    chain::Chain,
     context::{Context, MS},
+    message::MAX_HEADERS,
 };
 
 /// Where a fragment is saved this fast, a further leg costs less than the messages that it saves.
@@ -92,12 +97,22 @@ impl Collector {
         }
     }
 
-    pub fn certified(&mut self, ctx: &mut Context, certificate: &Certificate) {
-        let Some((fragment, origins)) = self.pending.remove(&certificate.header.id()) else { return };
-        for origin in origins {
-            if let Some(placed) = Message::placed(&fragment, &origin, certificate.signatures.clone()) {
-                ctx.send([origin.gateway], Delivery::Urgent, placed);
+    /// Receipts vouch for a fragment's ancestors too, so this also answers for those whose own receipts were lost.
+    pub fn certified(&mut self, ctx: &mut Context, chain: &Chain, certificate: &Certificate) {
+        let mut later = VecDeque::new();
+        let mut header = Some(certificate.header);
+        while let Some(saved) = header.filter(|_| later.len() <= MAX_HEADERS)
+            && self.pending.first_key_value().is_some_and(|(lowest, _)| lowest.position <= saved.position())
+        {
+            if let Some((fragment, origins)) = self.pending.remove(&saved.id()) {
+                for origin in origins {
+                    let placed =
+                        Message::placed(&fragment, &origin, certificate.signatures.clone(), later.clone().into());
+                    placed.into_iter().for_each(|placed| ctx.send([origin.gateway], Delivery::Urgent, placed));
+                }
             }
+            later.push_front(saved);
+            header = chain.link(&saved.parent).map(|parent| *parent.fragment.header());
         }
     }
 

@@ -1,122 +1,145 @@
-//! A witness's copies of large pieces, straight from the users' gateways, and the outlines that wait for them.
+//! A witness's copies of pieces, straight from the users' gateways, and the outlines that wait for them.
 //!
-//! Their signatures are checked as they arrive, while the leader checks its own. A copy that is missing or different
-//! only costs time: the leader then sends the whole fragment.
+//! Their signatures are checked as they arrive, while the leader checks its own. Nobody acknowledges or repairs a copy.
+//! A witness that lacks one asks the leader for that gateway's share, so a missing or false copy only costs time.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Entries, GatewayId};
+use tidewater_rules::{Entries, Fragment, GatewayId, MAX_REPORT_HEADERS};
 
 use crate::{
-    Delivery, Message, Outline, Reference,
+    Delivery, Message, Outline, Share,
     chain::Chain,
     context::{Context, MS},
     gateway::outbox::WINDOW_BYTES,
 };
 
-/// A copy has had the leader's whole detour to arrive in, so one that is not here is lost or being checked.
-const PATIENCE: u64 = 10 * MS;
-/// By then the whole fragment has come, or the witness fetches it.
-const LIFE: u64 = 500 * MS;
-const MAX_OUTLINES: usize = 64;
+/// A copy has had the leader's detour to arrive in. One that is still missing after this long has been lost more than once.
+const PATIENCE: u64 = 4 * MS;
 const MAX_PIECES: usize = 512;
 
+/// One gateway's pieces by the offset of their start, each with the offset of its end.
 #[derive(Default)]
 struct Pieces {
-    newest_last: VecDeque<Entries>,
+    by_start: BTreeMap<u64, (u64, Entries)>,
     bytes: usize,
 }
 
 impl Pieces {
-    fn place(&self, reference: &Reference) -> Option<usize> {
-        let is_named =
-            |piece: &Entries| piece.ids().first() == Some(&reference.first) && piece.len() == reference.count as usize;
-        self.newest_last.iter().position(is_named)
+    fn remove(&mut self, start: u64) -> Option<(u64, Entries)> {
+        self.by_start.remove(&start).inspect(|(_, piece)| self.bytes -= piece.bytes().len())
     }
 
-    fn remove(&mut self, place: usize) {
-        self.bytes -= self.newest_last.remove(place).map_or(0, |piece| piece.bytes().len());
+    fn has(&self, share: &Share) -> bool {
+        let next = |start: &u64| self.by_start.get(start).map(|(end, _)| *end);
+        let mut ends = std::iter::successors(share.taken.checked_sub(share.copied), next);
+        ends.find(|end| *end >= share.taken) == Some(share.taken)
+    }
+
+    /// A piece serves one attempt, so that short messages cannot have it copied and hashed again.
+    fn take(&mut self, share: &Share) -> Vec<Entries> {
+        let (mut start, mut pieces) = (share.taken.saturating_sub(share.copied), Vec::new());
+        while start < share.taken
+            && let Some((end, piece)) = self.remove(start)
+        {
+            pieces.push(piece);
+            start = end;
+        }
+        pieces
     }
 }
 
 struct Waiting {
     outline: Arc<Outline>,
-    /// When to tell the leader, unless that is done.
-    complain_at: Option<u64>,
-    until: u64,
-    /// How many of its first references have been found, so that each poll looks for one only.
+    /// When to ask the leader, unless that is done.
+    ask_at: Option<u64>,
+    /// How many of its first shares have been found, so that each poll looks for one only.
     found: usize,
 }
 
 #[derive(Default)]
 pub(in crate::gateway) struct Copies {
     by_gateway: BTreeMap<GatewayId, Pieces>,
-    waiting: VecDeque<Waiting>,
+    /// By sequence number.
+    waiting: BTreeMap<u32, Waiting>,
 }
 
 impl Copies {
-    pub fn add(&mut self, gateway: GatewayId, piece: Entries) {
+    pub fn add(&mut self, gateway: GatewayId, (start, end): (u64, u64), piece: Entries) {
+        if start >= end {
+            return;
+        }
         let pieces = self.by_gateway.entry(gateway).or_default();
+        pieces.remove(start);
         pieces.bytes += piece.bytes().len();
-        pieces.newest_last.push_back(piece);
-        while pieces.bytes > WINDOW_BYTES || pieces.newest_last.len() > MAX_PIECES {
-            pieces.remove(0);
+        pieces.by_start.insert(start, (end, piece));
+        while (pieces.bytes > WINDOW_BYTES || pieces.by_start.len() > MAX_PIECES)
+            && let Some(oldest) = pieces.by_start.keys().next().copied()
+        {
+            pieces.remove(oldest);
         }
     }
 
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
-        if self.waiting.len() < MAX_OUTLINES {
-            let (complain_at, until) = (Some(ctx.now + PATIENCE), ctx.now + LIFE);
-            self.waiting.push_back(Waiting { outline, complain_at, until, found: 0 });
+        let sequence = outline.header.sequence;
+        if outline.is_reply && !self.waiting.contains_key(&sequence) {
+            return;
+        }
+        self.waiting.insert(sequence, Waiting { outline, ask_at: Some(ctx.now + PATIENCE), found: 0 });
+        // The leader has gone on without this witness, which fetches what it lacks below the newest.
+        if self.waiting.len() > MAX_REPORT_HEADERS {
+            self.waiting.pop_first();
         }
     }
 
     pub fn deadline(&self) -> u64 {
-        self.waiting.iter().filter_map(|waiting| waiting.complain_at).min().unwrap_or(u64::MAX)
-    }
-
-    fn find(&self, reference: &Reference) -> Option<&Entries> {
-        let pieces = self.by_gateway.get(&reference.gateway)?;
-        pieces.place(reference).map(|place| &pieces.newest_last[place])
+        self.waiting.values().filter_map(|waiting| waiting.ask_at).min().unwrap_or(u64::MAX)
     }
 
     /// The proposals that are complete now, each with its leader.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain) -> Vec<(GatewayId, Message)> {
-        let mut complete = Vec::new();
-        for mut waiting in std::mem::take(&mut self.waiting) {
-            let outline = waiting.outline.clone();
-            let Outline { header, references, origins, .. } = &*outline;
-            let Some(leader) = ctx.leader(header.slot) else { continue };
-            let find = |reference| self.find(reference);
-            waiting.found += references[waiting.found..].iter().map_while(find).count();
-            let lacking = references.get(waiting.found).map(|reference| reference.gateway);
-            let mut fragment = chain.link(&header.hash()).map(|link| link.fragment.clone());
-            if fragment.is_none() && lacking.is_none() {
-                let pieces: Option<Vec<_>> = references.iter().map(find).collect();
-                fragment = pieces.and_then(|pieces| outline.fill(&pieces)).map(Arc::new);
-                fragment.iter().for_each(|fragment| fragment.check_all_but_entry_signatures(&ctx.schedule));
+        let (by_gateway, mut complete) = (&mut self.by_gateway, Vec::new());
+        self.waiting.retain(|_, Waiting { outline, ask_at, found }| {
+            let position = outline.header.position();
+            let Some(leader) = ctx.leader(position.slot) else { return false };
+            let is_here = |share: &&Share| {
+                share.copied == 0 || by_gateway.get(&share.gateway).is_some_and(|pieces| pieces.has(share))
+            };
+            *found += outline.shares[*found..].iter().take_while(is_here).count();
+            let is_whole = *found == outline.shares.len();
+            if !is_whole && position > chain.held.position() {
+                if ask_at.take_if(|at| ctx.now >= *at).is_some() {
+                    let lacking = outline.shares[*found..].iter().filter(|share| !is_here(share));
+                    let from = lacking.map(|share| share.gateway).collect();
+                    ctx.send([leader], Delivery::Urgent, Message::Lacking { position, from });
+                }
+                return true;
             }
-            // A piece serves one attempt, so that a short message cannot have it copied and hashed again.
-            let over = fragment.is_some() || lacking.is_none();
-            references.iter().filter(|_| over).for_each(|reference| self.discard(reference));
-            if let Some(fragment) = fragment {
-                complete.push((leader, Message::Propose { fragment, origins: origins.clone() }));
-            } else if waiting.complain_at.take_if(|at| over || ctx.now >= *at).is_some() {
-                ctx.send([leader], Delivery::Urgent, Message::Lacking { position: header.position(), from: lacking });
+            match fill(ctx, chain, outline, by_gateway) {
+                Some(fragment) => complete.push((leader, Message::Propose { fragment, origins: outline.origins() })),
+                None if is_whole => {
+                    ctx.send([leader], Delivery::Urgent, Message::Lacking { position, from: Vec::new() })
+                }
+                None => {}
             }
-            self.waiting.extend((!over && ctx.now < waiting.until).then_some(waiting));
-        }
+            false
+        });
         complete
     }
+}
 
-    fn discard(&mut self, reference: &Reference) {
-        if let Some(pieces) = self.by_gateway.get_mut(&reference.gateway)
-            && let Some(place) = pieces.place(reference)
-        {
-            pieces.remove(place);
-        }
+fn fill(
+    ctx: &Context,
+    chain: &Chain,
+    outline: &Outline,
+    by_gateway: &mut BTreeMap<GatewayId, Pieces>,
+) -> Option<Arc<Fragment>> {
+    if let Some(known) = chain.link(&outline.header.hash()) {
+        return Some(known.fragment.clone());
     }
+    let copies =
+        |share: &Share| by_gateway.get_mut(&share.gateway).map(|pieces| pieces.take(share)).unwrap_or_default();
+    let fragment = outline.fill(copies)?;
+    fragment.check_all_but_entry_signatures(&ctx.schedule);
+    Some(Arc::new(fragment))
 }

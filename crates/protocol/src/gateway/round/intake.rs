@@ -1,6 +1,9 @@
 //! A leader's queues of forwarded transactions: one stream from each gateway, kept in order and served evenly.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use tidewater_rules::{Entries, FragmentId, GatewayId};
 
@@ -30,8 +33,8 @@ struct Stream {
     wants_signed: bool,
     /// The offset up to which the stream is whole.
     received: u64,
-    /// Pieces in order, each with the offset of its end.
-    queue: VecDeque<(u64, Piece)>,
+    /// Pieces in order, each with the offsets of its start and its end.
+    queue: VecDeque<(Range<u64>, Piece)>,
     /// Pieces beyond a gap, by the offset of their start.
     early: BTreeMap<u64, (u64, Piece)>,
     /// What the queue and the early pieces cost in memory, and the transactions' bytes in the queue alone.
@@ -46,11 +49,13 @@ fn cost(piece: &Piece) -> usize {
 }
 
 /// What one gateway contributes to a fragment.
-pub(in crate::gateway) struct Share {
+pub(in crate::gateway) struct Taken {
     pub origin: GatewayId,
     pub pieces: Vec<Piece>,
     /// The offset in its stream after the last piece.
     pub end: u64,
+    /// The offset at which the first piece starts, if the witnesses were sent just these pieces from there on.
+    pub copied_from: Option<u64>,
     pub wants_signed: bool,
 }
 
@@ -82,10 +87,11 @@ impl Intake {
             stream.bytes -= cost(&replaced);
         }
         while let Some(next) = stream.early.first_entry().filter(|next| *next.key() <= stream.received) {
-            let (to, piece) = next.remove();
+            let (from, (to, mut piece)) = next.remove_entry();
+            piece.copied &= from == stream.received;
             stream.received = stream.received.max(to);
             stream.ready_bytes += piece.entries.bytes().len();
-            stream.queue.push_back((stream.received, piece));
+            stream.queue.push_back((from..stream.received, piece));
         }
     }
 
@@ -122,21 +128,21 @@ impl Intake {
 
     /// Takes pieces, each from the gateway that has had least, until they fill `room` bytes or a fragment. `seen` is at the
     /// leader's tip.
-    pub fn take(&mut self, room: usize, seen: &Seen) -> Vec<Share> {
+    pub fn take(&mut self, room: usize, seen: &Seen) -> Vec<Taken> {
         let mut bytes = 0;
         let ready = self.streams.iter_mut().filter(|(_, stream)| !stream.queue.is_empty());
         let share = |(origin, stream): (&GatewayId, _)| {
-            (Share { origin: *origin, pieces: Vec::new(), end: 0, wants_signed: false }, stream)
+            (Taken { origin: *origin, pieces: Vec::new(), end: 0, copied_from: None, wants_signed: false }, stream)
         };
-        let mut streams: Vec<(Share, &mut Stream)> = ready.map(share).collect();
+        let mut streams: Vec<(Taken, &mut Stream)> = ready.map(share).collect();
         let first = streams.partition_point(|(share, _)| share.origin < self.turn);
         streams.rotate_left(first);
         self.turn = streams.first().map_or(self.turn, |(share, _)| share.origin.wrapping_add(1));
         while bytes < room {
-            let fits = |(_, piece): &(u64, Piece)| bytes + piece.entries.bytes().len() <= MAX_PIECE_BYTES;
+            let fits = |(_, piece): &(Range<u64>, Piece)| bytes + piece.entries.bytes().len() <= MAX_PIECE_BYTES;
             let open = streams.iter_mut().filter(|(_, stream)| stream.queue.front().is_some_and(fits));
             let Some((share, stream)) = open.min_by_key(|(_, stream)| stream.served) else { break };
-            let Some((end, piece)) = stream.queue.pop_front() else { break };
+            let Some((span, piece)) = stream.queue.pop_front() else { break };
             if !piece.relies_on.iter().all(|fragment| seen.includes(fragment)) {
                 **stream = Stream { id: stream.id, served: stream.served, broken: true, ..Stream::default() };
                 continue;
@@ -145,8 +151,11 @@ impl Intake {
             stream.ready_bytes -= piece.entries.bytes().len();
             stream.bytes -= cost(&piece);
             stream.served += cost(&piece);
+            let copied_from = if share.pieces.is_empty() { Some(span.start) } else { share.copied_from };
+            share.copied_from = copied_from.filter(|_| piece.copied);
             share.pieces.push(piece);
-            (share.end, share.wants_signed) = (end, stream.wants_signed);
+            share.end = span.end;
+            share.wants_signed = stream.wants_signed;
         }
         streams.into_iter().map(|(share, _)| share).filter(|share| !share.pieces.is_empty()).collect()
     }

@@ -9,12 +9,12 @@ use tidewater_rules::{
 
 use super::{collector::Routes, intake::Intake, outliner::Outliner, tally::Tally};
 use crate::{
-    Delivery, Message, Origin, Output, Reference,
+    Delivery, Message, Origin, Output, Share,
     chain::Chain,
     context::{Context, Every, MS},
     gateway::{seen::Seen, window::Window},
     node::Base,
-    outline::MAX_REFERENCES,
+    outline,
     repair::segment,
 };
 
@@ -201,52 +201,44 @@ impl Leader {
         let Base { ctx, chain, .. } = base;
         seen.move_to(chain, &self.tip.hash());
         let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
-        let (mut origins, mut want_signed) = (Vec::new(), Vec::new());
-        let (mut references, mut rest) = (Vec::new(), Vec::new());
-        for share in intake.map(|(intake, room)| intake.take(room, seen)).unwrap_or_default() {
-            let start = chosen.len();
-            for piece in &share.pieces {
-                let (at, mut skipped) = (chosen.len(), Vec::new());
-                for (transaction, offset) in piece.entries.transactions().zip(0..) {
-                    let (id, fields) = (transaction.id(), transaction.fields());
-                    if fields.is_valid_in(self.slot) && seen.index_of(&id, fields.expiry()).is_none() && ids.insert(id)
-                    {
-                        chosen.push(transaction);
-                    } else {
-                        skipped.push(offset);
-                    }
-                }
-                if piece.copied
-                    && references.len() < MAX_REFERENCES
-                    && chosen.len() > at
-                    && self.opening.is_none()
-                    && self.outliner.relies_on(share.origin)
-                {
-                    let (first, count) = (piece.entries.ids()[0], piece.entries.len() as u32);
-                    references.push(Reference { gateway: share.origin, first, count, skipped, at: at as u32 });
+        let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
+        for taken in intake.map(|(intake, room)| intake.take(room, seen)).unwrap_or_default() {
+            let (gateway, start, mut skipped) = (taken.origin, chosen.len(), Vec::new());
+            for (transaction, place) in taken.pieces.iter().flat_map(|piece| piece.entries.transactions()).zip(0..) {
+                let (id, fields) = (transaction.id(), transaction.fields());
+                if fields.is_valid_in(self.slot) && seen.index_of(&id, fields.expiry()).is_none() && ids.insert(id) {
+                    chosen.push(transaction);
                 } else {
-                    rest.extend_from_slice(&chosen[at..]);
+                    skipped.push(place);
                 }
             }
-            if chosen.len() > start {
-                let (gateway, first, count) = (share.origin, start as u32, (chosen.len() - start) as u32);
-                let collector = self.routes.collector(ctx, gateway, self.save_time);
-                origins.push(Origin { gateway, first, count, taken: share.end, collector });
-                want_signed.push(share.wants_signed);
+            if chosen.len() == start {
+                continue;
             }
+            let copied_from = taken.copied_from.filter(|_| self.opening.is_none() && self.outliner.relies_on(gateway));
+            shares.push(Share {
+                gateway,
+                collector: self.routes.collector(ctx, gateway, self.save_time),
+                count: (chosen.len() - start) as u32,
+                taken: taken.end,
+                copied: copied_from.map_or(0, |from| taken.end - from),
+                skipped: if copied_from.is_some() { skipped } else { Vec::new() },
+            });
+            want_signed.push(taken.wants_signed);
         }
+        let origins = outline::origins(&shares);
         let opening = self.opening.take().map(|opening| (self.slot, opening));
         let entries = chosen.iter().collect();
         let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing));
-        if !references.is_empty() {
-            let outline = self.outliner.outline(&fragment, &origins, references, &rest);
+        if shares.iter().any(|share| share.copied > 0) {
+            let outline = self.outliner.outline(&fragment, shares);
             ctx.send(self.duty.witnesses, Delivery::Urgent, outline);
             to.retain(|id| !self.duty.witnesses.contains(id));
         }
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         ctx.send(to.into_iter().chain([self.duty.leader]), Delivery::Urgent, propose);
         for (origin, _) in origins.iter().zip(want_signed).filter(|(_, wanted)| *wanted) {
-            if let Some(placed) = Message::placed(&fragment, origin, Vec::new()) {
+            if let Some(placed) = Message::placed(&fragment, origin, Vec::new(), Vec::new()) {
                 ctx.send([origin.gateway], Delivery::Urgent, placed);
             }
         }

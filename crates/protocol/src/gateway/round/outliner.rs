@@ -1,61 +1,93 @@
-//! The leader's side of outlines: whose copies it relies on, and the whole fragment for a witness that lacks one.
+//! The leader's side of outlines: whose copies it relies on, and the shares that a witness lacks.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
-use tidewater_rules::{Fragment, GatewayId, MAX_REPORT_HEADERS, Position, Transaction};
+use tidewater_rules::{Duty, Fragment, GatewayId, MAX_LIARS, MAX_REPORT_HEADERS, Position};
 
-use crate::{Delivery, Message, Origin, Outline, Reference, context::Context};
+use crate::{Delivery, Message, Outline, Share, context::Context};
+
+/// The leader carries the bytes of this many gateways at most. That covers the liars, and under heavy loss, when any
+/// gateway's copies can fail, it keeps the leader's line from filling.
+const MAX_CARRIED: usize = MAX_LIARS + 1;
+/// A witness may ask for the shares that it lacks, and then for all if its copies turn out to be false.
+const MAX_REPLIES: usize = 2;
 
 struct Sent {
     fragment: Arc<Fragment>,
-    origins: Vec<Origin>,
-    /// The witnesses that have had it whole, and whose piece each lacked, if it could tell.
-    lacking: BTreeMap<GatewayId, Option<GatewayId>>,
+    shares: Vec<Share>,
+    /// How many replies each witness has had.
+    replies: BTreeMap<GatewayId, usize>,
+    /// How many witnesses have lacked each gateway's share, or with `None` have had a false copy.
+    lacked: BTreeMap<Option<GatewayId>, usize>,
 }
 
 #[derive(Default)]
 pub(in crate::gateway) struct Outliner {
     recent: VecDeque<Sent>,
-    /// `None` stands for all.
-    distrusted: Vec<Option<GatewayId>>,
+    /// The gateways whose missing copies have held saving up, newest last.
+    carried: VecDeque<GatewayId>,
+    /// False copies have held it up, and no witness can tell whose.
+    carries_all: bool,
 }
 
 impl Outliner {
     pub fn relies_on(&self, gateway: GatewayId) -> bool {
-        self.distrusted.iter().all(|distrusted| distrusted.is_some_and(|id| id != gateway))
+        !self.carries_all && !self.carried.contains(&gateway)
     }
 
-    /// `rest` are the entries of `fragment` that `references` do not cover.
-    pub fn outline(
-        &mut self,
-        fragment: &Arc<Fragment>,
-        origins: &[Origin],
-        references: Vec<Reference>,
-        rest: &[Transaction],
-    ) -> Message {
+    pub fn outline(&mut self, fragment: &Arc<Fragment>, shares: Vec<Share>) -> Message {
         if self.recent.len() == MAX_REPORT_HEADERS {
             self.recent.pop_front();
         }
-        self.recent.push_back(Sent { fragment: fragment.clone(), origins: origins.to_vec(), lacking: BTreeMap::new() });
-        let (header, rest, origins) = (*fragment.header(), rest.iter().collect(), origins.to_vec());
-        Message::Outline(Arc::new(Outline { header, references, rest, origins }))
+        let outline = Outline::new(fragment, shares.clone());
+        let (replies, lacked) = Default::default();
+        self.recent.push_back(Sent { fragment: fragment.clone(), shares, replies, lacked });
+        Message::Outline(Arc::new(outline))
     }
 
-    pub fn lacking(&mut self, ctx: &mut Context, witness: GatewayId, position: Position, from: Option<GatewayId>) {
-        let Some(sent) = self.recent.iter_mut().find(|sent| sent.fragment.id().position == position) else { return };
-        if sent.lacking.contains_key(&witness) {
+    /// `witness` lacks the copies `from` these gateways, or with none has a false one.
+    pub fn lacking(
+        &mut self,
+        ctx: &mut Context,
+        duty: &Duty,
+        witness: GatewayId,
+        position: Position,
+        from: &[GatewayId],
+    ) {
+        let Some(sent) = self.recent.iter_mut().rfind(|sent| sent.fragment.id().position == position) else { return };
+        let replies = sent.replies.entry(witness).or_default();
+        *replies += 1;
+        if *replies > MAX_REPLIES {
             return;
         }
-        sent.lacking.insert(witness, from);
-        let (fragment, origins) = (sent.fragment.clone(), sent.origins.clone());
-        ctx.send([witness], Delivery::Urgent, Message::Propose { fragment, origins });
-        // With more witnesses short of a copy than can be spared, saving has waited for it. The leader then carries that
-        // gateway's bytes for the rest of its slot, so a gateway that lies about its copies delays one round trip in each.
-        if ctx.duty(position.slot).is_some_and(|duty| sent.lacking.len() == duty.rule.spare() + 1) {
-            self.distrusted.extend(sent.lacking.values());
+        let mut shares = sent.shares.clone();
+        let reply = if from.is_empty() {
+            Message::Propose { fragment: sent.fragment.clone(), origins: crate::outline::origins(&shares) }
+        } else {
+            for share in shares.iter_mut().filter(|share| from.contains(&share.gateway)) {
+                share.copied = 0;
+                share.skipped.clear();
+            }
+            Message::Outline(Arc::new(Outline { is_reply: true, ..Outline::new(&sent.fragment, shares) }))
+        };
+        ctx.send([witness], Delivery::Urgent, reply);
+        if *replies > 1 {
+            return;
         }
+        let named = sent.shares.iter().map(|share| share.gateway).filter(|gateway| from.contains(gateway));
+        for gateway in named.map(Some).chain(from.is_empty().then_some(None)) {
+            let lacked = sent.lacked.entry(gateway).or_default();
+            *lacked += 1;
+            match gateway {
+                _ if *lacked != duty.rule.spare() + 1 => {}
+                Some(gateway) if self.carried.contains(&gateway) => {}
+                Some(gateway) => self.carried.push_back(gateway),
+                None => self.carries_all = true,
+            }
+        }
+        self.carried.drain(..self.carried.len().saturating_sub(MAX_CARRIED));
     }
 }

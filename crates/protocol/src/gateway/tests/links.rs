@@ -1,7 +1,6 @@
 //! What goes around the leader's link, and who carries it.
 
 use super::*;
-use crate::{Outline, Reference};
 
 /// Sixteen gateways, so that some have no duty.
 fn apart() -> Rig {
@@ -22,8 +21,8 @@ fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (G
     let leader = schedule.duty(slot).unwrap().leader;
     let parent = Header { slot, ..opening.header().header };
     let fragment = Fragment::sign(schedule.chain(), &key(leader), &parent, None, [piece].into_iter().collect(), false);
-    let references = vec![Reference { gateway, first: piece.id(), count: 1, skipped: Vec::new(), at: 0 }];
-    let outline = Outline { header: *fragment.header(), references, rest: Default::default(), origins: Vec::new() };
+    let outline =
+        Outline::new(&fragment, vec![Share { gateway, collector: 0, count: 1, taken: 1, copied: 1, skipped: vec![] }]);
     (leader, Message::Outline(Arc::new(outline)))
 }
 
@@ -89,8 +88,11 @@ fn live_witnesses_pass_a_last_fragment_to_each_of_the_next_once() {
 fn a_past_leader_cannot_crowd_out_the_running_one() {
     let mut rig = Rig::voting();
     let piece = rig.transactions(1, 0).remove(0);
+    let mut sequence = 0;
     let mut expect = |running, slot| {
-        let (_, Message::Outline(outline)) = outline(&rig, slot, 0, &piece) else { unreachable!() };
+        let (_, Message::Outline(mut outline)) = outline(&rig, slot, 0, &piece) else { unreachable!() };
+        sequence += 1;
+        Arc::make_mut(&mut outline).header.header.sequence = sequence;
         rig.gateway.rounds.follow(&rig.base.ctx, running);
         rig.gateway.rounds.get_mut(slot).unwrap().copies.expect(&rig.base.ctx, outline);
     };
@@ -111,7 +113,7 @@ fn another_leader_cannot_use_up_the_running_one_s_pieces() {
     let (piece, later) =
         (rig.transactions(1, 0).remove(0), (2..100).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap());
     rig.gateway.rounds.begin(&rig.base.ctx, later);
-    rig.gateway.rounds.get_mut(1).unwrap().copies.add(3, [&piece].into_iter().collect());
+    rig.gateway.rounds.get_mut(1).unwrap().copies.add(3, (0, 1), [&piece].into_iter().collect());
     for (slot, filled) in [(later, 0), (1, 1)] {
         let (leader, message) = outline(&rig, slot, 3, &piece);
         rig.hear(leader, message);
