@@ -158,8 +158,11 @@ impl Witness {
             }
             _ => {}
         }
+        // The next receipt vouches for this fragment too, unless there is none.
+        let is_last = chain.connected(&id.hash).is_some_and(|header| header.closing);
+        let delivery = if is_last { Delivery::Urgent } else { Delivery::Fleeting };
         let vote = Vote::sign(ctx.schedule.chain(), &ctx.key, me, VoteKind::Receipt, id);
-        ctx.after_sync(Deferred::Send(to, Delivery::Urgent, Message::Vote(vote)));
+        ctx.after_sync(Deferred::Send(to, delivery, Message::Vote(vote)));
     }
 }
 

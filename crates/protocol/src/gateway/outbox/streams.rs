@@ -157,15 +157,15 @@ impl Outbox {
             }
         }
         let copied = matches!(copying, Copying::Large) && bytes >= self.direct_bytes.unwrap_or(DIRECT_BYTES);
-        let witnesses = ctx.duty(slot).filter(|_| copied).into_iter().flat_map(|duty| duty.witnesses);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
-        ctx.send(
-            witnesses.chain(ctx.leader(slot)),
-            if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent },
-            Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied },
-        );
+        let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
+        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
+        ctx.send(ctx.leader(slot), delivery, message.clone());
+        if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
+            ctx.send(duty.witnesses, Delivery::Fleeting, message);
+        }
         if let Some(oldest) = oldest {
             ctx.stage("queue", oldest);
         }

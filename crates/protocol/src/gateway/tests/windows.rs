@@ -45,8 +45,15 @@ fn a_new_leader_is_sent_little_of_a_backlog_while_saving_is_slow() {
         }
         rig.gateway.outbox.save_time = save_time;
         rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None, false);
-        let count = |message| if let Message::Forward { entries, .. } = message { entries.len() } else { 0 };
-        rig.sent().map(count).sum::<usize>()
+        let count = |output: &Output| match output {
+            Output::Send { to, message: Message::Forward { entries, .. }, .. }
+                if to.contains(&key(rig.leader).public()) =>
+            {
+                entries.len()
+            }
+            _ => 0,
+        };
+        rig.base.ctx.outputs.iter().map(count).sum::<usize>()
     };
     assert_eq!((forwarded(20 * MS), forwarded(300 * MS)), (400, 8));
 }
