@@ -65,6 +65,8 @@ pub(super) struct Pacemaker {
     false_alarms: u32,
     /// When the leaders of the running slot and of the next last said that they are working.
     working: [(Slot, u64); 2],
+    /// When the running leader last showed a saved fragment.
+    shown_at: u64,
     polled_at: u64,
     woke_at: u64,
     /// The length of the log when its own transactions were last seen to move.
@@ -116,6 +118,11 @@ impl Pacemaker {
         }
     }
 
+    /// The running leader has shown a saved fragment. A witness may have known it first, so it need not be progress.
+    pub fn hear_shown(&mut self, ctx: &Context) {
+        self.shown_at = ctx.now;
+    }
+
     /// When the leader of one of these slots last said that it is working.
     fn worked_at(&self, slots: Range<Slot>) -> u64 {
         self.working.iter().filter(|(of, _)| slots.contains(of)).map(|(_, at)| *at).max().unwrap_or(0)
@@ -127,7 +134,8 @@ impl Pacemaker {
         let closed = chain.best.header.closing;
         let worked_at =
             self.worked_at(if closed { self.running + 1..Slot::MAX } else { self.running..self.running + 1 });
-        let heard_at = worked_at.clamp(chain.progress_at, chain.progress_at + FORBEARANCE + self.patience());
+        let heard_at =
+            worked_at.max(self.shown_at).clamp(chain.progress_at, chain.progress_at + FORBEARANCE + self.patience());
         (heard_at + self.silence()).max(self.woke_at + WAKING)
     }
 

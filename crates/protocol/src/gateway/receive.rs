@@ -113,6 +113,9 @@ impl Gateway {
                 if Some(from) == ctx.me {
                     self.pulse.shown(ctx);
                 }
+                if is_open {
+                    self.pacemaker.hear_shown(ctx);
+                }
                 if vote {
                     round.checkpoint_requests.add(shown.header.id());
                     certificate = round.checkpoint_votes.header(&shown.header);
