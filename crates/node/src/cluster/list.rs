@@ -19,7 +19,11 @@ pub struct Host {
 pub fn read(list: &str) -> Result<Vec<Host>> {
     let mut rows: Vec<_> = list.lines().map(words).zip(1..).filter(|(words, _)| !words.is_empty()).collect();
     if rows.first().is_some_and(|(words, _)| is_header(words)) {
-        rows.remove(0);
+        let (titles, line) = rows.remove(0);
+        ensure!(
+            is_host_title(titles[0]),
+            "line {line}: a header must be in the order host, zone, roles, and a title needs a # before it"
+        );
     }
     ensure!(!rows.is_empty(), "it names no host");
     if let [(first, line), rest @ ..] = &rows[..]
@@ -44,16 +48,20 @@ fn words(line: &str) -> Vec<&str> {
     line.split('#').next().unwrap_or_default().split(is_separator).filter(|word| !word.is_empty()).collect()
 }
 
-fn is_header(words: &[&str]) -> bool {
-    let title = words[0].trim_end_matches(':').to_ascii_lowercase();
-    let is_title = |known: &&str| title == *known || title.strip_suffix('s') == Some(known);
-    // `server east gateway` is a host.
-    HOST_TITLES.iter().any(is_title) && !words.iter().any(|word| parse_roles(word).is_ok())
+fn is_host_title(word: &str) -> bool {
+    let title = word.trim_end_matches(':').to_ascii_lowercase();
+    HOST_TITLES.iter().any(|known| title == *known || title.strip_suffix('s') == Some(known))
 }
 
-/// Nearly every host's name has a digit or a dot in it.
+fn is_header(words: &[&str]) -> bool {
+    // `server east gateway` and `10.0.0.7 host` are hosts.
+    let could_be_title = |word: &&str| is_bare_word(word.trim_end_matches(':')) && parse_roles(word).is_err();
+    words.iter().any(|word| is_host_title(word)) && words.iter().all(could_be_title)
+}
+
+/// Nearly every host's name or address has a digit, a dot or a colon in it.
 fn is_bare_word(word: &str) -> bool {
-    word != "localhost" && word.chars().all(char::is_alphabetic)
+    word != "localhost" && !word.contains(|c: char| c.is_ascii_digit() || ".:".contains(c))
 }
 
 fn parse_host(words: &[&str]) -> Result<Host> {
@@ -101,9 +109,10 @@ mod tests {
     fn what_cannot_be_a_host_is_named() {
         for (list, cause) in [
             ("10.0.0.1\n127.0.1.555", "line 2: `127.0.1.555` is not an IP address"),
-            ("Production hosts\nhost zone\n10.0.0.1\n10.0.0.2", "line 1: `Production` looks like a title"),
+            ("Production\nhost zone\n10.0.0.1\n10.0.0.2", "line 1: `Production` looks like a title"),
             ("10.0.0.1, 10.0.0.2", "give each host a line"),
             ("10.0.0.1 eu/west", "a zone is 1 to 64 letters"),
+            ("zone host\neast a.example", "line 1: a header must be in the order"),
             ("host zone", "no host"),
         ] {
             let error = format!("{:#}", read(list).err().unwrap());
