@@ -63,3 +63,27 @@ impl AddressBook {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_store::OsDisk;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_outlasts_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || AddressBook::open(Arc::new(OsDisk), folder.path());
+        let address = ([127, 0, 0, 7], 7400).into();
+        let names = Names::with_lookup(move |_| Ok(vec![address]));
+        names.resolve("host:7400").await.unwrap();
+        tokio::spawn(AddressBook { names, ..open() }.keep());
+        while !open().path.exists() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(open().names.book(), [("host:7400".into(), vec![address])].into());
+
+        std::fs::write(open().path, "{ damaged").unwrap();
+        assert_eq!(open().names.book(), Book::new());
+    }
+}

@@ -71,6 +71,18 @@ async fn a_replica_that_only_says_that_it_is_working_is_passed_over() {
     assert!(asked.load(Relaxed) > 0);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_beyond_a_clients_limit_is_refused_in_its_time() {
+    let cluster = Cluster::running(1).await;
+    let client = cluster.client.clone().with_timeout(Duration::from_millis(100)).with_max_calls(1);
+    tokio::select! {
+        biased;
+        _ = client.wait_above(u64::MAX) => unreachable!("there is no such block"),
+        second = client.block(1) => assert!(second.unwrap_err().to_string().contains("too many calls")),
+    }
+    assert!(client.block(1).await.unwrap().is_some());
+}
+
 /// While `hung` is true, no file can be opened or synced, and the calls do not return.
 #[derive(Clone, Default)]
 struct Hanging {
