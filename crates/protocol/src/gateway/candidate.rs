@@ -23,9 +23,11 @@ use crate::{
 const FETCH_WAIT: u64 = 120 * MS;
 /// How long a takeover by sign-off waits for the seals beyond a quorum. One of them may report the only copy that is left.
 pub(super) const SIGN_OFF_WAIT: u64 = 1_000 * MS;
-/// How long a takeover whose seals leave a doubt waits for the other gateways in reach: a round trip and a sync, with room
+/// How long a takeover that needs restarted seals waits for the other gateways in reach: a round trip and a sync, with room
 /// for loss. No promise rests on it.
-const DOUBT_WAIT: u64 = 150 * MS;
+const RESTARTED_WAIT: u64 = 150 * MS;
+/// The same where the seals show two branches. Only a proven liar's slot costs this, so it allows for several lost seals.
+const CONTESTED_WAIT: u64 = 500 * MS;
 /// An honest seal is far smaller, and a quorum of larger ones would not fit in an opening.
 const MAX_SEAL_BYTES: usize = 64 * 1024;
 
@@ -149,13 +151,13 @@ impl Candidate {
             let steady: Vec<&Seal> = seals.iter().copied().filter(|seal| seal.restarted_below <= parent_slot).collect();
             steady.len() < seals.len() && walk(&ctx.schedule, slot, floor, &steady).is_err()
         };
+        let unheard_witness = |id: &GatewayId| duty.witnesses.contains(id) && is_missing(id);
         let (wait, hopes_for_more) = if outcome.signed_off {
             (SIGN_OFF_WAIT, epoch.members.iter().any(|member| is_missing(&member.id)))
-        } else if rests_on_restarted() {
-            (DOUBT_WAIT, in_reach.iter().any(is_missing))
+        } else if outcome.contested && in_reach.iter().any(unheard_witness) {
+            (CONTESTED_WAIT, true)
         } else {
-            let unheard_witness = |id: &GatewayId| duty.witnesses.contains(id) && is_missing(id);
-            (DOUBT_WAIT, outcome.contested && in_reach.iter().any(unheard_witness))
+            (RESTARTED_WAIT, rests_on_restarted() && in_reach.iter().any(is_missing))
         };
         self.patient_since.take_if(|(of, _)| *of != slot);
         hopes_for_more && ctx.since(self.patient_since.get_or_insert((slot, ctx.now)).1) < wait

@@ -50,11 +50,14 @@ impl Clock {
         }
         let wall = median(readings.iter().map(|reading| reading.wall).collect());
         let agreed = median(readings.iter().map(|reading| reading.chain).collect());
-        // Each reading is late by its trip, so a clock that always followed the others' would fall behind with them.
-        let chain = self.lead_ms.filter(|own| own.abs_diff(agreed) < JUMP_MS / 4).unwrap_or(agreed);
-        // Gateways that all started while the clocks were wrong have only the log to tell them so.
+        // Gateways that started while the clocks were wrong have only the log to tell them so.
         let by_the_log = Reading::lead(ctx, ctx.schedule.genesis().slot_start_ms(running));
-        let has_jumped = wall.abs_diff(chain) > JUMP_MS && wall.abs_diff(by_the_log) > chain.abs_diff(by_the_log);
+        let is_nearer = |lead: i64, than: i64| lead.abs_diff(by_the_log) < than.abs_diff(by_the_log);
+        // Each reading is late by its trip, so a clock that always followed the others' would fall behind with them. And
+        // one that followed them away from the log would swing to and fro, where its own reading decides the median.
+        let stands = |own: &i64| own.abs_diff(agreed) < JUMP_MS / 4 || is_nearer(*own, agreed);
+        let chain = self.lead_ms.filter(stands).unwrap_or(agreed);
+        let has_jumped = wall.abs_diff(chain) > JUMP_MS && is_nearer(chain, wall);
         self.jumped_at = has_jumped.then(|| self.jumped_at.unwrap_or(ctx.now));
         let holds = self.jumped_at.is_some_and(|at| ctx.since(at) < LASTING);
         self.lead_ms = Some(if holds { chain } else { wall });

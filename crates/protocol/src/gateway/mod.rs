@@ -259,7 +259,7 @@ impl Gateway {
             self.standby.fetch(base, voter);
             voter.poll(base, &self.witness.receipts);
             let since = self.pacemaker.fresh_since(&base.ctx);
-            let in_reach = self.roster.heard_since(since).map(|(id, _)| id);
+            let in_reach = self.roster.alive(base.ctx.now).map(|(id, _)| id);
             let closing = self.rounds.get(base.chain.running()).and_then(|round| round.closing);
             if let Some((slot, parent, opening)) = self.candidate.poll(base, &mut self.seen, voter, in_reach, closing) {
                 if let Some(mut previous) = self.rounds.take_leader() {

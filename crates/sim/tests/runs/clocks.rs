@@ -39,3 +39,11 @@ fn a_takeover_while_most_clocks_are_wrong_leaves_no_stall_behind() {
         });
     }
 }
+
+#[test]
+fn gateways_that_start_while_all_clocks_are_wrong_do_not_take_the_others_along() {
+    each_seed(12, |seed| {
+        let plan = short(seed, 9).with(2_500, Gateways(4 + seed as usize % 3), PowerLoss, Some(2_550));
+        plan.with(5_000, All, ClockJump(3_600), Some(1_200))
+    });
+}

@@ -44,6 +44,16 @@ fn the_saved_branch_beats_a_longer_one() {
     }
 }
 
+/// The one seal that decides may be lost several times, and its witness may not have spoken yet.
+#[test]
+fn the_saved_branch_beats_a_longer_one_though_messages_are_lost() {
+    let plan = |seed| {
+        let plan = Plan { delay_us: 100, jitter_us: 10_000, loss: 0.05, heal_ms: 4_000, ..Plan::calm(seed, 8) };
+        plan.with(2_300, Leader, Lie(L::EquivocateSaved), Some(1_000))
+    };
+    assert!(count(&each_seed(80, plan), "saved branch beat a longer one") >= 40);
+}
+
 #[test]
 fn a_hidden_tail_survives_two_lying_witnesses_and_a_forking_successor() {
     let plan = |seed| {

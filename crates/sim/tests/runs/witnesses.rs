@@ -109,10 +109,14 @@ fn what_five_of_ten_witnesses_hold_is_found_though_it_was_never_saved() {
     }
 }
 
-/// Half of the witnesses hold a rival that is one fragment long. The other half's later fragments have no rival.
+/// Half of the witnesses hold a rival that is one fragment long. The other half's later fragments have no rival, and
+/// in about half of the runs one of their holders goes unheard.
 #[test]
 fn a_short_rival_with_as_many_holders_drops_nothing_above_it() {
-    let outcomes = each_seed(6, |seed| short(seed, 16).with(3_000, Leader, Lie(L::EquivocateOnce), Some(1_000)));
+    let outcomes = each_seed(6, |seed| {
+        let plan = short(seed, 16).with(3_000, Leader, Lie(L::EquivocateOnce), Some(1_000));
+        plan.with(3_000, Witnesses(1), Mute, Some(2_000))
+    });
     assert!(
         count(&outcomes, "equivocate-once") == 6 && count(&outcomes, "five copies kept without a certificate") >= 6
     );

@@ -47,6 +47,18 @@ fn gateways_that_all_started_on_wrong_clocks_follow_the_right_time_at_once() {
     assert_eq!(clock.unix_ms(ctx), 1_000);
 }
 
+/// Its own reading is a presence behind. Swinging with it would change its wish at each presence, and so never end.
+#[test]
+fn a_gateway_keeps_the_chains_time_when_half_of_the_others_started_on_wrong_clocks() {
+    let (rig, mut clock) = (Rig::voting(), Clock::default());
+    let ctx = &rig.base.ctx;
+    let [right, wrong] = [1_000, 3_600_000].map(|chain_ms| Reading::new(ctx, 3_600_000, chain_ms));
+    for own in [right, wrong, right, wrong] {
+        clock.set(ctx, &[right, right, own, wrong, wrong], 0);
+        assert_eq!(clock.unix_ms(ctx), 1_000);
+    }
+}
+
 /// Clocks that were wrong for long have taken the chain to slot 70, and the next leader is down.
 #[test]
 fn a_chain_that_is_far_ahead_of_the_clock_still_gets_past_a_failure() {
