@@ -192,19 +192,14 @@ export class Client {
       for (; ; await sleep(pauseMs, signal)) {
         const fate = await this.fate(promised, { timeoutMs: Infinity, signal });
         if (fate.fate === "settled" || fate.fate === "paid") return fate;
-        if (fate.fate === "claimed" && (await this.#isLate(fate.closesHeight, signal))) return fate;
+        const firstWindowEnd = fate.height + this.verifier.genesis.claim_blocks;
+        if (fate.fate === "claimed" && (fate.closesHeight ?? 0) > firstWindowEnd) return fate;
         const refused = fate.fate !== "claimed" && (await this.#claimIsRefused(promise, transaction, signal));
         if (refused && fate.fate === "lost") return fate;
         // A node may show an old block, or drop a claim that it says it has passed on.
         this.#nodes.demote(this.#nodes.first);
       }
     });
-  }
-
-  /** Whether the block that pays lies beyond any first window. */
-  async #isLate(closesHeight: number | null, signal: AbortSignal): Promise<boolean> {
-    const { height } = await this.query({ first: "totals", last: "totals" }, { timeoutMs: Infinity, signal });
-    return closesHeight !== null && closesHeight > height + this.verifier.genesis.claim_blocks;
   }
 
   /** Makes one claim. True only if the nodes that reached the ledger all say that it is refused for good. */
