@@ -35,7 +35,8 @@ impl World<'_> {
             Target::LeaderAndWitnesses(count) => [self.rng.choose_multiple(witnesses, count), vec![leader]].concat(),
             Target::Holders(count) => {
                 let holders = self.oracle.receipts.last_holders().iter().map(|id| self.host_of(*id));
-                let honest: Vec<usize> = holders.filter(|host| !self.hosts[*host].lied).collect();
+                let is_honest_and_up = |host: &usize| !self.hosts[*host].lied && self.hosts[*host].process.is_some();
+                let honest: Vec<usize> = holders.filter(is_honest_and_up).collect();
                 self.rng.choose_multiple(honest, count)
             }
             Target::Savers => {

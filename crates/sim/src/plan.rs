@@ -35,7 +35,7 @@ pub enum Target {
     Witnesses(usize),
     /// The leader and this many of its witnesses.
     LeaderAndWitnesses(usize),
-    /// Honest witnesses that gave receipts for the highest saved fragment.
+    /// Honest witnesses that are up, and gave receipts for the highest saved fragment.
     Holders(usize),
     /// The leader, and just enough honest witnesses to save a fragment with those that are lying.
     Savers,

@@ -131,7 +131,7 @@ fn two_holders_that_come_back_on_old_disks_during_a_takeover_lose_nothing() {
             let plan = plan.with(3_000, Leader, PowerLoss, None).with(3_000, Holders(2), Rollback(300), Some(50));
             plan.with(3_000, Holders(rule.witnesses - rule.seals), Pause, Some(3_000))
         };
-        assert!(count(&each_seed(8, plan), "takeover with an old disk's seal") >= 4);
+        assert_eq!(count(&each_seed(6, plan), "takeover with an old disk's seal"), 6);
     }
 }
 
