@@ -21,6 +21,7 @@ mod trace;
 mod wrapped;
 
 use std::{
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
     time::Duration,
@@ -55,6 +56,20 @@ enum Command {
     Run(Common),
     /// Run a scenario in virtual time, with the same checks and report. A seed replays exactly.
     Simulate(Play),
+    /// Measure what `simulate` charges for each kind of work on a machine like this one, and print it as costs.toml.
+    Costs {
+        /// Where `tidewater-lab echo` listens, on another machine in the same place.
+        #[arg(long, value_name = "IP:PORT")]
+        peer: SocketAddr,
+        /// A folder on the disk to be measured.
+        #[arg(long, value_name = "DIR")]
+        dir: PathBuf,
+    },
+    /// Send every datagram back, for `costs`. Listen on a private network only.
+    Echo {
+        #[arg(long, value_name = "IP:PORT")]
+        listen: SocketAddr,
+    },
     /// Run the nodes' logic under simulated time, network and disks, with random faults. Fails if a promise was broken.
     Sim {
         /// The faults: `crashes`, `liars` for every lie among crashes, or `losses` for many lost disks and a sign-off.
@@ -209,6 +224,8 @@ fn execute(command: Command) -> Result<()> {
             publish(vec![part], &common.play.out)
         }
         Command::Simulate(play) => publish(vec![simulate::simulate(&play.scenario()?)?], &play.out),
+        Command::Costs { peer, dir } => simulate::benchmark::measure(peer, &dir).map(|costs| print!("{costs}")),
+        Command::Echo { listen } => simulate::benchmark::echo(listen),
         Command::Sim { mix, seed, runs, trace } => campaign(mix, seed, runs, trace),
         Command::Cluster { common, linger } => {
             let scenario = common.play.scenario()?;

@@ -1,6 +1,6 @@
 //! How busy this host is, how much time other guests take from it, and what its kernel drops.
 
-use std::{fs::read_to_string, io};
+use std::{fs::read_to_string, io, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,11 @@ impl Reading {
         let all_ticks = self.all_ticks.saturating_sub(earlier.all_ticks).max(1);
         (ticks(self).saturating_sub(ticks(earlier)) as f64 * 1000.0 / all_ticks as f64).round() / 10.0
     }
+}
+
+/// How long the machine's cores have worked since it started.
+pub fn busy_time() -> io::Result<Duration> {
+    Ok(Duration::from_secs_f64(Reading::take()?.busy_ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
 }
 
 impl HostLoad {

@@ -8,7 +8,7 @@ mod sizes;
 
 pub use duty::{DUTY_MARGIN_US, duty_packets_per_s};
 pub use lag::Lags;
-pub use machine::HostLoad;
+pub use machine::{HostLoad, busy_time};
 pub use metrics::{Metrics, Scrape, Stage, Traffic, parse_metrics};
 pub use sizes::Sizes;
 

@@ -55,6 +55,9 @@ units! {
     ReceiveCall,
     ReceivedBatch,
     ReceivedByte,
+    /// The work that a batch makes outside the process, on its way in or out: interrupts, drivers and tunnels.
+    StackBatch,
+    StackByte,
     /// A read or a write on a TCP stream.
     StreamCall,
     StreamByte,

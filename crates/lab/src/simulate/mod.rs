@@ -10,6 +10,7 @@
 //! | `site`, `watch`, `probes` | the lab's view of that |
 
 mod atlas;
+pub mod benchmark;
 mod clients;
 mod commons;
 mod costs;

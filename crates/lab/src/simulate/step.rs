@@ -1,7 +1,7 @@
 //! What a simulated thread does in one step. The node's code runs at once, and leaves a list of costs and effects that
 //! the [processor](super::processor) then plays out in virtual time.
 
-use std::{cell::RefCell, sync::Arc};
+use std::{cell::RefCell, sync::Arc, time::Instant};
 
 use tidewater_rules::{Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
 use tidewater_runtime::{Alarm, Micros, Priority, Runtime, Simulator, Step, Thread, Work};
@@ -50,30 +50,60 @@ pub struct Circumstances {
     pub now: Nanos,
     pub process_started_at: Nanos,
     pub clock_error_ms: i64,
+    /// `None` for code that no thread of the node runs.
     pub priority: Option<Priority>,
     pub waited_for_core: Nanos,
     /// How many threads the process has started.
     pub threads: usize,
 }
 
-#[derive(Default)]
 struct Recording {
     circumstances: Circumstances,
     /// Since the last effect.
     worked: Nanos,
     effects: Vec<Effect>,
-    /// How much of each unit, while the costs are being measured.
-    counts: Vec<u32>,
+    /// Of this step.
+    counts: Counts,
+    /// The steps so far, while the costs are being measured.
+    laps: Option<Vec<Lap>>,
 }
 
-thread_local!(static RECORDING: RefCell<Recording> = RefCell::default());
+/// How much of each unit.
+type Counts = [u32; Unit::ALL.len()];
+
+/// What a thread's step did, and how long that really took.
+pub struct Lap {
+    pub counts: Counts,
+    pub nanos: f64,
+}
+
+thread_local!(static RECORDING: RefCell<Recording> = RefCell::new(Recording {
+    circumstances: Circumstances::default(),
+    worked: 0,
+    effects: Vec::new(),
+    counts: [0; _],
+    laps: None,
+}));
+
+/// Times the steps that `simulation` takes on the calling thread.
+pub fn with_stopwatch<R>(simulation: impl FnOnce() -> R) -> (R, Vec<Lap>) {
+    RECORDING.with_borrow_mut(|recording| recording.laps = Some(Vec::new()));
+    (simulation(), RECORDING.with_borrow_mut(|recording| recording.laps.take()).unwrap_or_default())
+}
 
 /// Runs `code`, brings `circumstances` up to date, and adds its effects to `stack`, the first on top.
 pub fn record<R>(circumstances: &mut Circumstances, stack: &mut Vec<Effect>, code: impl FnOnce() -> R) -> R {
-    RECORDING.with_borrow_mut(|recording| recording.circumstances = *circumstances);
+    let started = RECORDING.with_borrow_mut(|recording| {
+        recording.circumstances = *circumstances;
+        recording.counts = [0; _];
+        (recording.laps.is_some() && circumstances.priority.is_some()).then(Instant::now)
+    });
     charge(Unit::Step, 1);
     let result = code();
     RECORDING.with_borrow_mut(|recording| {
+        if let Some((laps, started)) = recording.laps.as_mut().zip(started) {
+            laps.push(Lap { counts: recording.counts, nanos: started.elapsed().as_nanos() as f64 });
+        }
         *circumstances = recording.circumstances;
         recording.close_work();
         stack.extend(recording.effects.drain(..).rev());
@@ -94,9 +124,7 @@ pub fn charge(unit: Unit, count: usize) {
         let time = unit.time_for(count);
         recording.worked += time;
         recording.circumstances.now += time;
-        if let Some(total) = recording.counts.get_mut(unit as usize) {
-            *total += count as u32;
-        }
+        recording.counts[unit as usize] = recording.counts[unit as usize].wrapping_add(count as u32);
     });
 }
 
