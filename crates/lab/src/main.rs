@@ -55,7 +55,13 @@ enum Command {
     /// Run a scenario on this machine, check it, and write DIR/report.json. Fails if a promise was broken.
     Run(Common),
     /// Run a scenario in virtual time, with the same checks and report. A seed replays exactly.
-    Simulate(Play),
+    Simulate {
+        #[command(flatten)]
+        play: Play,
+        /// What the machines' work costs, as `costs` prints it [default: that of a four-core virtual machine]
+        #[arg(long, value_name = "FILE")]
+        costs: Option<PathBuf>,
+    },
     /// Measure what `simulate` charges for each kind of work on a machine like this one, and print it as costs.toml.
     Costs {
         /// Where `tidewater-lab echo` listens, on another machine in the same place.
@@ -223,7 +229,10 @@ fn execute(command: Command) -> Result<()> {
             drop(run);
             publish(vec![part], &common.play.out)
         }
-        Command::Simulate(play) => publish(vec![simulate::simulate(&play.scenario()?)?], &play.out),
+        Command::Simulate { play, costs } => {
+            costs.as_deref().map(simulate::load_costs).transpose()?;
+            publish(vec![simulate::simulate(&play.scenario()?)?], &play.out)
+        }
         Command::Costs { peer, dir } => simulate::benchmark::measure(peer, &dir).map(|costs| print!("{costs}")),
         Command::Echo { listen } => simulate::benchmark::echo(listen),
         Command::Sim { mix, seed, runs, trace } => campaign(mix, seed, runs, trace),

@@ -1,7 +1,12 @@
 //! What each kind of work costs a simulated machine. `tidewater-lab costs` measures the figures in `costs.toml`.
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::{LazyLock, OnceLock},
+};
 
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::Nanos;
@@ -94,8 +99,30 @@ pub struct Costs {
     pub delays: Delays,
 }
 
-pub static COSTS: LazyLock<Costs> =
-    LazyLock::new(|| toml::from_str(include_str!("costs.toml")).expect("a test reads the costs"));
+static CHOSEN: OnceLock<Costs> = OnceLock::new();
+
+pub static COSTS: LazyLock<&Costs> =
+    LazyLock::new(|| CHOSEN.get_or_init(|| Costs::parse(include_str!("costs.toml")).expect("a test reads the costs")));
+
+impl Costs {
+    fn parse(text: &str) -> Result<Costs> {
+        let costs: Costs = toml::from_str(text)?;
+        if let Some(unit) = Unit::ALL.iter().find(|unit| !costs.processor_ns.contains_key(unit)) {
+            bail!("processor_ns has no cost for {unit:?}");
+        }
+        ensure!(costs.processor_ns[&Unit::Step] >= 1.0, "processor_ns.step must be at least 1, or no time would pass");
+        ensure!(costs.delays.wire_us >= 1.0, "delays.wire_us must be at least 1");
+        ensure!(!costs.delays.sync_us.is_empty(), "delays.sync_us must not be empty");
+        Ok(costs)
+    }
+}
+
+/// Replaces the built-in costs, before the first simulation.
+pub fn load_costs(file: &Path) -> Result<()> {
+    let costs =
+        Costs::parse(&tidewater_node::read_text(file)?).with_context(|| format!("bad costs {}", file.display()))?;
+    CHOSEN.set(costs).ok().context("the costs are in use already")
+}
 
 static PICOSECONDS: LazyLock<Vec<u64>> =
     LazyLock::new(|| Unit::ALL.iter().map(|unit| (COSTS.processor_ns[unit] * 1e3) as u64).collect());
@@ -115,8 +142,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_unit_has_a_cost_and_time_always_passes() {
-        assert!(COSTS.processor_ns.keys().eq(Unit::ALL));
-        assert!(Unit::Step.time_for(1) > 0 && nanos(COSTS.delays.wire_us) > 0);
+    fn costs_that_are_missing_or_would_stop_time_are_refused() {
+        let built_in = include_str!("costs.toml");
+        assert!(Costs::parse(built_in).is_ok());
+        for (from, to, cause) in [("\nturn =", "\n#", "Turn"), ("\nstep =", "\nstep = 0 #", "step")] {
+            assert!(Costs::parse(&built_in.replace(from, to)).unwrap_err().to_string().contains(cause));
+        }
     }
 }

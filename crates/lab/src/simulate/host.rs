@@ -278,11 +278,11 @@ impl Host {
     fn handle(&mut self, now: Nanos, event: Event) {
         match event {
             Event::AtTheLine(from, _) if !self.is_open_to(from) => {}
-            Event::AtTheLine(_, mut batch) => match self.lines.receive(now, &mut batch) {
-                _ if batch.bytes.is_empty() => {}
-                0 => self.handle(now, Event::AtTheSocket(batch)),
-                wait => self.schedule(now + wait, Event::AtTheSocket(batch)),
-            },
+            Event::AtTheLine(_, mut batch) => {
+                if let Some(wait) = self.lines.receive(now, &mut batch) {
+                    self.schedule(now + wait, Event::AtTheSocket(batch));
+                }
+            }
             Event::AtTheSocket(batch) => {
                 if let Some(process) = self.process.as_mut().filter(|process| process.core().is_some()) {
                     process.socket.deliver(batch);

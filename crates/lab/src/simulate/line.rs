@@ -7,12 +7,33 @@ use rand::{Rng, rngs::Xoshiro256PlusPlus};
 use tidewater_ledger_client::Direction;
 use tidewater_netem::model::{Conditions, Line, Link};
 
-use super::{NEVER, Nanos, socket::Batch};
+use super::{MS, NEVER, Nanos, costs::Unit, socket::Batch};
 use crate::{scenario::Network, wrapped::STREAM_LEAD};
 
 const STREAM_PIECE_BYTES: u64 = 64 << 10;
 /// Where the line sets no limit, TCP carries about this much: 2 Gbit/s.
 const STREAM_NANOS_PER_BYTE: u64 = 4;
+
+/// What would wait longer for the machine's network stack is dropped.
+const STACK_QUEUE: Nanos = 50 * MS;
+
+/// The network stack's work in one direction, which is done in order, on a core that the node is not using.
+#[derive(Clone, Copy, Default)]
+struct Stack {
+    idle_at: Nanos,
+}
+
+impl Stack {
+    /// How long until a batch is through.
+    fn pass(&mut self, now: Nanos, batch: &Batch) -> Option<Nanos> {
+        if self.idle_at > now + STACK_QUEUE {
+            return None;
+        }
+        let work = Unit::StackBatch.time_for(batch.calls()) + Unit::StackByte.time_for(batch.bytes.len());
+        self.idle_at = self.idle_at.max(now) + work;
+        Some(self.idle_at - now)
+    }
+}
 
 /// The ledger's TCP traffic in one direction, as one stream.
 #[derive(Clone, Copy, Default)]
@@ -31,6 +52,7 @@ pub struct Lines {
     link_seeds: Xoshiro256PlusPlus,
     /// By direction.
     flows: [Flow; 2],
+    stacks: [Stack; 2],
 }
 
 fn time(now: Nanos) -> Duration {
@@ -46,6 +68,7 @@ impl Lines {
             links: HashMap::default(),
             link_seeds,
             flows: Default::default(),
+            stacks: Default::default(),
         }
     }
 
@@ -60,20 +83,23 @@ impl Lines {
 
     /// Gives `arrives` what reaches the line of host `to`, with its delay beyond the distance.
     pub fn send(&mut self, now: Nanos, to: usize, batch: Batch, mut arrives: impl FnMut(Nanos, Vec<u8>)) {
+        let Some(in_stack) = self.stacks[Direction::Out as usize].pass(now, &batch) else { return };
         let Batch { mut bytes, segment, .. } = batch;
-        let carried = self.outgoing.send(time(now), bytes.len(), segment);
+        let carried = self.outgoing.send(time(now + in_stack), bytes.len(), segment);
         bytes.truncate(carried.bytes);
+        let wait = time(in_stack) + carried.wait;
         let link = self.links.entry(to).or_insert_with(|| Link::new(self.link_seeds.next_u64()));
-        for (delay, part) in link.carry(time(now) + carried.wait, &self.conditions, &bytes, segment) {
-            arrives((carried.wait + delay).as_nanos() as Nanos, part);
+        for (delay, part) in link.carry(time(now) + wait, &self.conditions, &bytes, segment) {
+            arrives((wait + delay).as_nanos() as Nanos, part);
         }
     }
 
-    /// Cuts a batch down to what the queue takes, and returns how long until that is through.
-    pub fn receive(&mut self, now: Nanos, batch: &mut Batch) -> Nanos {
+    /// Cuts a batch down to what the queue takes, and returns how long until that reaches the socket, if any does.
+    pub fn receive(&mut self, now: Nanos, batch: &mut Batch) -> Option<Nanos> {
         let carried = self.incoming.receive(time(now), batch.bytes.len(), batch.segment);
         batch.bytes.truncate(carried.bytes);
-        carried.wait.as_nanos() as Nanos
+        let on_line = Some(carried.wait.as_nanos() as Nanos).filter(|_| carried.bytes > 0)?;
+        Some(on_line + self.stacks[Direction::In as usize].pass(now + on_line, batch)?)
     }
 
     /// Adds to a stream, and returns what [`Lines::streamed`] will be when those bytes are through.

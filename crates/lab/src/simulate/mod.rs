@@ -45,6 +45,7 @@ use tidewater_node::Role;
 use tidewater_rules::{SLOT_MS, Schedule};
 use tidewater_sim::Checksum;
 
+pub use self::costs::load_costs;
 use self::{atlas::Atlas, watch::Watch, world::World};
 use crate::{
     claims::Claimant,

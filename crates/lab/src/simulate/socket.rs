@@ -23,7 +23,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    fn calls(&self) -> usize {
+    pub fn calls(&self) -> usize {
         self.bytes.len().div_ceil(CALL_BYTES)
     }
 

@@ -21,9 +21,13 @@ const SEGMENT_BYTES: usize = 1_200;
 const SIZES: [usize; 2] = [200, 24 * SEGMENT_BYTES];
 /// How many batches wait for one call, when several do.
 const QUEUED: usize = 8;
-/// The kernel's work elsewhere is measured at about the rates of a gateway on duty, in batches a millisecond.
-const LOADS: [usize; 2] = [16, 2];
-const LOAD_MS: u32 = 4_000;
+/// A call that comes alone costs several times as much as one among many. So calls are timed under about the load of a
+/// gateway on duty: a burst of so many batches of each size, this often.
+const BURSTS: [usize; 2] = [8, 1];
+const BURST_EVERY: Duration = Duration::from_micros(500);
+const LOAD_ROUNDS: u32 = 8_000;
+/// A load may lose a few.
+const LEAST_RETURNED_PERCENT: usize = 98;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Sends every batch back, until the process is ended.
@@ -59,38 +63,52 @@ impl Exchange {
         _ = self.socket.send(self.peer, &[0; SIZES[1]][..bytes], SEGMENT_BYTES);
     }
 
-    fn receive(&self, mut bytes: usize) -> Result<()> {
+    /// Returns how many calls that took.
+    fn receive(&self, mut bytes: usize) -> Result<usize> {
+        let mut calls = 0;
         while bytes > 0 {
             let before = bytes;
             self.socket.receive(&mut |_, batch, _| bytes = bytes.saturating_sub(batch.len()))?;
             ensure!(bytes < before, "{} does not answer, or the network loses datagrams", self.peer);
+            calls += 1;
         }
-        Ok(())
+        Ok(calls)
     }
 
-    /// The times to send one of so many batches, and to receive them all once they are back.
-    fn calls(&self, batches: usize, bytes: usize, round_trip: Duration) -> Result<(f64, f64)> {
-        let (mut sends, mut receives) = (Vec::new(), Vec::new());
-        for _ in 0..ROUNDS {
-            sends.extend((0..batches).map(|_| nanos_for(|| self.send(bytes))));
+    /// The time to receive so many small batches, once they are all back.
+    fn receive_queued(&self, batches: usize, round_trip: Duration) -> Result<f64> {
+        let round = |_| {
+            (0..batches).for_each(|_| self.send(SIZES[0]));
             sleep(3 * round_trip + PAUSE);
             let started = Instant::now();
-            self.receive(batches * bytes)?;
-            receives.push(started.elapsed().as_nanos() as f64);
-        }
-        Ok((median(sends), median(receives)))
+            self.receive(batches * SIZES[0]).map(|_| started.elapsed().as_nanos() as f64)
+        };
+        Ok(median((0..ROUNDS).map(round).collect::<Result<Vec<_>>>()?))
     }
 
-    /// The machine's time for each batch in or out, beyond that of the process.
-    fn elsewhere(&self, batches_per_ms: usize, bytes: usize) -> Result<f64> {
+    fn under_load(&self, burst: usize, bytes: usize) -> Result<Load> {
         let others = || anyhow::Ok(busy_time()?.as_nanos() as f64 - processor_nanos(ClockId::ProcessCPUTime));
-        let (before, started) = (others()?, Instant::now());
-        for ms in 1..=LOAD_MS {
-            (0..batches_per_ms).for_each(|_| self.send(bytes));
-            self.receive(batches_per_ms * bytes)?;
-            sleep((Duration::from_millis(1) * ms).saturating_sub(started.elapsed()));
-        }
-        Ok((others()? - before) / (2 * batches_per_ms) as f64 / f64::from(LOAD_MS))
+        let (others_before, batches) = (others()?, burst * LOAD_ROUNDS as usize);
+        let receive = || {
+            let calls = self.receive(batches * bytes / 100 * LEAST_RETURNED_PERCENT)?;
+            anyhow::Ok((calls, processor_nanos(ClockId::ThreadCPUTime)))
+        };
+        let (mut sends, started) = (Vec::new(), Instant::now());
+        let (calls, receiving) = std::thread::scope(|scope| {
+            let receiver = scope.spawn(receive);
+            for round in 1..=LOAD_ROUNDS {
+                sends.push(nanos_for(|| (0..burst).for_each(|_| self.send(bytes))) / burst as f64);
+                sleep((BURST_EVERY * round).saturating_sub(started.elapsed()));
+            }
+            receiver.join().expect("it does not panic")
+        })?;
+        let received = (batches / 100 * LEAST_RETURNED_PERCENT) as f64;
+        Ok(Load {
+            send: median(sends),
+            receive: receiving / received,
+            receive_calls: calls as f64 / received,
+            elsewhere: (others()? - others_before) / (2 * batches) as f64,
+        })
     }
 
     fn measure(&self, costs: &mut Costs) -> Result<()> {
@@ -98,25 +116,37 @@ impl Exchange {
             sleep(PAUSE);
             let started = Instant::now();
             self.send(SIZES[0]);
-            self.receive(SIZES[0]).map(|()| started.elapsed().as_nanos() as f64)
+            self.receive(SIZES[0]).map(|_| started.elapsed().as_nanos() as f64)
         };
         let round_trip = median((0..ROUNDS).map(round_trip).collect::<Result<Vec<_>>>()?);
-        let wait = Duration::from_nanos(round_trip as u64);
-        let (small, large) = (self.calls(1, SIZES[0], wait)?, self.calls(1, SIZES[1], wait)?);
-        let (send, receive) = (Linear::through(SIZES, [small.0, large.0]), Linear::through(SIZES, [small.1, large.1]));
-        let batch = Linear::through([1, QUEUED], [small.1, self.calls(QUEUED, SIZES[0], wait)?.1]).each;
-        let stack = Linear::through(SIZES, [self.elsewhere(LOADS[0], SIZES[0])?, self.elsewhere(LOADS[1], SIZES[1])?]);
+        let queued = |batches| self.receive_queued(batches, Duration::from_nanos(round_trip as u64));
+        let batch = Linear::through([1, QUEUED], [queued(1)?, queued(QUEUED)?]).each;
+        let loads = [self.under_load(BURSTS[0], SIZES[0])?, self.under_load(BURSTS[1], SIZES[1])?];
+        let [small, large] = &loads;
+        let call = (small.receive - batch) / small.receive_calls;
+        let send = Linear::through(SIZES, [small.send, large.send]);
+        let stack = Linear::through(SIZES, [small.elsewhere, large.elsewhere]);
         costs.add(Unit::SendCall, send.fixed);
         costs.add(Unit::SentByte, send.each);
-        costs.add(Unit::ReceiveCall, receive.fixed - batch);
+        costs.add(Unit::ReceiveCall, call - costs.of(Unit::Sleep));
         costs.add(Unit::ReceivedBatch, batch);
-        costs.add(Unit::ReceivedByte, receive.each);
+        costs.add(Unit::ReceivedByte, (large.receive - batch - call * large.receive_calls) / SIZES[1] as f64);
         costs.add(Unit::StackBatch, stack.fixed);
         costs.add(Unit::StackByte, stack.each);
-        let charged = small.0 + small.1 + costs.of(Unit::Sleep) + 2.0 * stack.fixed.max(0.0);
+        let charged = small.send + call + batch + 2.0 * small.elsewhere;
         costs.delays.wire_us = (round_trip / 2.0 - charged) / 1e3 - costs.delays.wake_us;
         Ok(())
     }
+}
+
+/// For each batch.
+struct Load {
+    /// Nanoseconds of the sending thread, and of the receiving one.
+    send: f64,
+    receive: f64,
+    receive_calls: f64,
+    /// Nanoseconds of the machine beyond those of the process, for a batch in or out.
+    elsewhere: f64,
 }
 
 fn measure_stream(costs: &mut Costs) -> Result<()> {
