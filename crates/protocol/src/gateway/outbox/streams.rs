@@ -156,7 +156,9 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
-        let copied = matches!(copying, Copying::Large) && bytes >= self.direct_bytes.unwrap_or(DIRECT_BYTES);
+        let copied = matches!(copying, Copying::Large)
+            && bytes
+                >= self.direct_bytes.unwrap_or(crate::pace::knob!("COPY_BYTES").map_or(DIRECT_BYTES, |n| n as usize));
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);

@@ -85,7 +85,10 @@ impl Copies {
         if outline.is_reply && !self.waiting.contains_key(&sequence) {
             return;
         }
-        self.waiting.insert(sequence, Waiting { outline, ask_at: Some(ctx.now + PATIENCE), found: 0 });
+        self.waiting.insert(
+            sequence,
+            Waiting { outline, ask_at: Some(ctx.now + crate::pace::knob!("PULL_US").unwrap_or(PATIENCE)), found: 0 },
+        );
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
             self.waiting.pop_first();
