@@ -85,6 +85,45 @@ fn an_equivocator_is_proved_and_slashed() {
 }
 
 #[test]
+fn a_hog_and_a_stutter_on_narrow_lines_show_in_the_report() {
+    let _machine = MACHINE.lock();
+    let dir = with_faults("{ at_s = 0, target = 'leader', action = 'stutter', for_s = 4 }");
+    let hog = "--set hog=[{at_s=1,for_s=2,rate=20,payload_bytes=10000}] --set hog.fresh_keys=true";
+    let network = "--set network.line_mbit_s=100 --set network.loss_spell_ms=3";
+    let report = report(dir.path(), &format!("run s.toml --out out {hog} {network} --set duration=6"), 0);
+    assert_all_settled(&report);
+    let figure = |pointer: &str| report.pointer(pointer).and_then(Value::as_f64).expect(pointer);
+    // The hog's transactions are in the log, and not among those that are timed.
+    assert!(figure("/entries_checked") >= figure("/offered") + 40.0 && figure("/offered") < 700.0);
+    assert!(figure("/hog_saved_mbit_s") > 0.0 && figure("/hog_saved_mbit_s") <= 1.62);
+    // Three legs of 2 ms, of which one may be inside a zone.
+    assert!(figure("/floor_ms/p50") >= 4.0 && figure("/floor_ms/beside/p50") >= 4.0);
+    assert!(figure("/follower_wire_ratio") >= 1.0 && figure("/duty_packets_per_s") > 100.0);
+    assert!(figure("/slowest/stage_percent/answer") > 0.0 && figure("/hosts/0/busy_percent") > 0.0);
+    assert!(report["turns_kept_percent"].is_number() && report["slow_spell_s"].is_number());
+    assert_eq!(report["slots"][0]["leader"], report["faults"][0]["nodes"][0]);
+    let ordered = report["slots"].as_array().unwrap().iter().map(|slot| slot["ordered"].as_f64().unwrap());
+    assert_eq!(ordered.sum::<f64>(), figure("/offered"));
+}
+
+/// In virtual time, since the second partition is long.
+#[test]
+fn saved_promises_survive_partitions_that_liars_straddle() {
+    let _machine = MACHINE.lock();
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("s.toml"), include_str!("../../../scenarios/straddled-partition.toml")).unwrap();
+    let report = report(dir.path(), "simulate s.toml --out out --set rate=300", 0);
+    assert_eq!((&report["violations"], &report["stalled"]), (&json!([]), &json!(false)));
+    for partition in report["faults"].as_array().unwrap().chunks(3) {
+        let [inside, liars] = [1, 2].map(|fault| partition[fault]["nodes"].as_array().unwrap());
+        assert!(liars.iter().all(|liar| !inside.contains(liar)));
+        // Five seconds in, the side that is cut off still saves, on the liars' receipts. So there were promises to lose.
+        let second = &report["timeline"][partition[0]["at_s"].as_f64().unwrap() as usize + 5];
+        assert!(second["p50"].as_f64().is_some_and(|ms| ms < 1000.0), "{second}");
+    }
+}
+
+#[test]
 fn hosts_that_never_talk_make_one_report() {
     let _machine = MACHINE.lock();
     let dir = with_faults("{ at_s = 0, offset_ms = 500, target = 'gateways', action = 'mute', for_s = 1 }");
@@ -113,6 +152,7 @@ fn hosts_that_never_talk_make_one_report() {
     assert_all_settled(&whole);
     assert!(whole["faults_fired"] == 1 && whole["follower_lag_p99_ms"].is_number());
     assert_eq!(whole["warnings"], json!([]));
+    assert!(whole["floor_ms"]["beside"]["p50"].is_number() && whole["hosts"].as_array().unwrap().len() == 3);
     let half = report(dir.path(), &format!("merge {} --out out", parts[0]), 1);
     assert_eq!(half["violations"][0]["kind"], "host_missing");
 }

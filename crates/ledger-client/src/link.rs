@@ -201,3 +201,49 @@ impl Link {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Scales(Mutex<Vec<(Direction, usize)>>);
+
+    impl Gate for Scales {
+        fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+            Box::pin(async {})
+        }
+
+        fn carry(
+            &self,
+            _: Option<PublicKey>,
+            direction: Direction,
+            bytes: usize,
+        ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+            Box::pin(async move { self.0.lock().unwrap().push((direction, bytes)) })
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gate_carries_a_whole_frame_in_pieces() {
+        let (listener, scales) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Scales::default()));
+        let patience = Duration::from_secs(20);
+        let gated = |stream| {
+            let mut link = Link::new(stream, patience).unwrap();
+            link.set_gate(Some(scales.clone()), None);
+            link
+        };
+        let mut sender = gated(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let (mut receiver, body) = (gated(listener.accept().await.unwrap().0), vec![7; 1 << 20]);
+        let (sent, received) = tokio::join!(sender.send(b"head", &body), receiver.receive(patience, MAX_REQUEST));
+        assert!(sent.is_ok() && received.unwrap().1 == body);
+        let pieces = scales.0.lock().unwrap();
+        let total = |direction| pieces.iter().filter(|piece| piece.0 == direction).map(|piece| piece.1).sum::<usize>();
+        assert_eq!([total(Direction::Out), total(Direction::In)], [8 + 4 + body.len(), 4 + body.len()]);
+        assert!(pieces.iter().all(|(_, bytes)| *bytes <= GATED_PIECE_BYTES));
+    }
+}

@@ -5,7 +5,10 @@ mod slowest;
 mod spans;
 pub mod turns;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 pub use histogram::Histogram;
 use rayon::prelude::*;
@@ -134,9 +137,18 @@ impl Tally {
         tally
     }
 
+    fn outage_ends_us(&self) -> impl Iterator<Item = u64> {
+        self.gaps().into_iter().filter(|gap| gap.end - gap.start >= OUTAGE_MS).map(|gap| gap.end * 1000)
+    }
+
+    /// The waits in the second after each outage. A gap at one host is none if another's clients got answers in it.
+    pub fn recoveries(&self) -> impl Iterator<Item = &Histogram> {
+        let seconds: BTreeSet<u64> = self.outage_ends_us().map(|end_us| end_us / 1_000_000).collect();
+        seconds.into_iter().filter_map(|second| self.recoveries.get(&second))
+    }
+
     fn count_recoveries(&mut self, record: &Record, measured: &Range<u64>) {
-        let outages = self.gaps().into_iter().filter(|gap| gap.end - gap.start >= OUTAGE_MS);
-        let ends: Vec<u64> = outages.map(|gap| gap.end * 1000).filter(|end| measured.contains(end)).collect();
+        let ends: Vec<u64> = self.outage_ends_us().filter(|end| measured.contains(end)).collect();
         for sent in record.sent.iter().filter(|sent| sent.offer.is_timed()) {
             let earlier = &ends[..ends.partition_point(|end| *end <= sent.offer.due_us)];
             if let Some(end) = earlier.last().filter(|end| sent.offer.due_us < *end + 1_000_000) {
@@ -277,6 +289,14 @@ mod tests {
         let scenario = small("", &["rate=8000", "warmup_s=0"]).unwrap();
         let is_slow = |due_ms| matches!(due_ms, 1_240..1_760 | 2_100 | 2_300..2_310 | 5_000..5_500);
         assert_eq!(tally(&scenario, |due_ms| if is_slow(due_ms) { 101 } else { 100 }).slow_spell_s(), 1.0);
+    }
+
+    #[test]
+    fn a_gap_at_one_host_alone_is_no_outage() {
+        let scenario = small("", &["rate=2000"]).unwrap();
+        let stalled = tally(&scenario, |due_ms| if (6_000..6_300).contains(&due_ms) { 6_300 - due_ms } else { 1 });
+        assert_eq!(stalled.recoveries().count(), 1);
+        assert_eq!(stalled.merged(&tally(&scenario, |_| 1)).recoveries().count(), 0);
     }
 
     #[test]

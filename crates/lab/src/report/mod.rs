@@ -284,7 +284,7 @@ impl Report {
             max_rss_mb: sum.usage.iter().map(|node| node.max_rss_mb).reduce(f64::max).filter(|mb| *mb > 0.0),
             warnings: sum.stalled.iter().map(|why| format!("stalled: {why}")).chain(sum.warnings.clone()).collect(),
             longest_gap_at_s: gap.map(|gap| gap.start as f64 / 1e3 - scenario.warmup_s),
-            recovery_p99_ms: tally.recoveries.values().map(|waits| waits.quantile_ms(0.99)).collect(),
+            recovery_p99_ms: tally.recoveries().map(|waits| waits.quantile_ms(0.99)).collect(),
             retried: tally.retried,
             refusals: tally.refusals.clone(),
             small_senders: SmallSenders {

@@ -102,7 +102,8 @@ impl<'a> Timeline<'a> {
         let (last_of_old, old_ended_us) = signed_before(opening).map_or((opening, 0), |(last, at_us)| (*last, *at_us));
         let old_turn = turns.get(&last_of_old.slot).filter(|old| !old.closed);
         let receipts = self.receipts(fragment, turn);
-        let (synced_us, stored_us, last_needed) = *receipts.get(turn.receipts.checked_sub(1)?)?;
+        // There are too few if a witness lied or was killed, or if a takeover adopted the fragment.
+        let (synced_us, stored_us, last_needed) = *receipts.get(turn.receipts.min(receipts.len()).checked_sub(1)?)?;
         // If even the first witness was slow to get it, the leader was slow to send it.
         let first_stored_us = receipts.iter().map(|(_, stored_us, _)| *stored_us).min()?;
         let spreader = if first_stored_us > signed_us.midpoint(stored_us) { &turn.leader } else { last_needed };
@@ -133,7 +134,8 @@ impl Breakdown {
         let timeline = Timeline::new(trace);
         let (mut time_us, mut longest) = (BTreeMap::<Stage, u64>::new(), Vec::new());
         for wait in waits {
-            let whole = |stage, length_us| vec![Piece { stage, length_us, node: None }];
+            let led = turns.values().rfind(|turn| turn.start_us <= wait.due_us).map(|turn| turn.leader.clone());
+            let whole = |stage, length_us| vec![Piece { stage, length_us, node: led.clone() }];
             let pieces = match wait.saved {
                 Some(saved) => timeline.split(wait, turns).unwrap_or_else(|| whole(Stage::Untraced, saved.wait_us)),
                 None => whole(Stage::Unanswered, PATIENCE_US),
@@ -157,14 +159,22 @@ fn percent(part: u64, whole: u64) -> f64 {
 
 /// From each wait with its longest piece.
 fn culprits(longest: &[(&SlowWait, Piece)], turns: &Turns) -> Vec<Culprit> {
-    let traced =
-        || longest.iter().filter_map(|(wait, piece)| Some((wait.saved?.fragment, piece.stage, piece.node.as_ref()?)));
-    let mut waiting = BTreeMap::<_, BTreeSet<&String>>::new();
-    traced().for_each(|(fragment, stage, node)| _ = waiting.entry((fragment, stage)).or_default().insert(node));
+    let shared = |wait: &SlowWait, piece: &Piece| {
+        let is_on_the_way = matches!(piece.stage, Stage::Retry | Stage::Forward | Stage::Answer);
+        wait.saved.filter(|_| is_on_the_way).map(|saved| (saved.fragment, piece.stage))
+    };
+    let mut waiting = BTreeMap::<_, BTreeSet<u16>>::new();
+    for (wait, piece) in longest {
+        if let Some(place) = shared(wait, piece) {
+            waiting.entry(place).or_default().insert(wait.gateway);
+        }
+    }
     let mut counts = BTreeMap::<_, u64>::new();
-    for (fragment, stage, node) in traced() {
-        let is_shared = stage != Stage::Admission && waiting[&(fragment, stage)].len() >= CROWD;
-        *counts.entry((if is_shared { &turns[&fragment.slot].leader } else { node }, stage)).or_default() += 1;
+    for (wait, piece) in longest {
+        let crowded = shared(wait, piece).filter(|place| waiting[place].len() >= CROWD);
+        if let Some(node) = crowded.map(|(fragment, _)| &turns[&fragment.slot].leader).or(piece.node.as_ref()) {
+            *counts.entry((node, piece.stage)).or_default() += 1;
+        }
     }
     let mut counts: Vec<_> = counts.into_iter().collect();
     counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
@@ -215,6 +225,14 @@ mod tests {
             assert_eq!(breakdown.at_fault, [Culprit { node: format!("gateway-{gateway}"), stage, percent: 100.0 }]);
             assert_eq!((breakdown.stage_percent[&stage], breakdown.stage_percent.len()), (75.0, 6));
         }
+    }
+
+    #[test]
+    fn an_endless_wait_is_laid_to_the_leader_of_its_time() {
+        let wait = SlowWait { due_us: 2_500_000, gateway: 9, retried: true, saved: None };
+        let turns = [1, 2, 3].map(|slot| (slot, turn(slot, (slot - 1) * 2_000_000))).into();
+        let at_fault = Breakdown::new(&[wait], &Trace::default(), &turns).at_fault;
+        assert_eq!(at_fault, [Culprit { node: "gateway-2".into(), stage: Stage::Unanswered, percent: 100.0 }]);
     }
 
     #[test]
