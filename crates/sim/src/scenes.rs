@@ -20,11 +20,7 @@ pub fn vary(mut plan: Plan, mix: Mix) -> Plan {
     let rng = &mut Rng::with_seed(plan.seed ^ 0x7363_656e_6573_0000);
     plan.version = pick(rng, [2, 3, 3, 3]);
     if mix == Mix::Losses {
-        // Up to all of ten witnesses.
-        let more = if plan.version == 3 { rng.usize(..=3) } else { 0 };
-        if let Witnesses(count) | LeaderAndWitnesses(count) = &mut plan.faults[0].target {
-            *count += more;
-        }
+        vary_losses(&mut plan, rng);
         return plan;
     }
     if plan.gateways <= SMALL_SET && plan.spares == 0 {
@@ -52,6 +48,24 @@ pub fn vary(mut plan: Plan, mix: Mix) -> Plan {
         nuisances(&mut plan, rng);
     }
     plan
+}
+
+/// Loses up to all of ten witnesses. Some sign-offs meet a lying witness, or a change of size.
+fn vary_losses(plan: &mut Plan, rng: &mut Rng) {
+    let more = if plan.version == 3 { rng.usize(..=3) } else { 0 };
+    let loss = &mut plan.faults[0];
+    if let Witnesses(count) | LeaderAndWitnesses(count) = &mut loss.target {
+        *count += more;
+    }
+    let at_ms = loss.at_ms - 100;
+    match rng.u32(..5) {
+        0 => plan.add(at_ms, Witnesses(1), Action::Lie(Lie::Lie), Some(pick(rng, [3_000, 11_000]))),
+        1 => {
+            change_size(plan, rng);
+            plan.faults_at_resize.clear();
+        }
+        _ => {}
+    }
 }
 
 /// Brings the faults forward, so that they are over by `heal_ms`.
