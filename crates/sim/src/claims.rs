@@ -1,68 +1,80 @@
-//! Users who keep the promises of suspects, and claim through the inbox for those that lose.
+//! Users who keep their promises, and judge whether those that lose are paid for.
+//!
+//! A user claims by itself only if its gateway cannot be expected to.
 
 use std::collections::BTreeSet;
 
 use tidewater_inbox::{Claim, Outcome, Rejection, Request, Slashing};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Backing, Hash, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree};
+use tidewater_rules::{Backing, Hash, Level, Promise, SLOT_MS, SignedHeader, Slot, merkle::Tree};
 
-use crate::world::World;
+use crate::{claimants::Claimants, world::World};
 
 /// A lie about a slot to come opens its claim window only then. A run waits this many slots beyond its faults for that.
 const WAIT_SLOTS: Slot = 8;
 
 #[derive(Default)]
 pub struct Claims {
-    /// Promises whose fate is not known yet, or whose signer has not been slashed.
+    pub gateways: Claimants,
+    /// Promises that have been neither kept nor claimed for.
     open: Vec<(Ticket, Promise)>,
+    /// The first of those that its gateway should have claimed for by now.
+    overdue: Option<Ticket>,
     /// Submissions with a promise that lost, each with that promise's slot.
     pub lost: BTreeSet<(Ticket, Slot)>,
-    accepted: BTreeSet<(Hash, Slot)>,
+    /// The transaction and slot of each promise that lost.
+    payable: BTreeSet<(Hash, Slot)>,
 }
 
 impl World<'_> {
-    /// Checks the evidence that users get with an answer, and keeps it if its signer may be lying.
+    /// Checks the evidence that users get with an answer, and keeps it.
     pub fn promised(&mut self, tickets: &[(Ticket, u32)], fragment: SignedHeader, tree: &Tree, backing: Backing) {
-        let leader = self.ledger.schedule.duty(fragment.slot).map(|duty| duty.leader);
-        // A gateway that was paused can pass a promise on after the claim window, which is short here.
-        let closed = |id| self.ledger.state.slashings().any(|slashing| slashing.gateway == id && slashing.closed);
-        let worth_keeping = leader.is_ok_and(|leader| self.justice.suspects.contains(&leader) && !closed(leader));
-
         for &(ticket, offset) in tickets {
             let (id, place) = (self.oracle.submissions[ticket as usize].transaction.id(), offset as usize);
             let (index, path) = (fragment.first_index + u64::from(offset), tree.path(place..place + 1));
             let promise = Promise { id, index, fragment, path, backing: backing.clone() };
             if tidewater_rules::Verify::verify(&promise, &self.ledger.schedule).is_err() {
                 self.oracle.violation(format!("the evidence for submission {ticket} is wrong"));
-            } else if worth_keeping {
+            } else {
                 self.claims.open.push((ticket, promise));
             }
         }
     }
 
-    /// Claims for each promise that has lost and whose signer is slashed.
+    /// Whether a submission's gateway is honest, still has its promise, and could not miss a window for being away.
+    fn gateway_will_claim(&self, ticket: Ticket) -> bool {
+        let submission = &self.oracle.submissions[ticket as usize];
+        let (index, life) = submission.connection;
+        let host = &self.hosts[index];
+        let remembers = self.claims.gateways.0.get(&index).is_some_and(|claiming| claiming.remembers_from <= life);
+        let is_gone = self.time > self.plan.heal_ms * 1_000 && !host.is_online();
+        let has_time = self.plan.version >= 3 || host.is_sound_in(submission.at..self.time);
+        !host.lied && remembers && !is_gone && has_time
+    }
+
+    fn has_claim(&self, promise: &Promise) -> bool {
+        let record = self.ledger.state.claims().find(|c| c.id == promise.id && c.slot == promise.fragment.slot);
+        record.is_some_and(|record| record.saved || record.paid.is_some() || promise.level() < Level::Saved)
+    }
+
+    /// Lets the gateways claim, and then the users that have no gateway to rely on.
     pub fn claim(&mut self) {
+        self.let_gateways_claim();
         let Some(block) = self.ledger.state.block().copied() else { return };
+        self.claims.overdue = None;
         for (ticket, promise) in std::mem::take(&mut self.claims.open) {
-            let (slot, winner) = (promise.fragment.slot, self.ledger.settled_promise(promise.index));
-            if winner.as_ref().is_some_and(|winner| winner.id == promise.id) {
+            let (slot, settled_id) = (promise.fragment.slot, self.ledger.settled_id(promise.index));
+            if settled_id == Some(promise.id) {
                 continue;
             }
-            let has_lost = winner.is_some() || block.tip.position.slot > slot;
-            self.claims.lost.extend(has_lost.then_some((ticket, slot)));
-            let leader = self.ledger.schedule.duty(slot).map(|duty| duty.leader);
-            let slashing = self.ledger.state.slashings().find(|slashing| Ok(slashing.gateway) == leader);
-            // A stake answers for the slots up to its slashing. The ledger need not keep it open for later ones.
-            let Some(is_covered) = slashing.map(|slashing| slot <= slashing.slot).filter(|_| has_lost) else {
-                self.claims.open.push((ticket, promise));
-                continue;
-            };
-            let (id, transaction) = (promise.id, self.oracle.submissions[ticket as usize].transaction.bytes().to_vec());
-            match self.ledger.request(Request::Claims(vec![Claim { promise, transaction, winner }]), self.unix_ms()) {
-                Ok(Outcome::Claims(verdicts)) if verdicts[0].is_ok() => _ = self.claims.accepted.insert((id, slot)),
-                Ok(Outcome::Claims(verdicts)) if verdicts[0] == Err(Rejection::AlreadyClaimed) || !is_covered => {}
-                other => self.oracle.violation(format!("the claim for submission {ticket} failed: {other:?}")),
+            if settled_id.is_some() || block.tip.position.slot > slot {
+                self.claims.lost.insert((ticket, slot));
+                self.claims.payable.insert((promise.id, slot));
+                if self.has_claim(&promise) || self.seek_payment(ticket, &promise, settled_id.is_some()) {
+                    continue;
+                }
             }
+            self.claims.open.push((ticket, promise));
         }
         let totals = self.ledger.state.totals();
         if totals.balances + totals.stakes + totals.pools + totals.burnt != totals.supply {
@@ -70,25 +82,76 @@ impl World<'_> {
         }
     }
 
-    /// Whether a user still waits to learn of a loss, or to be paid.
-    pub fn is_owed(&self) -> bool {
+    /// Looks after a promise that has lost and has no claim. Returns whether its holder has done all that it can.
+    fn seek_payment(&mut self, ticket: Ticket, promise: &Promise, is_displaced: bool) -> bool {
+        let slot = promise.fragment.slot;
+        let leader = self.ledger.schedule.duty(slot).map(|duty| duty.leader);
+        let slashing = self.ledger.state.slashings().find(|slashing| Ok(slashing.gateway) == leader);
+        // An old chain's window is short here, and a gateway that was paused can pass a promise on after it.
+        if slashing.is_some_and(|slashing| slashing.window().is_none()) && !self.gateway_will_claim(ticket) {
+            return true;
+        }
+        // On an old chain a stake answers for the slots up to its slashing, and need not stay open for later ones.
+        let is_covered = slashing.is_some_and(|slashing| slot <= slashing.slot || self.plan.version >= 3);
+        if self.gateway_will_claim(ticket) {
+            // Someone answers for any saved promise, whether or not a proof against them is known.
+            if is_covered || (is_displaced && promise.level() >= Level::Saved) {
+                self.claims.overdue.get_or_insert(ticket);
+            }
+            return false;
+        }
+        if slashing.is_none() {
+            return false;
+        }
+        let transaction = self.oracle.submissions[ticket as usize].transaction.bytes().to_vec();
+        let claim = Claim { promise: promise.clone(), transaction, winner: self.ledger.settled_promise(promise.index) };
+        match self.ledger.request(Request::Claims(vec![claim]), self.unix_ms()) {
+            Ok(Outcome::Claims(verdicts)) if matches!(verdicts[..], [Ok(_) | Err(Rejection::AlreadyClaimed)]) => {
+                self.oracle.count("claim by a user");
+            }
+            other => self.oracle.violation(format!("the claim for submission {ticket} failed: {other:?}")),
+        }
+        true
+    }
+
+    /// What a user still waits for: to learn of a loss, for its gateway's claim, or for a first window's payment.
+    pub fn owed(&self) -> Option<String> {
         let (state, last_slot) = (&self.ledger.state, self.plan.heal_ms / SLOT_MS + WAIT_SLOTS);
         let settled = state.block().map_or(0, |block| block.tip.position.slot);
         let is_open = |s: &Slashing| s.slot >= settled || (!s.closed && s.saved_claims + s.signed_claims > 0);
-        state.slashings().any(|slashing| slashing.slot <= last_slot && is_open(slashing))
+        let is_unpaid = state.slashings().any(|slashing| slashing.slot <= last_slot && is_open(slashing))
+            || state.charges().any(|charge| !charge.closed);
+        let undecided = self.claims.open.iter().find(|(_, promise)| {
+            promise.fragment.slot < self.oracle.signed_off_below && promise.fragment.slot >= settled
+        });
+        let overdue = self.claims.overdue.map(|ticket| format!("the gateway has not claimed for submission {ticket}"));
+        let undecided = undecided.map(|(ticket, _)| format!("the promise for submission {ticket} has not settled"));
+        overdue.or(undecided).or(is_unpaid.then(|| "claims are not paid".into()))
     }
 
-    /// Users have no money but what claims have paid them.
+    /// Only promises that lost are paid for, and users have no money but what claims have paid them.
     pub fn judge_claims(&mut self) {
         let state = &self.ledger.state;
-        let paid: Vec<u64> = state.claims().filter_map(|claim| claim.paid).filter(|amount| *amount > 0).collect();
-        let balances: u64 = self.users.iter().map(|user| state.balance(&user.public())).sum();
-        let (accepted, saved) = (self.claims.accepted.len(), state.claims().filter(|claim| claim.saved).count());
-        let open = state.slashings().filter(|slashing| !slashing.closed).map(|s| s.saved_claims + s.signed_claims);
-        if paid.len() + open.sum::<u64>() as usize != accepted || paid.iter().sum::<u64>() != balances {
-            self.oracle.violation(format!("{accepted} claims were accepted, {paid:?} paid and {balances} received"));
+        let mut found = Vec::new();
+        let undue = state.claims().filter(|claim| !self.claims.payable.contains(&(claim.id, claim.slot)));
+        found.extend(undue.map(|claim| format!("no promise has lost for {claim:?}")));
+        for user in self.users.iter().map(|user| user.public()) {
+            let paid: u64 = state.claims().filter(|claim| claim.sender == user).filter_map(|claim| claim.paid).sum();
+            if paid != state.balance(&user) {
+                found.push(format!("a user was paid {paid} and has {}", state.balance(&user)));
+            }
         }
-        self.oracle.add("claim paid", paid.len() as u64);
+        let payments: Vec<_> = state.claims().filter(|claim| claim.paid.is_some_and(|amount| amount > 0)).collect();
+        let received: u64 = payments.iter().filter_map(|claim| claim.paid).sum();
+        let spent = state.slashings().map(|s| s.paid).chain(state.charges().map(|charge| charge.paid)).sum::<u64>();
+        if spent != received {
+            found.push(format!("stakes paid {spent} and claims got {received}"));
+        }
+        let saved = payments.iter().filter(|claim| claim.saved).count();
+        let late = state.claims().filter(|claim| claim.paid.is_none()).count();
+        self.oracle.add("claim paid", payments.len() as u64);
         self.oracle.add("claim paid for a saved promise", saved as u64);
+        self.oracle.add("claim left waiting", late as u64);
+        self.oracle.outcome.violations.extend(found);
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use foldhash::HashSet;
 use tidewater_liars::{Deed, Lie, Signed};
 use tidewater_protocol::Message;
-use tidewater_rules::{FragmentId, GatewayId, SLOT_MS, Schedule, Signature, SignedHeader, Slot};
+use tidewater_rules::{FragmentId, GatewayId, Offence, SLOT_MS, Schedule, Signature, SignedHeader, Slot};
 
 use crate::{
     Action,
@@ -113,10 +113,32 @@ impl World<'_> {
         self.justice.conflicts.iter().filter_map(could_tell)
     }
 
+    /// Whether operators have signed `slot` off, and a fault or a lie can have kept the gateway out of that.
+    fn may_have_been_absent(&self, gateway: GatewayId, slot: Slot) -> bool {
+        slot < self.oracle.signed_off_below && !self.hosts[self.host_of(gateway)].is_sound_in(0..self.time)
+    }
+
+    /// Only a liar may be, or a gateway whose old disk has lost a saved promise, or on an old chain one whose absence has.
+    pub fn may_be_convicted(&self, gateway: GatewayId, offence: &Offence) -> bool {
+        self.justice.suspects.contains(&gateway)
+            || match offence {
+                Offence::LostBySeal { .. } => self.justice.false_witnesses.contains(&gateway),
+                Offence::SignedOff { .. } => {
+                    self.plan.version < 3 && self.may_have_been_absent(gateway, offence.slot())
+                }
+                _ => false,
+            }
+    }
+
     pub fn judge_liars(&mut self) {
         let (mut found, mut slowest) = (Vec::new(), 0);
         let slashed: BTreeSet<GatewayId> = self.ledger.state.slashings().map(|slashing| slashing.gateway).collect();
-        found.extend(slashed.difference(&self.justice.suspects).map(|id| format!("honest gateway {id} was slashed")));
+        let is_just = |id: GatewayId| self.ledger.state.proof(id).is_some_and(|proof| self.may_be_convicted(id, proof));
+        found.extend(slashed.iter().filter(|id| !is_just(**id)).map(|id| format!("honest gateway {id} was slashed")));
+        for charge in self.ledger.state.charges() {
+            let sound = charge.witnesses.iter().filter(|share| !self.may_have_been_absent(share.gateway, charge.slot));
+            found.extend(sound.map(|share| format!("gateway {} was charged and was never away", share.gateway)));
+        }
         for (offender, at) in self.exposed() {
             if !slashed.contains(&offender) {
                 found.push(format!("gateway {offender} equivocated and has its stake"));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_inbox::{Command, Outcome, Posting, Rejection, Request, State, check_batch};
 use tidewater_rules::{
-    Backing, Fragment, Genesis, Hash, LedgerSigned, LedgerStatement, Promise, Schedule, SecretKey, Segment,
+    Backing, Fragment, Genesis, Hash, Header, LedgerSigned, LedgerStatement, Promise, Schedule, SecretKey, Segment,
     SignedBlock, Slot, merkle::Tree,
 };
 
@@ -62,23 +62,31 @@ impl Ledger {
         self.state.apply(request.check(&self.schedule)?, unix_ms)
     }
 
+    fn settled_place(&self, is_reached: impl Fn(&Header) -> bool) -> Option<usize> {
+        let place = self.log[..self.settled].partition_point(|fragment| !is_reached(fragment.header()));
+        (place < self.settled).then_some(place)
+    }
+
+    pub fn settled_id(&self, index: u64) -> Option<Hash> {
+        let fragment = &self.log[self.settled_place(|header| header.end_index() > index)?];
+        Some(fragment.entries().ids()[(index - fragment.header().first_index) as usize])
+    }
+
+    /// The first settled fragment that `is_reached` holds for, with its evidence.
+    pub fn settled_fragment(&self, is_reached: impl Fn(&Header) -> bool) -> Option<(Arc<Fragment>, Backing)> {
+        let place = self.settled_place(is_reached)?;
+        let (first, block, tree) = self.blocks.iter().rfind(|(first, ..)| *first <= place)?;
+        let offset = place - first;
+        let path = tree.path(offset..offset + 1);
+        Some((self.log[place].clone(), Backing::Block { block: block.clone(), offset: offset as u32, path }))
+    }
+
     /// The evidence for a settled entry.
     pub fn settled_promise(&self, index: u64) -> Option<Promise> {
-        let place = self.log[..self.settled].partition_point(|fragment| fragment.header().end_index() <= index);
-        let fragment = self.log[..self.settled].get(place)?;
-        let (first, block, tree) = self.blocks.iter().rfind(|(first, ..)| *first <= place)?;
-        let (offset, entry) = (place - first, (index - fragment.header().first_index) as usize);
-        Some(Promise {
-            id: fragment.entries().ids()[entry],
-            index,
-            fragment: *fragment.header(),
-            path: fragment.tree().path(entry..entry + 1),
-            backing: Backing::Block {
-                block: block.clone(),
-                offset: offset as u32,
-                path: tree.path(offset..offset + 1),
-            },
-        })
+        let (fragment, backing) = self.settled_fragment(|header| header.end_index() > index)?;
+        let entry = (index - fragment.header().first_index) as usize;
+        let path = fragment.tree().path(entry..entry + 1);
+        Some(Promise { id: fragment.entries().ids()[entry], index, fragment: *fragment.header(), path, backing })
     }
 
     pub fn sign<T: LedgerStatement>(&self, value: T) -> LedgerSigned<T> {

@@ -4,6 +4,7 @@
 //! and holds everything that was signed and answered against the settled log.
 
 mod agenda;
+mod claimants;
 mod claims;
 mod disk;
 mod faults;
@@ -82,6 +83,7 @@ const LIARS_PATHS: &[&str] = &[
     "equivocator exposed",
     "saved branch beat a longer one",
     "slashing",
+    "claim by a gateway",
     "claim paid",
 ];
 

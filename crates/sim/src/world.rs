@@ -227,7 +227,7 @@ impl<'a> World<'a> {
         let dropped =
             dropped.map(|(ticket, _)| format!("submission {ticket} lost its place and was not ordered again"));
         let unanswered = unanswered.map(|ticket| format!("submission {ticket} has no answer"));
-        unsettled.or(behind).or(unanswered).or(dropped).or(self.is_owed().then(|| "claims are not paid".into()))
+        unsettled.or(behind).or(unanswered).or(dropped).or(self.owed())
     }
 
     pub fn happen(&mut self, happening: Happening) {
@@ -396,7 +396,7 @@ impl<'a> World<'a> {
             Output::Refused { ticket, refusal } => self.oracle.answer(self.time, ticket, Answer::Refused(refusal)),
             Output::Offence(offence) => {
                 let (offender, reporter) = (offence.offender(&self.ledger.schedule), host.key.public());
-                if !offender.as_ref().is_ok_and(|offender| self.justice.suspects.contains(offender)) {
+                if !offender.as_ref().is_ok_and(|offender| self.may_be_convicted(*offender, &offence)) {
                     self.oracle.violation(format!("honest gateway {offender:?} was convicted: {offence:?}"));
                 }
                 self.trace(format_args!("node {index}: proof of {} by {offender:?}", offence.kind()));
@@ -407,7 +407,8 @@ impl<'a> World<'a> {
             Output::Signed { tickets, header, tree } => {
                 self.promised(&tickets, header, &tree, tidewater_rules::Backing::None)
             }
-            Output::Publish { .. } | Output::Promised(_) => {}
+            Output::Promised(promised) => self.hold_promises(index, promised),
+            Output::Publish { .. } => {}
         }
     }
 

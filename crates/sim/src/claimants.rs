@@ -1,0 +1,143 @@
+//! The gateways' shipped claiming logic, with a model of its files and a direct line to the inbox.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewater_claimant::{Book, Claimant, Given, Unavailable};
+use tidewater_inbox::{Outcome, Page, Query, Rejection, Request};
+use tidewater_protocol::{Machine, Promised};
+use tidewater_rules::{ArmVote, Backing, Block, Epoch, Fragment, Position, Promise, Slot, encode};
+
+use crate::{Action, host::Host, ledger::Ledger, world::World};
+
+/// What one host's claiming threads hold.
+pub struct Claiming {
+    book: Book,
+    claimant: Claimant,
+    /// The slots that it has files for.
+    slots: Vec<Slot>,
+    life: u32,
+    /// The promises that the host gave in earlier lives than this one may be forgotten.
+    pub remembers_from: u32,
+}
+
+#[derive(Default)]
+pub struct Claimants(pub BTreeMap<usize, Claiming>);
+
+impl Claiming {
+    fn new(host: &Host) -> Claiming {
+        let claimant = Claimant::new(host.schedule.clone(), host.key.public());
+        Claiming { book: Book::new(usize::MAX), claimant, slots: Vec::new(), life: host.life, remembers_from: 0 }
+    }
+
+    fn hold(&mut self, given: Given) {
+        if !self.slots.contains(&given.slot()) {
+            self.slots.push(given.slot());
+        }
+        self.book.hold(Arc::new(given));
+    }
+
+    /// After a restart, goes on from what the files have. Every other crash keeps what was not synced, as a kill does.
+    fn follow(&mut self, host: &Host) {
+        if self.life == host.life {
+            return;
+        }
+        let old = std::mem::replace(self, Claiming::new(host));
+        let has_other_disk =
+            host.troubles.iter().any(|(action, _)| matches!(action, Action::Wipe | Action::Rollback(_)));
+        let keeps_unsynced = !has_other_disk && old.life % 2 == 1;
+        self.remembers_from = if keeps_unsynced { old.remembers_from } else { host.life };
+        for slot in old.slots {
+            if keeps_unsynced || (!has_other_disk && old.book.has_suspect_in(slot)) {
+                let file = Vec::from_iter(old.book.held_in(slot).iter().flat_map(encode));
+                Given::decode_all(&file).for_each(|given| self.hold(given));
+            }
+        }
+    }
+}
+
+struct Line<'a> {
+    ledger: &'a mut Ledger,
+    host: &'a Host,
+    unix_ms: u64,
+    /// The ledger's answers to what the gateway has submitted.
+    outcomes: Vec<Outcome>,
+}
+
+fn required<T>(answer: Option<T>) -> Result<T, Unavailable> {
+    answer.ok_or_else(|| Unavailable("the ledger lacks it".into()))
+}
+
+impl tidewater_claimant::Ledger for Line<'_> {
+    fn penalties(&mut self) -> Result<(Block, Page), Unavailable> {
+        let block = *required(self.ledger.state.block())?;
+        let answer = required(self.ledger.state.answer(&Query::PENALTIES))?;
+        Ok((block, answer.verify(&Query::PENALTIES, &block).expect("the inbox's answers verify")))
+    }
+
+    fn epoch(&mut self, slot: Slot) -> Result<Epoch, Unavailable> {
+        required(self.ledger.schedule.epoch(slot).ok().cloned())
+    }
+
+    fn settled_promise(&mut self, index: u64) -> Result<Promise, Unavailable> {
+        required(self.ledger.settled_promise(index))
+    }
+
+    fn settled_from(&mut self, position: Position) -> Result<(Arc<Fragment>, Backing), Unavailable> {
+        required(self.ledger.settled_fragment(|header| header.position() >= position))
+    }
+
+    fn dropped_arms(&mut self, slot: Slot) -> Vec<ArmVote> {
+        self.host.process.as_ref().map(|process| process.machine.dropped_arms(slot)).unwrap_or_default()
+    }
+
+    fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
+        let outcome = self.ledger.request(request, self.unix_ms);
+        self.outcomes.extend(outcome.clone());
+        Ok(outcome)
+    }
+}
+
+impl World<'_> {
+    pub fn hold_promises(&mut self, index: usize, promised: Promised) {
+        let host = &self.hosts[index];
+        let claiming = self.claims.gateways.0.entry(index).or_insert_with(|| Claiming::new(host));
+        claiming.follow(host);
+        if let Some(given) = Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions) {
+            claiming.hold(given);
+        }
+    }
+
+    /// Gives each honest gateway that can reach the ledger a round of claiming.
+    pub fn let_gateways_claim(&mut self) {
+        let unix_ms = self.unix_ms();
+        let mut outcomes = Vec::new();
+        for (index, claiming) in &mut self.claims.gateways.0 {
+            let host = &self.hosts[*index];
+            claiming.follow(host);
+            if host.lied || !host.is_online() {
+                continue;
+            }
+            let log = &host.disk.log;
+            claiming.book.review(host.disk.checkpoint().position(), |header| {
+                let place = log.partition_point(|fragment| fragment.id().position < header.position());
+                log.get(place).is_some_and(|fragment| fragment.header().header == *header)
+            });
+            let mut line = Line { ledger: &mut self.ledger, host, unix_ms, outcomes: Vec::new() };
+            let suspects = claiming.book.suspects();
+            // Only a ledger with no block yet has no answer here.
+            _ = claiming.claimant.round(&mut line, &suspects, |given| claiming.book.release(given));
+            outcomes.extend(line.outcomes.into_iter().map(|outcome| (*index, outcome)));
+        }
+        for (index, outcome) in outcomes {
+            self.trace(format_args!("node {index} for its users: {outcome:?}"));
+            match outcome {
+                Outcome::Slashed(_) => self.oracle.count("slashing"),
+                Outcome::Charged(_) => self.oracle.count("charge"),
+                Outcome::Claims(verdicts) => {
+                    self.oracle.add("claim by a gateway", verdicts.iter().flatten().count() as u64);
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Victims are paid without acting. Each run fails if a gateway that could have claimed for a lost promise has not.
+
+use tidewater_sim::{Action::*, Lie as L, Outcome, Plan, Target::*};
+
+use crate::{CHAINS, count, each_seed, short};
+
+fn busy(seed: u64, version: u32, gateways: usize) -> Plan {
+    Plan { version, bursts_per_s: 100, claim_blocks: 2, ..short(seed, gateways) }
+}
+
+fn counts<const N: usize>(outcomes: &[Outcome], paths: [&str; N]) -> [u64; N] {
+    paths.map(|path| count(outcomes, path))
+}
+
+/// The leader goes on saving for a while behind a partition, and the operators on the other side sign its slot off.
+fn signed_off(seed: u64, version: u32) -> Plan {
+    let plan = busy(seed, version, 32).with(3_000, Savers, Isolate, Some(5_500));
+    plan.with(6_000, Bystanders(32), SignOff, None)
+}
+
+#[test]
+fn a_sign_off_is_paid_for_with_no_user_claiming_and_costs_no_stake_on_a_new_chain() {
+    for outcome in each_seed(3, |seed| signed_off(seed, 3)) {
+        let [charges, slashings, by_users, by_gateways, paid] = counts(
+            &[outcome],
+            ["charge", "slashing", "claim by a user", "claim by a gateway", "claim paid for a saved promise"],
+        );
+        assert_eq!([charges, slashings, by_users], [1, 0, 0]);
+        assert!(paid > 0 && paid == by_gateways, "{paid} of {by_gateways}");
+    }
+}
+
+#[test]
+fn on_an_old_chain_a_sign_off_is_paid_from_one_stake() {
+    for outcome in each_seed(3, |seed| signed_off(seed, 2)) {
+        let [charges, slashings, by_users, paid] =
+            counts(&[outcome], ["charge", "slashing", "claim by a user", "claim paid for a saved promise"]);
+        assert_eq!([charges, slashings, by_users], [0, 1, 0]);
+        assert!(paid > 0);
+    }
+}
+
+#[test]
+fn gateways_claim_after_a_restart_and_an_outage_of_the_ledger() {
+    for (version, _) in CHAINS {
+        let plan = |seed| {
+            let plan = busy(seed, version, 12).with(3_000, All, LedgerDown, Some(4_000));
+            plan.with(3_100, Leader, Lie(L::Equivocate), Some(2_000)).with(5_500, All, PowerLoss, Some(300))
+        };
+        let [by_gateways, paid] = counts(&each_seed(6, plan), ["claim by a gateway", "claim paid"]);
+        assert!(by_gateways > 0 && paid >= by_gateways, "{paid} and {by_gateways}");
+    }
+}
+
+#[test]
+fn gateways_that_are_away_for_the_first_window_claim_in_the_late_one() {
+    let plan = |seed| {
+        let plan = Plan { claim_blocks: 1, heal_ms: 12_000, ..busy(seed, 3, 24) };
+        plan.with(3_000, Leader, Lie(L::Equivocate), Some(2_000)).with(3_150, Bystanders(8), PowerLoss, Some(8_000))
+    };
+    assert!(count(&each_seed(6, plan), "claim left waiting") > 0);
+}
