@@ -117,8 +117,11 @@ impl World<'_> {
     pub fn missed_sign_off(&self, id: &FragmentId, holders: &Holders) -> bool {
         let Some(next) = self.opening_after(id.position.slot) else { return false };
         let Some(Basis::Takeover { seals, .. }) = next.opening().map(|opening| &opening.basis) else { return false };
+        // Behind a partition, a leader can go on saving after its slot has been taken over.
+        let opened_at = self.witnessed_at(&next.id());
         holders.signers.iter().all(|id| {
-            let (host, span) = (&self.hosts[self.host_of(*id)], holders.first_at..self.witnessed_at(&next.id()));
+            let host = &self.hosts[self.host_of(*id)];
+            let span = holders.first_at.min(opened_at)..holders.first_at.max(opened_at);
             let is_absent = !host.is_sound_in(span.clone()) && seals.iter().all(|seal| seal.signer != *id);
             host.lied || host.was_wiped_in(span) || is_absent
         })

@@ -9,3 +9,4 @@ mod restarts;
 mod surroundings;
 mod typing;
 mod users;
+mod victims;

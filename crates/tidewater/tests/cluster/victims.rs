@@ -1,0 +1,97 @@
+//! A saved promise is lost to a sign-off, and its holder is paid without doing anything.
+
+use std::{fs, time::Duration};
+
+use rustix::process::Signal;
+use tidewater_client::{Fate, Level, Rpc, keys};
+use tidewater_inbox::{Query, Standing};
+use tidewater_node::Role;
+
+use crate::harness::*;
+
+fn names(bench: &Bench, role: Role) -> Vec<String> {
+    bench.cluster.with_role(role).map(|node| node.name.clone()).collect()
+}
+
+/// Does what operators would: each signs off the highest slot that their gateways name, until saving resumes.
+async fn sign_off(bench: &Bench, signers: &[&String]) {
+    let saver = client(&bench.cluster.genesis, [&bench.node(signers[0]).api]).with_timeout(Duration::from_secs(3));
+    let key = keys::generate();
+    let resumed = async || {
+        let mut named = Vec::new();
+        for signer in signers {
+            let waiting_for = Rpc::new(&bench.node(signer).api).unwrap().status().await.ok()?.waiting_for;
+            named.extend(waiting_for.and_then(|why| why.split_once("slot ")?.1.split(' ').next()?.parse::<u64>().ok()));
+        }
+        if let Some(slot) = named.into_iter().max() {
+            for signer in signers {
+                succeeds(bench.folder.path(), &format!("sign-off --config nodes/{signer}/config.toml --slot {slot}"));
+            }
+        }
+        saver.send(&key, 0, b"winner", Level::Saved).await.ok()
+    };
+    eventually("saving resumes", resumed).await;
+}
+
+#[tokio::test]
+async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_their_stakes() {
+    let mut bench = Bench::planned(10, 0, |plan| plan.genesis.claim_blocks = 20);
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    let gateways = names(&bench, Role::Gateway);
+    for gateway in &gateways {
+        ready(&bench.node(gateway).api).await;
+    }
+    let (user, any) = (keys::generate(), bench.client(&gateways[0]));
+    let transaction = any.sign(&user, 0, b"victim").await.unwrap();
+
+    // A leader and five witnesses can save, but they are no quorum, so nothing becomes final or reaches the ledger.
+    let before = any.status().await.unwrap().slot;
+    let status = eventually("a slot starts", async || any.status().await.ok().filter(|now| now.slot > before)).await;
+    let own = &status.witnesses[0];
+    let wiped = Vec::from_iter(status.witnesses[1..5].iter().chain(&status.leader));
+    let others = Vec::from_iter(gateways.iter().filter(|name| *name != own && !wiped.contains(name)));
+    others.iter().for_each(|name| bench.signal(name, Signal::KILL));
+    for name in &others {
+        bench.exit_of(name).await;
+    }
+    let promise = bench.client(own).submit(&transaction, Level::Saved).await.unwrap();
+    let file = bench.node(own).data_dir.join(format!("promises/{}", promise.fragment.slot));
+    eventually("the promise is on file", async || fs::metadata(&file).ok().filter(|file| file.len() > 0)).await;
+
+    // The user's gateway is away, and all the other copies are destroyed.
+    bench.stop(own, Signal::KILL).await;
+    for name in &wiped {
+        bench.stop(name, Signal::KILL).await;
+        fs::remove_dir_all(&bench.node(name).data_dir).unwrap();
+    }
+    let signers = [others, wiped].concat();
+    signers.iter().for_each(|name| bench.restart(name));
+    sign_off(&bench, &signers).await;
+    let reader = bench.client(signers[0]);
+    let fate = async || reader.fate(&promise).await.ok();
+    eventually("the promise has lost", async || fate().await.filter(|fate| *fate == Fate::Lost)).await;
+
+    // It comes back while the ledger is down.
+    let replicas = names(&bench, Role::Ledger);
+    for replica in &replicas {
+        bench.stop(replica, Signal::KILL).await;
+    }
+    bench.restart(own);
+    ready(&bench.node(own).api).await;
+    replicas.iter().for_each(|replica| bench.restart(replica));
+    eventually("the user is paid", async || fate().await.filter(|fate| matches!(fate, Fate::Paid { .. }))).await;
+
+    let stake = reader.verifier().genesis().stake;
+    assert_eq!(reader.balance(user.public()).await.unwrap().1, stake / 100);
+    let (_, state) = reader.ledger(Query::OVERVIEW).await.unwrap();
+    let totals = state.totals.unwrap();
+    assert_eq!((totals.burnt, totals.balances + totals.stakes), (0, totals.supply));
+    for gateway in &state.gateways {
+        let share = if status.witnesses[..5].contains(&gateway.member.name) { stake / 500 } else { 0 };
+        assert_eq!((gateway.stake, gateway.standing), (stake - share, Standing::Active));
+    }
+    assert!(bench.client(own).offences().await.unwrap().is_empty());
+    eventually("the gateway has let go of the promise", async || (!file.exists()).then_some(())).await;
+    let leads = async || ready(&bench.node(own).api).await.leader.filter(|leader| leader == own);
+    eventually("the charged gateway leads again", leads).await;
+}
