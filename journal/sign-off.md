@@ -23,7 +23,7 @@ sign off without them. The first had a proof that nobody built, and the second h
 
 **Paying from the stakes without slashing** needs a second kind of window and account on the ledger, and lets a real liar
 use the milder one first. Not built. **A further kind of proof** (built) reuses the report, the slashing and the claim, and
-changes no stored format. It is harsh: a witness that is gone loses its whole stake, but only if a promise that it signed for was lost.
+changes no stored format. New chains have since taken [the first way](compensation.md#charging-the-absent), because this one is harsh: a witness that is gone loses its whole stake, but only if a promise that it signed for was lost.
 
 The proof must carry the settled opening. Any quorum of signed-off seals would not do, since the accuser could leave out
 the seal of a witness that did speak. Only the holder knows of the loss, so the node that takes its claim builds the proofs.

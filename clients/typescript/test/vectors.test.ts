@@ -183,14 +183,22 @@ test("ledger answers and fates get the same verdicts", () => {
   for (const { query, result } of cases("ledger", "invalid", asked)) {
     assert.throws(() => verifyAnswer(verifier.block(result.block), query, result.answer), InvalidError);
   }
-  for (const { promise, result } of cases("ledger", "fates", { promise: Evidence, result: json })) {
+  checkFates(verifier, "ledger");
+});
+
+test("fates under a charge, in both windows", () => {
+  checkFates(new Verifier(JSON.stringify(vectors("charges", { genesis: json }).genesis)), "charges");
+});
+
+function checkFates(verifier: Verifier, name: string): void {
+  for (const { promise, result } of cases(name, "fates", { promise: Evidence, result: json })) {
     assert(isObject(result));
     const { fate, gateway, closes_height: closesHeight } = result;
     const expected = { fate, gateway, closesHeight, amount: fate === "paid" ? amount.read(result.amount) : undefined };
     const derived = deriveFate(verifier, promise, Judgement.read(result));
     assert.deepEqual(derived, Object.fromEntries(Object.entries(expected).filter(([, value]) => value !== undefined)));
   }
-});
+}
 
 test("a preconfirmation with any one value changed is refused", () => {
   const [random, verifier] = [seeded(1), fresh()];

@@ -103,3 +103,6 @@ impl Promises {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

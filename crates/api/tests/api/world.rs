@@ -80,7 +80,11 @@ pub struct World {
 
 impl World {
     pub fn new() -> Arc<World> {
-        let (genesis, chain) = (genesis(), genesis().chain());
+        World::of(genesis())
+    }
+
+    pub fn of(genesis: Genesis) -> Arc<World> {
+        let chain = genesis.chain();
         let (writer, log, _folder) = open_store(&chain);
         let (state, schedule, time_ms) = (State::new(genesis.clone()), Schedule::new(genesis.clone()), genesis.time_ms);
         let (unsettled, blocks, epochs) = Default::default();

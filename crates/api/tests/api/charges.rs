@@ -1,0 +1,106 @@
+//! A sign-off on a chain of genesis version 3, as a client sees it.
+
+use std::sync::Arc;
+
+use serde_json::{Value, json};
+use tidewater_api::Ledger;
+use tidewater_client::{
+    Client,
+    wire::{Evidence, Hex},
+};
+use tidewater_inbox::{Fate, Query};
+use tidewater_rules::*;
+
+use crate::{
+    losses::{lose, wiped_and_signed_off},
+    node::Node,
+    vectors::pin,
+    world::{World, gateway_key, genesis},
+};
+
+/// Its first epoch covers all that happens here.
+fn new_chain() -> Genesis {
+    Genesis { version: 3, grace_ms: 0, lookahead_slots: 40, ..genesis() }
+}
+
+/// A promise that a sign-off has lost, and the verdicts on it so far.
+struct Holder {
+    world: Arc<World>,
+    node: Node,
+    client: Client,
+    loss: LostPromise,
+    takeover: FinalOpening,
+    transaction: Transaction,
+    fates: Vec<Value>,
+}
+
+impl Holder {
+    fn new() -> Holder {
+        let world = World::of(new_chain());
+        let node = Node::start(&world);
+        let client = Client::new(new_chain(), [&node.url]).unwrap();
+        let (loss, takeover, transaction) = lose(&world, wiped_and_signed_off);
+        Holder { world, node, client, loss, takeover, transaction, fates: Vec::new() }
+    }
+
+    fn pass_blocks(&self, blocks: u64) {
+        self.world.save_in(self.world.tip().slot + 4, &[]);
+        (0..blocks).for_each(|_| drop(self.world.settle()));
+    }
+
+    async fn claim(&self) -> bool {
+        let claim = json!({ "promise": self.loss.saved, "transaction": Hex(self.transaction.bytes().clone()) });
+        self.node.rpc().call::<bool>("tw_claim", claim).await.is_ok()
+    }
+
+    async fn fate(&mut self) -> Fate {
+        let promise = &self.loss.saved;
+        let result: Value = self.node.rpc().call("tw_fate", json!({ "promise": promise })).await.unwrap();
+        self.fates.push(json!({ "promise": promise, "result": result }));
+        self.client.fate(promise).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_sign_off_convicts_nobody_and_is_paid_for_in_either_window() {
+    let mut prompt = Holder::new();
+    let absent = Vec::from_iter(prompt.world.certify(VoteKind::Receipt, &prompt.loss.saved.fragment).votes());
+    let gateway = absent[0].signer;
+    assert_eq!(prompt.fate().await, Fate::Lost);
+    assert!(!prompt.claim().await, "the first call only reports the sign-off");
+    assert!(prompt.claim().await);
+    prompt.pass_blocks(1);
+    let Fate::Claimed { closes_height, .. } = prompt.fate().await else { panic!("no claim") };
+    assert!(!prompt.client.is_late(closes_height).await.unwrap());
+    prompt.pass_blocks(2);
+    assert_eq!(prompt.fate().await, Fate::Paid { gateway, amount: new_chain().stake / 100 });
+    assert!(prompt.client.offences().await.unwrap().is_empty());
+
+    let mut late = Holder::new();
+    let (loss, takeover) = (Box::new(late.loss.clone()), Box::new(late.takeover.clone()));
+    let proof = Evidence::Offence(Arc::new(Offence::SignedOff { witness: gateway, loss, takeover }));
+    assert!(late.node.rpc().report(proof).await.unwrap().is_none());
+    late.pass_blocks(3);
+    let first_end = late.world.query(Query::PENALTIES).await.unwrap().block.value.height;
+    let closes_height = Some(first_end + 86_400);
+    assert_eq!(late.fate().await, Fate::Claimable { gateway, closes_height });
+
+    // A signer that is caught lying pays ahead of the charge, until its own first window has closed too.
+    let mut beside_a_liar = Holder::new();
+    beside_a_liar.claim().await;
+    let liar = absent[3].signer;
+    let arm = |slot| ArmVote::sign(&late.world.chain, &gateway_key(liar), liar, slot, 0);
+    let lie = Evidence::Offence(Arc::new(Offence::ConflictingArms { armed: arm(1), denial: arm(2) }));
+    assert!(beside_a_liar.node.rpc().report(lie).await.unwrap().is_some());
+    for blocks in [1, 2] {
+        beside_a_liar.pass_blocks(blocks);
+        assert!(matches!(beside_a_liar.fate().await, Fate::Claimable { gateway, .. } if gateway == liar));
+    }
+
+    assert!(late.claim().await);
+    late.pass_blocks(1);
+    assert_eq!(late.fate().await, Fate::Claimed { gateway, closes_height });
+    assert!(late.client.is_late(closes_height).await.unwrap());
+    let fates = [prompt.fates, late.fates, beside_a_liar.fates].concat();
+    pin("charges.json", json!({ "genesis": new_chain(), "fates": fates }));
+}
