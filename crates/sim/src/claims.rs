@@ -20,6 +20,8 @@ pub struct Claims {
     open: Vec<(Ticket, Promise)>,
     /// The first of those that its gateway should have claimed for by now.
     overdue: Option<Ticket>,
+    /// Submissions that got a promise from a slashed leader whose first window was running or over.
+    promised_late: BTreeSet<Ticket>,
     /// Submissions with a promise that lost, each with that promise's slot.
     pub lost: BTreeSet<(Ticket, Slot)>,
     /// The transaction and slot of each promise that lost.
@@ -29,6 +31,10 @@ pub struct Claims {
 impl World<'_> {
     /// Checks the evidence that users get with an answer, and keeps it.
     pub fn promised(&mut self, tickets: &[(Ticket, u32)], fragment: SignedHeader, tree: &Tree, backing: Backing) {
+        let leader = self.ledger.schedule.duty(fragment.slot).map(|duty| duty.leader);
+        if self.ledger.state.slashings().any(|s| Ok(s.gateway) == leader && s.closes_height.is_some()) {
+            self.claims.promised_late.extend(tickets.iter().map(|(ticket, _)| *ticket));
+        }
         for &(ticket, offset) in tickets {
             let (id, place) = (self.oracle.submissions[ticket as usize].transaction.id(), offset as usize);
             let (index, path) = (fragment.first_index + u64::from(offset), tree.path(place..place + 1));
@@ -41,14 +47,15 @@ impl World<'_> {
         }
     }
 
-    /// Whether a submission's gateway is honest, still has its promise, and could not miss a window for being away.
+    /// Whether a submission's gateway is honest, still has its promise, and cannot miss the only window of an old chain.
     fn gateway_will_claim(&self, ticket: Ticket) -> bool {
         let submission = &self.oracle.submissions[ticket as usize];
         let (index, life) = submission.connection;
         let host = &self.hosts[index];
         let remembers = self.claims.gateways.0.get(&index).is_some_and(|claiming| claiming.remembers_from <= life);
         let is_gone = self.time > self.plan.heal_ms * 1_000 && !host.is_online();
-        let has_time = self.plan.version >= 3 || host.is_sound_in(submission.at..self.time);
+        let is_prompt = host.is_sound_in(submission.at..self.time) && !self.claims.promised_late.contains(&ticket);
+        let has_time = self.plan.version >= 3 || is_prompt;
         !host.lied && remembers && !is_gone && has_time
     }
 
