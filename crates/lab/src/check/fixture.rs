@@ -12,6 +12,10 @@ pub fn key(n: u32) -> SecretKey {
 }
 
 pub fn schedule() -> Schedule {
+    schedule_of(8)
+}
+
+pub fn schedule_of(gateways: u32) -> Schedule {
     let (address, api) = ("127.0.0.1:1".to_owned(), "http://127.0.0.1:1");
     let member = |id| Member {
         id,
@@ -22,7 +26,7 @@ pub fn schedule() -> Schedule {
         api: api.into(),
     };
     let replica = Replica { name: "ledger-0".into(), key: key(99).public(), address: address.clone() };
-    Schedule::new(Genesis::new("test", 0, vec![replica], (0..8).map(member).collect()))
+    Schedule::new(Genesis::new("test", 0, vec![replica], (0..gateways).map(member).collect()))
 }
 
 /// The next fragment after `parent` in `slot`, which it opens if `parent` is an earlier slot's closing.

@@ -51,9 +51,22 @@ fn shortage(history: &History, schedule: &Schedule, slot: Slot) -> Option<String
 mod tests {
     use super::*;
     use crate::{
-        check::fixture::schedule,
+        check::fixture::{schedule, schedule_of},
         faults::{Fired, tests::fired},
     };
+
+    #[test]
+    fn a_wait_is_excused_only_with_fewer_witnesses_than_a_takeover_needs() {
+        let schedule = schedule_of(64);
+        let excuse = |down: Vec<u32>| {
+            let names: Vec<String> = down.iter().map(|id| format!("gateway-{id}")).collect();
+            let killed = fired(Action::Kill, &names.iter().map(String::as_str).collect::<Vec<_>>(), 0, None);
+            too_few_nodes(&History(vec![killed]), &schedule, 9)
+        };
+        let duty = schedule.duty(9).unwrap();
+        assert_eq!(excuse([&[duty.leader], &duty.witnesses[..4]].concat()), None);
+        assert!(excuse(duty.witnesses[..5].to_vec()).unwrap().contains("only 5 witnesses of slot 9"));
+    }
 
     #[test]
     fn only_lasting_losses_excuse_a_wait() {

@@ -60,7 +60,9 @@ impl Diary {
             file.write_all(&bytes)
         };
         std::thread::Builder::new().name("diary".into()).spawn(move || {
-            while write().is_ok() {
+            loop {
+                // What cannot be written is dropped: the report then has fewer marks.
+                _ = write();
                 std::thread::sleep(WRITE_EVERY);
             }
         })?;
