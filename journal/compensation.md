@@ -66,4 +66,4 @@ Old chains must replay, so there a sign-off still slashes. A gateway reports one
 ## What the simulator showed
 
 With the gateways claiming, the first 700 seeds of `liars`, 250 of `losses` and 250 of `crashes` had no violation. In `losses`, 40 lost saved promises were paid with no user
-claiming. One check was wrong: a sign-off excused only fragments that were saved before the takeover, but a leader behind a partition goes on saving after it.
+claiming. Two checks were wrong. One, in 1 of 2,500 further seeds of `liars`, demanded a gateway's claim for a promise signed after an old chain's window had started. And a sign-off excused only fragments that were saved before the takeover, but a leader behind a partition goes on saving after it.

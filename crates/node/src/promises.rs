@@ -35,26 +35,36 @@ pub struct Promises {
 }
 
 impl Promises {
-    /// Reads what an earlier process has left in `data_dir`.
-    pub fn open(disk: Arc<dyn Disk>, data_dir: &Path) -> io::Result<Promises> {
-        let dir = data_dir.join("promises");
-        disk.create_dir(&dir)?;
+    /// Reads what an earlier process has left in `data_dir`. A disk that is full or failing does not stop the gateway.
+    pub fn open(disk: Arc<dyn Disk>, data_dir: &Path) -> Promises {
         let book = Arc::new(Mutex::new(Book::new(MAX_HELD_BYTES)));
-        let mut promises = Promises { book, disk, dir, files: BTreeMap::new() };
-        for name in promises.disk.list(&promises.dir)? {
-            let path = promises.dir.join(&name);
-            let Ok(slot) = name.parse() else {
-                // A rewrite was cut short, and the file that it was to replace is still there.
-                promises.disk.remove(&path)?;
-                continue;
-            };
-            for given in Given::decode_all(&promises.disk.read(&path)?) {
-                promises.book.lock().hold(Arc::new(given));
-            }
-            // Nothing may be appended behind a torn record.
-            promises.rewrite(slot)?;
+        let mut promises = Promises { book, disk, dir: data_dir.join("promises"), files: BTreeMap::new() };
+        let names = promises.disk.create_dir(&promises.dir).and_then(|()| promises.disk.list(&promises.dir));
+        let failure = match names {
+            Ok(names) => names.iter().filter_map(|name| promises.load(name).err()).last(),
+            Err(error) => Some(error),
+        };
+        if let Some(error) = failure {
+            tracing::warn!(%error, "cannot open all promises given out before, so users may have to claim for them");
         }
-        Ok(promises)
+        promises
+    }
+
+    fn load(&mut self, name: &str) -> io::Result<()> {
+        let path = self.dir.join(name);
+        let Ok(slot) = name.parse() else {
+            // A rewrite was cut short. Rewriting the file that it was to replace may have removed this one already.
+            return self.disk.remove(&path).or_else(|error| match error.kind() {
+                io::ErrorKind::NotFound => Ok(()),
+                _ => Err(error),
+            });
+        };
+        for given in Given::decode_all(&self.disk.read(&path)?) {
+            self.book.lock().hold(Arc::new(given));
+        }
+        self.files.insert(slot, SlotFile { created: Instant::now(), synced_records: None });
+        // Nothing may be appended behind a torn record.
+        self.rewrite(slot)
     }
 
     fn path(&self, slot: Slot) -> PathBuf {
@@ -98,8 +108,7 @@ impl Promises {
     fn rewrite(&mut self, slot: Slot) -> io::Result<()> {
         let held = self.book.lock().held_in(slot);
         self.disk.replace(&self.path(slot), &Vec::from_iter(held.iter().flat_map(encode)))?;
-        let file = SlotFile { created: Instant::now(), synced_records: None };
-        self.files.entry(slot).or_insert(file).synced_records = Some(held.len());
+        self.files.entry(slot).and_modify(|file| file.synced_records = Some(held.len()));
         Ok(())
     }
 }

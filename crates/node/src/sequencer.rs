@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Error, Result, anyhow};
 use tidewater_api::{Answers, Identity};
 use tidewater_names::Changes;
 use tidewater_net::{Entropy, UdpSocket};
@@ -102,8 +102,7 @@ fn start(
             .with_gate(me, ledger_gate.clone())
     };
     let ledger = connect();
-    let promises = gateway.then(|| Promises::open(disk.clone(), &dir)).transpose();
-    let claiming = promises.context("cannot read the promises given out")?.map(|promises| (promises, connect()));
+    let claiming = gateway.then(|| (Promises::open(disk.clone(), &dir), connect()));
     let settings = config.settlement.clone();
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());

@@ -28,7 +28,7 @@ fn held(book: &Book, slot: Slot) -> Vec<Given> {
 #[test]
 fn a_new_process_finds_the_records_before_a_torn_one_and_those_appended_later() {
     let dir = tempfile::tempdir().unwrap();
-    let open = || Promises::open(Arc::new(OsDisk), dir.path()).unwrap();
+    let open = || Promises::open(Arc::new(OsDisk), dir.path());
     open().hold([given(7, 1, true), given(7, 2, true)]).unwrap();
     let path = dir.path().join("promises/7");
     let whole = fs::read(&path).unwrap();
@@ -44,13 +44,13 @@ fn a_new_process_finds_the_records_before_a_torn_one_and_those_appended_later() 
 fn final_promises_leave_no_file_and_a_lost_one_outlives_a_power_cut() {
     let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
     disk.set_volatile(true);
-    let mut promises = Promises::open(disk.clone(), dir.path()).unwrap();
+    let mut promises = Promises::open(disk.clone(), dir.path());
     promises.hold([given(6, 1, true), given(7, 1, true), given(7, 2, true)]).unwrap();
     promises.book.lock().review(Position { slot: 8, sequence: 0 }, |header| header.sequence == 1);
     promises.tidy().unwrap();
     assert!(!dir.path().join("promises/6").exists());
     disk.cut_power(1).unwrap();
-    let promises = Promises::open(Arc::new(OsDisk), dir.path()).unwrap();
+    let promises = Promises::open(Arc::new(OsDisk), dir.path());
     assert_eq!(held(&promises.book.lock(), 7), [given(7, 2, true)]);
 }
 
@@ -62,4 +62,14 @@ fn a_flood_of_signed_promises_stays_within_the_book_and_pushes_out_no_saved_one(
     let kept = held(&book, 8);
     assert!((1..40).contains(&kept.len()) && kept.len() as u64 + book.take_evicted() == 499);
     assert_eq!((held(&book, 7), kept.last()), (vec![given(7, 1, true)], Some(&given(8, 499, false))));
+}
+
+#[test]
+fn a_gateway_that_starts_on_a_full_disk_still_has_its_promises() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+    Promises::open(Arc::new(OsDisk), dir.path()).hold([given(7, 1, true)]).unwrap();
+    disk.set_full(true);
+    let mut promises = Promises::open(disk, dir.path());
+    assert!(promises.hold([given(7, 2, true)]).is_err());
+    assert_eq!(held(&promises.book.lock(), 7), [given(7, 1, true), given(7, 2, true)]);
 }
