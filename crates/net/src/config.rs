@@ -25,10 +25,8 @@ pub struct Config {
     pub send_threads: usize,
     /// The pace of `Bulk` messages to one peer.
     pub bulk_bytes_per_s: u64,
-    /// The cap on redundancy to one peer. Repair has a second allowance of the same size.
-    pub link_redundancy_bytes_per_s: u64,
-    /// The cap on redundancy to all peers together.
-    pub node_redundancy_bytes_per_s: u64,
+    /// The rate of this node's line toward its peers, with UDP and IP headers. A lower one is found when the line runs full.
+    pub line_bytes_per_s: Option<u64>,
     /// Shields the peers with priority from the rest. Those share this rate for all but long `Gossip`, which is never
     /// repaired and so is for the caller to limit. Their handshakes get a thread of low priority.
     pub ration_bytes_per_s: Option<u64>,
@@ -51,8 +49,7 @@ impl Config {
             max_strangers: 1024,
             send_threads: runtime.cores().min(4),
             bulk_bytes_per_s: 100_000_000,
-            link_redundancy_bytes_per_s: 64_000_000,
-            node_redundancy_bytes_per_s: 500_000_000,
+            line_bytes_per_s: None,
             ration_bytes_per_s: None,
             spaced: false,
         }
@@ -62,8 +59,8 @@ impl Config {
         let problem = if !DATAGRAM_BYTES.contains(&self.datagram_bytes) {
             let (least, most) = DATAGRAM_BYTES.into_inner();
             format!("datagram_bytes is {}, but must be from {least} to {most}", self.datagram_bytes)
-        } else if self.send_threads == 0 || self.bulk_bytes_per_s == 0 || self.link_redundancy_bytes_per_s == 0 {
-            "send_threads, bulk_bytes_per_s and link_redundancy_bytes_per_s must be above 0".to_owned()
+        } else if self.send_threads == 0 || self.bulk_bytes_per_s == 0 || self.line_bytes_per_s == Some(0) {
+            "send_threads, bulk_bytes_per_s and line_bytes_per_s must be above 0".to_owned()
         } else {
             return Ok(());
         };

@@ -5,7 +5,7 @@
 
 use std::{
     cell::Cell,
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     sync::{
         Arc, OnceLock,
@@ -22,7 +22,7 @@ use tidewater_rules::PublicKey;
 use tidewater_runtime::{Allowance, Next, Priority, Runtime, Thread};
 
 use crate::{
-    Class, Config, Micros, NEVER, Socket,
+    Class, Config, Micros, NEVER, Socket, Stats,
     endpoint::Endpoint,
     gate::Hello,
     message::{Outgoing, SMALL_BYTES},
@@ -30,7 +30,7 @@ use crate::{
     spacer::Spacer,
 };
 
-/// A small message to this many peers or fewer is sent by its caller, which costs no more than waking a worker.
+/// Small messages to this many peers or fewer are sent by their caller, which costs no more than waking a worker.
 const INLINE_PEERS: usize = 8;
 /// A large message is shared out among workers in portions of at least this much work.
 const PORTION_BYTES: usize = 256 << 10;
@@ -42,16 +42,12 @@ const ROUND_BYTES: usize = 128 << 10;
 const UNSPACED_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_WAITING_HELLOS: usize = 512;
-/// More often than missing datagrams are counted as lost.
-const OVERFLOW_CHECK_EVERY: Micros = 20_000;
-/// A quiet link finds out this much later that datagrams are missing.
-const OVERFLOW_SHADOW: Micros = 700_000;
 /// The worker that runs the timers. The `Urgent` workers follow it.
 const BACKGROUND: usize = 0;
 
-struct Job {
-    message: Arc<Outgoing>,
-    to: Vec<PublicKey>,
+pub struct Job {
+    pub message: Arc<Outgoing>,
+    pub to: Vec<PublicKey>,
 }
 
 impl Job {
@@ -94,8 +90,6 @@ struct Reception<H> {
     handler: Arc<H>,
     greeters: Option<Greeters>,
     out: Output,
-    overflows: u32,
-    look_at: Micros,
 }
 
 pub struct Driver {
@@ -144,7 +138,7 @@ impl Driver {
             greeters = Some(Greeters { reserved, strangers: greeter("net-greet", Priority::Background)? });
         }
         let handler = Arc::new(handler);
-        let mut reception = Reception { handler, greeters, out: Output::default(), overflows: 0, look_at: 0 };
+        let mut reception = Reception { handler, greeters, out: Output::default() };
         threads.push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&mut reception))?);
         Ok(())
     }
@@ -165,6 +159,10 @@ impl Driver {
     pub fn stop(&self) {
         self.stopping.store(true, Relaxed);
         self.socket.close();
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats { receive_overflows: self.socket.overflows().into(), ..self.endpoint.shared.counters.read() }
     }
 
     pub fn now(&self) -> Micros {
@@ -200,49 +198,90 @@ impl Driver {
         SPARE.set(out);
     }
 
-    /// Sends a message now or passes it to workers.
-    pub fn send(&self, message: &Arc<Outgoing>, to: &[PublicKey]) {
+    /// Sends messages now or passes them to workers. The small ones for one peer leave together.
+    pub fn send(&self, mut jobs: Vec<Job>) {
+        let is_small =
+            |job: &mut Job| job.message.class != Class::Bulk && job.message.shape.message_bytes <= SMALL_BYTES;
+        let mut small: Vec<Job> = jobs.extract_if(.., is_small).collect();
+        let mut shares: Vec<Vec<Job>> = self.workers.iter().map(|_| Vec::new()).collect();
+        jobs.into_iter().for_each(|job| self.share_out(job, &mut shares));
+        self.hand_over(&mut shares);
+
+        let mut peers = BTreeSet::new();
+        let mut sends = small.iter().flat_map(|job| job.to.iter().map(|key| (job.message.class, key)));
+        let is_light = sends.all(|(class, key)| {
+            peers.insert(key);
+            peers.len() <= INLINE_PEERS && self.workers[self.worker_of(class, key)].backlog.load(Relaxed) == 0
+        });
+        let started = self.now();
+        if is_light && !peers.is_empty() && self.allowance.admits(started) {
+            self.inline(|out| self.send_by_peer(&small, out));
+            return self.allowance.pay(started, self.now());
+        }
+        small.drain(..).for_each(|job| self.share_out(job, &mut shares));
+        self.hand_over(&mut shares);
+    }
+
+    /// A peer's small urgent messages all go through one worker, and so seldom pass each other.
+    fn worker_of(&self, class: Class, key: &PublicKey) -> usize {
+        if class.is_urgent() { 1 + usize::from(key.0[0]) % (self.workers.len() - 1).div_ceil(2) } else { BACKGROUND }
+    }
+
+    /// Splits a job among the workers' `shares`.
+    fn share_out(&self, Job { message, to }: Job, shares: &mut [Vec<Job>]) {
         let (class, bytes, urgent_workers) = (message.class, message.shape.message_bytes, self.workers.len() - 1);
         if class.is_urgent() && bytes > SMALL_BYTES {
             let portions = ((bytes + RECEIVER_BYTES) * to.len() / PORTION_BYTES).clamp(1, (urgent_workers - 1).max(1));
             for (portion, to) in to.chunks(to.len().div_ceil(portions).max(1)).enumerate() {
-                self.hand_over(urgent_workers - portion, message, to.to_vec());
+                shares[urgent_workers - portion].push(Job { message: message.clone(), to: to.to_vec() });
             }
             return;
         }
-        // A peer's small messages all go through one worker, and so seldom pass each other.
-        let workers = if class.is_urgent() { 1..1 + urgent_workers.div_ceil(2) } else { BACKGROUND..1 };
-        let worker_of = |key: &PublicKey| workers.start + usize::from(key.0[0]) % workers.len();
-        let idle = to.iter().all(|key| self.workers[worker_of(key)].backlog.load(Relaxed) == 0);
-        if to.len() <= INLINE_PEERS && class != Class::Bulk && bytes <= SMALL_BYTES && idle {
-            let started = self.now();
-            if self.allowance.admits(started) {
-                self.inline(|out| to.iter().for_each(|key| self.endpoint.send(self.now(), key, message, out)));
-                return self.allowance.pay(started, self.now());
+        for (worker, share) in shares.iter_mut().enumerate() {
+            let to: Vec<_> = to.iter().copied().filter(|key| self.worker_of(class, key) == worker).collect();
+            if !to.is_empty() {
+                share.push(Job { message: message.clone(), to });
             }
-        }
-        for worker in workers.clone() {
-            self.hand_over(worker, message, to.iter().copied().filter(|key| worker_of(key) == worker).collect());
         }
     }
 
-    fn hand_over(&self, worker: usize, message: &Arc<Outgoing>, to: Vec<PublicKey>) {
-        let worker = &self.workers[worker];
-        if to.is_empty() || worker.backlog.load(Relaxed) > MAX_BACKLOG_BYTES {
-            return self.endpoint.shared.counters.messages_dropped.add(to.len());
+    /// Gives each worker its share at once, so that one round sends all of it.
+    fn hand_over(&self, shares: &mut [Vec<Job>]) {
+        for (worker, share) in self.workers.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+            let mut jobs = worker.jobs.lock();
+            for job in share.drain(..) {
+                let is_large = !job.message.class.is_urgent() && job.message.shape.message_bytes > UNSPACED_BYTES;
+                if worker.backlog.load(Relaxed) > MAX_BACKLOG_BYTES {
+                    self.endpoint.shared.counters.messages_dropped.add(job.to.len());
+                } else if is_large && self.endpoint.shared.config.spaced {
+                    for key in job.to {
+                        let job = Job { message: job.message.clone(), to: vec![key] };
+                        worker.backlog.fetch_add(job.weight(), Relaxed);
+                        worker.spaced.lock().push(self.now(), job);
+                    }
+                } else {
+                    worker.backlog.fetch_add(job.weight(), Relaxed);
+                    jobs.push_back(job);
+                }
+            }
+            drop(jobs);
+            worker.wake();
         }
-        let job = |to| {
-            let job = Job { message: message.clone(), to };
-            worker.backlog.fetch_add(job.weight(), Relaxed);
-            job
-        };
-        let is_large = !message.class.is_urgent() && message.shape.message_bytes > UNSPACED_BYTES;
-        if is_large && self.endpoint.shared.config.spaced {
-            to.into_iter().for_each(|key| worker.spaced.lock().push(self.now(), job(vec![key])));
-        } else {
-            worker.jobs.lock().push_back(job(to));
+    }
+
+    fn send_by_peer(&self, jobs: &[Job], out: &mut Output) {
+        // Peers are served in the order in which they were first named, since a sender names the most pressing first.
+        let mut sends: Vec<_> =
+            jobs.iter().flat_map(|job| job.to.iter().map(|key| (key, &job.message))).enumerate().collect();
+        sends.sort_by_key(|(_, (key, _))| *key);
+        let mut peers: Vec<_> = sends.chunk_by(|(_, one), (_, next)| one.0 == next.0).collect();
+        peers.sort_by_key(|to_one_peer| to_one_peer[0].0);
+        for to_one_peer in peers {
+            let (_, (key, _)) = to_one_peer[0];
+            let messages: Vec<_> = to_one_peer.iter().map(|(_, (_, message))| *message).collect();
+            self.endpoint.send(self.now(), key, &messages, out);
+            self.flush(out);
         }
-        worker.wake();
     }
 
     /// Sends a round of a worker's jobs, and returns whether there were any.
@@ -255,14 +294,7 @@ impl Driver {
             round.push(job);
         }
         drop(jobs);
-        let mut sends: Vec<_> = round.iter().flat_map(|job| job.to.iter().map(|key| (key, &job.message))).collect();
-        if round.len() > 1 {
-            sends.sort_by_key(|(key, _)| *key);
-        }
-        for to_one_peer in sends.chunk_by(|one, next| one.0 == next.0) {
-            to_one_peer.iter().for_each(|(key, message)| self.endpoint.send(self.now(), key, message, out));
-            self.flush(out);
-        }
+        self.send_by_peer(&round, out);
         worker.backlog.fetch_sub(weight, Relaxed);
         weight > 0
     }
@@ -297,13 +329,7 @@ impl Driver {
     }
 
     fn receive(&self, reception: &mut Reception<impl Fn(PublicKey, Bytes) + Send + Sync + 'static>) -> Next {
-        let Reception { handler, greeters, out, overflows, look_at } = reception;
-        if self.now() >= *look_at {
-            *look_at = self.now() + OVERFLOW_CHECK_EVERY;
-            if std::mem::replace(overflows, self.socket.overflows()) != *overflows {
-                self.endpoint.shared.overflow_until.store(self.now() + OVERFLOW_SHADOW, Relaxed);
-            }
-        }
+        let Reception { handler, greeters, out } = reception;
         let result = self.socket.receive(&mut |from, batch, segment| {
             self.endpoint.receive(self.now(), from, batch, segment, out);
             for (sender, message) in out.delivered.drain(..) {

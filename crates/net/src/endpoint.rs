@@ -9,18 +9,16 @@ use std::{
     sync::Arc,
 };
 
-use std::sync::atomic::AtomicU64;
-
 use parking_lot::{Mutex, RwLock};
 use tidewater_rules::PublicKey;
 
 use crate::{
     Class, Config, LinkStats, MS, Micros, NEVER, SECOND,
+    budget::Budget,
     config::PLAIN_DATAGRAM_BYTES,
     gate::{Gate, Hello},
     handshake::{Handshake, Keys, NO_COOKIE, replace_cookie},
-    limits::{Bucket, Pool, Ration},
-    line::Line,
+    limits::{Pool, Ration},
     message::Outgoing,
     output::Output,
     peer::Peer,
@@ -39,44 +37,34 @@ const LOSSY_SHARDS: usize = 8;
 pub struct Shared {
     pub config: Config,
     pub counters: Counters,
-    pub line: Mutex<Line>,
-    pub redundancy: Mutex<Bucket>,
+    pub budget: Mutex<Budget>,
+    /// The loss on all links to configured peers, for links with too little traffic to tell.
+    pub prior_loss: Mutex<Tally>,
     pub ration: Ration,
     pub pool: Pool,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
     pub feeders: RwLock<HashSet<PublicKey>>,
-    /// Until then, missing datagrams are put down to this node's own full buffer. Redundancy would only fill it more.
-    pub overflow_until: AtomicU64,
 }
 
 impl Shared {
     pub fn new(config: Config) -> Self {
-        let rate = config.node_redundancy_bytes_per_s;
-        let redundancy = Mutex::new(Bucket::new(rate, rate / 10));
-        let (counters, line, pool, overflow_until) = Default::default();
         Self {
             ration: Ration::new(config.ration_bytes_per_s),
+            budget: Mutex::new(Budget::new(config.line_bytes_per_s)),
             config,
-            counters,
-            line,
-            redundancy,
-            pool,
+            counters: Counters::default(),
+            prior_loss: Mutex::default(),
+            pool: Pool::default(),
             feeders: RwLock::default(),
-            overflow_until,
         }
     }
 
-    /// The size of the datagrams for a message. Under loss a message in one large datagram needs six copies, and one in
-    /// eight pieces about two and a half.
+    /// The size of the datagrams for a message. Under loss a message in one large datagram needs four copies, and one in
+    /// eight pieces about two.
     pub fn datagram_bytes(&self, now: Micros, message_bytes: usize) -> usize {
         let smaller = (message_bytes / LOSSY_SHARDS + 2 * SHARD_OVERHEAD_BYTES).max(PLAIN_DATAGRAM_BYTES);
-        let is_lossy = || Loss::estimate(Tally::default(), self.line.lock().prior.aged(now)).rate > LOSSY_RATE;
+        let is_lossy = || Loss::estimate(Tally::default(), self.prior_loss.lock().aged(now)).rate > LOSSY_RATE;
         if smaller < self.config.datagram_bytes && is_lossy() { smaller } else { self.config.datagram_bytes }
-    }
-
-    /// Half of what the `redundancy` bucket holds.
-    pub fn redundancy_reserve(&self) -> usize {
-        (self.config.node_redundancy_bytes_per_s / 20) as usize
     }
 }
 
@@ -138,7 +126,7 @@ impl Endpoint {
         let before = out.rationed_bytes();
         change(entry, out);
         if !entry.peer.path.priority {
-            self.shared.ration.spend(now, out.rationed_bytes() - before);
+            self.shared.ration.spend(now, out.rationed_bytes().saturating_sub(before));
         }
         let (key, stranger) = (entry.peer.key, entry.peer.is_stranger());
         entry.removed |= stranger && entry.peer.heard_at().is_none();
@@ -216,12 +204,13 @@ impl Endpoint {
         self.by_key(key).is_some_and(|slot| slot.lock().peer.is_backed_up(now, class))
     }
 
-    pub fn send(&self, now: Micros, to: &PublicKey, message: &Arc<Outgoing>, out: &mut Output) {
-        let send = |entry: &mut Entry, out: &mut Output| entry.peer.send(now, &self.shared, message, out);
+    /// Sends messages to one peer, in as few datagrams as they fit.
+    pub fn send(&self, now: Micros, to: &PublicKey, messages: &[&Arc<Outgoing>], out: &mut Output) {
+        let send = |entry: &mut Entry, out: &mut Output| entry.peer.send(now, &self.shared, messages, out);
         if !self.by_key(to).is_some_and(|slot| self.update(now, &slot, out, send))
             && *to != self.shared.config.identity.key
         {
-            self.shared.counters.messages_dropped.add(1);
+            self.shared.counters.messages_dropped.add(messages.len());
         }
     }
 

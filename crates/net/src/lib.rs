@@ -9,6 +9,7 @@
 
 mod arrivals;
 mod assembly;
+mod budget;
 mod code;
 mod config;
 mod driver;
@@ -17,11 +18,11 @@ mod gate;
 mod handshake;
 mod inbound;
 mod limits;
-mod line;
 mod message;
 mod network;
 mod outbound;
 mod output;
+mod packer;
 mod path;
 mod peer;
 mod queue;
@@ -32,6 +33,8 @@ mod spacer;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod transit;
+mod transmissions;
 mod wire;
 
 pub use config::{Config, DATAGRAM_BYTES};

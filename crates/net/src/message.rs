@@ -23,7 +23,7 @@ const MIN_SHARD_BYTES: usize = 224;
 /// How hard the network tries for a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Class {
-    /// Sent at once, with enough redundancy that about 1 in 3,000 needs repair.
+    /// Sent at once, and again in the next few sends as far as the loss calls for it. The rest is repaired.
     Urgent,
     /// Paced, lightly coded and repaired.
     Bulk,

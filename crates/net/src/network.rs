@@ -6,7 +6,11 @@ use bytes::Bytes;
 use tidewater_rules::PublicKey;
 use tidewater_runtime::Thread;
 
-use crate::{Class, Config, LinkStats, Socket, Stats, driver::Driver, message::Outgoing};
+use crate::{
+    Class, Config, LinkStats, Socket, Stats,
+    driver::{Driver, Job},
+    message::Outgoing,
+};
 
 /// A node's connection to its peers. Dropping it stops its threads and discards what it has not sent.
 pub struct Network {
@@ -35,8 +39,8 @@ impl Network {
         driver.inline(|out| driver.endpoint.configure(driver.now(), key, out, |peer| peer.address = Some(address)));
     }
 
-    /// A peer with priority is dialled at once and kept warm, and does not compete with strangers for handshakes,
-    /// memory or redundancy.
+    /// A peer with priority is dialled at once and kept warm, and does not compete with strangers for handshakes
+    /// or memory.
     pub fn set_priority(&self, key: PublicKey, priority: bool) {
         let driver = &self.driver;
         driver.inline(|out| driver.endpoint.configure(driver.now(), key, out, |peer| peer.path.priority = priority));
@@ -62,14 +66,31 @@ impl Network {
     /// Sends a message to each peer in `to` but this node, without blocking. A message that is empty, larger than
     /// [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES) or for an unknown peer counts in [`Stats::messages_dropped`].
     pub fn send(&self, to: &[PublicKey], class: Class, message: Bytes) {
-        let (shared, bytes) = (&self.driver.endpoint.shared, message.len());
-        match Outgoing::new(class, message, shared.datagram_bytes(self.driver.now(), bytes)) {
-            Some(message) => self.driver.send(&Arc::new(message), to),
-            None => {
-                tracing::error!(bytes, "dropped a message that is empty or too large");
-                shared.counters.messages_dropped.add(to.len());
+        self.send_all([(to.to_vec(), class, message)]);
+    }
+
+    /// Sends several messages, each as by [`Network::send`]. The small ones for one peer share datagrams.
+    pub fn send_all(&self, messages: impl IntoIterator<Item = (Vec<PublicKey>, Class, Bytes)>) {
+        let shared = &self.driver.endpoint.shared;
+        let mut jobs = Vec::new();
+        for (to, class, message) in messages {
+            let bytes = message.len();
+            match Outgoing::new(class, message, shared.datagram_bytes(self.driver.now(), bytes)) {
+                Some(message) => jobs.push(Job { message: Arc::new(message), to }),
+                None => {
+                    tracing::error!(bytes, "dropped a message that is empty or too large");
+                    shared.counters.messages_dropped.add(to.len());
+                }
             }
         }
+        if !jobs.is_empty() {
+            self.driver.send(jobs);
+        }
+    }
+
+    /// The rate of this node's line, if it was stated or the line has been full in the last minute.
+    pub fn line_bytes_per_s(&self) -> Option<u64> {
+        self.driver.endpoint.shared.budget.lock().line_bytes_per_s()
     }
 
     /// Whether long messages of a class to a peer still wait to leave, or are overdue there. A repeat would only add to them.
@@ -78,7 +99,7 @@ impl Network {
     }
 
     pub fn stats(&self) -> Stats {
-        self.driver.endpoint.shared.counters.read()
+        self.driver.stats()
     }
 
     /// `None` for a peer that is neither configured nor connected.

@@ -1,18 +1,19 @@
 //! The sending half of one class in one session: the blocks that await a report.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
     Micros, SECOND,
     code::MAX_SHARDS,
     message::{Outgoing, SMALL_BYTES},
+    redundancy::Plan,
     wire::{MAX_HOLES, Progress, ShardHeader, WHOLE_BLOCK, WINDOW_BLOCKS},
 };
 
 const MAX_REPAIRS: u8 = 10;
 const GIVE_UP_AFTER: Micros = 3 * SECOND;
-/// `Gossip` blocks are not kept, and may be overtaken by this many later ones.
-const GOSSIP_REORDER_BLOCKS: u16 = 256;
+/// Blocks that are never repaired are not kept, and may be overtaken by this many later ones.
+const UNKEPT_REORDER_BLOCKS: u16 = 256;
 
 /// One block of a message.
 #[derive(Clone)]
@@ -33,11 +34,11 @@ impl Block {
     }
 }
 
-/// Shards of one block to send now.
+/// Shards of one block to send, from an index on.
 pub struct Burst {
     pub message: Arc<Outgoing>,
     pub header: ShardHeader,
-    pub indices: Range<usize>,
+    pub first_index: usize,
 }
 
 /// When a burst left, and the number of its first datagram.
@@ -108,11 +109,11 @@ impl Outbound {
         Some(self.pending.front()?.as_ref()?.last.at)
     }
 
-    /// Numbers a new block, of which `shards` go out now.
+    /// Numbers a new block, of which `shards` will be sent.
     pub fn push(&mut self, block: Block, shards: usize, departure: Departure) -> Burst {
-        let mut burst = self.burst(self.next_sequence(), &block, 0..shards);
+        let mut burst = self.burst(self.next_sequence(), &block, 0);
         if !block.message.class.is_repaired() {
-            burst.header.behind = GOSSIP_REORDER_BLOCKS;
+            burst.header.behind = UNKEPT_REORDER_BLOCKS;
             self.base += 1;
         } else {
             self.bytes += block.bytes();
@@ -122,7 +123,7 @@ impl Outbound {
         burst
     }
 
-    fn burst(&self, sequence: u32, block: &Block, indices: Range<usize>) -> Burst {
+    fn burst(&self, sequence: u32, block: &Block, first_index: usize) -> Burst {
         let header = ShardHeader {
             class: block.message.class,
             sequence,
@@ -132,7 +133,7 @@ impl Outbound {
             block: block.at as u16,
             index: 0,
         };
-        Burst { message: block.message.clone(), header, indices }
+        Burst { message: block.message.clone(), header, first_index }
     }
 
     /// Forgets the blocks that have arrived, and returns their size. Adds to `lost` each other block that left before
@@ -161,28 +162,43 @@ impl Outbound {
         before - self.bytes
     }
 
-    /// Picks new shards for a lost block. `allow(block, needed)` says how many, or `None` for none now.
+    fn get(&mut self, sequence: u32) -> Option<&mut Pending> {
+        self.pending.get_mut(sequence.checked_sub(self.base)? as usize)?.as_mut()
+    }
+
+    pub fn awaits_report(&mut self, sequence: u32) -> bool {
+        self.get(sequence).is_some()
+    }
+
+    /// Notes that more of a block has left.
+    pub fn on_sent(&mut self, sequence: u32, departure: Departure) {
+        if let Some(pending) = self.get(sequence) {
+            pending.last = departure;
+        }
+    }
+
+    /// Picks new shards for a lost block. `allow(block, needed)` plans them, or gives `None` for none now.
     pub fn repair(
         &mut self,
         (sequence, need): (u32, u8),
         departure: Departure,
-        allow: impl FnOnce(&Block, usize) -> Option<usize>,
-    ) -> Option<Burst> {
-        let pending = self.pending.get_mut(sequence.checked_sub(self.base)? as usize)?.as_mut()?;
+        allow: impl FnOnce(&Block, usize) -> Option<Plan>,
+    ) -> Option<(Burst, Plan)> {
+        let pending = self.get(sequence)?;
         let needed = pending.block.data_shards().min(need.into());
-        let shards = (pending.repairs < MAX_REPAIRS).then(|| allow(&pending.block, needed))??;
+        let plan = (pending.repairs < MAX_REPAIRS).then(|| allow(&pending.block, needed))??;
         // A receiver that has nothing is best served by the data itself, which needs no decoding.
         let first = if need == WHOLE_BLOCK { 0 } else { pending.next_index % MAX_SHARDS };
-        (pending.next_index, pending.last, pending.repairs) = (first + shards, departure, pending.repairs + 1);
+        (pending.next_index, pending.last, pending.repairs) = (first + plan.shards, departure, pending.repairs + 1);
         let block = pending.block.clone();
-        Some(self.burst(sequence, &block, first..first + shards))
+        Some((self.burst(sequence, &block, first), plan))
     }
 
     /// The newest block again, if it is a small message: a probe can then mend a lost tail by itself.
-    pub fn tail(&self, copies: usize) -> Option<Burst> {
+    pub fn tail(&self) -> Option<Burst> {
         let block = &self.pending.back()?.as_ref()?.block;
         (block.message.shape.shards == 1 && block.bytes() <= SMALL_BYTES)
-            .then(|| self.burst(self.next_sequence() - 1, block, 0..copies))
+            .then(|| self.burst(self.next_sequence() - 1, block, 0))
     }
 
     /// Gives up the blocks that are too old, or all of them. Returns how many.

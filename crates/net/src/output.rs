@@ -5,7 +5,7 @@ use std::{net::SocketAddr, ops::Range};
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
 
-use crate::gate::Hello;
+use crate::{gate::Hello, packer::Packer};
 
 struct Batch {
     to: SocketAddr,
@@ -17,8 +17,10 @@ struct Batch {
 pub struct Output {
     wire: Vec<u8>,
     batches: Vec<Batch>,
+    /// Empty between sends. It is here for its buffers.
+    pub packer: Packer,
     /// How much of `wire` the ration does not cover.
-    pub unrationed_bytes: usize,
+    unrationed_bytes: usize,
     /// For [`Endpoint::greet`](crate::endpoint::Endpoint::greet), on another thread.
     pub hellos: Vec<Hello>,
     pub delivered: Vec<(PublicKey, Bytes)>,
@@ -29,6 +31,11 @@ pub struct Output {
 impl Output {
     pub fn rationed_bytes(&self) -> usize {
         self.wire.len() - self.unrationed_bytes
+    }
+
+    /// Leaves some of the bytes that were just added out of the ration.
+    pub fn exempt_from_ration(&mut self, bytes: usize) {
+        self.unrationed_bytes = self.wire.len().min(self.unrationed_bytes + bytes);
     }
 
     /// Adds the datagram that `write` appends, to the last batch if it fits there.

@@ -2,25 +2,21 @@
 
 use crate::{
     Class, Config, MS, Micros, SECOND,
+    budget::{Evidence, QUEUED},
     endpoint::Shared,
     inbound::report_delay,
     limits::Bucket,
-    line::{SHADOW, Verdict},
-    redundancy::{Loss, Tally},
+    message::Shape,
+    redundancy::{Loss, Plan, Tally},
 };
 
 /// For `Urgent` and `Bulk`.
 const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
 const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
-/// The least while a line is full, since many links share it. One block may always be on its way.
-const CROWDED_WINDOW_BYTES: usize = 8 << 10;
-/// Queueing delays at which `Bulk` backs off, and at which redundancy stops.
+/// The queueing delay at which windows shrink.
 const QUEUEING: Micros = 25 * MS;
-const CONGESTED: Micros = 150 * MS;
-/// This much counts toward the node's own line being full.
-const LINE_QUEUEING: Micros = 10 * MS;
-/// What a full queue has dropped is reported up to this long after it has drained.
-const QUEUE_SHADOW: Micros = 200 * MS;
+/// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
+const SHARE_RECOVERY: Micros = SECOND;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -46,7 +42,6 @@ pub struct Path {
     pub priority: bool,
     pub round_trip: Micros,
     deviation: Micros,
-    latest_round_trip: Micros,
     least: Least,
     /// The least smoothed round trip, once that rests on enough samples. Jitter keeps it above `least`.
     calm: Least,
@@ -58,25 +53,23 @@ pub struct Path {
     share_at: Micros,
     /// For `Urgent` and `Bulk`: the window, and when it may next shrink.
     windows: [(usize, Micros); 2],
-    /// Until then, losses are put down to a full queue.
-    queued_until: Micros,
-    verdict: Verdict,
-    verdict_at: Micros,
-    /// Until then, the node's own line, or the peer's, counts as full.
-    shadow_until: Micros,
+    /// The standing queue on the way to the peer, by its last report.
+    queueing: Micros,
+    reported_at: Micros,
+    /// How much of the redundancy that the loss calls for is sent, and when that may next be halved.
+    redundancy_share: f32,
+    halve_at: Micros,
+    /// The start of the budget's period in which this link last gave evidence.
+    heard_in: Option<Micros>,
     pub pace: Bucket,
-    redundancy: Bucket,
-    pub repair: Bucket,
 }
 
 impl Path {
     pub fn new(config: &Config) -> Self {
-        let allowance = || Bucket::new(config.link_redundancy_bytes_per_s, config.link_redundancy_bytes_per_s / 20 + 1);
         Self {
             priority: false,
             round_trip: 30 * MS,
             deviation: 5 * MS,
-            latest_round_trip: 0,
             least: Least::default(),
             calm: Least::default(),
             samples: 0,
@@ -86,13 +79,12 @@ impl Path {
             estimate_at: 0,
             share_at: 0,
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
-            queued_until: 0,
-            verdict: Verdict::default(),
-            verdict_at: 0,
-            shadow_until: 0,
+            queueing: 0,
+            reported_at: 0,
+            redundancy_share: 1.0,
+            halve_at: 0,
+            heard_in: None,
             pace: Bucket::new(config.bulk_bytes_per_s, 256 << 10),
-            redundancy: allowance(),
-            repair: allowance(),
         }
     }
 
@@ -102,7 +94,6 @@ impl Path {
         }
         // A sample that spans a pause of either process says little about the next.
         let sample = measured.min(4 * self.round_trip + 100 * MS);
-        self.latest_round_trip = sample;
         self.deviation = (3 * self.deviation + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (7 * self.round_trip + sample) / 8;
         self.samples = self.samples.saturating_add(1);
@@ -110,23 +101,32 @@ impl Path {
         if self.samples >= 8 {
             self.calm.add(now, self.round_trip);
         }
-        // Links without priority have too few samples to notice a short queue, or to wait for their average.
-        let queued = if self.priority { self.queueing() >= QUEUEING } else { self.beyond_calm(measured) >= CONGESTED };
-        if queued {
-            self.queued_until = now + QUEUE_SHADOW;
+    }
+
+    /// Takes a report's word on the standing queue, and on the bytes that have arrived since the last one.
+    ///
+    /// The queue may be on the peer's line, which many senders share, so each halves its redundancy and regains it slowly.
+    /// A peer without priority is often just short of processor time, and lives on `Gossip`, so it keeps its redundancy.
+    pub fn on_queueing(&mut self, now: Micros, shared: &Shared, queueing: Micros, arrived_bytes: usize) {
+        self.queueing = queueing;
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
+        if !self.priority {
+            return;
         }
-        self.verdict.queued |= self.queueing() >= LINE_QUEUEING;
-    }
-
-    /// The delay that jitter does not explain. One quick sample ends it, since a link that carries only `Gossip` gets a
-    /// sample a second.
-    fn queueing(&self) -> Micros {
-        self.beyond_calm(self.round_trip.min(self.latest_round_trip))
-    }
-
-    fn beyond_calm(&self, round_trip: Micros) -> Micros {
-        let Some(least) = self.least.get() else { return 0 };
-        round_trip.saturating_sub(least + self.jitter())
+        if queueing < QUEUED {
+            self.redundancy_share = (self.redundancy_share + elapsed as f32 / SHARE_RECOVERY as f32).min(1.0);
+        } else if now >= self.halve_at {
+            self.redundancy_share /= 2.0;
+            self.halve_at = now + self.timeout(Class::Urgent);
+        }
+        let carried_bytes = (arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
+        let mut budget = shared.budget.lock();
+        let period = Some(budget.period(now));
+        budget.hear(Evidence {
+            queueing,
+            carried_bytes,
+            is_first: std::mem::replace(&mut self.heard_in, period) != period,
+        });
     }
 
     fn jitter(&self) -> Micros {
@@ -160,9 +160,8 @@ impl Path {
     /// Sizes a class's window. Loss alone does not mean congestion on these links, and a busy processor causes delay alone.
     /// So both together halve it, and only `Bulk` gives way to delay.
     pub fn on_report(&mut self, now: Micros, class: Class, acknowledged: usize, in_flight: usize, lost: bool) {
-        let (lane, crowded) = (class as usize, now < self.shadow_until);
-        let full = lost && (crowded || now < self.queued_until);
-        let delayed = class == Class::Bulk && self.queueing() >= QUEUEING;
+        let (lane, queued) = (class as usize, self.queueing >= QUEUEING);
+        let (full, delayed) = (lost && queued, class == Class::Bulk && queued);
         let (window, shrink_at) = &mut self.windows[lane];
         if !full && !delayed {
             *window += acknowledged / 4;
@@ -170,38 +169,10 @@ impl Path {
             *window = if full { in_flight.min(*window) / 2 } else { *window * 3 / 4 };
             *shrink_at = now + self.round_trip;
         }
-        let least = if crowded { CROWDED_WINDOW_BYTES } else { LEAST_WINDOW_BYTES[lane] };
-        *window = least.max(*window).min(MAX_WINDOW_BYTES[lane]);
+        *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);
     }
 
-    /// Notes a block of so many data shards that needs repair. One that lacks them all may only have been overtaken.
-    pub fn on_hole(&mut self, now: Micros, lacking: usize, shards: usize) {
-        if lacking == shards {
-            return;
-        }
-        self.verdict.lacking += lacking;
-        self.verdict.shards += shards;
-        if self.priority && now < self.queued_until && self.verdict.is_failing() {
-            self.shadow_until = now + SHADOW;
-        }
-    }
-
-    /// Tells the node's line what this link has met, if that is due, and forgets the losses that the line explains.
-    pub fn give_verdict(&mut self, now: Micros, shared: &Shared) {
-        if self.priority && now >= self.verdict_at {
-            let (due, until) = shared.line.lock().hear(now, std::mem::take(&mut self.verdict));
-            (self.verdict_at, self.shadow_until) = (due, until.max(self.shadow_until));
-        }
-        if now < self.shadow_until {
-            (self.own, self.unshared) = Default::default();
-        }
-    }
-
-    /// Redundancy against a full queue's drops would keep that queue full, so they are not counted.
     pub fn on_counts(&mut self, new: Tally) {
-        if new.at < self.queued_until {
-            return;
-        }
         self.own.add(new);
         self.unshared.add(new);
         self.estimate_at = 0;
@@ -210,39 +181,32 @@ impl Path {
     /// Adds this link's news to the node's prior. Only for peers that the node chose.
     pub fn share(&mut self, now: Micros, shared: &Shared) {
         if now >= self.share_at && self.unshared.datagrams > 0.0 {
-            shared.line.lock().prior.add(std::mem::take(&mut self.unshared).at_most(PRIOR_SHARE_DATAGRAMS));
+            shared.prior_loss.lock().add(std::mem::take(&mut self.unshared).at_most(PRIOR_SHARE_DATAGRAMS));
             self.share_at = now + PRIOR_EVERY;
         }
     }
 
     pub fn loss(&mut self, now: Micros, shared: &Shared) -> Loss {
         if now >= self.estimate_at {
-            let prior = shared.line.lock().prior;
+            let prior = *shared.prior_loss.lock();
             self.loss = Loss::estimate(self.own.aged(now), prior.aged(now));
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss
     }
 
-    /// How many shards of `bytes` each to send for `needed` to arrive, as far as the caps allow.
-    pub fn shards(&mut self, now: Micros, shared: &Shared, class: Class, needed: usize, bytes: usize) -> usize {
-        // At a full line a repair delays a long message less than its redundancy would delay the rest.
-        let is_waiting = needed > 1 && now < self.shadow_until.min(self.queued_until);
-        let wanted = self.loss(now, shared).shards(if is_waiting { Class::Bulk } else { class }, needed) - needed;
-        if wanted == 0 {
-            return needed;
-        }
-        let mut node = shared.redundancy.lock();
-        // Only `Urgent` messages to peers with priority may use the last half of the node's allowance.
-        let reserved = if self.priority && class.is_urgent() { 0 } else { shared.redundancy_reserve() };
-        let allowed = self.redundancy.available(now).min(node.available(now).saturating_sub(reserved));
-        // A peer that is short of processor time looks congested too. Followers live on `Gossip`, which is never
-        // repaired, so their links keep the redundancy that they had before the delay.
-        let extra = if self.priority && self.queueing() >= CONGESTED { 0 } else { wanted.min(allowed / bytes) };
-        node.spend(extra * bytes);
-        self.redundancy.spend(extra * bytes);
-        shared.counters.redundant_bytes.add(extra * bytes);
-        shared.counters.blocks_capped.add(usize::from(extra < wanted));
-        needed + extra
+    /// Plans the shards of a block of which `needed` must arrive, as reliably as for `class`.
+    ///
+    /// Each send wakes the receiver, so only urgent messages and small ones to peers with priority are spread over several.
+    pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
+        let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
+        let plan = if class.is_urgent() || (self.priority && is_whole) {
+            loss.spread(class, needed, is_whole)
+        } else {
+            Plan::at_once(needed, loss.shards(class, needed))
+        };
+        let thinned = plan.thinned(self.redundancy_share);
+        shared.counters.blocks_capped.add(usize::from(thinned.shards < plan.shards));
+        thinned
     }
 }

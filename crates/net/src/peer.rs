@@ -111,13 +111,22 @@ impl Peer {
     }
 
     pub fn is_backed_up(&self, now: Micros, class: Class) -> bool {
-        let is_late = |at: usize| self.sessions[at].is_late(class, now.saturating_sub(self.path.calm_timeout(class)));
+        let overdue = now.saturating_sub(self.path.calm_timeout(class));
+        let is_late = |at: usize| self.sessions[at].is_waiting(class) || self.sessions[at].is_late(class, overdue);
         !self.queues[class as usize].is_empty() || self.current(now).is_some_and(is_late)
     }
 
-    pub fn send(&mut self, now: Micros, shared: &Shared, message: &Arc<Outgoing>, out: &mut Output) {
-        let (class, shape) = (message.class, message.shape);
-        let small = shape.message_bytes <= SMALL_BYTES;
+    pub fn send(&mut self, now: Micros, shared: &Shared, messages: &[&Arc<Outgoing>], out: &mut Output) {
+        for message in messages {
+            self.accept(now, shared, message, out);
+        }
+        self.flush(now, shared, out);
+        self.connect(now, shared, out);
+    }
+
+    /// A small message goes straight to its session, and leaves with the next send.
+    fn accept(&mut self, now: Micros, shared: &Shared, message: &Arc<Outgoing>, out: &mut Output) {
+        let (class, small) = (message.class, message.shape.message_bytes <= SMALL_BYTES);
         if class == Class::Gossip && small && !self.path.may_send(now, shared, false) {
             shared.counters.messages_dropped.add(1);
         } else if class != Class::Bulk
@@ -126,16 +135,20 @@ impl Peer {
             && session.has_room(class, usize::MAX)
         {
             let block = Block { message: message.clone(), id: session.next_sequence(class), at: 0 };
-            session.send_block(&mut Step { now, shared, path: &mut self.path, out }, block);
+            session.add_block(&mut Step { now, shared, path: &mut self.path, out }, block);
         } else if self.queues[class as usize].push(now, message, self.path.priority) {
             self.pump(now, shared, class, out);
         } else {
             shared.counters.messages_dropped.add(1);
         }
-        self.connect(now, shared, out);
     }
 
-    /// Sends what waits in a class, as far as its window and pace allow.
+    fn flush(&mut self, now: Micros, shared: &Shared, out: &mut Output) {
+        let mut step = Step { now, shared, path: &mut self.path, out };
+        self.sessions.iter_mut().for_each(|session| session.send_if_due(&mut step));
+    }
+
+    /// Sends what waits in a class, as far as its window, its pace and the budget allow.
     fn pump(&mut self, now: Micros, shared: &Shared, class: Class, out: &mut Output) {
         let usable = self.usable(now);
         let queue = &mut self.queues[class as usize];
@@ -148,6 +161,7 @@ impl Peer {
         let Some(session) = usable.map(|at| &mut self.sessions[at]) else { return };
         let (paced, mut step) = (class == Class::Bulk, Step { now, shared, path: &mut self.path, out });
         while session.has_room(class, step.path.window(class))
+            && !session.is_waiting(class)
             && (!paced || step.path.pace.available(now) > 0)
             && !queue.is_empty()
         {
@@ -156,12 +170,10 @@ impl Peer {
                 return;
             }
             let Some(block) = queue.pop(now, session.id, session.next_sequence(class)) else { return };
-            let before = step.out.rationed_bytes();
-            let bytes = session.send_block(&mut step, block);
-            match class {
-                Class::Bulk => step.path.pace.spend(bytes),
-                Class::Gossip => step.out.unrationed_bytes += step.out.rationed_bytes() - before,
-                Class::Urgent | Class::Fleeting => {}
+            let bytes = session.add_block(&mut step, block);
+            session.send_if_due(&mut step);
+            if paced {
+                step.path.pace.spend(bytes);
             }
         }
     }
@@ -324,7 +336,7 @@ impl Peer {
             if self.path.priority {
                 consider(current.ping_at());
             }
-            let bulk_waits = !self.queues[Class::Bulk as usize].is_empty();
+            let bulk_waits = !self.queues[Class::Bulk as usize].is_empty() && !current.is_waiting(Class::Bulk);
             if bulk_waits && current.is_usable(now) && current.has_room(Class::Bulk, self.path.window(Class::Bulk)) {
                 consider(self.path.pace.refilled_at().max(self.rationed_until));
             }

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use crate::{
     Class, Micros, SECOND,
     code::{MAX_DATA_SHARDS, MAX_SHARDS},
+    transmissions::SPACING,
 };
 
 /// Estimates are rounded up to these steps, which adds a margin and lets all links share a few tables.
@@ -16,6 +17,11 @@ const RATES: [f32; 18] = [
 ];
 const STAY_STEPS: usize = 34;
 const STAY_STEP: f32 = 0.025;
+/// A block that is spread over sends takes at most this many times its own size, apart from spare room.
+const MAX_FACTOR: usize = 4;
+/// An urgent block is worth sending once more if that lowers its chance of failing by this much. A fixed aim would spend
+/// as much on 1% of loss in bursts as on 20%.
+const WORTHWHILE_GAIN: f64 = 0.003;
 /// How many datagrams of its own evidence the node-wide prior is worth to a link.
 const PRIOR_WEIGHT: f32 = 1000.0;
 const MEMORY_DATAGRAMS: f32 = 4000.0;
@@ -27,12 +33,20 @@ pub struct Tally {
     pub datagrams: f32,
     pub lost: f32,
     pub bursts: f32,
+    /// About how many sends the lost datagrams made up, with at least one for each burst.
+    pub lost_sends: f32,
     pub at: Micros,
 }
 
 impl Tally {
     fn scaled(self, factor: f32) -> Self {
-        Self { datagrams: self.datagrams * factor, lost: self.lost * factor, bursts: self.bursts * factor, ..self }
+        Self {
+            datagrams: self.datagrams * factor,
+            lost: self.lost * factor,
+            bursts: self.bursts * factor,
+            lost_sends: self.lost_sends * factor,
+            ..self
+        }
     }
 
     pub fn at_most(self, datagrams: f32) -> Self {
@@ -46,7 +60,13 @@ impl Tally {
 
     fn plus(self, other: Self) -> Self {
         let (datagrams, lost) = (self.datagrams + other.datagrams, self.lost + other.lost);
-        Self { datagrams, lost, bursts: self.bursts + other.bursts, ..self }
+        Self {
+            datagrams,
+            lost,
+            bursts: self.bursts + other.bursts,
+            lost_sends: self.lost_sends + other.lost_sends,
+            ..self
+        }
     }
 
     pub fn add(&mut self, new: Self) {
@@ -58,6 +78,33 @@ impl Tally {
 pub struct Loss {
     pub rate: f32,
     pub stay: f32,
+    /// The same for whole sends: the chance that a run of losses reaches into the next.
+    pub send_stay: f32,
+}
+
+/// How the shards of a block are spread over sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// How many must arrive, how many are sent in all, and how many in one send.
+    pub needed: usize,
+    pub shards: usize,
+    pub per_send: usize,
+    /// Each gap between sends is this much longer than the last.
+    pub widening: Micros,
+    /// For how long a whole message also fills the room that datagrams have to spare.
+    pub linger: Micros,
+}
+
+impl Plan {
+    pub fn at_once(needed: usize, shards: usize) -> Self {
+        Self { needed, shards, per_send: shards, widening: 0, linger: 0 }
+    }
+
+    /// With only a share of the redundancy.
+    pub fn thinned(self, share: f32) -> Self {
+        let shards = self.needed + ((self.shards - self.needed) as f32 * share).round() as usize;
+        Self { shards, linger: (self.linger as f32 * share) as Micros, ..self }
+    }
 }
 
 impl Loss {
@@ -74,7 +121,23 @@ impl Loss {
         // One standard error on top, which matters only while there is little evidence.
         let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
         let stay = stay + (stay.max(0.0) * (1.0 - stay) / all.lost).sqrt();
-        Self { rate, stay: stay.clamp(rate, 0.95) }
+        let send_stay = 1.0 - all.bursts / all.lost_sends;
+        Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95) }
+    }
+
+    /// Spreads a block over sends, each with as many shards as bring `needed` through on average. Where a run of losses
+    /// outlasts the sends that may be paid for, the gaps between them widen to span it.
+    pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
+        let sends = Self { stay: self.send_stay, ..self }.shards(class, 1);
+        let shards = if needed == 1 { sends } else { self.shards(class, needed) }.min(MAX_FACTOR * needed);
+        let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
+        Plan {
+            needed,
+            shards,
+            per_send: (needed as f32 / (1.0 - self.rate.min(0.4))) as usize,
+            widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
+            linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
+        }
     }
 
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.
@@ -89,36 +152,46 @@ impl Loss {
         let rate = RATES.partition_point(|step| *step < self.rate).min(RATES.len() - 1);
         let stay = ((self.stay / STAY_STEP).ceil() as usize).min(STAY_STEPS);
         let table = TABLES[rate][stay][class as usize]
-            .get_or_init(|| Box::new(Self { rate: RATES[rate], stay: stay as f32 * STAY_STEP }.table(class)));
+            .get_or_init(|| Box::new(Self { rate: RATES[rate], stay: stay as f32 * STAY_STEP, ..self }.table(class)));
         table[needed].into()
     }
 
-    /// Steps the chain one datagram at a time, keeping the chance of each number of arrivals.
     fn table(self, class: Class) -> [u16; MAX_DATA_SHARDS + 1] {
-        let (target, most): (f64, fn(usize) -> usize) = match class {
-            Class::Urgent | Class::Fleeting => (1.0 / 3000.0, |needed| 3 * needed + 24),
-            Class::Bulk => (1.0 / 20.0, |needed| 2 * needed + 2),
-            Class::Gossip => (1.0 / 50.0, |needed| 2 * needed + 2),
-        };
+        let failures = self.failures();
+        std::array::from_fn(|needed| {
+            let failure = |sent: usize| failures[sent][needed];
+            let within =
+                |aim: f64| (needed..2 * needed + 2).find(|sent| failure(*sent) <= aim).unwrap_or(2 * needed + 2);
+            let cost = |sent: &usize| failure(*sent) + WORTHWHILE_GAIN * *sent as f64 / needed.max(1) as f64;
+            let sent = match class {
+                Class::Urgent | Class::Fleeting => {
+                    (needed..=3 * needed + 13).min_by(|one, other| cost(one).total_cmp(&cost(other))).unwrap_or(needed)
+                }
+                Class::Bulk => within(1.0 / 20.0),
+                Class::Gossip => within(1.0 / 50.0),
+            };
+            sent as u16
+        })
+    }
+
+    /// For each number sent and each number needed, the chance that too few arrive. It steps the chain one datagram at a
+    /// time, keeping the chance of each number of arrivals.
+    fn failures(self) -> Vec<[f64; MAX_DATA_SHARDS + 1]> {
         let (rate, stay) = (f64::from(self.rate), f64::from(self.stay.max(self.rate)));
         let enter = rate * (1.0 - stay) / (1.0 - rate);
-        let mut table = [0; MAX_DATA_SHARDS + 1];
+        let mut failures = vec![[0.0; MAX_DATA_SHARDS + 1]; MAX_SHARDS + 1];
         // For each number of arrivals so far, the chance of it with the last datagram (received, lost).
         let mut chance = [(0.0, 0.0); MAX_DATA_SHARDS];
         chance[0] = (1.0 - rate, rate);
-        for sent in 1..=MAX_SHARDS {
-            let (mut arriving, mut too_few) = (0.0, 0.0);
+        for row in &mut failures[1..] {
+            let mut arriving = 0.0;
             for (arrived, cell) in chance.iter_mut().enumerate() {
                 let (good, bad) = *cell;
                 *cell = (arriving, good * enter + bad * stay);
                 arriving = good * (1.0 - enter) + bad * (1.0 - stay);
-                too_few += cell.0 + cell.1;
-                let needed = arrived + 1;
-                if table[needed] == 0 && (too_few <= target || sent == most(needed)) {
-                    table[needed] = sent as u16;
-                }
+                row[arrived + 1] = row[arrived] + cell.0 + cell.1;
             }
         }
-        table
+        failures
     }
 }

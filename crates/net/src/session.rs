@@ -7,16 +7,22 @@ use aws_lc_rs::aead::{Aad, Nonce};
 use crate::{
     Class, MS, Micros, NEVER, SECOND,
     arrivals::Arrivals,
+    budget::QUEUED,
     endpoint::Shared,
     handshake::Keys,
     inbound::{Inbound, report_delay},
     message::SMALL_BYTES,
     on_tick,
-    outbound::{Block, Burst, Departure, Outbound},
+    outbound::{Block, Departure, Outbound},
     output::Output,
     path::Path,
-    redundancy::Tally,
-    wire::{Body, Kind, LossCounts, PREFIX_BYTES, Report, SEALED_HEADER_BYTES, Shard, ShardHeader, prefix},
+    redundancy::{Plan, Tally},
+    transit::Transit,
+    transmissions::Transmissions,
+    wire::{
+        Body, DATAGRAM_OVERHEAD_BYTES, Kind, LossCounts, PREFIX_BYTES, Report, SEALED_HEADER_BYTES, Shard, Stamp,
+        UDP_IP_HEADER_BYTES, prefix,
+    },
 };
 
 /// A session is replaced after this many datagrams, well inside the limits of AES-GCM.
@@ -29,6 +35,10 @@ const HOLE_DELAY: Micros = 5 * MS;
 const REPORT_AFTER_BYTES: [usize; 2] = [1 << 20, 96 << 10];
 /// The least time between reports that ride on other datagrams, when there are blocks to report and when not.
 const RIDE_EVERY: (Micros, Micros) = (8 * MS, 150 * MS);
+/// A peer with priority is told of loss and queueing this soon after `Fleeting` messages, which are never acknowledged.
+const FEEDBACK_DELAY: Micros = 100 * MS;
+/// Datagrams from a peer without priority count as queued from this delay on. Less is often this node's own.
+const QUEUED_WITHOUT_PRIORITY: Micros = 100 * MS;
 /// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
 const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
 /// For a peer with priority, and for any other. That is often late because it is overloaded, and each probe wakes it.
@@ -41,6 +51,8 @@ const IDLE_AFTER: Micros = 60 * SECOND;
 /// A session's first report is repeated up to this many datagrams. That confirms the handshake through any burst of
 /// loss, and gives a new node its first measurement.
 const OPENING_DATAGRAMS: usize = 32;
+/// A report on datagrams older than this says nothing of the queues that there are now.
+const STALE_AFTER: Micros = 50 * MS;
 const MAX_DEPARTURES: usize = 512;
 
 /// What every step of a session needs.
@@ -99,7 +111,14 @@ pub struct Session {
 
     next_number: u32,
     outbound: [Outbound; 4],
+    transmissions: Transmissions,
     departures: VecDeque<Departure>,
+    /// Since the peer last reported new counts.
+    sends: u32,
+    datagrams: u32,
+    /// With UDP and IP headers, less what the peer has reported.
+    unconfirmed_bytes: usize,
+    reported_bytes: u32,
     reported_counts: LossCounts,
     unanswered_since: Micros,
     ask_at: Micros,
@@ -107,10 +126,14 @@ pub struct Session {
     probes: u32,
 
     arrivals: Arrivals,
+    transit: Transit,
+    received_bytes: u32,
     inbound: [Inbound; 4],
     unreported_bytes: [usize; 2],
     reported_at: Micros,
     report_at: Micros,
+    /// The peer waits for the next report, so it is sent in several datagrams.
+    report_is_awaited: bool,
     holes_at: Micros,
     /// Asks before this time are copies of one that was answered.
     answer_at: Micros,
@@ -128,17 +151,25 @@ impl Session {
             retired: false,
             next_number: 0,
             outbound: Default::default(),
+            transmissions: Transmissions::new(),
             departures: VecDeque::new(),
+            sends: 0,
+            datagrams: 0,
+            unconfirmed_bytes: 0,
+            reported_bytes: 0,
             reported_counts: LossCounts::default(),
             unanswered_since: NEVER,
             ask_at: now,
             probe_at: NEVER,
             probes: 0,
             arrivals: Arrivals::new(now),
+            transit: Transit::new(),
+            received_bytes: 0,
             inbound: Class::ALL.map(|_| Inbound::new(&shared.pool)),
             unreported_bytes: [0; 2],
             reported_at: 0,
             report_at: NEVER,
+            report_is_awaited: false,
             holes_at: NEVER,
             answer_at: 0,
         }
@@ -181,46 +212,97 @@ impl Session {
         self.outbound[class as usize].is_late(time)
     }
 
+    /// Whether the budget holds up a block of this class.
+    pub fn is_waiting(&self, class: Class) -> bool {
+        self.transmissions.is_waiting(class)
+    }
+
     fn departure(&self, now: Micros) -> Departure {
         Departure { at: now, number: self.next_number }
     }
 
-    /// Sends a block for the first time, and returns the bytes that took.
-    pub fn send_block(&mut self, step: &mut Step, block: Block) -> usize {
+    /// Takes a new block, which leaves with the next send. Returns the bytes that it will take.
+    pub fn add_block(&mut self, step: &mut Step, block: Block) -> usize {
         let (class, shape) = (block.message.class, block.message.shape);
         if block.at + 1 == shape.blocks() {
             step.shared.counters.messages_sent.add(1);
             step.shared.counters.payload_bytes_sent.add(shape.message_bytes);
         }
-        let shards = step.path.shards(step.now, step.shared, class, block.data_shards(), shape.datagram_bytes());
+        let plan = step.path.plan(step.now, step.shared, class, shape, block.data_shards());
         let departure = self.departure(step.now);
-        let burst = self.outbound[class as usize].push(block, shards, departure);
-        self.transmit(step, &burst, step.now >= self.ask_at);
-        shards * shape.datagram_bytes()
+        let burst = self.outbound[class as usize].push(block, plan.shards, departure);
+        self.transmissions.add(step.now, burst, plan);
+        plan.shards * shape.datagram_bytes()
     }
 
-    fn transmit(&mut self, step: &mut Step, burst: &Burst, ask: bool) {
-        let (now, class, shape) = (step.now, burst.header.class, burst.message.shape);
-        if class.is_repaired() {
-            self.expect_report(now, step.path.timeout(class));
+    /// Sends if there are new blocks, or if shards or a report are due.
+    pub fn send_if_due(&mut self, step: &mut Step) {
+        let now = step.now;
+        if now >= self.report_at.min(self.holes_at) {
+            // An acknowledgement that is lost is made good by the next.
+            let is_awaited = self.report_is_awaited || now >= self.holes_at || !step.path.priority;
+            let copies = if is_awaited { step.copies() } else { 1 };
+            self.send(step, false, copies);
+        } else if self.transmissions.is_due(now) {
+            self.send(step, now >= self.ask_at, 0);
         }
-        self.depart(step, ask);
+    }
 
+    /// Sends the shards that may leave, and a report in at least `report_copies` of the datagrams.
+    fn send(&mut self, step: &mut Step, ask: bool, mut report_copies: usize) {
+        let (now, shared) = (step.now, step.shared);
+        let room = shared.config.datagram_bytes - DATAGRAM_OVERHEAD_BYTES;
+        let mut packer = std::mem::take(&mut step.out.packer);
+        let packed = self.transmissions.pack(now, &shared.budget, room, &mut packer);
+        if report_copies > 0 {
+            report_copies = report_copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize));
+        } else if !packer.is_empty() && self.may_report_ride(now) {
+            report_copies = 1;
+        }
+        if report_copies > 0 {
+            let (report, mut first_place) = (self.take_report(now), 0);
+            for _ in 0..report_copies {
+                let place = packer.find(first_place, report.len(), room);
+                packer.frames(place).extend_from_slice(&report);
+                first_place = place + 1;
+            }
+        }
+        if !packer.is_empty() {
+            for &(class, sequence) in &packed.blocks {
+                self.on_block_sent(step, class, sequence);
+            }
+            self.depart(step, ask);
+            let mut line_bytes = 0;
+            packer.drain(|frames, padding| {
+                line_bytes += frames.len() + padding + DATAGRAM_OVERHEAD_BYTES + UDP_IP_HEADER_BYTES;
+                self.seal(step.out, |body| {
+                    Body::encode_header(body, ask, Stamp::at(now));
+                    body.extend_from_slice(frames);
+                    body.resize(body.len() + padding, 0);
+                });
+            });
+            self.unconfirmed_bytes += line_bytes;
+            shared.budget.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
+            shared.counters.redundant_bytes.add(packed.redundant_bytes);
+            step.out.exempt_from_ration(packed.long_gossip_bytes);
+        }
+        step.out.packer = packer;
+    }
+
+    fn may_report_ride(&self, now: Micros) -> bool {
         let interval = if self.report_at == NEVER { RIDE_EVERY.1 } else { RIDE_EVERY.0 };
         let has_news = self.heard_at > self.reported_at || self.report_at != NEVER;
-        let report = if has_news && now >= self.reported_at + interval { self.take_report(now) } else { Vec::new() };
-        let inside = shape.shards == 1 && shape.datagram_bytes() + report.len() <= step.shared.config.datagram_bytes;
-        burst.message.for_shards(burst.header.block.into(), burst.indices.clone(), |index, shard| {
-            self.seal(step.out, |body| {
-                let header = ShardHeader { index, ..burst.header };
-                Body::encode_head(body, ask, if inside { &report } else { &[] }, Some(&header));
-                body.extend_from_slice(shard);
-                body.resize(body.len() + shape.shard_bytes - shard.len(), 0);
-            });
-        });
-        if !inside && !report.is_empty() {
-            self.seal(step.out, |body| Body::encode_head(body, false, &report, None));
+        has_news && now >= self.reported_at + interval
+    }
+
+    fn on_block_sent(&mut self, step: &Step, class: Class, sequence: u32) {
+        let departure = self.departure(step.now);
+        self.outbound[class as usize].on_sent(sequence, departure);
+        // While `Urgent` blocks keep leaving, each calls for a report as well as a probe would.
+        if class == Class::Urgent && self.probes == 0 {
+            self.probe_at = NEVER;
         }
+        self.expect_report(step.now, step.path.timeout(class));
     }
 
     /// Notes that datagrams are about to leave.
@@ -229,6 +311,7 @@ impl Session {
             self.ask_at = step.now + step.ask_every();
             self.expect_report(step.now, step.path.timeout(Class::Urgent));
         }
+        self.sends = self.sends.saturating_add(1);
         if self.departures.len() == MAX_DEPARTURES {
             self.departures.pop_front();
         }
@@ -248,6 +331,7 @@ impl Session {
             return;
         }
         self.next_number += 1;
+        self.datagrams += 1;
         out.datagram(self.address, |wire| {
             let start = wire.len();
             wire.extend_from_slice(&prefix(Kind::Sealed, self.id));
@@ -261,40 +345,45 @@ impl Session {
 
     fn take_report(&mut self, now: Micros) -> Vec<u8> {
         (self.reported_at, self.report_at, self.unreported_bytes) = (now, NEVER, [0; 2]);
+        self.report_is_awaited = false;
+        if now >= self.holes_at {
+            self.holes_at = NEVER;
+        }
         let held = now.saturating_sub(self.arrivals.seen_at).try_into().unwrap_or(u32::MAX);
         let progress = Class::REPAIRED.map(|class| self.inbound[class as usize].progress());
-        Report { seen: self.arrivals.seen, held, counts: self.arrivals.counts, progress }.encode()
-    }
-
-    fn send_report(&mut self, step: &mut Step, ask: bool, copies: usize) {
-        self.depart(step, ask);
-        let report = self.take_report(step.now);
-        for _ in 0..copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize)) {
-            self.seal(step.out, |body| Body::encode_head(body, ask, &report, None));
+        let queueing = self.transit.standing.try_into().unwrap_or(u32::MAX);
+        Report {
+            seen: self.arrivals.seen,
+            held,
+            queueing,
+            bytes: self.received_bytes,
+            counts: self.arrivals.counts,
+            progress,
         }
+        .encode()
     }
 
     /// Asks the peer for a report.
     pub fn ping(&mut self, step: &mut Step) {
         let copies = step.copies().max(persistence(self.probes as usize));
-        self.send_report(step, true, copies);
+        self.send(step, true, copies);
     }
 
     /// Takes one datagram, and returns whether it was authentic and new. Call `after_receiving` after a batch.
     pub fn receive(&mut self, step: &mut Step, datagram: &mut [u8]) -> bool {
         let Some(number) = number_of(datagram).filter(|number| self.arrivals.is_new(*number)) else { return false };
+        let line_bytes = datagram.len() + UDP_IP_HEADER_BYTES;
         let Some(body) = unseal(&self.keys, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
-        let counts = self.arrivals.counts;
-        self.arrivals.record(now, number);
-        if now < step.shared.overflow_until.load(std::sync::atomic::Ordering::Relaxed) {
-            self.arrivals.counts = counts;
-        }
+        let queued_from = if step.path.priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
+        self.arrivals.record(now, number, self.transit.record(now, body.stamp) >= queued_from);
+        self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
         if body.ask && now >= self.answer_at {
             (self.report_at, self.answer_at) = (now, now + 2 * MS);
+            self.report_is_awaited = true;
         }
-        if let Some(shard) = &body.shard {
+        for shard in &body.shards {
             self.on_shard(step, shard);
         }
         if let Some(report) = &body.report {
@@ -305,10 +394,16 @@ impl Session {
 
     fn on_shard(&mut self, step: &mut Step, shard: &Shard) {
         let (now, class) = (step.now, shard.header.class as usize);
+        if step.path.priority && self.transit.standing >= QUEUED {
+            self.report_at = self.report_at.min(on_tick(now + report_delay(Class::Urgent) - 10 * MS));
+        }
         if let Some(unreported) = self.unreported_bytes.get_mut(class) {
             *unreported += shard.data.len();
             let lazily = on_tick(now + report_delay(shard.header.class) - 10 * MS);
             self.report_at = self.report_at.min(if *unreported < REPORT_AFTER_BYTES[class] { lazily } else { now });
+            self.report_is_awaited |= shard.shape.message_bytes > SMALL_BYTES;
+        } else if step.path.priority && shard.header.class == Class::Fleeting {
+            self.report_at = self.report_at.min(on_tick(now + FEEDBACK_DELAY));
         }
         let reserved = step.path.priority || step.shared.feeders.read().contains(&self.keys.peer);
         if let Some(message) = self.inbound[class].accept(now, shard, reserved) {
@@ -321,17 +416,7 @@ impl Session {
     pub fn after_receiving(&mut self, step: &mut Step) {
         let holes = self.inbound[..2].iter().any(Inbound::has_holes);
         self.holes_at = if holes { self.holes_at.min(step.now + HOLE_DELAY) } else { NEVER };
-        self.report_if_due(step);
-    }
-
-    fn report_if_due(&mut self, step: &mut Step) {
-        if step.now >= self.report_at.min(self.holes_at) {
-            if step.now >= self.holes_at {
-                self.holes_at = NEVER;
-            }
-            let copies = step.copies();
-            self.send_report(step, false, copies);
-        }
+        self.send_if_due(step);
     }
 
     fn on_report(&mut self, step: &mut Step, report: &Report) {
@@ -347,6 +432,7 @@ impl Session {
             let (mut lost, lane) = (Vec::new(), class as usize);
             let acknowledged = self.outbound[lane].on_progress(&report.progress[lane], overdue, &mut lost);
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
+            lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
             self.outbound[lane].keep_within(step.path.window(class), &mut lost);
             lost.into_iter().for_each(|hole| self.repair(step, lane, hole));
@@ -355,14 +441,26 @@ impl Session {
             }
         }
         self.probe_at = probe_at;
-        step.path.give_verdict(now, step.shared);
+        self.drop_settled_transmissions();
     }
 
-    /// Takes the round trip and the loss from a report.
+    fn drop_settled_transmissions(&mut self) {
+        let outbound = &mut self.outbound;
+        self.transmissions
+            .retain(|class, sequence| !class.is_repaired() || outbound[class as usize].awaits_report(sequence));
+    }
+
+    /// Takes the round trip, the queueing and the loss from a report.
     fn measure(&mut self, step: &mut Step, report: &Report) {
         let arrived = self.departures.partition_point(|departure| departure.number < report.seen);
         if let Some(newest) = self.departures.drain(..arrived).next_back() {
             step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + Micros::from(report.held)));
+            let arrived_bytes = self.unconfirmed_bytes.min(report.bytes.wrapping_sub(self.reported_bytes) as usize);
+            self.unconfirmed_bytes -= arrived_bytes;
+            self.reported_bytes = report.bytes;
+            if Micros::from(report.held) <= STALE_AFTER {
+                step.path.on_queueing(step.now, step.shared, report.queueing.into(), arrived_bytes);
+            }
         }
         let (old, new) = (self.reported_counts, report.counts);
         if new.datagrams > old.datagrams && new.datagrams <= report.seen {
@@ -370,25 +468,25 @@ impl Session {
             let lost = new.lost.saturating_sub(old.lost).min(datagrams);
             let bursts = new.bursts.saturating_sub(old.bursts).min(lost);
             let [datagrams, lost, bursts] = [datagrams, lost, bursts].map(|count| count as f32);
-            step.path.on_counts(Tally { datagrams, lost, bursts, at: step.now });
+            let sends_per_datagram =
+                std::mem::take(&mut self.sends).max(1) as f32 / std::mem::take(&mut self.datagrams).max(1) as f32;
+            let lost_sends = bursts.max(lost * sends_per_datagram);
+            step.path.on_counts(Tally { datagrams, lost, bursts, lost_sends, at: step.now });
             self.reported_counts = new;
         }
     }
 
     fn repair(&mut self, step: &mut Step, lane: usize, hole: (u32, u8)) {
         let departure = self.departure(step.now);
-        let burst = self.outbound[lane].repair(hole, departure, |block, needed| {
-            let bytes = block.message.shape.datagram_bytes();
-            let allowed = step.path.may_send(step.now, step.shared, needed * bytes > SMALL_BYTES)
-                && step.path.repair.admit(step.now, needed * bytes);
-            allowed.then(|| {
-                step.path.on_hole(step.now, needed, block.data_shards());
-                step.path.shards(step.now, step.shared, Class::Urgent, needed, bytes)
-            })
+        let repair = self.outbound[lane].repair(hole, departure, |block, needed| {
+            let (class, shape) = (block.message.class, block.message.shape);
+            let allowed = step.path.may_send(step.now, step.shared, needed * shape.datagram_bytes() > SMALL_BYTES);
+            let plan = allowed.then(|| step.path.plan(step.now, step.shared, Class::Urgent, shape, needed))?;
+            Some(if class == Class::Bulk { Plan::at_once(needed, plan.shards) } else { plan })
         });
-        if let Some(burst) = burst {
+        if let Some((burst, plan)) = repair {
             step.shared.counters.repairs.add(1);
-            self.transmit(step, &burst, false);
+            self.transmissions.add(step.now, burst, plan);
         }
     }
 
@@ -398,12 +496,13 @@ impl Session {
         for outbound in &mut self.outbound {
             step.shared.counters.blocks_abandoned.add(outbound.abandon(now, silent));
         }
+        self.drop_settled_transmissions();
         step.shared.counters.probes.add(1);
         self.probes += 1;
-        match self.outbound[Class::Urgent as usize].tail(persistence(self.probes as usize)) {
-            Some(burst) => self.transmit(step, &burst, true),
-            None => self.ping(step),
+        if let Some(burst) = self.outbound[Class::Urgent as usize].tail() {
+            self.transmissions.add(now, burst, Plan::at_once(1, persistence(self.probes as usize)));
         }
+        self.ping(step);
         let (doublings, longest) = match step.path.priority {
             true => (self.probes / 2, MAX_PROBE_INTERVAL.0),
             false => (self.probes, MAX_PROBE_INTERVAL.1),
@@ -415,12 +514,12 @@ impl Session {
         if step.now >= self.probe_at {
             self.probe(step);
         }
-        self.report_if_due(step);
+        self.send_if_due(step);
         self.inbound.iter_mut().for_each(|inbound| inbound.sweep(step.now));
     }
 
     pub fn deadline(&self) -> Micros {
         let lazy = self.inbound.iter().map(Inbound::deadline).fold(self.ends_at(), Micros::min);
-        on_tick(lazy).min(self.probe_at).min(self.report_at).min(self.holes_at)
+        on_tick(lazy).min(self.probe_at).min(self.report_at).min(self.holes_at).min(self.transmissions.deadline())
     }
 }

@@ -52,7 +52,7 @@ counters! {
     payload_bytes_received,
     /// Bytes of parity and copies sent ahead of any loss.
     redundant_bytes,
-    /// Blocks sent with less redundancy than the loss called for, because of a rate cap or congestion.
+    /// Blocks sent with less redundancy than the loss called for, because their link had a queue.
     blocks_capped,
     /// Times that more shards were sent for a block that had not arrived.
     repairs,
@@ -70,6 +70,8 @@ counters! {
     handshakes_refused,
     /// Sends that the socket refused.
     send_errors,
+    /// Times that the kernel dropped datagrams because the receive buffer was full.
+    receive_overflows,
 }
 
 /// What is known of the path to one peer.

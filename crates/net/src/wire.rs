@@ -3,7 +3,7 @@
 use bytes::{Buf, BufMut};
 
 use crate::{
-    Class,
+    Class, Micros,
     message::{MAX_MESSAGE_BYTES, Shape},
 };
 
@@ -12,8 +12,17 @@ pub const PREFIX_BYTES: usize = 5;
 /// The prefix and the datagram's number: the clear part of a sealed datagram.
 pub const SEALED_HEADER_BYTES: usize = PREFIX_BYTES + 4;
 pub const TAG_BYTES: usize = 16;
-/// Everything in a shard's datagram but the shard: the header, flags, shard header and tag.
-pub const SHARD_OVERHEAD_BYTES: usize = SEALED_HEADER_BYTES + 1 + 17 + TAG_BYTES;
+/// The flags and the stamp, which start a body.
+const BODY_HEADER_BYTES: usize = 4;
+/// Everything in a sealed datagram but its frames.
+pub const DATAGRAM_OVERHEAD_BYTES: usize = SEALED_HEADER_BYTES + BODY_HEADER_BYTES + TAG_BYTES;
+/// The header of a frame that holds a whole message, and of one that holds a shard of a longer one.
+const WHOLE_HEADER_BYTES: usize = 9;
+const SHARD_HEADER_BYTES: usize = 19;
+/// Everything in a datagram of one shard but the shard.
+pub const SHARD_OVERHEAD_BYTES: usize = DATAGRAM_OVERHEAD_BYTES + SHARD_HEADER_BYTES;
+/// What UDP and IPv4 add to each datagram on a line.
+pub const UDP_IP_HEADER_BYTES: usize = 28;
 /// How far a block's number may be ahead of the oldest block that its sender still holds.
 pub const WINDOW_BLOCKS: usize = 4096;
 /// The most holes that a report lists for one class.
@@ -21,9 +30,35 @@ pub const MAX_HOLES: usize = 48;
 /// In place of a number of missing shards: none of the block has arrived.
 pub const WHOLE_BLOCK: u8 = u8::MAX;
 
-const ASK: u8 = 0b1000;
-const REPORT: u8 = 0b1_0000;
-const CLASS_MASK: u8 = 0b111;
+/// In a body's flags.
+const ASK: u8 = 1;
+/// The first byte of a frame. Those of a whole message and of a shard have the class in their low bits.
+const PADDING: u8 = 0;
+const REPORT: u8 = 1;
+const WHOLE: u8 = 4;
+const SHARD: u8 = 8;
+const CLASS_MASK: u8 = 0b11;
+
+/// The sender's clock when a datagram left, in steps of 16 µs. It wraps after 268 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp(u32);
+
+impl Stamp {
+    const STEP: Micros = 16;
+
+    pub fn at(time: Micros) -> Self {
+        Self((time / Self::STEP) as u32 & 0xff_ffff)
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        Self(self.0.wrapping_sub(other.0) & 0xff_ffff)
+    }
+
+    /// Reads a difference as the nearest that it can stand for, which may be negative.
+    pub fn signed_micros(self) -> i64 {
+        i64::from((self.0 << 8) as i32 >> 8) * Self::STEP as i64
+    }
+}
 
 /// The first byte of a datagram. Its high half is the format's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,15 +124,22 @@ pub struct Report {
     pub seen: u32,
     /// Microseconds between that datagram's arrival and this report.
     pub held: u32,
+    /// The least that any of the latest datagrams waited in queues, in microseconds.
+    pub queueing: u32,
+    /// All bytes received, with their UDP and IP headers. It wraps.
+    pub bytes: u32,
     pub counts: LossCounts,
     /// For `Urgent` and `Bulk`.
     pub progress: [Progress; 2],
 }
 
 impl Report {
+    /// The whole frame.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(64);
-        for word in [self.seen, self.held, self.counts.datagrams, self.counts.lost, self.counts.bursts] {
+        out.put_u8(REPORT);
+        let LossCounts { datagrams, lost, bursts } = self.counts;
+        for word in [self.seen, self.held, self.queueing, self.bytes, datagrams, lost, bursts] {
             out.put_u32_le(word);
         }
         for progress in &self.progress {
@@ -113,7 +155,7 @@ impl Report {
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
         let mut word = || input.try_get_u32_le().ok();
-        let (seen, held) = (word()?, word()?);
+        let (seen, held, queueing, bytes) = (word()?, word()?, word()?, word()?);
         let counts = LossCounts { datagrams: word()?, lost: word()?, bursts: word()? };
         let mut progress = || {
             let next = input.try_get_u32_le().ok()?;
@@ -122,7 +164,7 @@ impl Report {
             let holes = (count <= MAX_HOLES).then_some(0..count)?.map(hole).collect::<Option<_>>()?;
             Some(Progress { next, holes })
         };
-        Some(Self { seen, held, counts, progress: [progress()?, progress()?] })
+        Some(Self { seen, held, queueing, bytes, counts, progress: [progress()?, progress()?] })
     }
 }
 
@@ -134,53 +176,94 @@ pub struct Shard<'a> {
     pub data: &'a [u8],
 }
 
+impl ShardHeader {
+    /// The size of a frame with one shard of `shape`.
+    pub fn frame_bytes(shape: Shape) -> usize {
+        shape.shard_bytes + if shape.shards == 1 { WHOLE_HEADER_BYTES } else { SHARD_HEADER_BYTES }
+    }
+
+    /// Writes a frame. A last shard that is short is padded.
+    pub fn encode(&self, shape: Shape, data: &[u8], out: &mut Vec<u8>) {
+        let is_whole = shape.shards == 1;
+        out.put_u8(if is_whole { WHOLE } else { SHARD } | self.class as u8);
+        out.put_u32_le(self.sequence);
+        out.put_u16_le(self.behind);
+        out.put_u16_le(shape.shard_bytes as u16);
+        if !is_whole {
+            out.put_u32_le(self.message);
+            out.put_uint_le(self.message_bytes.into(), 3);
+            out.put_u16_le(self.block);
+            out.put_u8(self.index);
+        }
+        out.extend_from_slice(data);
+        out.put_bytes(0, shape.shard_bytes - data.len());
+    }
+}
+
+impl<'a> Shard<'a> {
+    fn decode(first: u8, input: &mut &'a [u8]) -> Option<Self> {
+        let class = Class::ALL[usize::from(first & CLASS_MASK)];
+        let sequence = input.try_get_u32_le().ok().filter(|sequence| *sequence < u32::MAX)?;
+        let behind = input.try_get_u16_le().ok().filter(|behind| usize::from(*behind) < WINDOW_BLOCKS)?;
+        let length = input.try_get_u16_le().ok()?;
+        let mut header = ShardHeader {
+            class,
+            sequence,
+            behind,
+            message: sequence,
+            message_bytes: length.into(),
+            block: 0,
+            index: 0,
+        };
+        let is_whole = first & !CLASS_MASK == WHOLE;
+        if !is_whole {
+            header.message = input.try_get_u32_le().ok()?;
+            header.message_bytes =
+                input.try_get_uint_le(3).ok().filter(|bytes| *bytes <= MAX_MESSAGE_BYTES as u64)? as u32;
+            header.block = input.try_get_u16_le().ok()?;
+            header.index = input.try_get_u8().ok()?;
+        }
+        let data = input.split_off(..usize::from(length))?;
+        let shape = Shape::new(header.message_bytes as usize, data.len())?;
+        (is_whole == (shape.shards == 1) && usize::from(header.block) < shape.blocks()).then_some(Shard {
+            header,
+            shape,
+            data,
+        })
+    }
+}
+
 /// The plain text of a sealed datagram.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Body<'a> {
     /// The sender wants a report at once.
     pub ask: bool,
+    pub stamp: Stamp,
     pub report: Option<Report>,
-    pub shard: Option<Shard<'a>>,
+    pub shards: Vec<Shard<'a>>,
 }
 
 impl<'a> Body<'a> {
-    /// Writes all of a body but the shard's data, which follows it. `report` is an encoded report, or empty.
-    pub fn encode_head(out: &mut Vec<u8>, ask: bool, report: &[u8], shard: Option<&ShardHeader>) {
-        let class = shard.map_or(0, |header| header.class as u8 + 1);
-        out.put_u8(class | if ask { ASK } else { 0 } | if report.is_empty() { 0 } else { REPORT });
-        out.extend_from_slice(report);
-        if let Some(header) = shard {
-            out.put_u32_le(header.sequence);
-            out.put_u16_le(header.behind);
-            out.put_u32_le(header.message);
-            out.put_u32_le(header.message_bytes);
-            out.put_u16_le(header.block);
-            out.put_u8(header.index);
-        }
+    /// Writes what comes before the frames. Zeros after them are padding.
+    pub fn encode_header(out: &mut Vec<u8>, ask: bool, stamp: Stamp) {
+        out.put_u8(if ask { ASK } else { 0 });
+        out.put_uint_le(stamp.0.into(), 3);
     }
 
     pub fn decode(mut input: &'a [u8]) -> Option<Self> {
-        let flags = input.try_get_u8().ok().filter(|flags| flags & !(ASK | REPORT | CLASS_MASK) == 0)?;
-        let report = if flags & REPORT == 0 { None } else { Some(Report::decode(&mut input)?) };
-        let shard = match usize::from(flags & CLASS_MASK) {
-            0 if input.is_empty() => None,
-            0 => return None,
-            class => Some(decode_shard(*Class::ALL.get(class - 1)?, input)?),
-        };
-        Some(Self { ask: flags & ASK != 0, report, shard })
+        let ask = input.try_get_u8().ok().filter(|flags| flags & !ASK == 0)? == ASK;
+        let stamp = Stamp(input.try_get_uint_le(3).ok()? as u32);
+        let mut body = Self { ask, stamp, report: None, shards: Vec::new() };
+        while let Ok(first) = input.try_get_u8() {
+            match first {
+                PADDING => break,
+                REPORT if body.report.is_none() => body.report = Some(Report::decode(&mut input)?),
+                _ if matches!(first & !CLASS_MASK, WHOLE | SHARD) => {
+                    body.shards.push(Shard::decode(first, &mut input)?)
+                }
+                _ => return None,
+            }
+        }
+        Some(body)
     }
-}
-
-fn decode_shard(class: Class, mut input: &[u8]) -> Option<Shard<'_>> {
-    let header = ShardHeader {
-        class,
-        sequence: input.try_get_u32_le().ok().filter(|sequence| *sequence < u32::MAX)?,
-        behind: input.try_get_u16_le().ok().filter(|behind| usize::from(*behind) < WINDOW_BLOCKS)?,
-        message: input.try_get_u32_le().ok()?,
-        message_bytes: input.try_get_u32_le().ok().filter(|bytes| *bytes as usize <= MAX_MESSAGE_BYTES)?,
-        block: input.try_get_u16_le().ok()?,
-        index: input.try_get_u8().ok()?,
-    };
-    let shape = Shape::new(header.message_bytes as usize, input.len())?;
-    (usize::from(header.block) < shape.blocks()).then_some(Shard { header, shape, data: input })
 }

@@ -162,7 +162,7 @@ impl World {
             let bytes = message.into();
             let datagram_bytes = endpoint.shared.datagram_bytes(now, bytes.len());
             let message = Outgoing::new(class, bytes, datagram_bytes).unwrap();
-            endpoint.send(now, &key, &Arc::new(message), out);
+            endpoint.send(now, &key, &[&Arc::new(message)], out);
         });
     }
 
