@@ -35,10 +35,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         wire::read_prefix(&datagram);
         let Some(body) = wire::Body::decode(&datagram) else { continue };
         _ = body.report.map(|report| report.encode());
-        if let Some(shard) = body.shard
-            && let Some(message) = inbound.accept(now, &shard, padding % 2 == 0)
-        {
-            assert_eq!(message.len(), shard.header.message_bytes as usize);
+        for shard in body.shards {
+            if let Some(message) = inbound.accept(now, &shard, padding % 2 == 0) {
+                assert_eq!(message.len(), shard.header.message_bytes as usize);
+            }
         }
         inbound.sweep(now);
         assert!(inbound.progress().holes.len() <= wire::MAX_HOLES);

@@ -19,6 +19,8 @@ const STAY_STEPS: usize = 34;
 const STAY_STEP: f32 = 0.025;
 /// A block that is spread over sends takes at most this many times its own size, apart from spare room.
 const MAX_FACTOR: usize = 4;
+/// A block of this many shards would seldom arrive whole, so its first send has enough parity for independent loss.
+const CODED_AT_ONCE: usize = 4;
 /// An urgent block is worth sending once more if that lowers its chance of failing by this much. A fixed aim would spend
 /// as much on 1% of loss in bursts as on 20%.
 const WORTHWHILE_GAIN: f64 = 0.003;
@@ -85,9 +87,10 @@ pub struct Loss {
 /// How the shards of a block are spread over sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Plan {
-    /// How many must arrive, how many are sent in all, and how many in one send.
+    /// How many must arrive, how many are sent in all, and how many in the first send and in each later one.
     pub needed: usize,
     pub shards: usize,
+    pub first_send: usize,
     pub per_send: usize,
     /// Each gap between sends is this much longer than the last.
     pub widening: Micros,
@@ -97,7 +100,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
-        Self { needed, shards, per_send: shards, widening: 0, linger: 0 }
+        Self { needed, shards, first_send: shards, per_send: shards, widening: 0, linger: 0 }
     }
 
     /// With only a share of the redundancy.
@@ -131,10 +134,13 @@ impl Loss {
         let sends = Self { stay: self.send_stay, ..self }.shards(class, 1);
         let shards = if needed == 1 { sends } else { self.shards(class, needed) }.min(MAX_FACTOR * needed);
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
+        let per_send = (needed as f32 / (1.0 - self.rate.min(0.4))) as usize;
+        let independent = Self { stay: self.rate, ..self };
         Plan {
             needed,
             shards,
-            per_send: (needed as f32 / (1.0 - self.rate.min(0.4))) as usize,
+            first_send: if needed < CODED_AT_ONCE { per_send } else { independent.shards(Class::Gossip, needed) },
+            per_send,
             widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
         }

@@ -82,7 +82,7 @@ impl Transmission {
 
     /// Asks the budget for the rest of the current send, and returns how many shards may leave.
     fn claim(&mut self, now: Micros, budget: &Mutex<Budget>) -> usize {
-        let send_end = self.plan.shards.min((self.sends as usize + 1) * self.plan.per_send);
+        let send_end = self.plan.shards.min(self.plan.first_send + self.sends as usize * self.plan.per_send);
         let (before, waited) = (self.sent, now.saturating_sub(self.served_at));
         // The shards that are needed, and then the redundancy, which may be of a lower tier.
         for end in [self.plan.needed, send_end] {

@@ -18,7 +18,7 @@ const BODY_HEADER_BYTES: usize = 4;
 pub const DATAGRAM_OVERHEAD_BYTES: usize = SEALED_HEADER_BYTES + BODY_HEADER_BYTES + TAG_BYTES;
 /// The header of a frame that holds a whole message, and of one that holds a shard of a longer one.
 const WHOLE_HEADER_BYTES: usize = 9;
-const SHARD_HEADER_BYTES: usize = 19;
+const SHARD_HEADER_BYTES: usize = 18;
 /// Everything in a datagram of one shard but the shard.
 pub const SHARD_OVERHEAD_BYTES: usize = DATAGRAM_OVERHEAD_BYTES + SHARD_HEADER_BYTES;
 /// What UDP and IPv4 add to each datagram on a line.
@@ -93,7 +93,7 @@ pub struct ShardHeader {
     pub sequence: u32,
     /// The sender will never again send a block numbered below `sequence - behind`.
     pub behind: u16,
-    /// The `sequence` of the message's first block.
+    /// The `sequence` of the message's first block. Its low 24 bits are sent, which tell unfinished messages apart.
     pub message: u32,
     pub message_bytes: u32,
     pub block: u16,
@@ -190,7 +190,7 @@ impl ShardHeader {
         out.put_u16_le(self.behind);
         out.put_u16_le(shape.shard_bytes as u16);
         if !is_whole {
-            out.put_u32_le(self.message);
+            out.put_uint_le(self.message.into(), 3);
             out.put_uint_le(self.message_bytes.into(), 3);
             out.put_u16_le(self.block);
             out.put_u8(self.index);
@@ -217,7 +217,7 @@ impl<'a> Shard<'a> {
         };
         let is_whole = first & !CLASS_MASK == WHOLE;
         if !is_whole {
-            header.message = input.try_get_u32_le().ok()?;
+            header.message = input.try_get_uint_le(3).ok()? as u32;
             header.message_bytes =
                 input.try_get_uint_le(3).ok().filter(|bytes| *bytes <= MAX_MESSAGE_BYTES as u64)? as u32;
             header.block = input.try_get_u16_le().ok()?;

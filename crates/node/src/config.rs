@@ -57,6 +57,8 @@ pub struct Config {
 pub struct NetworkConfig {
     pub listen: SocketAddr,
     pub datagram_bytes: usize,
+    /// Zero leaves it to be found.
+    pub line_mbit_s: usize,
     pub max_strangers: usize,
     pub relay_fanout: usize,
     pub seeds: Vec<Seed>,
@@ -127,6 +129,7 @@ impl Default for NetworkConfig {
             listen: ([0, 0, 0, 0], 7400).into(),
             datagram_bytes: 1200,
             max_strangers: 1024,
+            line_mbit_s: 0,
             relay_fanout: 3,
             seeds: Vec::new(),
         }
@@ -172,6 +175,7 @@ impl Config {
         ensure!(self.gateway.direct_bytes.is_none(), "gateway.direct_bytes is no longer a setting; delete that line");
         ensure!(!self.name.is_empty(), "name is empty");
         within("network.datagram_bytes", self.network.datagram_bytes, tidewater_net::DATAGRAM_BYTES)?;
+        within("network.line_mbit_s", self.network.line_mbit_s, 0..=1_000_000)?;
         within("network.max_strangers", self.network.max_strangers, 1..=100_000)?;
         within("network.relay_fanout", self.network.relay_fanout, 1..=64)?;
         within("api.threads", self.api.threads, 1..=256)?;

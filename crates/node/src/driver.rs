@@ -121,13 +121,26 @@ impl Driver {
         Ok(())
     }
 
+    /// Hands a turn's messages over together, so that those for one peer share datagrams. Returns the other outputs.
+    fn send_messages(&self, outputs: Vec<Output>) -> Vec<Output> {
+        let (network, mut others) = (self.shared.network(), Vec::new());
+        network.send_all(outputs.into_iter().filter_map(|output| match output {
+            Output::Send { mut to, delivery, message } => {
+                to.retain(|peer| delivery != Delivery::Repeat || !network.is_backed_up(peer, Class::Urgent));
+                Some((to, wire::class(delivery), wire::encode(&message)))
+            }
+            other => {
+                others.push(other);
+                None
+            }
+        }));
+        others
+    }
+
     fn carry_out(&mut self, now: Now, output: Output) {
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
-            Output::Send { mut to, delivery, message } => {
-                to.retain(|peer| delivery != Delivery::Repeat || !shared.network().is_backed_up(peer, Class::Urgent));
-                shared.network().send(&to, wire::class(delivery), wire::encode(&message));
-            }
+            Output::Send { .. } => unreachable!("a turn's messages are sent first"),
             Output::Store(record) => journal.append(record),
             Output::Sync(number) => {
                 self.last_sync = self.sync_base + number;
@@ -204,7 +217,8 @@ impl Turns for Driver {
         self.shared.runtime.note(Work::Turn, commands.len());
         commands.into_iter().for_each(|command| self.obey(started, command));
         let now = self.shared.clocks.now();
-        for output in self.machine.poll(now) {
+        let outputs = self.machine.poll(now);
+        for output in self.send_messages(outputs) {
             self.carry_out(now, output);
         }
         self.shared.metrics.turned(Duration::from_micros(self.shared.clocks.micros() - started.micros));

@@ -101,6 +101,7 @@ impl Unconnected {
 
         let mut network = tidewater_net::Config::on(runtime, entropy.clone(), &key, *shared.schedule().chain());
         network.datagram_bytes = config.network.datagram_bytes;
+        network.line_bytes_per_s = Some(config.network.line_mbit_s as u64 * 1_000_000 / 8).filter(|rate| *rate > 0);
         network.max_strangers = config.network.max_strangers;
         if gateway {
             network.ration_bytes_per_s = Some(FOLLOWERS_BYTES_PER_S);

@@ -106,7 +106,7 @@ fn a_lost_last_message_is_repaired_before_the_protocol_would_retry() {
 #[test]
 fn the_cap_limits_redundancy_and_repair_makes_up_for_it() {
     let mut capped = config(0);
-    capped.link_redundancy_bytes_per_s = 2_000_000;
+    capped.line_bytes_per_s = Some(10_000_000);
     let mut world = World::new([capped, config(1)]);
     world.introduce(0, 1, true);
     world.set_loss(0.1, 1.0);

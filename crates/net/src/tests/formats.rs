@@ -2,36 +2,41 @@
 
 use crate::{
     Class, MAX_MESSAGE_BYTES, code,
-    message::Outgoing,
+    message::{Outgoing, Shape},
     redundancy::Loss,
-    wire::{Body, LossCounts, Progress, Report, ShardHeader},
+    wire::{Body, LossCounts, Progress, Report, Shard, ShardHeader, Stamp},
 };
 
 fn encode(body: &Body) -> Vec<u8> {
     let mut out = Vec::new();
-    let report = body.report.as_ref().map(Report::encode).unwrap_or_default();
-    Body::encode_head(&mut out, body.ask, &report, body.shard.as_ref().map(|shard| &shard.header));
-    out.extend(body.shard.iter().flat_map(|shard| shard.data));
+    Body::encode_header(&mut out, body.ask, body.stamp);
+    out.extend(body.report.iter().flat_map(Report::encode));
+    body.shards.iter().for_each(|shard| shard.header.encode(shard.shape, shard.data, &mut out));
     out
 }
 
 fn sample() -> Vec<u8> {
     let progress = [Progress { next: 9, holes: vec![(7, 2)] }, Progress::default()];
-    let report = Report { seen: 1, held: 2, counts: LossCounts { datagrams: 3, lost: 4, bursts: 5 }, progress };
-    let header =
+    let counts = LossCounts { datagrams: 5, lost: 6, bursts: 7 };
+    let report = Report { seen: 1, held: 2, queueing: 3, bytes: 4, counts, progress };
+    let whole =
         ShardHeader { class: Class::Bulk, sequence: 6, behind: 1, message: 6, message_bytes: 2, block: 0, index: 0 };
-    let mut out = Vec::new();
-    Body::encode_head(&mut out, true, &report.encode(), Some(&header));
-    out.extend(b"hi");
-    out
+    let part = ShardHeader { class: Class::Fleeting, message: 5, message_bytes: 400, index: 3, ..whole };
+    let shards = vec![
+        Shard { header: whole, shape: Shape::new(2, 2).unwrap(), data: b"hi" },
+        Shard { header: part, shape: Shape::new(400, 224).unwrap(), data: &[0xaa; 224] },
+    ];
+    encode(&Body { ask: true, stamp: Stamp::at(0x80), report: Some(report), shards })
 }
 
 #[test]
 fn the_body_format_is_pinned() {
     let hex: String = sample().iter().map(|byte| format!("{byte:02x}")).collect();
-    let expected = "1a 01000000 02000000 03000000 04000000 05000000 09000000 01 020002 00000000 00 \
-                    06000000 0100 06000000 02000000 0000 00 6869";
-    assert_eq!(hex, expected.replace(' ', ""));
+    let expected = "01 080000 \
+                    01 01000000 02000000 03000000 04000000 05000000 06000000 07000000 09000000 01 020002 00000000 00 \
+                    05 06000000 0100 0200 6869 \
+                    0b 06000000 0100 e000 050000 900100 0000 03";
+    assert_eq!(hex, expected.replace(' ', "") + &"aa".repeat(224));
 }
 
 #[test]
@@ -40,14 +45,16 @@ fn whatever_decodes_encodes_to_the_same_bytes() {
     for _ in 0..200_000 {
         let mut input = sample();
         for _ in 0..random.usize(..4) {
-            let at = random.usize(..input.len());
+            let at = random.usize(..input.len() - 224);
             input[at] = random.u8(..) >> random.u8(..8);
         }
         if random.bool() {
             input.resize(random.usize(..400), 0);
         }
         if let Some(body) = Body::decode(&input) {
-            assert_eq!(encode(&body), input);
+            let encoded = encode(&body);
+            assert_eq!(encoded, input[..encoded.len()]);
+            assert!(input.get(encoded.len()).is_none_or(|next| *next == 0), "only padding may follow");
             decoded += 1;
         }
     }
@@ -106,13 +113,16 @@ fn any_shards_of_the_right_number_rebuild_a_block() {
 #[test]
 fn shard_counts_match_the_closed_forms() {
     assert_eq!(Loss::default().shards(Class::Urgent, 14), 14);
-    // The estimate rounds up to a rate of 0.25, and 0.25^6 is the first power below 1/3000.
-    assert_eq!(Loss { rate: 0.24, stay: 0.24 }.shards(Class::Urgent, 1), 6);
-    // 0.25 * 0.5^(n - 1) is below 1/3000 from n = 11.
-    assert_eq!(Loss { rate: 0.24, stay: 0.49 }.shards(Class::Urgent, 1), 11);
+    let chain = |rate, stay| Loss { rate, stay, send_stay: stay };
+    // The estimate rounds up to a rate of 0.25. A fifth copy would gain 0.75 * 0.25^4, which is under 0.003.
+    assert_eq!(chain(0.24, 0.24).shards(Class::Urgent, 1), 4);
+    // Copy n gains 0.25 * 0.5^(n - 1), which is under 0.003 from n = 8.
+    assert_eq!(chain(0.24, 0.49).shards(Class::Urgent, 1), 7);
+    // 0.25^3 is the first power below 1/50.
+    assert_eq!(chain(0.24, 0.24).shards(Class::Gossip, 1), 3);
     for class in Class::ALL {
         for needed in 1..=code::MAX_DATA_SHARDS {
-            assert!((needed..=code::MAX_SHARDS).contains(&Loss { rate: 1.0, stay: 1.0 }.shards(class, needed)));
+            assert!((needed..=code::MAX_SHARDS).contains(&chain(1.0, 1.0).shards(class, needed)));
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     output::Output,
     path::Path,
     session::{Session, Step, nonce},
-    wire::{self, Body, LossCounts, MAX_HOLES, Progress, Report, Shard, ShardHeader},
+    wire::{self, Body, LossCounts, MAX_HOLES, Progress, Report, Shard, ShardHeader, Stamp},
 };
 
 #[test]
@@ -154,10 +154,17 @@ fn a_lying_peer_cannot_break_a_session() {
             };
             let progress = [progress(), progress()];
             let counts = LossCounts { datagrams: near(round), lost: near(round / 2), bursts: near(round / 9) };
-            let report = Report { seen: near(round * 2), held: near(0), counts, progress };
+            let report = Report {
+                seen: near(round * 2),
+                held: near(0),
+                queueing: near(5) << 11,
+                bytes: near(round * 999),
+                counts,
+                progress,
+            };
             let (sequence, number) = (near(round / 8), near(round * 3));
             let header = ShardHeader {
-                class: Class::ALL[near(0) as usize % 3],
+                class: Class::ALL[near(0) as usize % 4],
                 sequence,
                 behind: near(20) as u16,
                 message: near(round / 200),
@@ -166,16 +173,17 @@ fn a_lying_peer_cannot_break_a_session() {
                 index: (near(3) as u8).wrapping_sub(2),
             };
             let mut body = Vec::new();
-            Body::encode_head(&mut body, round % 5 == 0, &report.encode(), Some(&header));
-            body.resize(body.len() + 256, 1);
+            Body::encode_header(&mut body, round % 5 == 0, Stamp::at(u64::from(near(round)) * 3 * MS));
+            body.extend(report.encode());
+            header.encode(Shape::new(header.message_bytes.max(256) as usize, 256).unwrap(), &[1; 256], &mut body);
             let head = [&wire::prefix(wire::Kind::Sealed, 1)[..], &number.to_le_bytes()].concat();
             liar.seal.seal_in_place_append_tag(nonce(number), Aad::from(&head), &mut body).unwrap();
 
             let mut out = Output::default();
             let mut step = Step { now: u64::from(round) * 3 * MS, shared: &shared, path: &mut path, out: &mut out };
-            let class = Class::ALL[round as usize % 3];
+            let class = Class::ALL[round as usize % 4];
             let message = Outgoing::new(class, vec![0; 3000].into(), 1200).unwrap().into();
-            session.send_block(&mut step, Block { message, id: session.next_sequence(class), at: 0 });
+            session.add_block(&mut step, Block { message, id: session.next_sequence(class), at: 0 });
             accepted += usize::from(session.receive(&mut step, &mut [head, body].concat()));
             session.after_receiving(&mut step);
             session.on_timer(&mut step);
