@@ -6,7 +6,7 @@ const WINDOW: u32 = 4096;
 /// A missing datagram counts as lost only after this long, so that reordering does not look like loss.
 const SETTLE_AFTER: Micros = 30 * MS;
 /// A longer run of losses is an outage or an overflow. Redundancy mends neither, so it is not counted.
-const LONGEST_BURST: u32 = 40;
+const LONGEST_BURST: u32 = 128;
 
 /// One bit for each of the latest `WINDOW` numbers.
 struct Bits([u64; WINDOW as usize / 64]);

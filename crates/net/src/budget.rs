@@ -11,6 +11,8 @@ use crate::{MS, Micros, SECOND};
 
 /// A link with a standing queue of this much counts as queued. No tier but the first builds as much.
 pub const QUEUED: Micros = 8 * MS;
+/// From this much on, the rate is not raised.
+const QUEUE_BEGINS: Micros = 2 * MS;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
 const LEAST_LINKS: usize = 3;
@@ -28,6 +30,9 @@ const REMEMBERED_FOR: Micros = 60 * SECOND;
 /// A rate that was found holds `Urgent` messages back only for this long after the line was full.
 const BINDING_FOR: Micros = SECOND;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
+/// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
+const ASSURED_SHARE: f64 = 0.25;
+const ASSURED_BONUS: Micros = 2_500;
 /// The first tier cannot run up more debt than this, since a real queue would have dropped the rest.
 const MAX_BACKLOG: Micros = 50 * MS;
 
@@ -47,10 +52,9 @@ pub enum Tier {
 }
 
 impl Tier {
-    /// The backlog up to which it may send. That grows a little with the time since a sender was last served, so links
-    /// take turns, and redundancy cannot shut the relay out.
+    /// The backlog up to which it may send. That grows a little while a block waits, so that links take turns.
     fn allowed_backlog(self, waited: Micros) -> Micros {
-        let seniority = (waited / 16).min(3 * MS);
+        let seniority = (waited / 64).min(MS);
         match self {
             Tier::Small => Micros::MAX,
             Tier::Urgent => 6 * MS + seniority,
@@ -96,6 +100,8 @@ pub struct Budget {
     finding: Option<Finding>,
     /// In fractions of microseconds, since a fast line takes less than one for a datagram.
     idle_at: f64,
+    /// When the tiers below redundancy will have been sent less than their assured share.
+    owed_at: f64,
     period: Period,
     full_in_a_row: u32,
     /// The rate at which the line carried bytes in the period before.
@@ -108,6 +114,7 @@ impl Budget {
             stated_bytes_per_s: stated_bytes_per_s.map(|rate| rate as f64),
             finding: None,
             idle_at: 0.0,
+            owed_at: 0.0,
             period: Period::default(),
             full_in_a_row: 0,
             carried_bytes_per_s: 0.0,
@@ -128,15 +135,21 @@ impl Budget {
         self.capped(sure.map(|finding| finding.line_bytes_per_s)).map(|rate| rate as u64)
     }
 
-    /// Takes up to `count` units of `unit_bytes` for a sender that has `waited`, and returns how many it may send.
+    /// Takes up to `count` units of `unit_bytes` for a block that has `waited`, and returns how many it may send.
     pub fn grant(&mut self, now: Micros, tier: Tier, waited: Micros, count: usize, unit_bytes: usize) -> usize {
         let Some(rate) = self.bytes_per_micro() else { return count };
         let is_binding = self.stated_bytes_per_s.is_some()
             || self.finding.as_ref().is_some_and(|found| now < found.full_at + BINDING_FOR);
+        let is_owed = matches!(tier, Tier::Relay | Tier::CatchUp) && self.owed_at <= now as f64;
         let mut granted = count;
         if tier != Tier::Urgent || is_binding {
-            let room = tier.allowed_backlog(waited) as f64 - (self.idle_at - now as f64).max(0.0);
+            let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
+            let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
             granted = count.min((room * rate / unit_bytes as f64).ceil() as usize);
+        }
+        if matches!(tier, Tier::Relay | Tier::CatchUp) {
+            let owed_at = self.owed_at.max(now as f64) + (granted * unit_bytes) as f64 / (rate * ASSURED_SHARE);
+            self.owed_at = owed_at.min((now + MAX_BACKLOG) as f64);
         }
         self.period.refused |= granted < count;
         self.charge(now, granted * unit_bytes);
@@ -180,7 +193,7 @@ impl Budget {
         let Some(queueing) = period.least_queueing else { return };
         if queueing < QUEUED {
             self.full_in_a_row = 0;
-            self.relax(now, period.refused, carried.min(carried_before));
+            self.relax(now, period.refused && queueing < QUEUE_BEGINS, carried.min(carried_before));
         } else if period.links >= LEAST_LINKS {
             self.full_in_a_row += 1;
             // The first period of a run began before the queue stood, and has the late reports of quiet links.
@@ -202,9 +215,9 @@ impl Budget {
         });
     }
 
-    fn relax(&mut self, now: Micros, refused: bool, carried_bytes_per_s: f64) {
+    fn relax(&mut self, now: Micros, may_grow: bool, carried_bytes_per_s: f64) {
         let Some(finding) = &mut self.finding else { return };
-        if refused {
+        if may_grow {
             finding.calm_periods += 1;
             finding.allowed_bytes_per_s *= 1.0 + GROWTH_STEP * f64::from(finding.calm_periods);
         }

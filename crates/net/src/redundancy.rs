@@ -15,10 +15,12 @@ use crate::{
 const RATES: [f32; 18] = [
     0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.055, 0.08, 0.105, 0.13, 0.155, 0.185, 0.215, 0.25, 0.29, 0.34, 0.41, 0.5,
 ];
-const STAY_STEPS: usize = 34;
+const STAY_STEPS: usize = 38;
 const STAY_STEP: f32 = 0.025;
 /// A block that is spread over sends takes at most this many times its own size, apart from spare room.
 const MAX_FACTOR: usize = 4;
+/// The most sends that a whole message is in, if there is room to spare.
+const MAX_SENDS: usize = 16;
 /// A block of this many shards would seldom arrive whole, so its first send has enough parity for independent loss.
 const CODED_AT_ONCE: usize = 4;
 /// An urgent block is worth sending once more if that lowers its chance of failing by this much. A fixed aim would spend
@@ -87,11 +89,10 @@ pub struct Loss {
 /// How the shards of a block are spread over sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Plan {
-    /// How many must arrive, how many are sent in all, and how many in the first send and in each later one.
+    /// How many must arrive, how many are sent in all, and how many in the first send. A later one has `needed`.
     pub needed: usize,
     pub shards: usize,
     pub first_send: usize,
-    pub per_send: usize,
     /// Each gap between sends is this much longer than the last.
     pub widening: Micros,
     /// For how long a whole message also fills the room that datagrams have to spare.
@@ -100,7 +101,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
-        Self { needed, shards, first_send: shards, per_send: shards, widening: 0, linger: 0 }
+        Self { needed, shards, first_send: shards, widening: 0, linger: 0 }
     }
 
     /// With only a share of the redundancy.
@@ -128,19 +129,17 @@ impl Loss {
         Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95) }
     }
 
-    /// Spreads a block over sends, each with as many shards as bring `needed` through on average. Where a run of losses
+    /// Spreads a block over sends, each of which would do by itself. Where a run of losses
     /// outlasts the sends that may be paid for, the gaps between them widen to span it.
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
         let sends = Self { stay: self.send_stay, ..self }.shards(class, 1);
         let shards = if needed == 1 { sends } else { self.shards(class, needed) }.min(MAX_FACTOR * needed);
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
-        let per_send = (needed as f32 / (1.0 - self.rate.min(0.4))) as usize;
         let independent = Self { stay: self.rate, ..self };
         Plan {
             needed,
             shards,
-            first_send: if needed < CODED_AT_ONCE { per_send } else { independent.shards(Class::Gossip, needed) },
-            per_send,
+            first_send: if needed < CODED_AT_ONCE { needed } else { independent.shards(Class::Gossip, needed) },
             widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
         }
@@ -170,9 +169,9 @@ impl Loss {
                 |aim: f64| (needed..2 * needed + 2).find(|sent| failure(*sent) <= aim).unwrap_or(2 * needed + 2);
             let cost = |sent: &usize| failure(*sent) + WORTHWHILE_GAIN * *sent as f64 / needed.max(1) as f64;
             let sent = match class {
-                Class::Urgent | Class::Fleeting => {
-                    (needed..=3 * needed + 13).min_by(|one, other| cost(one).total_cmp(&cost(other))).unwrap_or(needed)
-                }
+                Class::Urgent | Class::Fleeting => (needed..=(MAX_FACTOR * needed).max(MAX_SENDS))
+                    .min_by(|one, other| cost(one).total_cmp(&cost(other)))
+                    .unwrap_or(needed),
                 Class::Bulk => within(1.0 / 20.0),
                 Class::Gossip => within(1.0 / 50.0),
             };

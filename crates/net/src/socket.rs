@@ -57,9 +57,14 @@ impl UdpSocket {
         let state = UdpSocketState::new((&socket).into())?;
         state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
         state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
-        let granted = state.recv_buffer_size((&socket).into())?;
-        if granted < KERNEL_BUFFER_BYTES {
-            tracing::warn!(granted, "small UDP receive buffer; raise net.core.rmem_max to {KERNEL_BUFFER_BYTES}");
+        let receiving = ("rmem_max", state.recv_buffer_size((&socket).into())?);
+        let sending = ("wmem_max", state.send_buffer_size((&socket).into())?);
+        for (setting, reported) in [receiving, sending] {
+            // Linux reports twice what it granted, to cover its own bookkeeping.
+            let granted = reported / 2;
+            if granted < KERNEL_BUFFER_BYTES {
+                tracing::warn!(granted, "small UDP buffer; raise net.core.{setting} to {KERNEL_BUFFER_BYTES}");
+            }
         }
         let (closed, open) = io::pipe()?;
         let slots = Mutex::new(vec![0; RECEIVE_SLOTS * SLOT_BYTES]);

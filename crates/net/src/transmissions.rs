@@ -40,6 +40,7 @@ struct Transmission {
     sent: usize,
     /// How many of its sends are complete.
     sends: u64,
+    added_at: Micros,
     due_at: Micros,
     /// When any of it last left, or else when it was added.
     served_at: Micros,
@@ -82,8 +83,8 @@ impl Transmission {
 
     /// Asks the budget for the rest of the current send, and returns how many shards may leave.
     fn claim(&mut self, now: Micros, budget: &Mutex<Budget>) -> usize {
-        let send_end = self.plan.shards.min(self.plan.first_send + self.sends as usize * self.plan.per_send);
-        let (before, waited) = (self.sent, now.saturating_sub(self.served_at));
+        let send_end = self.plan.shards.min(self.plan.first_send + self.sends as usize * self.plan.needed);
+        let (before, waited) = (self.sent, now.saturating_sub(self.added_at));
         // The shards that are needed, and then the redundancy, which may be of a lower tier.
         for end in [self.plan.needed, send_end] {
             if self.sent < end {
@@ -136,6 +137,7 @@ impl Transmissions {
             first_index,
             sent: 0,
             sends: 0,
+            added_at: now,
             due_at: now,
             served_at: now,
             linger_until,

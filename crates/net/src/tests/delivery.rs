@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use super::{ONE_WAY, World, config};
+use super::{ONE_WAY, SPREAD, World, config};
 use crate::{Class, MAX_MESSAGE_BYTES, MS, SECOND};
 
-/// Sends `count` messages from node 0 to node 1, one each 2 ms. Returns how many needed more than one trip.
+/// Sends `count` messages from node 0 to node 1, one each 2 ms. Returns how many came later than four sends take.
 fn stream(world: &mut World, class: Class, bytes: usize, count: usize) -> usize {
     for _ in 0..count {
         world.send_stamped(0, 1, class, bytes);
@@ -14,7 +14,7 @@ fn stream(world: &mut World, class: Class, bytes: usize, count: usize) -> usize 
     world.run(SECOND);
     let latencies = world.latencies(1);
     assert_eq!(latencies.len(), count);
-    latencies.iter().filter(|latency| **latency > world.delay + world.jitter).count()
+    latencies.iter().filter(|latency| **latency > world.delay + world.jitter + SPREAD).count()
 }
 
 #[test]
@@ -30,10 +30,8 @@ fn a_clean_link_carries_no_redundancy_even_with_jitter() {
 }
 
 #[test]
-fn urgent_messages_rarely_need_repair() {
-    for (rate, burst, bytes) in
-        [(0.05, 1.0, 16_000), (0.2, 1.0, 16_000), (0.2, 4.0, 16_000), (0.2, 1.0, 150), (0.2, 4.0, 150)]
-    {
+fn long_urgent_messages_rarely_need_repair() {
+    for (rate, burst, bytes) in [(0.05, 1.0, 16_000), (0.2, 1.0, 16_000), (0.2, 4.0, 16_000)] {
         let mut world = World::gateways(2);
         world.set_loss(rate, burst);
         stream(&mut world, Class::Urgent, bytes, 500);
@@ -63,7 +61,7 @@ fn a_quiet_link_is_ready_when_it_turns_hot() {
         for node in 0..8 {
             let latencies = world.latencies(node);
             assert_eq!(latencies.len(), 70);
-            late += latencies.iter().filter(|latency| **latency > ONE_WAY).count();
+            late += latencies.iter().filter(|latency| **latency > ONE_WAY + SPREAD).count();
         }
         assert!(late <= 4, "{late} of 560 late with bursts of {burst}");
     }
@@ -104,7 +102,7 @@ fn a_lost_last_message_is_repaired_before_the_protocol_would_retry() {
 }
 
 #[test]
-fn the_cap_limits_redundancy_and_repair_makes_up_for_it() {
+fn a_stated_line_limits_redundancy_and_repair_makes_up_for_it() {
     let mut capped = config(0);
     capped.line_bytes_per_s = Some(10_000_000);
     let mut world = World::new([capped, config(1)]);
@@ -112,8 +110,7 @@ fn the_cap_limits_redundancy_and_repair_makes_up_for_it() {
     world.set_loss(0.1, 1.0);
     stream(&mut world, Class::Urgent, 16_000, 1000);
     let stats = world.stats(0);
-    assert!(stats.blocks_capped > 0 && stats.repairs > 0);
-    assert!(stats.redundant_bytes < 2_000_000 * 22 / 10, "{stats:?}");
+    assert!(stats.repairs > 0 && world.bytes[&0] < 10_000_000 * 22 / 10, "{stats:?}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The core in virtual time.
 
+mod budget;
 mod delivery;
 mod followers;
 mod formats;
@@ -8,6 +9,7 @@ mod handshakes;
 mod queues;
 mod sessions;
 mod sockets;
+mod spreading;
 mod strangers;
 
 use std::{
@@ -22,6 +24,8 @@ use tidewater_rules::{ChainId, Hash, PublicKey, SecretKey};
 use crate::{Class, Config, MS, Micros, Stats, endpoint::Endpoint, message::Outgoing, output::Output};
 
 const ONE_WAY: Micros = 5 * MS;
+/// From a block's first send to its fourth. No repair comes as soon, since that takes a round trip.
+const SPREAD: Micros = 8 * MS;
 
 fn config(seed: u8) -> Config {
     Config::new(&SecretKey::from_seed([seed; 32]), ChainId::new(Hash([7; 32])))
@@ -58,6 +62,14 @@ impl Line {
     }
 }
 
+/// What one step of the chain of losses stands for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum LossUnit {
+    Datagram,
+    Send,
+    Millisecond,
+}
+
 /// Nodes numbered from 0, and the links between them.
 struct World {
     now: Micros,
@@ -65,7 +77,9 @@ struct World {
     random: fastrand::Rng,
     /// The chance of a loss after an arrival, and after a loss.
     loss: (f64, f64),
-    losing: HashMap<(usize, usize), bool>,
+    loss_unit: LossUnit,
+    /// Whether a link is in a run of losses, and since when that is known.
+    losing: HashMap<(usize, usize), (bool, Micros)>,
     delay: Micros,
     jitter: Micros,
     /// A line that all of node 0's datagrams share, if set.
@@ -87,6 +101,7 @@ impl World {
             nodes: configs.into_iter().map(node).collect(),
             random: fastrand::Rng::with_seed(1),
             loss: (0.0, 0.0),
+            loss_unit: LossUnit::Datagram,
             losing: HashMap::new(),
             delay: ONE_WAY,
             jitter: 0,
@@ -131,11 +146,18 @@ impl World {
             assert!(segment <= self.nodes[node].endpoint.shared.config.datagram_bytes);
             let (to, due) = (usize::from(to.port()), self.now + self.delay + self.random.u64(..=self.jitter));
             *self.bytes.entry(node).or_default() += batch.len();
-            for datagram in batch.chunks(segment) {
+            for (at, datagram) in batch.chunks(segment).enumerate() {
                 self.datagrams += 1;
                 self.tape.iter_mut().for_each(|tape| tape.push((node, to, datagram.to_vec())));
-                let losing = self.losing.entry((node, to)).or_default();
-                *losing = self.random.f64() < if *losing { self.loss.1 } else { self.loss.0 };
+                let (losing, known_at) = self.losing.entry((node, to)).or_default();
+                let steps = match self.loss_unit {
+                    LossUnit::Datagram => 1,
+                    LossUnit::Send => u64::from(at == 0),
+                    LossUnit::Millisecond => self.now / MS - std::mem::replace(known_at, self.now) / MS,
+                };
+                for _ in 0..steps {
+                    *losing = self.random.f64() < if *losing { self.loss.1 } else { self.loss.0 };
+                }
                 let line = self.line.as_mut().filter(|_| node == 0);
                 if let Some(wait) = line.map_or(Some(0), |line| line.wait(self.now, datagram.len()))
                     && !*losing

@@ -1,6 +1,6 @@
 //! Full queues, and what only looks like one.
 
-use super::{Line, ONE_WAY, World};
+use super::{Line, ONE_WAY, SPREAD, World};
 use crate::{Class, MS, Micros};
 
 /// A leader whose line has a queue of 50 ms, after two seconds of its stream.
@@ -105,7 +105,7 @@ fn loss_that_begins_under_load_is_not_taken_for_a_full_line() {
         lead(&mut world, 1);
         world.set_loss(0.2, burst);
         lead(&mut world, 1);
-        let prompt = lead(&mut world, 1).iter().filter(|latency| **latency == ONE_WAY).count();
+        let prompt = lead(&mut world, 1).iter().filter(|latency| **latency <= ONE_WAY + SPREAD).count();
         assert!(prompt >= 860, "only {prompt} came without repair, in bursts of {burst}");
     }
 }

@@ -1,0 +1,110 @@
+//! The budget for a node's line: finding its rate, and who is served first.
+
+use super::{Line, ONE_WAY, World, config};
+use crate::{Class, Config, MS, Micros};
+
+/// Node 0 has a line of so many MB a second, with a queue of 50 ms, and seven peers.
+fn behind_a_line(bytes_per_micro: u64, first: Config) -> World {
+    let mut world = World::new([first].into_iter().chain((1..8).map(config)));
+    for peer in 1..8 {
+        world.introduce(0, peer, true);
+        world.introduce(peer, 0, true);
+    }
+    world.line = Some(Line { bytes_per_micro, queue: 50 * MS, free_at: 0 });
+    world.run(500 * MS);
+    world
+}
+
+fn found_rate(world: &World) -> Option<u64> {
+    world.nodes[0].endpoint.shared.budget.lock().line_bytes_per_s()
+}
+
+/// Every 5 ms each peer is sent a vote, and `more` happens. Returns the votes' delays in order of size.
+fn vote(world: &mut World, span: Micros, mut more: impl FnMut(&mut World, u64)) -> Vec<Micros> {
+    for round in 0..span / (5 * MS) {
+        (1..8).for_each(|peer| world.send_stamped(0, peer, Class::Urgent, 500));
+        more(world, round);
+        world.run(5 * MS);
+    }
+    let mut delays = Vec::new();
+    for peer in 1..8 {
+        world.nodes[peer].inbox.retain(|(_, _, message)| message.len() == 500);
+        delays.extend(world.latencies(peer).into_iter().map(|latency| latency - ONE_WAY));
+    }
+    delays.sort();
+    delays
+}
+
+/// 10 MB a second.
+fn relay(world: &mut World, round: u64) {
+    world.send_stamped(0, 1 + round as usize % 7, Class::Gossip, 50_000);
+}
+
+#[test]
+fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
+    for (loss, p99_ceiling) in [(0.0, 50 * MS), (0.2, 100 * MS)] {
+        let mut world = behind_a_line(5, config(0));
+        world.set_loss(loss, 1.0);
+        vote(&mut world, 2_000 * MS, |_, _| {});
+        assert_eq!(found_rate(&world), None);
+        vote(&mut world, 2_000 * MS, relay);
+        let before = world.bytes[&0];
+        let delays = vote(&mut world, 4_000 * MS, relay);
+        let (rate, sent) = (found_rate(&world).unwrap(), world.bytes[&0] - before);
+        assert!((4_000_000..6_000_000).contains(&rate), "{rate}");
+        assert!((16_000_000..21_000_000).contains(&sent), "{sent} bytes in 4 s");
+        assert!(delays[delays.len() / 2] < 15 * MS && delays[delays.len() * 99 / 100] < p99_ceiling);
+    }
+}
+
+#[test]
+fn a_stated_line_is_never_overrun() {
+    let mut world = behind_a_line(5, Config { line_bytes_per_s: Some(5_000_000), ..config(0) });
+    assert_eq!(found_rate(&world), Some(5_000_000));
+    let delays = vote(&mut world, 3_000 * MS, |world, round| {
+        relay(world, round);
+        world.send_stamped(0, 1, Class::Bulk, 200_000);
+    });
+    assert!(delays.len() > 4_150 && *delays.last().unwrap() < 8 * MS, "{:?}", delays.last());
+}
+
+#[test]
+fn a_line_that_has_widened_is_soon_used_again() {
+    let mut world = behind_a_line(5, config(0));
+    vote(&mut world, 2_000 * MS, relay);
+    assert!(found_rate(&world).is_some());
+    world.line = None;
+    let flood = |world: &mut World, round| (0..3).for_each(|n| relay(world, round + n));
+    vote(&mut world, 2_000 * MS, flood);
+    assert_eq!(found_rate(&world), None);
+}
+
+#[test]
+fn peers_that_stutter_do_not_make_the_line_look_full() {
+    let mut world = behind_a_line(100, config(0));
+    vote(&mut world, 500 * MS, relay);
+    vote(&mut world, 5_000 * MS, |world, round| {
+        relay(world, round);
+        // Five of the seven read nothing for 300 ms of each 400.
+        let resume_at = world.now.next_multiple_of(400 * MS) - 100 * MS;
+        let held = world.in_flight.extract_if(.., |(due, _), (_, to, _)| *to > 2 && *due < resume_at);
+        let held: Vec<_> = held.map(|((_, order), datagram)| ((resume_at, order), datagram)).collect();
+        world.in_flight.extend(held);
+        assert_eq!(found_rate(world), None);
+    });
+}
+
+#[test]
+fn redundancy_does_not_shut_the_relay_out() {
+    let mut world = behind_a_line(2, Config { line_bytes_per_s: Some(2_000_000), ..config(0) });
+    world.set_loss(0.2, 1.0);
+    vote(&mut world, 2_000 * MS, |_, _| {});
+    let mut arrived = 0;
+    vote(&mut world, 3_000 * MS, |world, round| {
+        if round % 20 == 0 {
+            world.send_stamped(0, 1, Class::Bulk, 20_000);
+        }
+        arrived += world.nodes[1].inbox.extract_if(.., |(_, _, message)| message.len() == 20_000).count();
+    });
+    assert!(arrived >= 27, "{arrived} of 30");
+}

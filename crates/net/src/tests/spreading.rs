@@ -1,0 +1,95 @@
+//! Frames that share datagrams, and redundancy that is spread over sends.
+
+use std::sync::Arc;
+
+use super::{LossUnit, ONE_WAY, SPREAD, World};
+use crate::{Class, MS, Micros, SECOND, message::Outgoing};
+
+/// What a stream of messages met and cost.
+#[derive(Debug)]
+struct Outcome {
+    missing: usize,
+    p99_delay: Micros,
+    datagrams_per_message: f64,
+    bytes_per_byte: f64,
+}
+
+/// Sends 5,000 messages, after 1,000 from which the link learns its loss.
+fn stream(world: &mut World, class: Class, bytes: usize, interval: Micros) -> Outcome {
+    const COUNT: usize = 5000;
+    let send = |world: &mut World, count| {
+        let before = (world.datagrams, world.bytes[&0]);
+        for _ in 0..count {
+            world.send_stamped(0, 1, class, bytes);
+            world.run(interval);
+        }
+        world.run(SECOND / 2);
+        (world.latencies(1), world.datagrams - before.0, world.bytes[&0] - before.1)
+    };
+    world.run(SECOND);
+    send(world, 1000);
+    let (mut latencies, datagrams, wire_bytes) = send(world, COUNT);
+    latencies.sort();
+    Outcome {
+        missing: COUNT - latencies.len(),
+        p99_delay: latencies.get(COUNT * 99 / 100).map_or(Micros::MAX, |latency| latency - ONE_WAY),
+        datagrams_per_message: datagrams as f64 / COUNT as f64,
+        bytes_per_byte: wire_bytes as f64 / (COUNT * bytes) as f64,
+    }
+}
+
+fn lossy(loss_unit: LossUnit, rate: f64, burst: f64) -> World {
+    let mut world = World::gateways(2);
+    world.set_loss(rate, burst);
+    world.loss_unit = loss_unit;
+    world
+}
+
+#[test]
+fn small_messages_pass_every_kind_of_loss_in_few_datagrams() {
+    for (unit, burst, delay_ceiling, datagrams_ceiling) in [
+        (LossUnit::Datagram, 1.0, 5 * MS, 1.2),
+        (LossUnit::Send, 1.0, 5 * MS, 1.2),
+        (LossUnit::Datagram, 4.0, 26 * MS, 2.0),
+        (LossUnit::Millisecond, 4.0, 20 * MS, 2.1),
+    ] {
+        for (class, most_missing) in [(Class::Urgent, 0), (Class::Fleeting, 25)] {
+            let outcome = stream(&mut lossy(unit, 0.2, burst), class, 250, 2 * MS);
+            let is_cheap = outcome.datagrams_per_message < datagrams_ceiling && outcome.bytes_per_byte < 8.0;
+            let is_prompt = outcome.missing <= most_missing && outcome.p99_delay <= delay_ceiling;
+            assert!(is_cheap && is_prompt, "{class:?}, lost by {unit:?} in runs of {burst}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn longer_messages_outlast_lost_sends_at_a_bounded_cost() {
+    for bytes in [1000, 2400, 8000] {
+        let outcome = stream(&mut lossy(LossUnit::Send, 0.2, 1.0), Class::Urgent, bytes, 2 * MS);
+        assert!(outcome.missing == 0 && outcome.p99_delay <= SPREAD, "{bytes} bytes: {outcome:?}");
+        assert!(outcome.bytes_per_byte < 4.4, "{bytes} bytes: {outcome:?}");
+    }
+}
+
+#[test]
+fn messages_that_are_sent_together_share_a_datagram() {
+    let mut world = World::gateways(2);
+    world.run(SECOND / 2);
+    let (before, key) = (world.datagrams, world.key(1));
+    let message = |class| Arc::new(Outgoing::new(class, vec![1; 350].into(), 1200).unwrap());
+    let messages = [Class::Urgent, Class::Fleeting, Class::Gossip].map(message);
+    world.step(0, |endpoint, now, out| endpoint.send(now, &key, &messages.each_ref(), out));
+    world.run(ONE_WAY);
+    assert_eq!((world.datagrams - before, world.nodes[1].inbox.len()), (1, 3));
+}
+
+#[test]
+fn a_fleeting_message_is_never_repaired() {
+    let mut world = World::gateways(2);
+    world.run(SECOND / 2);
+    world.send_stamped(0, 1, Class::Fleeting, 100);
+    world.in_flight.clear();
+    world.send_stamped(0, 1, Class::Fleeting, 100);
+    world.run(3 * SECOND);
+    assert_eq!(world.latencies(1), [ONE_WAY]);
+}
