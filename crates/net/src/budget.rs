@@ -3,9 +3,9 @@
 //! The budget keeps the time at which the line would be idle again. Each [`Tier`] may send while that is near enough, and
 //! a lower one needs it nearer. So the line's own queue stays short, and the waiting is done here, in order of priority.
 //!
-//! The line's rate is the operator's, or unlimited until the line runs full. It is full when every link that reports has a
-//! standing queue: one prompt link clears it, so no slow or lying peer can make it look full. What arrives meanwhile is
-//! the line's rate, whatever was offered. The rate is raised again for as long as something waits and no queue shows.
+//! The rate starts as the operator's, or else as a gigabit. The line is full when every link that reports has a standing
+//! queue: one prompt link clears it, so no slow or lying peer can make it look full. What arrives meanwhile is the line's
+//! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
 
 use crate::{MS, Micros, SECOND};
 
@@ -16,23 +16,27 @@ const QUEUE_BEGINS: Micros = 2 * MS;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
 const LEAST_LINKS: usize = 3;
-/// It takes this many full periods in a row to limit an unlimited line, and this many in all to tell the protocol.
-const PERIODS_TO_LIMIT: u32 = 3;
-const PERIODS_TO_TELL: u32 = 5;
+/// The line counts as measured after this many full periods, and until the rate has grown to this multiple of the result.
+const PERIODS_TO_BE_SURE: u32 = 3;
+const OUTGROWN: f64 = 2.0;
 /// The rate is set so that the queue drains in this time, but to no less than three quarters of the line.
 const DRAIN_WITHIN: Micros = 150 * MS;
 const MAX_DRAIN_SHARE: f64 = 0.25;
-/// The nth calm period in which something waited raises the rate by n times this share.
+/// The nth calm period in which most of the rate was used raises it by n times this share.
 const GROWTH_STEP: f64 = 0.005;
-/// A finding is dropped when the rate has grown to this multiple of it, or the line has not been full for this long.
-const OUTGROWN: f64 = 3.0;
+const MAX_RAISES: u32 = 50;
+const USED_UP: f64 = 0.8;
+const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
+/// A measurement is forgotten when the line has not been full for this long.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
-/// A rate that was found holds `Urgent` messages back only for this long after the line was full.
+/// A rate that was not stated holds `Urgent` messages back only for this long after the line was full.
 const BINDING_FOR: Micros = SECOND;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
 const ASSURED_SHARE: f64 = 0.25;
-const ASSURED_BONUS: Micros = 2_500;
+const ASSURED_BONUS: Micros = 3_500;
+/// That share is theirs only once they have waited this long, so that a mere burst of theirs builds no queue.
+const ASSURED_AFTER: Micros = 10 * MS;
 /// The first tier cannot run up more debt than this, since a real queue would have dropped the rest.
 const MAX_BACKLOG: Micros = 50 * MS;
 
@@ -54,13 +58,13 @@ pub enum Tier {
 impl Tier {
     /// The backlog up to which it may send. That grows a little while a block waits, so that links take turns.
     fn allowed_backlog(self, waited: Micros) -> Micros {
-        let seniority = (waited / 64).min(MS);
+        let seniority = (waited / 128).min(MS / 2);
         match self {
             Tier::Small => Micros::MAX,
             Tier::Urgent => 6 * MS + seniority,
             Tier::Redundancy => 4 * MS,
-            Tier::Relay => 2_500 + seniority,
-            Tier::CatchUp => 1_500 + seniority,
+            Tier::Relay => 1_500 + seniority,
+            Tier::CatchUp => MS + seniority,
         }
     }
 }
@@ -83,88 +87,83 @@ struct Period {
     /// All that was sent, and the part of it that went to links that report.
     sent_bytes: usize,
     watched_bytes: usize,
-    refused: bool,
 }
 
 /// What was learnt when the line ran full.
-struct Finding {
-    line_bytes_per_s: f64,
-    allowed_bytes_per_s: f64,
-    full_at: Micros,
+struct Measurement {
+    bytes_per_s: f64,
+    at: Micros,
     full_periods: u32,
-    calm_periods: u32,
 }
 
 pub struct Budget {
     stated_bytes_per_s: Option<f64>,
-    finding: Option<Finding>,
+    measured: Option<Measurement>,
+    /// The rate at which the budget is spent.
+    bytes_per_s: f64,
+    /// How many periods have raised it since the line was last full.
+    raises: u32,
     /// In fractions of microseconds, since a fast line takes less than one for a datagram.
     idle_at: f64,
     /// When the tiers below redundancy will have been sent less than their assured share.
     owed_at: f64,
     period: Period,
-    full_in_a_row: u32,
-    /// The rate at which the line carried bytes in the period before.
-    carried_bytes_per_s: f64,
+    /// The rate at which the line carried bytes in the period before, if it was full then.
+    full_bytes_per_s: Option<f64>,
 }
 
 impl Budget {
     pub fn new(stated_bytes_per_s: Option<u64>) -> Self {
+        let stated_bytes_per_s = stated_bytes_per_s.map(|rate| rate as f64);
         Self {
-            stated_bytes_per_s: stated_bytes_per_s.map(|rate| rate as f64),
-            finding: None,
+            stated_bytes_per_s,
+            measured: None,
+            bytes_per_s: stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S),
+            raises: 0,
             idle_at: 0.0,
             owed_at: 0.0,
             period: Period::default(),
-            full_in_a_row: 0,
-            carried_bytes_per_s: 0.0,
+            full_bytes_per_s: None,
         }
-    }
-
-    fn capped(&self, found: Option<f64>) -> Option<f64> {
-        found.into_iter().chain(self.stated_bytes_per_s).reduce(f64::min)
-    }
-
-    fn bytes_per_micro(&self) -> Option<f64> {
-        self.capped(self.finding.as_ref().map(|finding| finding.allowed_bytes_per_s)).map(|rate| rate / SECOND as f64)
     }
 
     /// The line's rate, if it was stated or the line has often been full.
     pub fn line_bytes_per_s(&self) -> Option<u64> {
-        let sure = self.finding.as_ref().filter(|finding| finding.full_periods >= PERIODS_TO_TELL);
-        self.capped(sure.map(|finding| finding.line_bytes_per_s)).map(|rate| rate as u64)
+        let sure = self.measured.as_ref().filter(|measured| measured.full_periods >= PERIODS_TO_BE_SURE);
+        let rates = sure.map(|measured| measured.bytes_per_s).into_iter().chain(self.stated_bytes_per_s);
+        rates.map(|rate| rate as u64).min()
+    }
+
+    fn micros_for(&self, bytes: usize) -> f64 {
+        bytes as f64 * SECOND as f64 / self.bytes_per_s
     }
 
     /// Takes up to `count` units of `unit_bytes` for a block that has `waited`, and returns how many it may send.
     pub fn grant(&mut self, now: Micros, tier: Tier, waited: Micros, count: usize, unit_bytes: usize) -> usize {
-        let Some(rate) = self.bytes_per_micro() else { return count };
-        let is_binding = self.stated_bytes_per_s.is_some()
-            || self.finding.as_ref().is_some_and(|found| now < found.full_at + BINDING_FOR);
-        let is_owed = matches!(tier, Tier::Relay | Tier::CatchUp) && self.owed_at <= now as f64;
+        let was_full = self.measured.as_ref().is_some_and(|measured| now < measured.at + BINDING_FOR);
+        let is_low = matches!(tier, Tier::Relay | Tier::CatchUp);
         let mut granted = count;
-        if tier != Tier::Urgent || is_binding {
+        if tier != Tier::Urgent || was_full || self.stated_bytes_per_s.is_some() {
+            let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
-            granted = count.min((room * rate / unit_bytes as f64).ceil() as usize);
+            granted = count.min((room / self.micros_for(unit_bytes)).ceil() as usize);
         }
-        if matches!(tier, Tier::Relay | Tier::CatchUp) {
-            let owed_at = self.owed_at.max(now as f64) + (granted * unit_bytes) as f64 / (rate * ASSURED_SHARE);
-            self.owed_at = owed_at.min((now + MAX_BACKLOG) as f64);
+        if is_low {
+            self.owed_at = later_by(self.owed_at, now, self.micros_for(granted * unit_bytes) / ASSURED_SHARE);
         }
-        self.period.refused |= granted < count;
         self.charge(now, granted * unit_bytes);
         granted
     }
 
     fn charge(&mut self, now: Micros, bytes: usize) {
-        if let Some(rate) = self.bytes_per_micro() {
-            self.idle_at = (self.idle_at.max(now as f64) + bytes as f64 / rate).min((now + MAX_BACKLOG) as f64);
-        }
+        self.idle_at = later_by(self.idle_at, now, self.micros_for(bytes));
     }
 
     /// Notes a send of `bytes` on the line, of which `granted_bytes` are paid for. A `watched` link gives evidence.
     pub fn settle(&mut self, now: Micros, bytes: usize, granted_bytes: usize, watched: bool) {
         self.charge(now, bytes.saturating_sub(granted_bytes));
+        self.period(now);
         self.period.sent_bytes += bytes;
         self.period.watched_bytes += if watched { bytes } else { 0 };
     }
@@ -189,41 +188,50 @@ impl Budget {
         let seconds = (now - period.started_at) as f64 / SECOND as f64;
         let all_per_watched = period.sent_bytes.max(1) as f64 / period.watched_bytes.max(1) as f64;
         let carried = period.carried_bytes as f64 * all_per_watched / seconds;
-        let carried_before = std::mem::replace(&mut self.carried_bytes_per_s, carried);
-        let Some(queueing) = period.least_queueing else { return };
+        // A node without watched links, such as a follower, has no way to find its line full.
+        let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
+        let sent = period.sent_bytes as f64 / seconds;
         if queueing < QUEUED {
-            self.full_in_a_row = 0;
-            self.relax(now, period.refused && queueing < QUEUE_BEGINS, carried.min(carried_before));
-        } else if period.links >= LEAST_LINKS {
-            self.full_in_a_row += 1;
-            // The first period of a run began before the queue stood, and has the late reports of quiet links.
-            if self.full_in_a_row >= if self.finding.is_some() { 2 } else { PERIODS_TO_LIMIT } {
-                self.tighten(now, queueing, (carried + carried_before) / 2.0);
+            self.full_bytes_per_s = None;
+            if queueing < QUEUE_BEGINS && sent >= USED_UP * self.bytes_per_s {
+                self.raise(sent.min(carried));
             }
+            self.forget_if_outdated(now);
+        } else if period.links >= LEAST_LINKS
+            // One period alone may be chance, and its rate is a rough one.
+            && let Some(carried_before) = self.full_bytes_per_s.replace(carried)
+        {
+            self.tighten(now, queueing, (carried + carried_before) / 2.0);
         }
     }
 
     fn tighten(&mut self, now: Micros, queueing: Micros, carried_bytes_per_s: f64) {
-        let line_bytes_per_s = carried_bytes_per_s.max(LEAST_BYTES_PER_S);
-        let drain_share = (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE);
-        self.finding = Some(Finding {
-            line_bytes_per_s,
-            allowed_bytes_per_s: line_bytes_per_s * (1.0 - drain_share),
-            full_at: now,
-            full_periods: self.finding.as_ref().map_or(PERIODS_TO_LIMIT, |old| old.full_periods.saturating_add(1)),
-            calm_periods: 0,
-        });
+        let bytes_per_s = carried_bytes_per_s.max(LEAST_BYTES_PER_S);
+        let full_periods = self.measured.as_ref().map_or(0, |old| old.full_periods).saturating_add(1);
+        self.measured = Some(Measurement { bytes_per_s, at: now, full_periods });
+        self.set_rate(bytes_per_s * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE)));
+        self.raises = 0;
     }
 
-    fn relax(&mut self, now: Micros, may_grow: bool, carried_bytes_per_s: f64) {
-        let Some(finding) = &mut self.finding else { return };
-        if may_grow {
-            finding.calm_periods += 1;
-            finding.allowed_bytes_per_s *= 1.0 + GROWTH_STEP * f64::from(finding.calm_periods);
-        }
-        let shown_bytes_per_s = finding.allowed_bytes_per_s.max(carried_bytes_per_s);
-        if shown_bytes_per_s > OUTGROWN * finding.line_bytes_per_s || now > finding.full_at + REMEMBERED_FOR {
-            self.finding = None;
+    fn raise(&mut self, carried_bytes_per_s: f64) {
+        self.raises = MAX_RAISES.min(self.raises + 1);
+        let raised = self.bytes_per_s * (1.0 + GROWTH_STEP * f64::from(self.raises));
+        self.set_rate(if self.measured.is_some() { raised } else { raised.max(carried_bytes_per_s) });
+    }
+
+    fn forget_if_outdated(&mut self, now: Micros) {
+        self.measured.take_if(|measured| self.bytes_per_s > OUTGROWN * measured.bytes_per_s);
+        if self.measured.take_if(|measured| now > measured.at + REMEMBERED_FOR).is_some() {
+            self.set_rate(self.bytes_per_s.max(ASSUMED_BYTES_PER_S));
         }
     }
+
+    fn set_rate(&mut self, bytes_per_s: f64) {
+        self.bytes_per_s = bytes_per_s.min(self.stated_bytes_per_s.unwrap_or(f64::MAX));
+    }
+}
+
+/// Moves a time of the budget on, from now at the earliest.
+fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
+    (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
 }

@@ -25,7 +25,8 @@ pub struct Config {
     pub send_threads: usize,
     /// The pace of `Bulk` messages to one peer.
     pub bulk_bytes_per_s: u64,
-    /// The rate of this node's line toward its peers, with UDP and IP headers. A lower one is found when the line runs full.
+    /// The rate of this node's line toward its peers, with UDP and IP headers. If it is not stated, or is too high,
+    /// it is measured when the line runs full.
     pub line_bytes_per_s: Option<u64>,
     /// Shields the peers with priority from the rest. Those share this rate for all but long `Gossip`, which is never
     /// repaired and so is for the caller to limit. Their handshakes get a thread of low priority.

@@ -17,6 +17,8 @@ const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 const QUEUEING: Micros = 25 * MS;
 /// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
 const SHARE_RECOVERY: Micros = SECOND;
+/// A message of one datagram keeps this share, which is one copy where the loss is heavy.
+const LEAST_WHOLE_SHARE: f32 = 0.3;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -205,7 +207,7 @@ impl Path {
         } else {
             Plan::at_once(needed, loss.shards(class, needed))
         };
-        let thinned = plan.thinned(self.redundancy_share);
+        let thinned = plan.thinned(self.redundancy_share.max(if is_whole { LEAST_WHOLE_SHARE } else { 0.0 }));
         shared.counters.blocks_capped.add(usize::from(thinned.shards < plan.shards));
         thinned
     }

@@ -12,8 +12,9 @@ use crate::{
 };
 
 /// Estimates are rounded up to these steps, which adds a margin and lets all links share a few tables.
-const RATES: [f32; 18] = [
-    0.001, 0.002, 0.005, 0.01, 0.02, 0.035, 0.055, 0.08, 0.105, 0.13, 0.155, 0.185, 0.215, 0.25, 0.29, 0.34, 0.41, 0.5,
+const RATES: [f32; 21] = [
+    0.001, 0.002, 0.005, 0.008, 0.0115, 0.015, 0.02, 0.027, 0.035, 0.055, 0.08, 0.105, 0.13, 0.155, 0.185, 0.215, 0.25,
+    0.29, 0.34, 0.41, 0.5,
 ];
 const STAY_STEPS: usize = 38;
 const STAY_STEP: f32 = 0.025;

@@ -53,7 +53,8 @@ fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
         let (rate, sent) = (found_rate(&world).unwrap(), world.bytes[&0] - before);
         assert!((4_000_000..6_000_000).contains(&rate), "{rate}");
         assert!((16_000_000..21_000_000).contains(&sent), "{sent} bytes in 4 s");
-        assert!(delays[delays.len() / 2] < 15 * MS && delays[delays.len() * 99 / 100] < p99_ceiling);
+        let (p50, p99) = (delays[delays.len() / 2], delays[delays.len() * 99 / 100]);
+        assert!(p50 < 15 * MS && p99 < p99_ceiling, "{p50} and {p99} at a loss of {loss}");
     }
 }
 

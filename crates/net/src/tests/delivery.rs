@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::{ONE_WAY, SPREAD, World, config};
+use super::{ONE_WAY, SPREAD, World, config, config_with_boundless_line};
 use crate::{Class, MAX_MESSAGE_BYTES, MS, SECOND};
 
 /// Sends `count` messages from node 0 to node 1, one each 2 ms. Returns how many came later than four sends take.
@@ -43,7 +43,7 @@ fn long_urgent_messages_rarely_need_repair() {
 #[test]
 fn a_quiet_link_is_ready_when_it_turns_hot() {
     for burst in [1.0, 4.0] {
-        let mut world = World::gateways(8);
+        let mut world = World::gateways_of((0..8).map(config_with_boundless_line));
         world.set_loss(0.2, burst);
         for _ in 0..25 {
             (0..64).for_each(|pair| world.send_stamped(pair / 8, pair % 8, Class::Gossip, 200));

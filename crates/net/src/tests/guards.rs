@@ -2,7 +2,7 @@
 
 use aws_lc_rs::aead::Aad;
 
-use super::{ONE_WAY, World, config};
+use super::{ONE_WAY, World, config, config_with_boundless_line};
 use crate::{
     Class, Config, MAX_MESSAGE_BYTES, MS, SECOND,
     endpoint::Shared,
@@ -76,7 +76,7 @@ fn strangers_are_bounded_and_never_keep_a_gateway_out() {
 #[test]
 fn peers_without_priority_share_one_ration_however_much_they_lose() {
     const RATE: usize = 4_000_000;
-    let mut world = World::new([Config { ration_bytes_per_s: Some(RATE as u64), ..config(0) }]);
+    let mut world = World::new([Config { ration_bytes_per_s: Some(RATE as u64), ..config_with_boundless_line(0) }]);
     world.nodes.extend(World::new((1..22).map(config)).nodes);
     (1..22).for_each(|peer| world.introduce(0, peer, peer == 1));
     world.set_loss(0.45, 2.0);

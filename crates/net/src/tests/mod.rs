@@ -31,6 +31,11 @@ fn config(seed: u8) -> Config {
     Config::new(&SecretKey::from_seed([seed; 32]), ChainId::new(Hash([7; 32])))
 }
 
+/// For tests of bursts that no line could carry. A world's lines have no limit unless one is set.
+fn config_with_boundless_line(seed: u8) -> Config {
+    Config { line_bytes_per_s: Some(u64::MAX), ..config(seed) }
+}
+
 fn address(node: usize) -> SocketAddr {
     ([127, 0, 0, 1], node as u16).into()
 }
@@ -115,9 +120,14 @@ impl World {
 
     /// Nodes that all give each other priority.
     fn gateways(count: u8) -> Self {
-        let mut world = Self::new((0..count).map(config));
-        for node in 0..count.into() {
-            (0..count.into()).for_each(|peer| world.introduce(node, peer, true));
+        Self::gateways_of((0..count).map(config))
+    }
+
+    fn gateways_of(configs: impl IntoIterator<Item = Config>) -> Self {
+        let mut world = Self::new(configs);
+        let count = world.nodes.len();
+        for node in 0..count {
+            (0..count).for_each(|peer| world.introduce(node, peer, true));
         }
         world
     }
