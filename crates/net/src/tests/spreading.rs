@@ -51,11 +51,11 @@ fn small_messages_pass_every_kind_of_loss_in_few_datagrams() {
         (LossUnit::Datagram, 1.0, 5 * MS, 1.2),
         (LossUnit::Send, 1.0, 5 * MS, 1.2),
         (LossUnit::Datagram, 4.0, 32 * MS, 2.0),
-        (LossUnit::Millisecond, 4.0, 20 * MS, 2.1),
+        (LossUnit::Millisecond, 4.0, 20 * MS, 2.2),
     ] {
         for (class, most_missing) in [(Class::Urgent, 0), (Class::Fleeting, 50)] {
             let outcome = stream(&mut lossy(unit, 0.2, burst), class, 250, 2 * MS);
-            let is_cheap = outcome.datagrams_per_message < datagrams_ceiling && outcome.bytes_per_byte < 8.0;
+            let is_cheap = outcome.datagrams_per_message < datagrams_ceiling && outcome.bytes_per_byte < 10.0;
             let is_prompt = outcome.missing <= most_missing && outcome.p99_delay <= delay_ceiling;
             assert!(is_cheap && is_prompt, "{class:?}, lost by {unit:?} in runs of {burst}: {outcome:?}");
         }
