@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc};
 
+use bytes::Bytes;
 use tidewater_ledger_client::{Clock, Gate, system_clock};
 use tidewater_net::{Network, Socket};
 use tidewater_protocol::{self as protocol, Machine, Node, Now};
@@ -11,6 +12,7 @@ use tidewater_store::{Disk, OsDisk};
 
 pub type WrapSocket = Box<dyn FnOnce(Arc<dyn Socket>) -> io::Result<Arc<dyn Socket>> + Send>;
 pub type WrapMachine = Box<dyn Fn(Node, &protocol::Config, &Schedule) -> Box<dyn Machine> + Send + Sync>;
+pub type WrapRelayed = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
 
 pub struct Environment {
     /// Gets the bound UDP socket of a gateway or follower.
@@ -24,6 +26,8 @@ pub struct Environment {
     pub ledger_gate: Option<Arc<dyn Gate>>,
     /// Gets each new state machine before its first input.
     pub machine: WrapMachine,
+    /// Gets each message of the relay before it is sent.
+    pub relayed: WrapRelayed,
 }
 
 impl Default for Environment {
@@ -35,6 +39,7 @@ impl Default for Environment {
             clock: system_clock(),
             ledger_gate: None,
             machine: Box::new(|node, _, _| Box::new(node)),
+            relayed: Box::new(Some),
         }
     }
 }

@@ -38,7 +38,7 @@ mod wiring;
 
 pub use config::{Config, Role};
 pub use descriptors::allow_many_files;
-pub use environment::{Environment, WrapMachine, WrapSocket};
+pub use environment::{Environment, WrapMachine, WrapRelayed, WrapSocket};
 pub use exit::exit_status;
 pub use files::{read_json, read_text, read_toml, write_atomically, write_json};
 pub use first_boot::init;

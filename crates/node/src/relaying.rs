@@ -12,7 +12,7 @@ use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot, encode};
 use tidewater_runtime::{Priority, Work};
 
 use crate::{
-    DecodeBundle,
+    DecodeBundle, WrapRelayed,
     lane::{Lane, Spec},
     pump::Turns,
     queue::Bounds,
@@ -34,18 +34,19 @@ pub enum Job {
 pub struct Relayer {
     shared: Arc<Shared>,
     relay: Relay,
+    wrap: WrapRelayed,
     refresh_at: u64,
     /// Most turns are taken on the receiving thread, where reading a bundle would hold up votes, shards and proofs.
     unread: Arc<Lane<Bytes>>,
 }
 
 impl Relayer {
-    pub fn new(shared: Arc<Shared>, relay: Relay, decode: DecodeBundle) -> Relayer {
+    pub fn new(shared: Arc<Shared>, relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> Relayer {
         let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
         let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
         let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, priority };
         let unread = Lane::new(shared.runtime, spec, move |bundles| read(&reader, &decode, bundles));
-        Relayer { shared, relay, refresh_at: 0, unread }
+        Relayer { shared, relay, wrap, refresh_at: 0, unread }
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -87,7 +88,11 @@ impl Relayer {
         let (shared, mut bundles) = (&self.shared, Vec::new());
         while let Some(output) = self.relay.poll() {
             match output {
-                Output::Send { to, delivery, message } => shared.network().send(&to, wire::class(delivery), message),
+                Output::Send { to, delivery, message } => {
+                    if let Some(message) = (self.wrap)(message) {
+                        shared.network().send(&to, wire::class(delivery), message);
+                    }
+                }
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
                 Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),
                 Output::Deliver(bundle) => bundles.push(bundle),

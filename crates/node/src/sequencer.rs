@@ -85,7 +85,7 @@ fn start(
     environment: Environment,
     failures: mpsc::Sender<Error>,
 ) -> Result<Core> {
-    let Environment { socket, network: on_network, disk, clock, ledger_gate, machine } = environment;
+    let Environment { socket, network: on_network, disk, clock, ledger_gate, machine, relayed } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
     let options = Options { check_replay: gateway, ..config.storage.clone() };
     let (writer, log, recovered) = data_folder::open_journal(&dir, me, &genesis, options, disk.clone())?;
@@ -125,6 +125,7 @@ fn start(
             answered: answered.clone(),
         }),
         machine,
+        relayed,
         decode_bundle: Box::new(|bundle| borsh::from_slice(bundle).ok()),
         failures,
     };

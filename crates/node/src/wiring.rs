@@ -20,7 +20,7 @@ use tidewater_store::Notice;
 use tokio::sync::mpsc;
 
 use crate::{
-    Config, Role, WrapMachine,
+    Config, Role, WrapMachine, WrapRelayed,
     driver::{Builder, Command, Driver, Outlets},
     environment::Clocks,
     inbound::Inbound,
@@ -53,6 +53,7 @@ pub struct Parts {
     pub recovered: Recovered,
     pub audience: Box<dyn Audience>,
     pub machine: WrapMachine,
+    pub relayed: WrapRelayed,
     /// Decodes what the relay has put together. Thousands of simulated followers share one result.
     pub decode_bundle: DecodeBundle,
     /// Gets the reason why the node cannot go on.
@@ -65,6 +66,7 @@ pub struct Unconnected {
     driver: Driver,
     network: tidewater_net::Config,
     relay: tidewater_relay::Config,
+    relayed: WrapRelayed,
     decode_bundle: DecodeBundle,
 }
 
@@ -123,7 +125,7 @@ impl Unconnected {
         let outlets = Outlets { journal: parts.journal, audience: parts.audience, server: Server::new(&shared) };
         let driver = Driver::new(shared.clone(), builder, parts.recovered, outlets)?;
         let core = Core { shared, locator: Arc::new(Locator::new(&config.network)) };
-        Ok(Unconnected { core, driver, network, relay, decode_bundle: parts.decode_bundle })
+        Ok(Unconnected { core, driver, network, relay, relayed: parts.relayed, decode_bundle: parts.decode_bundle })
     }
 
     /// Starts the threads.
@@ -135,7 +137,7 @@ impl Unconnected {
         self.core.locate_peers();
         shared.protocol.start("protocol", self.driver)?;
         let relay = Relay::new(self.relay, (*shared.schedule()).clone(), shared.clocks.now());
-        shared.relay.start("relay", Relayer::new(shared.clone(), relay, self.decode_bundle))?;
+        shared.relay.start("relay", Relayer::new(shared.clone(), relay, self.relayed, self.decode_bundle))?;
         Ok(self.core)
     }
 }

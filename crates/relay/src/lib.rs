@@ -24,7 +24,7 @@ mod wire;
 pub use bundle::MAX_BUNDLE_BYTES;
 pub use io::{Config, Output, Stats};
 pub use relay::Relay;
-pub use wire::CHANNEL;
+pub use wire::{CHANNEL, carries_shard};
 
 /// A millisecond, in the microseconds of every timer here.
 const MS: u64 = 1_000;

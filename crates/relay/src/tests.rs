@@ -1,4 +1,4 @@
-//! One relay at a time, against peers that the tests play. Whole networks run in `tidewater-relay-sim`.
+//! One relay at a time, against peers that the tests play. Whole networks run in the lab's simulator.
 
 use std::net::SocketAddr;
 

@@ -19,6 +19,11 @@ pub(crate) const MAX_PATH: usize = 12;
 /// The most addresses in one message.
 pub(crate) const MAX_CONTACTS: usize = 4;
 
+/// Whether a relay's message ends with the bytes of a shard.
+pub fn carries_shard(message: &Bytes) -> bool {
+    matches!(Message::decode(message), Some((Message::Shard { .. } | Message::Spread { .. }, _)))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Contact {
     pub key: PublicKey,

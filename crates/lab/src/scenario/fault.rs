@@ -72,6 +72,8 @@ pub enum Action {
     Straddle,
     Censor,
     Junk,
+    DropShards,
+    SpoilShards,
     Stop,
     Join,
     Leave,
@@ -121,7 +123,7 @@ impl Action {
 
     /// The node no longer counts as honest.
     pub fn is_lie(self) -> bool {
-        self == Action::Twin || self.lie().is_some()
+        matches!(self, Action::Twin | Action::DropShards | Action::SpoilShards) || self.lie().is_some()
     }
 
     pub fn changes_the_set(self) -> bool {

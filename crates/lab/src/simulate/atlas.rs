@@ -55,12 +55,6 @@ impl Atlas {
         nanos(COSTS.delays.wire_us)
     }
 
-    /// The same between zones, if there are several.
-    pub fn least_delay_between_zones(&self) -> Option<Nanos> {
-        let rows = self.delays.iter().enumerate();
-        rows.flat_map(|(from, row)| row.iter().enumerate().filter(move |(to, _)| *to != from)).map(|(_, d)| *d).min()
-    }
-
     fn nodes(&self) -> usize {
         self.surroundings.peers.len()
     }
@@ -73,7 +67,7 @@ impl Atlas {
         host + self.nodes()
     }
 
-    pub fn zone(&self, host: usize) -> usize {
+    fn zone(&self, host: usize) -> usize {
         self.surroundings.peers[self.node_of(host)].zone
     }
 

@@ -21,6 +21,8 @@ mod line;
 mod probes;
 mod process;
 mod processor;
+#[cfg(test)]
+mod relay_tests;
 mod replicas;
 mod settling;
 mod site;
@@ -52,7 +54,7 @@ use crate::{
     clock::Clock,
     cluster::{Layout, Place},
     faults::{Fired, History, Player},
-    load::{self, Live, Offer, Setting, Signer},
+    load::{self, Draw, Live, Offer, Setting, Signer},
     report::{Findings, Part},
     run::{Books, FOLLOWERS_READY, GATEWAYS_READY, Judge, PROGRESS_US, Seen, describe_change},
     scenario::Scenario,
@@ -85,15 +87,13 @@ struct Simulation {
 /// Plays a scenario and checks it. The same scenario always gives the same part.
 pub fn simulate(scenario: &Scenario) -> Result<Part> {
     // The work of each window is shared out from inside the pool, where that takes no wake-up of this thread.
-    rayon::scope(|_| {
-        let draw = load::draw(scenario, 0..u64::MAX, &vec![true; scenario.cluster.gateways]);
-        Simulation::start(scenario, draw.offers.len())?.play(draw)
-    })
+    rayon::scope(|_| Simulation::start(scenario).and_then(|(simulation, draw)| simulation.play(draw)))
 }
 
 impl Simulation {
-    /// Starts the nodes, and sets the clock so that measured time starts with a slot, soon after they are ready.
-    fn start(scenario: &Scenario, offers: usize) -> Result<Simulation> {
+    /// Draws the traffic and starts the nodes. Measured time starts with a slot, soon after they are ready.
+    fn start(scenario: &Scenario) -> Result<(Simulation, Draw)> {
+        let draw = load::draw(scenario, 0..u64::MAX, &vec![true; scenario.cluster.gateways]);
         let place = Place { dir: Path::new("."), data_root: None, host: None };
         let (layout, plan) = Layout::plan(scenario, atlas::place(scenario)?, EPOCH_MS - SLOT_MS, &place)?;
         plan.validate()?;
@@ -102,9 +102,9 @@ impl Simulation {
         until_ready(&layout, &mut world)?;
         let warmup = scenario.measured().start * 1_000;
         let origin = (world.now() + warmup + 1).next_multiple_of(SLOT_MS * MS) - warmup;
-        let mut signer = Signer::new(scenario, offers);
+        let mut signer = Signer::new(scenario, draw.offers.len());
         signer.scheme = Some(&Checksum);
-        Ok(Simulation {
+        let simulation = Simulation {
             layout,
             atlas: world.hosts.atlas.clone(),
             world: Mutex::new(world),
@@ -114,7 +114,8 @@ impl Simulation {
             signer,
             live: Arc::default(),
             lanes: AtomicU32::new(0),
-        })
+        };
+        Ok((simulation, draw))
     }
 
     /// Each host's clients get a keeper of their own in place of this one, so that promises come in a fixed order.
@@ -132,7 +133,7 @@ impl Simulation {
         host
     }
 
-    fn play(&self, mut draw: load::Draw) -> Result<Part> {
+    fn play(&self, mut draw: Draw) -> Result<Part> {
         let (layout, scenario) = (&self.layout, &self.layout.scenario);
         let setting = self.setting(scenario.has_liars());
         draw.offers.sort_by_key(|offer| (offer.gateway, offer.hog));

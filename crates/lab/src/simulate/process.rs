@@ -117,6 +117,7 @@ impl Process {
             failures: failed,
         };
         let (socket, door, started) = (process.socket.clone(), process.door.clone(), process.core.clone());
+        let switches = installation.switches.subscribe();
         let main = move || {
             let gateway = config.role == Role::Gateway;
             let random = Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed));
@@ -133,6 +134,7 @@ impl Process {
                 recovered,
                 audience: Box::new(Inside(door.clone())),
                 machine: wrapping(wings.clone()),
+                relayed: Box::new(move |message| switches.borrow().relayed(message)),
                 decode_bundle: bundle_decoder(commons, gateway),
                 failures: failures.clone(),
             };

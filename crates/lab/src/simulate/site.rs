@@ -35,6 +35,13 @@ impl Simulation {
     pub(super) fn host_of(&self, node: &Node) -> usize {
         self.atlas.host_at(node.address).expect("every node has a host")
     }
+
+    /// `None` if the node is down.
+    pub(super) fn inspect<R>(&self, node: &Node, look: impl FnOnce(&Core) -> R) -> Option<R> {
+        let hosts = &mut self.world().hosts;
+        let now = hosts.now();
+        hosts[self.host_of(node)].inspect(now, look)
+    }
 }
 
 impl World {
@@ -106,10 +113,8 @@ impl Site for Simulation {
     }
 
     fn troubles(&self) -> Vec<(String, u64, Option<String>)> {
-        let hosts = &mut self.world().hosts;
-        let now = hosts.now();
         let trouble = |node: &Node| {
-            let status = hosts[self.host_of(node)].inspect(now, Core::status)?;
+            let status = self.inspect(node, Core::status)?;
             (!status.ready || status.waiting_for.is_some())
                 .then(|| (node.name.clone(), status.slot, status.waiting_for))
         };

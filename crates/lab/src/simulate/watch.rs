@@ -89,15 +89,9 @@ impl<'a> Watch<'a> {
         self.simulation.sleep_until(run_us);
     }
 
-    fn inspect<R>(&self, node: &Node, look: impl FnOnce(&Core) -> R) -> Option<R> {
-        let hosts = &mut self.simulation.world().hosts;
-        let now = hosts.now();
-        hosts[self.simulation.host_of(node)].inspect(now, look)
-    }
-
     fn read(&self) -> Reading {
         let scrape = |node: &Node| {
-            Some((node.name.clone(), (node.role.name(), parse_metrics(&self.inspect(node, Core::metrics)?))))
+            Some((node.name.clone(), (node.role.name(), parse_metrics(&self.simulation.inspect(node, Core::metrics)?))))
         };
         let metrics = self.simulation.layout.readers().filter_map(scrape).collect();
         Reading { metrics, counts: self.simulation.world().hosts.iter().map(|host| host.counts()).collect() }
@@ -112,7 +106,7 @@ impl<'a> Watch<'a> {
         let Ok(duty) = schedule.duty(self.slot_at(run_us)) else { return BTreeMap::new() };
         let on_duty = |node: &&Node| schedule.id_of(&node.key.public()).is_some_and(|id| duty.involves(id));
         let datagrams = |node: &'a Node| {
-            let stats = self.inspect(node, |core| core.network().stats())?;
+            let stats = self.simulation.inspect(node, |core| core.network().stats())?;
             Some((node.name.as_str(), stats.datagrams_sent + stats.datagrams_received))
         };
         self.simulation.layout.with_role(Role::Gateway).filter(on_duty).filter_map(datagrams).collect()

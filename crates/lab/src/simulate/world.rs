@@ -61,7 +61,7 @@ impl World {
             }
             host
         };
-        let hosts = Hosts::new(atlas.clone(), (0..atlas.hosts).map(host));
+        let hosts = Hosts::new(atlas.clone(), (0..atlas.hosts).map(host).collect());
         let (deaths, links, snapshots) = Default::default();
         World { hosts, replicas, deaths, verifier, links, snapshots, first_schedule }
     }
@@ -82,7 +82,7 @@ impl World {
     fn tend(&mut self) {
         let now = self.now();
         self.replicas.tend(&self.hosts, &self.verifier);
-        for number in self.hosts.numbers().skip(self.replicas.hosts.end) {
+        for number in self.replicas.hosts.end..self.hosts.len() {
             let host = &mut self.hosts[number];
             if let Some(failure) = host.tend(now) {
                 self.deaths.push(format!("{} ended: {failure:#}", host.installation.config.name));

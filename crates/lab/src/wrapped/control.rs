@@ -10,7 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_relay::carries_shard;
 
 use crate::scenario::Action;
 
@@ -30,6 +32,16 @@ pub struct Switches {
 impl Switches {
     pub fn has(&self, action: Action) -> bool {
         self.actions.contains(&action)
+    }
+
+    /// What a node under these switches sends in place of a message of its relay.
+    pub fn relayed(&self, message: Bytes) -> Option<Bytes> {
+        if !(self.has(Action::DropShards) || self.has(Action::SpoilShards)) || !carries_shard(&message) {
+            return Some(message);
+        }
+        let mut spoiled = Vec::from(message);
+        *spoiled.last_mut()? ^= 1;
+        (!self.has(Action::DropShards)).then(|| spoiled.into())
     }
 
     /// Sets them on a node, whether it is running, paused, starting or down.

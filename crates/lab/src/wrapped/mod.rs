@@ -112,6 +112,7 @@ pub fn run(config_file: &Path) -> Result<()> {
     });
     let [for_control, for_socket, for_network, for_machine] = [(); 4].map(|()| rig.clone());
     control::listen(config_file, config.api.listen, move |switches| for_control.apply(switches))?;
+    let for_relay = for_clock.clone();
     let clock = move || {
         let jump_ms = if for_clock.borrow().has(Action::ClockJump) { CLOCK_JUMP_MS } else { 0 };
         unix_ms().saturating_add_signed(skew_ms) + jump_ms
@@ -123,6 +124,7 @@ pub fn run(config_file: &Path) -> Result<()> {
         disk: rig.disk.clone(),
         clock: Arc::new(clock),
         ledger_gate: Some(rig),
+        relayed: Box::new(move |message| for_relay.borrow().relayed(message)),
         machine: Box::new(move |node, config, schedule| {
             let machine: Box<dyn Machine> = match for_machine.notes {
                 Some(_) => Box::new(Tap::new(Liar::new(node, config, schedule), for_machine.clone())),

@@ -1,0 +1,156 @@
+//! The relay in whole clusters, with a fifth of all packets lost. These tests look inside the nodes.
+
+use super::*;
+use crate::{
+    measure::{Growth, Histogram},
+    observe::Lags,
+    report::Report,
+};
+
+const SCENARIO: &str = "
+    duration_s = 4
+    warmup_s = 6
+    cluster = { gateways = 8, followers = 150 }
+    network = { zone_rtt_ms = 12, jitter_ms = 2, loss_percent = 20, throttle_mbit_s = 1, throttle_queue_ms = 300 }
+    traffic = { rate = [[0, 2000]] }
+    genesis = { block_ms = 1000, claim_blocks = 1 }
+";
+
+struct Played {
+    simulation: Simulation,
+    findings: Findings,
+    report: Report,
+}
+
+/// `prepare` gets the simulation before its traffic starts.
+fn play_with(settings: &[&str], prepare: impl FnOnce(&Simulation)) -> Played {
+    let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
+    let scenario = Scenario::parse(SCENARIO, &settings).unwrap();
+    let (simulation, draw) = Simulation::start(&scenario).unwrap();
+    prepare(&simulation);
+    let part = simulation.play(draw).unwrap();
+    let report = Report::new(vec![part.clone()]).unwrap();
+    assert!(
+        report.violations.0.is_empty() && report.warnings.is_empty(),
+        "{:?} {:?}",
+        report.violations,
+        report.warnings
+    );
+    Played { simulation, findings: part.findings, report }
+}
+
+impl Played {
+    fn is_sound(&self, node: &str) -> bool {
+        self.findings.history.on(node).next().is_none()
+    }
+
+    /// A metric of each running node of a role that no fault has hit.
+    fn metric(&self, role: Role, name: &str) -> Vec<f64> {
+        let sound = self.simulation.layout.with_role(role).filter(|node| self.is_sound(&node.name));
+        let value = |node| {
+            let text = self.simulation.inspect(node, tidewater_node::Core::metrics).unwrap();
+            text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
+        };
+        sound.map(value).collect()
+    }
+
+    fn log_bytes(&self) -> f64 {
+        self.simulation.world().replicas.ledger.log.iter().map(|fragment| fragment.size() as f64).sum()
+    }
+
+    /// The share of bundles of which too few shards came, in percent.
+    fn missed_percent(&self, role: Role) -> f64 {
+        let [missed, delivered] = ["tidewater_relay_incomplete_total", "tidewater_relay_delivered_total"]
+            .map(|name| self.metric(role, name).into_iter().sum::<f64>());
+        100.0 * missed / (missed + delivered)
+    }
+}
+
+fn most(values: Vec<f64>) -> f64 {
+    values.into_iter().fold(0.0, f64::max)
+}
+
+/// Near the end a leader equivocates, so the run also checks that a proof gets past the failed followers.
+fn a_fifth_of_followers_fail(actions: &[&str]) {
+    let count = 30 / actions.len();
+    let fault = |action| format!("{{ at_s = 0, target = 'followers', count = {count}, action = '{action}' }},");
+    let lie = "{ at_s = 2, offset_ms = 1950, target = 'leader', action = 'equivocate', for_s = 1 }";
+    let played = play_with(&[&format!("fault=[{}{lie}]", actions.iter().map(fault).collect::<String>())], |_| {});
+    let mut lags = played.findings.lags.clone();
+    lags.0.retain(|node, _| played.is_sound(node));
+    let lag_ms = lags.behind(&played.findings.saving).quantile_ms(0.99).unwrap();
+    assert!(lag_ms <= 250.0, "{lag_ms} ms");
+    assert!(played.report.proof_max_ms.is_some());
+    let missed = played.missed_percent(Role::Follower);
+    assert!(missed < 0.1, "{missed}%");
+    let sent = most(played.metric(Role::Follower, "tidewater_relay_sent_bytes_total")) / played.log_bytes();
+    assert!(sent <= 3.1, "a follower sent {sent} times the log");
+    assert!(most(played.metric(Role::Follower, "tidewater_relay_depth")) > 0.0, "followers must have relayed");
+}
+
+#[test]
+fn dead_followers_do_not_stall_the_rest() {
+    a_fifth_of_followers_fail(&["kill"]);
+}
+
+#[test]
+fn slow_followers_do_not_stall_the_rest() {
+    a_fifth_of_followers_fail(&["throttle"]);
+}
+
+#[test]
+fn followers_that_spoil_shards_do_not_stall_the_rest() {
+    a_fifth_of_followers_fail(&["spoil-shards"]);
+}
+
+#[test]
+fn followers_that_drop_shards_do_not_stall_the_rest() {
+    a_fifth_of_followers_fail(&["drop-shards"]);
+}
+
+#[test]
+fn followers_that_fail_in_every_way_do_not_stall_the_rest() {
+    a_fifth_of_followers_fail(&["kill", "throttle", "spoil-shards", "drop-shards"]);
+}
+
+/// The lag of running gateways behind the log of the one that is furthest on.
+fn gateways_lag(played: &Played) -> Histogram {
+    let (simulation, world) = (&played.simulation, played.simulation.world());
+    let polls =
+        |node| world.hosts[simulation.host_of(node)].polls.iter().map(|(at, held)| (at - simulation.origin, *held));
+    let growth = simulation.layout.gateways().flat_map(polls).map(|(at, held)| (at / 1_000, held));
+    let samples = |node| polls(node).map(|(at, held)| ((at / MS) as u32, held, 0)).collect();
+    let lags = Lags(simulation.layout.gateways().map(|node| (node.name.clone(), samples(node))).collect());
+    lags.while_running(&played.findings.history).behind(&Growth::new(growth.collect(), 0))
+}
+
+#[test]
+fn gateways_keep_up_while_25_of_64_die() {
+    for rate in ["rate=[[0, 150]]", "rate=[[0, 2000]]"] {
+        let settings = [
+            // With many seeds the dead include most witnesses of the running slot, and the chain rightly waits.
+            "seed=2",
+            "gateways=64",
+            "followers=0",
+            "warmup_s=2",
+            rate,
+            "fault=[{ at_s = 0, target = 'gateways', count = 25, action = 'kill' }]",
+        ];
+        let played = play_with(&settings, |simulation| {
+            for at_us in simulation.layout.scenario.measured().step_by(5_000) {
+                for host in &simulation.atlas.gateways {
+                    simulation.world().hosts[*host].schedule(simulation.origin + at_us * 1_000, host::Event::Poll);
+                }
+            }
+        });
+        let (missed, lag_ms) = (played.missed_percent(Role::Gateway), gateways_lag(&played).quantile_ms(0.99).unwrap());
+        assert!(missed < 0.1 && lag_ms <= 100.0, "{missed}% were missed, and the lag is {lag_ms} ms");
+    }
+}
+
+#[test]
+fn more_followers_cost_the_gateways_nothing() {
+    let [few, many] = ["followers=100", "followers=400"]
+        .map(|followers| play_with(&[followers, "duration_s=2"], |_| {}).report.network["gateway"].sent_mbit_s);
+    assert!(many <= few * 1.01, "{few} then {many}");
+}
