@@ -221,6 +221,20 @@ fn publishing_costs_nothing_until_a_holder_has_followers() {
 }
 
 #[test]
+fn more_followers_cost_the_leader_nothing() {
+    let [few, many] = [100, 400].map(|followers| {
+        let mut bench = Bench::new(leader(SLOT));
+        for (follower, stripe) in (1_000..1_000 + followers).flat_map(|n| (0..STRIPES).map(move |stripe| (n, stripe))) {
+            bench.tell(key(follower).public(), Message::Subscribe { stripe });
+        }
+        let before = bench.relay.stats().bytes_sent;
+        bench.relay.publish(bench.now, SLOT, payload(1, 12_000), &[]).unwrap();
+        bench.relay.stats().bytes_sent - before
+    });
+    assert!(few > 0 && many <= few, "{few} then {many}");
+}
+
+#[test]
 fn a_gateway_that_does_not_lead_can_make_others_spread_only_a_little() {
     let [me, asker, third] = [1, 2, 3].map(|n| (leader(SLOT) + n) % 8);
     let spread = |from: u32, holders: &[u32], to: Vec<u32>| {

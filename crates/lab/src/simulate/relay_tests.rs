@@ -1,5 +1,7 @@
 //! The relay in whole clusters, with a fifth of all packets lost. These tests look inside the nodes.
 
+use tidewater_rules::MAX_WITNESSES;
+
 use super::*;
 use crate::{
     measure::{Growth, Histogram},
@@ -113,12 +115,17 @@ fn followers_that_fail_in_every_way_do_not_stall_the_rest() {
     a_fifth_of_followers_fail(&["kill", "throttle", "spoil-shards", "drop-shards"]);
 }
 
-/// The lag of running gateways behind the log of the one that is furthest on.
+/// The lag of running gateways behind the first that the relay serves. The leader and its witnesses are further on.
 fn gateways_lag(played: &Played) -> Histogram {
     let (simulation, world) = (&played.simulation, played.simulation.world());
     let polls =
         |node| world.hosts[simulation.host_of(node)].polls.iter().map(|(at, held)| (at - simulation.origin, *held));
-    let growth = simulation.layout.gateways().flat_map(polls).map(|(at, held)| (at / 1_000, held));
+    let all: Vec<Vec<(Nanos, u64)>> = simulation.layout.gateways().map(|node| polls(node).collect()).collect();
+    let growth = (0..all[0].len()).map(|poll| {
+        let mut held: Vec<u64> = all.iter().map(|polls| polls[poll].1).collect();
+        held.sort_unstable();
+        (all[0][poll].0 / 1_000, held[held.len() - 1 - (1 + MAX_WITNESSES)])
+    });
     let samples = |node| polls(node).map(|(at, held)| ((at / MS) as u32, held, 0)).collect();
     let lags = Lags(simulation.layout.gateways().map(|node| (node.name.clone(), samples(node))).collect());
     lags.while_running(&played.findings.history).behind(&Growth::new(growth.collect(), 0))
@@ -144,13 +151,6 @@ fn gateways_keep_up_while_25_of_64_die() {
             }
         });
         let (missed, lag_ms) = (played.missed_percent(Role::Gateway), gateways_lag(&played).quantile_ms(0.99).unwrap());
-        assert!(missed < 0.1 && lag_ms <= 100.0, "{missed}% were missed, and the lag is {lag_ms} ms");
+        assert!(missed < 0.1 && lag_ms <= 90.0, "{missed}% were missed, and the lag is {lag_ms} ms");
     }
-}
-
-#[test]
-fn more_followers_cost_the_gateways_nothing() {
-    let [few, many] = ["followers=100", "followers=400"]
-        .map(|followers| play_with(&[followers, "duration_s=2"], |_| {}).report.network["gateway"].sent_mbit_s);
-    assert!(many <= few * 1.01, "{few} then {many}");
 }

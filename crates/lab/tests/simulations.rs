@@ -1,0 +1,127 @@
+//! `simulate` as its users run it. Virtual time makes every figure exact, so these tests hold figures to ceilings.
+
+use std::{fs, process::Command};
+
+use serde_json::{Value, json};
+
+const FOUR_CITIES: &str = "
+    duration_s = 4
+    warmup_s = 2
+    cluster = { gateways = 16, followers = 2 }
+    network = { zone_rtt_ms = [[0, 10, 16, 12], [10, 0, 10, 14], [16, 10, 0, 12], [12, 14, 12, 0]], jitter_ms = 2 }
+    traffic = { rate = [[0, 10000]] }
+    genesis = { block_ms = 1000, claim_blocks = 3 }
+";
+
+/// The text of `report.json`, from a run without violations on so many real threads.
+fn report_text(settings: &[&str], threads: usize) -> String {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("s.toml"), FOUR_CITIES).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"))
+        .current_dir(dir.path())
+        .env("RAYON_NUM_THREADS", threads.to_string())
+        .args(["simulate", "s.toml", "--out", "out"])
+        .args(settings.iter().flat_map(|setting| ["--set", setting]))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
+    fs::read_to_string(dir.path().join("out/report.json")).unwrap()
+}
+
+fn report(settings: &[&str]) -> Value {
+    let report: Value = serde_json::from_str(&report_text(settings, 2)).unwrap();
+    assert_eq!((&report["saved"], &report["settled"]), (&report["offered"], &report["offered"]));
+    report
+}
+
+/// The ceilings are about a tenth above the figures. Lower them when the figures fall.
+fn assert_within(report: &Value, p99_ms: f64, duty_packets_per_s: f64) {
+    let figures = [&report["saved_ms"]["p99"], &report["duty_packets_per_s"]].map(|figure| figure.as_f64().unwrap());
+    assert!(figures[0] <= p99_ms && figures[1] <= duty_packets_per_s, "the p99 and the packets are {figures:?}");
+    assert_eq!(report["needless_takeovers"], 0);
+}
+
+#[test]
+fn a_calm_chain_keeps_to_its_wait_and_its_packets() {
+    assert_within(&report(&[]), 39.0, 21_500.0);
+}
+
+#[test]
+fn a_lossy_chain_keeps_to_its_wait_and_its_packets() {
+    assert_within(&report(&["network.loss_percent=20"]), 40.0, 71_000.0);
+}
+
+#[test]
+fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
+    assert_within(&report(&["network.line_mbit_s=250"]), 53.0, 20_500.0);
+}
+
+#[test]
+fn a_takeover_keeps_to_its_wait_and_its_packets() {
+    let report = report(&["fault=[{ at_s = 0, offset_ms = 1900, target = 'leader', action = 'kill' }]"]);
+    assert_eq!(report["takeovers"], 1);
+    assert_within(&report, 140.0, 21_500.0);
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_number_of_threads() {
+    let troubles = [
+        "rate=[[0, 500]]",
+        "network.loss_percent=10",
+        "network.loss_burst=2",
+        "network.duplicate_percent=2",
+        "network.reorder_percent=2",
+        "network.line_mbit_s=100",
+        "network.clock_skew_ms=20",
+        "traffic.resend_percent=5",
+        "traffic.invalid_percent=5",
+        "hog=[{ at_s = 1, for_s = 1, rate = 20, payload_bytes = 10000 }]",
+        "fault=[
+            { at_s = 0, offset_ms = 500, target = 'leader', action = 'equivocate', for_s = 1 },
+            { at_s = 0, target = 'gateways', action = 'stutter', for_s = 3 },
+            { at_s = 0, target = 'followers', action = 'junk', for_s = 3 },
+            { at_s = 2, offset_ms = 900, target = 'leader', action = 'power-loss', for_s = 0.5 },
+        ]",
+    ];
+    let [first, again] = [1, 5].map(|threads| report_text(&troubles, threads));
+    assert!(first == again, "the reports differ");
+    let waits = |text: &str| serde_json::from_str::<Value>(text).unwrap()["saved_ms"].clone();
+    assert_ne!(waits(&first), waits(&report_text(&[&troubles[..], &["seed=2"]].concat(), 2)));
+}
+
+/// One after another, on nodes that the chain can spare.
+#[test]
+fn every_action_is_played() {
+    let on_gateways = [
+        "kill",
+        "power-loss",
+        "wipe",
+        "rollback",
+        "corrupt",
+        "stop",
+        "pause",
+        "isolate",
+        "mute",
+        "stutter",
+        "throttle",
+        "slow-disk",
+        "full-disk",
+        "clock-jump",
+    ];
+    let on_leaders = ["dawdle", "censor", "equivocate-saved", "twin"];
+    let targets =
+        on_gateways.map(|action| ("gateways", action)).into_iter().chain(on_leaders.map(|action| ("leader", action)));
+    let targets = targets.chain([
+        ("ledger-leader", "kill"),
+        ("busiest-gateway", "kill"),
+        ("zone", "isolate"),
+        ("all", "power-loss"),
+    ]);
+    let fault = |((target, action), slot)| {
+        format!("{{ at_s = {}, offset_ms = 300, target = '{target}', action = '{action}', for_s = 1.5 }},", 2 * slot)
+    };
+    let faults = format!("fault=[{}]", targets.zip(0..).map(fault).collect::<String>());
+    let report = report(&["rate=[[0, 100]]", "duration_s=46", "gateways=24", &faults]);
+    assert_eq!((&report["faults_fired"], &report["warnings"]), (&json!(22), &json!([])));
+    assert!(!report["slashed"].as_array().unwrap().is_empty() && report["proof_max_ms"].is_number());
+}
