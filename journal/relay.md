@@ -12,7 +12,7 @@ The figures here are of the first version. [Later](follower-cost.md) small bundl
 ## Three shapes, all built
 
 Commit 4df275d has all three behind `Config::design`; the example takes `--design`. They share the signing, leases and
-search. The figures come from `crates/relay-sim` with seed 1, 20% loss, 64 gateways and 12 KB bundles. A fifth of the
+search. The figures come from `crates/relay-sim`, which `7de8819` still had, with seed 1, 20% loss, 64 gateways and 12 KB bundles. A fifth of the
 followers fail as measuring starts. "Never" means that over 1% of deliveries were missed.
 
 | Shape | Followers | p99, no fault | p99, dead | p99, withholding | Missed, worst | Most sent | Received | Messages a bundle |

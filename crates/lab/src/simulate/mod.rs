@@ -8,6 +8,8 @@
 //! | `replicas`, `settling` | the ledger, and each node's link to it |
 //! | `hosts`, `atlas`, `world` | all of them together |
 //! | `site`, `watch`, `probes` | the lab's view of that |
+//!
+//! `benchmark` measures the costs, and `commons` saves memory.
 
 mod atlas;
 pub mod benchmark;
