@@ -86,6 +86,7 @@ pub struct Metrics {
     events: IntCounterVec,
     dropped: IntCounterVec,
     overflowed: IntCounterVec,
+    lost_turns: IntCounterVec,
     takeovers: IntCounter,
     skipped_slots: IntCounter,
     pub offences: IntCounter,
@@ -118,6 +119,7 @@ impl Metrics {
             events: counters("events_total", "Events of the protocol", "event"),
             dropped: counters("dropped_messages_total", "Peers' messages that were not used", "reason"),
             overflowed,
+            lost_turns: counters("lost_turns_total", "Turns that this gateway did not lead to their end", "reason"),
             takeovers: counter("takeovers_total", "Slots that began without a clean handoff"),
             skipped_slots: counter("skipped_slots_total", "Slots that stayed empty"),
             offences: counter("offences_total", "Proofs of lying that the node has come to hold"),
@@ -151,6 +153,12 @@ impl Metrics {
             }
             Event::Opened { .. } => "opened",
             Event::GaveUp { .. } => "gave_up",
+            Event::Declining { .. } => "declining",
+            Event::Recovered => "recovered",
+            Event::LostTurn { reason, .. } => {
+                self.lost_turns.with_label_values(&[reason]).inc();
+                "lost_turn"
+            }
             Event::Sealed { .. } => "sealed",
             Event::Rejected { .. } => "rejected",
             Event::Rejoined { .. } => "rejoined",

@@ -54,6 +54,10 @@ pub enum Input {
     Backlog(u64),
     /// About how many microseconds late the node reads what arrives, for want of a core. It fetches that much later.
     ReadDelay(u64),
+    /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
+    Line {
+        bytes_per_s: Option<u64>,
+    },
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
     Peers(Vec<PublicKey>),
     /// The node is about to stop: take no new duty and no new transaction. See [`Status::safe_to_stop`].
@@ -157,6 +161,16 @@ pub enum Event {
     },
     /// This node has given up on the running slot.
     GaveUp {
+        slot: Slot,
+        reason: &'static str,
+    },
+    /// This node cannot keep up as a leader. It closes early if it leads, and declines its turns until it has `Recovered`.
+    Declining {
+        reason: &'static str,
+    },
+    Recovered,
+    /// The log has moved on without this node's turn in `slot`, or before its end.
+    LostTurn {
         slot: Slot,
         reason: &'static str,
     },

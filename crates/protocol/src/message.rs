@@ -40,12 +40,16 @@ pub struct Presence {
     pub bound: Slot,
     /// The end of its log.
     pub held: Position,
+    /// It cannot keep up as a leader, and asks to be passed over.
+    pub declines: bool,
+    /// How late its timers fire, on average.
+    pub lateness_us: u16,
 }
 
 impl Presence {
     /// The part that bears on the next handoff.
-    pub(crate) fn stance(&self) -> [Slot; 3] {
-        [self.fit_from, self.wish, self.give_up]
+    pub(crate) fn stance(&self) -> impl PartialEq + use<> {
+        (self.fit_from, self.wish, self.give_up, self.declines)
     }
 }
 

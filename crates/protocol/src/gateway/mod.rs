@@ -3,6 +3,7 @@
 mod admission;
 mod candidate;
 mod clock;
+mod detector;
 mod impasse;
 mod load;
 mod outbox;
@@ -10,11 +11,14 @@ mod pacemaker;
 mod pulse;
 mod receive;
 mod rejoin;
+mod roll_call;
 mod roster;
 mod round;
 mod seen;
 mod standby;
 mod status;
+mod strain;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod voter;
@@ -26,14 +30,16 @@ use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
 pub use self::rejoin::furthest_wish;
 use self::{
     candidate::Candidate,
+    detector::Health,
     outbox::Outbox,
-    pacemaker::{Health, Pacemaker},
+    pacemaker::Pacemaker,
     pulse::Pulse,
     rejoin::{Chase, Rejoin},
     roster::Roster,
     round::{Rounds, leader::Leader},
     seen::Seen,
     standby::Standby,
+    strain::Strain,
     voter::Voter,
     window::Window,
     witness::Witness,
@@ -67,6 +73,7 @@ pub(crate) struct Gateway {
     pacemaker: Pacemaker,
     pulse: Pulse,
     standby: Standby,
+    strain: Strain,
     rounds: Rounds,
     seen: Seen,
     witness: Witness,
@@ -80,6 +87,8 @@ pub(crate) struct Gateway {
     /// It takes no duty and no transaction until this is over.
     chase: Option<Chase>,
     ticked_at: u64,
+    /// When the next tick was due, as of the last turn.
+    tick_due_at: u64,
     /// When its final log last grew.
     final_at: u64,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
@@ -100,6 +109,7 @@ impl Gateway {
             pacemaker: Pacemaker::default(),
             pulse: Pulse::default(),
             standby: Standby::default(),
+            strain: Strain::default(),
             rounds: Rounds::default(),
             seen: Seen::default(),
             witness: Witness::new(witnessed),
@@ -112,6 +122,7 @@ impl Gateway {
             hears_quorum: false,
             chase: None,
             ticked_at: 0,
+            tick_due_at: ctx.now,
             final_at: ctx.now,
             stirred: false,
         };
@@ -175,6 +186,7 @@ impl Gateway {
             (Input::Replay(fragment), _) => self.seen.finalize(&[fragment]),
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
+            (Input::Line { bytes_per_s }, _) => self.strain.line_bytes_per_s = bytes_per_s,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::SignOff(slot), Standing::Voting(voter)) => voter.sign_off(&mut base.ctx, slot.saturating_add(1)),
             (Input::SignOff(slot), Standing::Rejoining { signed_off_below, .. }) => {
@@ -236,7 +248,9 @@ impl Gateway {
 
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
+        self.pacemaker.detector.observe(&base.ctx, &base.chain);
         let ticked = base.ctx.now >= self.next_tick(base);
+        self.watch_itself(base, ticked);
         if ticked {
             self.ticked_at = base.ctx.now;
             self.rejoin(base);
@@ -251,7 +265,12 @@ impl Gateway {
             let caught_up =
                 (repair.lag(ctx) < BEHIND && self.chase.is_none()) || chain.running() < voter.votes.signed_off_below;
             let fit = self.draining_since.is_none() && caught_up && !ctx.disk_is_stuck();
-            let health = Health { starved_for: self.outbox.starved_for(ctx), fit };
+            let health = Health {
+                starved_for: self.outbox.starved_for(ctx),
+                fit,
+                declines: self.strain.reason(),
+                lateness: self.strain.lateness(),
+            };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
             if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
@@ -280,8 +299,9 @@ impl Gateway {
 
         let (running, clock_ms) = (base.chain.running(), self.roster.clock_ms(&base.ctx));
         let closed = base.chain.best.header.closing || voter.votes.sealed > running;
-        let left_ms = base.ctx.schedule.genesis().slot_start_ms(running + 1).saturating_sub(clock_ms);
-        let (ending, leaving) = (left_ms <= DOUBLE_FORWARD_MS, closed || left_ms <= DOUBLE_FORWARD_MS / 2);
+        let left_ms = self.roster.left_ms(&base.ctx, running);
+        let ending = left_ms <= DOUBLE_FORWARD_MS || self.roster.leader_declines(&base.ctx, running);
+        let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
         let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending));
         self.outbox.forward(&mut base.ctx, (!base.chain.best.header.closing).then_some(running), next, leaving);
 
@@ -292,19 +312,37 @@ impl Gateway {
             if over {
                 round.leader = None;
             } else if base.ctx.loopback.is_empty() {
+                // A leader that declines is at the end of its turn, and closes as soon as it has a successor.
+                let declines = self.strain.reason().is_some() && voter.bound() > slot;
+                let clock_ms = if declines { u64::MAX } else { clock_ms };
                 leader.extend(base, &mut self.seen, &mut round.intake, &mut self.window, clock_ms);
                 leader.resend(&mut base.ctx, &round.receipts);
             }
         }
-        let working = self.working_on(base, clock_ms);
+        let working = self.working_on(base);
         self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
+        self.tick_due_at = self.next_tick(base).max(base.ctx.now);
+    }
+
+    /// Judges whether it is strong enough to lead.
+    fn watch_itself(&mut self, Base { ctx, .. }: &mut Base, ticked: bool) {
+        // A leader's timers also wait for its users' work, which says nothing about its machine.
+        if ctx.now >= self.tick_due_at && self.voter().is_some() && self.rounds.leader().is_none() {
+            self.strain.timer_fired(ctx.now - self.tick_due_at);
+        }
+        if ticked && self.pacemaker.is_before_choice(ctx, &self.roster) {
+            let log_bytes_per_s = self.window.logged.within(ctx.now, 1_000 * MS) as u64;
+            self.strain.judge(ctx, self.roster.usual_lateness(ctx.now), log_bytes_per_s);
+        }
     }
 
     /// The slot that it is extending or is about to open. One that has lost too many witnesses does not put off its takeover.
-    fn working_on(&self, Base { ctx, chain, .. }: &Base, clock_ms: u64) -> Option<Slot> {
+    fn working_on(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
         let running = chain.running();
-        let closing_due = clock_ms >= ctx.schedule.genesis().slot_start_ms(running + 1)
-            && self.voter().is_some_and(|voter| voter.votes.sealed <= running);
+        let is_ending = self.roster.left_ms(ctx, running) <= pulse::LEAD_MS
+            || self.roster.leader_declines(ctx, running)
+            || chain.best.header.closing;
+        let closing_due = is_ending && self.voter().is_some_and(|voter| voter.votes.sealed <= running);
         let unfinished = |slot: &Slot| *slot > running || !chain.best.header.closing;
         self.rounds
             .leader()

@@ -1,7 +1,7 @@
-//! Tells a slow leader from a dead one.
+//! A leader's signs of life, by which the others' failure detectors tell it from a dead one.
 //!
-//! A leader that has had nothing saved to show for a while says that it is working. Silence is given up on quickly. A
-//! leader that is heard gets much longer, since its successor would meet the same load and a backlog besides.
+//! A leader that has had nothing saved to show for a while says that it is working. So does its successor from a little
+//! before the handoff, so that the signs go on without a break however far away that one is.
 
 use tidewater_rules::{GatewayId, Slot};
 
@@ -11,8 +11,10 @@ use crate::{
 };
 
 /// A leader shows a saved fragment every 25 ms, so it says nothing more while all is well.
-const FIRST_AFTER: u64 = 38 * MS;
+const FIRST_AFTER: u64 = 35 * MS;
 const AGAIN_EVERY: u64 = 20 * MS;
+/// A successor begins this long before its slot, which allows for a trip around half the world.
+pub(super) const LEAD_MS: u64 = 200;
 
 #[derive(Default)]
 pub(super) struct Pulse {
@@ -33,7 +35,7 @@ impl Pulse {
             && self.due_at <= Some(ctx.now)
         {
             self.due_at = Some(ctx.now + AGAIN_EVERY);
-            ctx.send(audience.iter().copied(), Delivery::Urgent, Message::Working { slot });
+            ctx.send(audience.iter().copied(), Delivery::Fleeting, Message::Working { slot });
         }
     }
 

@@ -108,14 +108,12 @@ impl Gateway {
                 }
                 certificate = round.tally(vote.kind).vote(&vote);
             }
-            Message::Working { .. } if from_leader => self.pacemaker.hear_working(ctx, slot, armed),
+            Message::Working { .. } if from_leader => self.pacemaker.detector.hear(ctx, slot, armed),
             Message::Certified { certificate: shown, vote } if from_leader => {
                 if Some(from) == ctx.me {
                     self.pulse.shown(ctx);
                 }
-                if is_open {
-                    self.pacemaker.hear_shown(ctx);
-                }
+                self.pacemaker.detector.hear(ctx, slot, armed);
                 if vote {
                     round.checkpoint_requests.add(shown.header.id());
                     certificate = round.checkpoint_votes.header(&shown.header);
@@ -142,7 +140,7 @@ impl Gateway {
             }
             Message::Presence(presence) => {
                 let news = self.roster.hear(ctx, from, presence);
-                self.stirred |= news && presence.wish > chain.running();
+                self.stirred |= news && (presence.wish > chain.running() || presence.declines);
             }
             Message::Arm(vote) => {
                 self.candidate.vote(ctx, vote);

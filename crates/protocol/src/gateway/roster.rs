@@ -14,11 +14,15 @@ use crate::{
 pub(super) const PRESENCE_EVERY: u64 = 1_050 * MS;
 /// A gateway counts as down after two presence messages in a row are missed.
 pub(super) const ALIVE_FOR: u64 = 2_400 * MS;
+/// No gateway is waited for longer than this on account of its distance.
+const MAX_LAG_MS: u64 = 300;
 
 struct Peer {
     presence: Presence,
     heard_at: u64,
     clocks: Reading,
+    /// How far its clock seemed behind on arrival. It keeps time by what it hears, so that is about a round trip.
+    lag: u64,
     highest_wish: Slot,
     /// It has started again since that presence.
     restarted: bool,
@@ -59,7 +63,8 @@ impl Roster {
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(0, |old| old.highest_wish).max(presence.wish);
         let clocks = Reading::new(ctx, presence.unix_ms, presence.chain_ms);
-        self.peers.insert(from, Peer { presence, heard_at: ctx.now, clocks, highest_wish, restarted: false });
+        let lag = self.clock_ms(ctx).saturating_sub(presence.chain_ms).min(MAX_LAG_MS) * MS;
+        self.peers.insert(from, Peer { presence, heard_at: ctx.now, clocks, lag, highest_wish, restarted: false });
         news
     }
 
@@ -102,6 +107,32 @@ impl Roster {
     /// Whether more live gateways than can lie want `slot` to run next, or are bound to it.
     pub fn is_wanted(&self, ctx: &Context, slot: Slot) -> bool {
         self.alive(ctx.now).filter(|(_, said)| said.wish == slot || said.bound == slot).count() > MAX_LIARS
+    }
+
+    /// Whether the gateway has said that it stutters or that its line is thin.
+    pub fn declines(&self, gateway: GatewayId) -> bool {
+        self.peers.get(&gateway).is_some_and(|peer| peer.presence.declines)
+    }
+
+    pub fn leader_declines(&self, ctx: &Context, slot: Slot) -> bool {
+        ctx.leader(slot).is_some_and(|leader| self.declines(leader))
+    }
+
+    /// How late the timers of the median live gateway fire.
+    pub fn usual_lateness(&self, now: u64) -> u64 {
+        let mut all: Vec<u16> = self.alive(now).map(|(_, presence)| presence.lateness_us).collect();
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().map_or(0, u64::from)
+    }
+
+    /// How much later than others' the word of a slot's leader and of enough of its witnesses comes.
+    pub fn lag_of_duty(&self, ctx: &Context, slot: Slot) -> u64 {
+        let lag = |id: &GatewayId| self.peers.get(id).map_or(0, |peer| peer.lag);
+        ctx.duty(slot).map_or(0, |duty| {
+            let mut witnesses: Vec<u64> = duty.witnesses.iter().map(lag).collect();
+            witnesses.sort_unstable();
+            lag(&duty.leader).max(witnesses[duty.rule.receipts - 1])
+        })
     }
 
     pub fn is_fit(&self, gateway: GatewayId, slot: Slot, since: u64) -> bool {
@@ -169,6 +200,11 @@ impl Roster {
     pub fn set_clock(&mut self, ctx: &Context, running: Slot) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);
         self.clock.set(ctx, &alive.map(|peer| peer.clocks).collect::<Vec<_>>(), running);
+    }
+
+    /// How long it is until `slot` ends by the clock.
+    pub fn left_ms(&self, ctx: &Context, slot: Slot) -> u64 {
+        ctx.schedule.genesis().slot_start_ms(slot + 1).saturating_sub(self.clock_ms(ctx))
     }
 
     pub fn clock_ms(&self, ctx: &Context) -> u64 {

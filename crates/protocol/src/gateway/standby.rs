@@ -16,7 +16,7 @@ use crate::{
     node::Base,
 };
 
-/// A witness hears from a live leader at least every 38 ms.
+/// A witness hears from a live leader at least every 35 ms.
 const SILENCE: u64 = 48 * MS;
 /// How far ahead it looks for a slot that can run.
 const LOOK_AHEAD: Slot = 16;

@@ -1,0 +1,209 @@
+//! The failure detector: says when the running slot, or a takeover from it, has failed.
+//!
+//! A leader must be heard, and it must be of use. Silence is given up on quickly. A leader that is heard gets much longer,
+//! since its successor would meet the same load and a backlog besides. No promise rests on these timers: a wrong verdict
+//! needs a quorum, and costs one takeover.
+
+use tidewater_rules::Slot;
+
+use super::candidate::SIGN_OFF_WAIT;
+use crate::{
+    chain::Chain,
+    context::{Context, MS},
+    node::Base,
+};
+
+/// The bounds on how long a leader may be silent. Its signs of life come in a steady stream, so distance adds nothing.
+const LEAST_SILENCE: u64 = 70 * MS;
+const MOST_SILENCE: u64 = 320 * MS;
+/// A leader may be silent for this much longer than any has lately been and then spoken again. That allows for loss.
+const SILENCE_MARGIN: u64 = 35 * MS;
+/// A silence is remembered for between one and two of these.
+const MEMORY: u64 = 3_000 * MS;
+/// A newly saved fragment shows that its leader was alive about this long before.
+const SAVE_TRIP: u64 = 20 * MS;
+/// How long a new leader gets for a takeover. This is the time that the backoff doubles.
+const ATTEMPT: u64 = 125 * MS;
+/// What a leader that is heard gets on top, to open its slot, save something, order a gateway's transactions or close.
+const GRACE: u64 = 600 * MS;
+/// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
+const MAX_BACKOFF: u32 = 4;
+/// A gateway that has not run for this long may have unread news, and listens for `WAKING` before it blames the leader.
+const DOZE: u64 = 75 * MS;
+const WAKING: u64 = 30 * MS;
+
+/// What the rest of the gateway tells the detector and the pacemaker.
+pub(super) struct Health {
+    /// How long its transactions have gone without one being saved.
+    pub starved_for: u64,
+    /// It could lead or witness.
+    pub fit: bool,
+    /// Why it would rather not lead.
+    pub declines: Option<&'static str>,
+    /// How late its timers fire.
+    pub lateness: u64,
+}
+
+/// When the leader of a slot was last heard.
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    slot: Slot,
+    at: u64,
+}
+
+/// A takeover that this gateway has sealed for.
+#[derive(Clone, Copy)]
+struct Attempt {
+    slot: Slot,
+    since: u64,
+}
+
+/// The longest silence that a leader has lately ended.
+#[derive(Default)]
+struct Silences {
+    earlier: u64,
+    current: u64,
+    turn_at: u64,
+}
+
+impl Silences {
+    fn note(&mut self, now: u64, length: u64) {
+        if now >= self.turn_at {
+            *self = Silences { earlier: self.current, current: 0, turn_at: now + MEMORY };
+        }
+        self.current = self.current.max(length);
+    }
+
+    fn limit(&self) -> u64 {
+        (self.earlier.max(self.current) + SILENCE_MARGIN).clamp(LEAST_SILENCE, MOST_SILENCE)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Detector {
+    running: Slot,
+    running_since: u64,
+    leader_heard_at: u64,
+    successor: Heard,
+    /// The last sign of life from whoever must extend the log next.
+    alive_at: u64,
+    silences: Silences,
+    backoff: u32,
+    attempt: Option<Attempt>,
+    /// It has given up on this slot's takeover too.
+    passed: Slot,
+    /// Since when the running slot's time has been over, with a successor to hand over to.
+    overdue_since: Option<u64>,
+    polled_at: u64,
+    woke_at: u64,
+}
+
+impl Detector {
+    /// The leader of `slot` has shown a saved fragment, or says that it is working. Only the running slot and the `next` matter.
+    pub fn hear(&mut self, ctx: &Context, slot: Slot, next: Slot) {
+        if slot == self.running {
+            self.leader_heard_at = ctx.now;
+        } else if slot == next {
+            self.successor = Heard { slot, at: ctx.now };
+        }
+    }
+
+    /// Takes note of the log's progress, and of how long the leader was silent before it.
+    pub fn observe(&mut self, ctx: &Context, chain: &Chain) {
+        if chain.running() != self.running {
+            if self.attempt.take().is_none() {
+                self.backoff /= 2;
+            }
+            (self.running, self.running_since) = (chain.running(), ctx.now);
+            (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
+        }
+        // A successor that waits for a closing says nothing about the leader that owes it.
+        let alive_at = if chain.best.header.closing {
+            chain.progress_at.max(self.successor.at)
+        } else {
+            chain.progress_at.saturating_sub(SAVE_TRIP).max(self.leader_heard_at)
+        };
+        if alive_at > self.alive_at {
+            // Seals bring news of old fragments, so after one only the leader's own voice shows that it was alive.
+            let is_fresh = self.attempt.is_none() || alive_at == self.leader_heard_at;
+            let length = alive_at - self.alive_at;
+            // A longer one was a fault, which no patience should cover.
+            if is_fresh && length <= MOST_SILENCE {
+                self.silences.note(ctx.now, length);
+            }
+            self.alive_at = alive_at;
+        }
+    }
+
+    /// How long a takeover may take, unless its leader is heard.
+    pub fn patience(&self) -> u64 {
+        ATTEMPT << self.backoff
+    }
+
+    fn stall_limit(&self) -> u64 {
+        self.patience() + GRACE
+    }
+
+    fn silent_at(&self) -> u64 {
+        (self.alive_at + self.silences.limit()).max(self.woke_at + WAKING)
+    }
+
+    /// When to look again, unless something more is heard.
+    pub fn deadline(&self) -> u64 {
+        self.silent_at()
+    }
+
+    /// Notes that this gateway is running. A stop that was already seen stays one, so that a gateway which only ever runs
+    /// in fits still gives up.
+    pub fn wake(&mut self, ctx: &Context, has_failed: bool) {
+        if ctx.since(std::mem::replace(&mut self.polled_at, ctx.now)) > DOZE && !has_failed {
+            self.woke_at = ctx.now;
+        }
+    }
+
+    /// The running slot's time is over, and it has a successor.
+    pub fn expect_closing(&mut self, ctx: &Context) {
+        self.overdue_since.get_or_insert(ctx.now);
+    }
+
+    /// Why the running slot has failed, if it has.
+    pub fn failure(&self, Base { ctx, chain, accuser, .. }: &Base, health: &Health) -> Option<&'static str> {
+        let limit = self.stall_limit();
+        if ctx.now >= self.silent_at() {
+            Some("its leader is silent")
+        } else if ctx.leader(self.running).is_some_and(|leader| accuser.is_convicted(leader)) {
+            Some("its leader is convicted")
+        } else if ctx.since(chain.progress_at) > limit {
+            Some("saving has stopped")
+        } else if health.starved_for.min(ctx.since(self.running_since)) > limit {
+            Some("transactions are not being ordered")
+        } else {
+            self.overdue_since.is_some_and(|since| ctx.since(since) > limit).then_some("its time is over")
+        }
+    }
+
+    /// This gateway has sealed for a takeover by `slot`.
+    pub fn begin_attempt(&mut self, ctx: &Context, slot: Slot) {
+        if self.attempt.is_none_or(|attempt| attempt.slot < slot) {
+            self.attempt = Some(Attempt { slot, since: ctx.now });
+            self.backoff = (self.backoff + 1).min(MAX_BACKOFF);
+        }
+    }
+
+    /// The slot whose takeover it has last sealed for.
+    pub fn attempted(&self) -> Option<Slot> {
+        self.attempt.map(|attempt| attempt.slot)
+    }
+
+    /// The last slot whose takeover has had its time.
+    pub fn passed(&mut self, ctx: &Context, signed_off: bool) -> Slot {
+        if let Some(Attempt { slot, since }) = self.attempt {
+            let is_heard = self.successor.slot >= slot && ctx.since(self.successor.at) < self.patience();
+            let limit = if is_heard { self.stall_limit() } else { self.patience() };
+            if ctx.since(since) > limit + if signed_off { SIGN_OFF_WAIT } else { 0 } {
+                self.passed = slot;
+            }
+        }
+        self.passed
+    }
+}

@@ -1,0 +1,76 @@
+//! Tells which gateways are up just now.
+//!
+//! Presences come only once a second. But every live gateway speaks up in the round of wishes before a handoff or a
+//! takeover, so once they have all had the time, silence means death.
+
+use tidewater_rules::{Epoch, Slot};
+
+use super::roster::{ALIVE_FOR, PRESENCE_EVERY, Roster};
+use crate::context::{Context, MS};
+
+/// Gateways wish for the next slot at times spread over this long. Each wish goes to all, so a dense round holds up saving.
+pub(super) const STAGGER_MS: u64 = 300;
+/// The wishes of one round arrive up to this long before enough of them have for the round to be noticed.
+const SPREAD: u64 = 45 * MS;
+/// Outside an alert, half of the wishes are still to come after a quorum's, and some gateways are only busy.
+const CALM_SLACK: u64 = (STAGGER_MS / 3 + 90) * MS;
+/// The least that the others get after a quorum has spoken.
+const LAST_CALL: u64 = 20 * MS;
+
+#[derive(Default)]
+pub(super) struct RollCall {
+    /// Since when enough gateways to block a quorum have been giving up.
+    alert_since: Option<u64>,
+    /// Since when that many have taken part in the present round, and since when a quorum has.
+    round_since: Option<u64>,
+    quorum_since: Option<u64>,
+}
+
+impl RollCall {
+    pub fn update(&mut self, ctx: &Context, roster: &Roster, epoch: &Epoch, running: Slot) {
+        let reach = |ranked: &[Slot], count: usize| ranked.get(count - 1).is_some_and(|slot| *slot > running);
+        let giving_up = roster.ranked(ctx, epoch, |presence| presence.give_up);
+        let alert = reach(&giving_up, blocking(epoch));
+        if alert != self.alert_since.is_some() {
+            *self = RollCall { alert_since: alert.then_some(ctx.now), ..RollCall::default() };
+        }
+        let spoken = if alert { giving_up } else { roster.ranked(ctx, epoch, |presence| presence.wish) };
+        self.round_since = reach(&spoken, blocking(epoch)).then(|| self.round_since.unwrap_or(ctx.now));
+        self.quorum_since = reach(&spoken, epoch.quorum()).then(|| self.quorum_since.unwrap_or(ctx.now));
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.round_since.is_some()
+    }
+
+    fn slack(&self) -> u64 {
+        if self.alert_since.is_some() { 0 } else { CALM_SLACK }
+    }
+
+    /// Gateways speak more often in an alert, and less so as it drags on.
+    pub fn presence_period(&self, ctx: &Context) -> u64 {
+        self.alert_since.map_or(PRESENCE_EVERY, |since| (ctx.since(since) / 4).clamp(70 * MS, PRESENCE_EVERY / 2))
+    }
+
+    /// A gateway that has been heard from since this time is surely up. `patience` is the failure detector's.
+    pub fn fresh_since(&self, ctx: &Context, patience: u64) -> u64 {
+        let window = (2 * self.presence_period(ctx) + patience).min(ALIVE_FOR);
+        let round = self.round_since.map_or(0, |since| since.saturating_sub(SPREAD + self.slack()));
+        ctx.now.saturating_sub(window).max(round)
+    }
+
+    /// A gateway whose word usually comes `lag` late, and that has not been heard from since this time, is taken for dead.
+    pub fn dead_before(&self, ctx: &Context, patience: u64, lag: u64) -> u64 {
+        let time = LAST_CALL + patience / 12 + self.slack() + lag;
+        if self.quorum_since.is_some_and(|since| ctx.since(since) > time) {
+            self.fresh_since(ctx, patience)
+        } else {
+            ctx.now.saturating_sub(ALIVE_FOR)
+        }
+    }
+}
+
+/// The fewest members that leave the others short of a quorum.
+pub(super) fn blocking(epoch: &Epoch) -> usize {
+    epoch.members.len() - epoch.quorum() + 1
+}

@@ -1,0 +1,62 @@
+//! Whether this gateway is too weak to lead, by what it knows of itself.
+//!
+//! Every user waits for the leader, so the weakest one sets the slowest waits. A gateway whose machine stutters or whose
+//! line is thin therefore declines its turns until it has recovered. Only its own word passes it over. Neither measure is
+//! one that users can drive: both leave out what load does to a sound machine.
+
+use crate::{
+    Event,
+    context::{Context, MS},
+};
+
+/// A timer that is later than this was held up by the machine, not by the gateway's own work.
+const LEAST_STALL: u64 = 2 * MS;
+/// A longer stall counts as this, so that a single one is soon forgotten.
+const MOST_STALL: u64 = 8 * MS;
+/// The lateness is an average over about this many timers, which is half a second or more.
+const TIMERS: u64 = 16;
+/// A gateway stutters from this lateness on, if that is four times the median gateway's. It has recovered at a quarter of it.
+const STUTTER: u64 = 1_200;
+/// A leader sends about this many bytes for each byte of the log.
+const LEADER_BYTES_PER_BYTE: u64 = 3;
+/// A line of 200 Mbit/s can lead at the peak rate. It is never thin, whatever users send.
+const AMPLE_BYTES_PER_S: u64 = 25_000_000;
+
+#[derive(Default)]
+pub(super) struct Strain {
+    /// The rate of its uplink, if it has met or been told a limit.
+    pub line_bytes_per_s: Option<u64>,
+    lateness: u64,
+    reason: Option<&'static str>,
+}
+
+impl Strain {
+    /// A timer fired so much after its time, while this gateway was not leading.
+    pub fn timer_fired(&mut self, late: u64) {
+        let stall = if late < LEAST_STALL { 0 } else { late.min(MOST_STALL) };
+        self.lateness = (self.lateness * (TIMERS - 1) + stall) / TIMERS;
+    }
+
+    pub fn lateness(&self) -> u64 {
+        self.lateness
+    }
+
+    /// Why it declines to lead, if it does.
+    pub fn reason(&self) -> Option<&'static str> {
+        self.reason
+    }
+
+    /// `usual_lateness` is the median gateway's. It takes more to begin declining than to go on, so that it does not waver.
+    pub fn judge(&mut self, ctx: &mut Context, usual_lateness: u64, log_bytes_per_s: u64) {
+        let declines = self.reason.is_some();
+        let stutters = self.lateness > if declines { STUTTER / 4 } else { STUTTER }
+            && self.lateness > usual_lateness * if declines { 2 } else { 4 };
+        let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
+        let is_thin = self.line_bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
+        let reason = if is_thin { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
+        if reason != self.reason {
+            self.reason = reason;
+            ctx.event(reason.map_or(Event::Recovered, |reason| Event::Declining { reason }));
+        }
+    }
+}

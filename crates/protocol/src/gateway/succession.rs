@@ -1,0 +1,142 @@
+//! Chooses the slot that a gateway wishes to run next. It only reads, and has no timer of its own.
+
+use std::ops::RangeInclusive;
+
+use tidewater_rules::{MAX_EARLY_SLOTS, Position, Slot};
+
+use super::{impasse, roll_call::blocking, roster::Roster, voter::Voter};
+use crate::node::Base;
+
+/// A slot may start this many slots early after a clean handoff. Its leader then keeps the log for that much longer, and a
+/// transaction must expire later than that to be ordered.
+const CLEAN_EARLY_SLOTS: Slot = 6;
+/// A gateway that has only just started cannot tell the dead from those that are starting too.
+const STARTING_EARLY_SLOTS: Slot = 2;
+
+/// What a gateway asks of the others.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Wishes {
+    /// The slot that it wants next.
+    pub wish: Slot,
+    /// The slot that it would seal for.
+    pub give_up: Slot,
+}
+
+/// All that the choice depends on.
+pub(super) struct Succession<'a> {
+    pub base: &'a Base,
+    pub roster: &'a Roster,
+    pub voter: &'a Voter,
+    /// The slot whose time has come, or is about to.
+    pub due: Slot,
+    /// It has given up on the running slot.
+    pub failed: bool,
+    /// The slot whose takeover it has last sealed for, and the last one whose takeover has had its time.
+    pub attempted: Option<Slot>,
+    pub passed: Slot,
+    pub is_starting: bool,
+    /// For gateways whose word comes so much late: those not heard from since the time that this gives are dead.
+    pub dead_before: &'a dyn Fn(u64) -> u64,
+}
+
+impl Succession<'_> {
+    /// `None` while the gateway cannot reach a quorum.
+    pub fn wishes(&self) -> Option<Wishes> {
+        let Succession { base: Base { ctx, chain, .. }, roster, voter, due, failed, .. } = *self;
+        let (running, bound) = (chain.running(), voter.bound());
+        let epoch = ctx.schedule.epoch(running).ok()?;
+        let given_up = *roster.ranked(ctx, epoch, |presence| presence.give_up).get(epoch.quorum() - 1)?;
+        let content = Wishes { wish: bound, give_up: voter.votes.sealed };
+        let is_over = failed || due > running || chain.best.header.closing;
+        let is_agreed = !failed && bound > running.max(due.saturating_sub(1));
+        if is_agreed || !(is_over || roster.leader_declines(ctx, running)) {
+            return Some(content);
+        }
+        // Nothing below a slot that a blocking set is bound to can gather a quorum any more.
+        let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking(epoch) - 1).copied();
+        let committed = bound.max(joined.unwrap_or(0));
+        let first = committed.max(running + 1).max(self.passed + 1);
+        let slots = first.max(due)..=self.last_slot().max(committed);
+        let remains = impasse::remains(self.base, roster, voter);
+        let needs_signers = self.is_signed_off() && roster.has_signers(ctx, running, *slots.end());
+        let is_blocked = failed && self.is_blocked(needs_signers, remains);
+        let can_follow = |slot: &Slot| {
+            // Operators who sign at nearly the same time can leave the signers bound to different slots.
+            !is_blocked
+                && self.can_follow(*slot, remains)
+                && (!needs_signers || roster.has_signers(ctx, running, *slot))
+        };
+        // An attempt gets its whole time, though the clock moves on.
+        let attempted = self.attempted.filter(|slot| (first..due).contains(slot) && can_follow(slot));
+        let willing = || self.willing(slots.clone(), committed).find(can_follow);
+        // A leader that declines is better than none, but not better than a running one that declines too.
+        let any = || slots.clone().filter(|_| is_over).find(can_follow);
+        if let Some(wish) = attempted.or_else(willing).or_else(any) {
+            return Some(Wishes { wish, give_up: if failed { wish } else { content.give_up } });
+        }
+        // With no slot to turn to, the running leader carries on if it can. Otherwise the gateway seals, and waits.
+        // It follows a quorum that has signed off, since a coming set may have none without it.
+        let next = committed.max(running + 1).max(if is_blocked { given_up } else { 0 });
+        Some(if failed && next < ctx.schedule.end_slot() { Wishes { wish: next, give_up: next } } else { content })
+    }
+
+    /// The near slots whose leaders have not declined. It is too late for that once votes are `committed` to a slot.
+    fn willing(&self, slots: RangeInclusive<Slot>, committed: Slot) -> impl Iterator<Item = Slot> {
+        let near = slots.take_while(|slot| *slot <= self.due + CLEAN_EARLY_SLOTS);
+        near.filter(move |slot| *slot == committed || !self.roster.leader_declines(&self.base.ctx, *slot))
+    }
+
+    /// The last slot that may start now.
+    fn last_slot(&self) -> Slot {
+        let running = self.base.chain.running();
+        let early = match (self.is_starting, self.failed) {
+            (true, _) => STARTING_EARLY_SLOTS,
+            (false, true) => MAX_EARLY_SLOTS,
+            (false, false) => CLEAN_EARLY_SLOTS,
+        };
+        // Only clocks that were wrong can have taken the chain further ahead than that. It must still get past a failure.
+        let is_ahead = self.failed && running >= self.due + MAX_EARLY_SLOTS;
+        early + if is_ahead { running } else { self.due }
+    }
+
+    fn is_signed_off(&self) -> bool {
+        self.base.chain.running() < self.voter.votes.signed_off_below
+    }
+
+    /// No leader gets past a slot with too few witnesses, or with a saved fragment that nobody holds. Trying each in turn
+    /// would use up the slots that can run.
+    fn is_blocked(&self, needs_signers: bool, remains: Option<Position>) -> bool {
+        let Base { ctx, chain, .. } = self.base;
+        if self.is_signed_off() {
+            // Only signers' seals will count, and a blank one that rejoins after a slot was tried could not speak for it.
+            return !needs_signers && !impasse::is_held(self.base, self.roster);
+        }
+        let has_too_few = ctx.duty(chain.running()).is_none_or(|duty| {
+            let heard = self.roster.heard_since(self.dead_before_for(chain.running()));
+            heard.filter(|(id, _)| duty.witnesses.contains(id)).count() < duty.rule.seals
+        });
+        remains.is_some() || (has_too_few && !chain.best.header.closing)
+    }
+
+    fn dead_before_for(&self, slot: Slot) -> u64 {
+        (self.dead_before)(self.roster.lag_of_duty(&self.base.ctx, slot))
+    }
+
+    fn can_follow(&self, slot: Slot, remains: Option<Position>) -> bool {
+        let Base { ctx, chain, accuser, .. } = self.base;
+        ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
+            && self.roster.can_run(ctx, slot, self.dead_before_for(slot), remains)
+            && self.roster.can_arm(ctx, chain.running(), slot)
+            && !(self.failed && self.is_overshot(slot))
+    }
+
+    /// Whether a takeover by `target` would need seals from gateways that are bound to a later slot.
+    fn is_overshot(&self, target: Slot) -> bool {
+        let (Base { ctx, chain, .. }, votes) = (self.base, &self.voter.votes);
+        // The first slot that a takeover needs a quorum to speak for.
+        let unresolved = (chain.running() + Slot::from(chain.best.header.closing)).max(votes.signed_off_below);
+        let mut armed = votes.armed.iter().copied().chain([chain.running()]).filter(|armed| *armed >= unresolved);
+        armed.any(|slot| self.roster.is_overshot(ctx, slot, true, target))
+            || self.roster.is_overshot(ctx, unresolved, false, target)
+    }
+}
