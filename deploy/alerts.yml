@@ -73,6 +73,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than five leaders have failed in ten minutes."
+      - alert: TidewaterDeclinesToLead
+        expr: tidewater_declining == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} stutters or has too slow a line to lead; its log says which."
       - alert: TidewaterGatewayLied
         expr: max(increase(tidewater_offences_total[10m])) > 0
         labels: { severity: warning }

@@ -218,6 +218,12 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
         let quorum = schedule.epoch(status.slot).map_or(0, |epoch| epoch.quorum());
         sheet.gauge("pending_transactions", "Submissions that are not saved yet", status.pending as u64);
         sheet.gauge("gateways_alive", "Gateways heard from lately", status.gateways_alive as u64);
+        sheet.gauge("gateways_declining", "Gateways that decline to lead", status.declining.len() as u64);
+        sheet.gauge(
+            "declining",
+            "1 while it declines to lead",
+            status.id.is_some_and(|id| status.declining.contains(&id)),
+        );
         sheet.gauge("quorum", "Gateways that a handoff needs", quorum as u64);
     } else {
         let ms = shared.read_delay.load(Relaxed) / 1_000;

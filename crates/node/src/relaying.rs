@@ -61,6 +61,7 @@ impl Relayer {
             self.relay.set_slot(status.slot);
             if self.shared.gateway {
                 self.relay.set_alive(&alive);
+                self.relay.set_weak(status.declining);
             }
         }
     }

@@ -225,6 +225,8 @@ pub struct Status {
     pub pending: usize,
     /// Gateways heard from lately, itself included.
     pub gateways_alive: usize,
+    /// Those of them that decline to lead, since they cannot keep up.
+    pub declining: Vec<GatewayId>,
     /// What keeps a takeover from succeeding. A slot that it names is the one to sign off if the missing gateways are gone.
     pub waiting_for: Option<String>,
     /// After [`Input::Drain`]: it has no duty and no transaction left.

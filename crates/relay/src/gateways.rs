@@ -43,6 +43,8 @@ pub(crate) struct Gateways {
     pub many: bool,
     /// Until the first word of it, all count as alive.
     alive: Option<BTreeSet<GatewayId>>,
+    /// Those that stutter or have a thin line.
+    pub weak: Vec<GatewayId>,
     /// Until when each gateway is known to have followers.
     feeding: BTreeMap<PublicKey, u64>,
     remind_at: u64,
@@ -142,7 +144,8 @@ impl Gateways {
     }
 
     /// Sends a whole bundle straight to each target, as urgent since it has no second path. Otherwise targets take
-    /// turns to spread a shard to the rest. Holders are busy with the voting path, and come last.
+    /// turns to spread a shard to the rest. Holders are busy with the voting path, and come last
+    /// but for the weak.
     pub fn send(&mut self, io: &mut Io, bundle: &mut Bundle, targets: &[(GatewayId, PublicKey)]) {
         let shards: Vec<_> = (0..STRIPES).filter_map(|index| bundle.message(index)).collect();
         if let [whole] = &shards[..] {
@@ -161,7 +164,8 @@ impl Gateways {
             let order = free.iter().cycle().skip(first % free.len().max(1)).take(free.len());
             // Of a large bundle, a holder gets only what its followers need.
             let needs = |id: &&GatewayId| shards.len() < STRIPES.into() || self.feeds(**id, index as Stripe);
-            let order: Vec<_> = order.chain(busy.iter().filter(needs)).copied().collect();
+            let mut order: Vec<_> = order.chain(busy.iter().filter(needs)).copied().collect();
+            order.sort_by_key(|id| self.weak.contains(id));
             self.delegate(io, shard, &order, if bundle.manifest.length > LARGE_BYTES { usize::MAX } else { MAX_GROUP });
         }
         self.turn += 1;

@@ -113,6 +113,11 @@ impl Relay {
         self.io.read_delay = delay;
     }
 
+    /// The gateways that have said that they cannot keep up. As leader it asks them to spread nothing.
+    pub fn set_weak(&mut self, ids: Vec<GatewayId>) {
+        self.gateways.weak = ids;
+    }
+
     /// As leader of `slot`, sends `bytes` to every node but `holders`, the gateways that have them already.
     pub fn publish(&mut self, now: Now, slot: Slot, bytes: Bytes, holders: &[GatewayId]) -> Result<(), Invalid> {
         self.advance(now);

@@ -235,6 +235,20 @@ fn more_followers_cost_the_leader_nothing() {
 }
 
 #[test]
+fn a_weak_gateway_gets_its_shards_and_spreads_none() {
+    let (mut bench, weak) = (Bench::new(leader(SLOT)), (leader(SLOT) + 1) % 8);
+    bench.relay.set_weak(vec![weak]);
+    for seed in 0..8 {
+        bench.relay.publish(bench.now, SLOT, payload(seed, 120_000), &[]).unwrap();
+    }
+    let sent = bench.seen().sent;
+    assert_eq!(sent.len(), 8 * usize::from(STRIPES));
+    for (spreader, message) in sent {
+        assert!(spreader != key(weak).public() && matches!(message, Message::Spread { to } if to.contains(&weak)));
+    }
+}
+
+#[test]
 fn a_gateway_that_does_not_lead_can_make_others_spread_only_a_little() {
     let [me, asker, third] = [1, 2, 3].map(|n| (leader(SLOT) + n) % 8);
     let spread = |from: u32, holders: &[u32], to: Vec<u32>| {

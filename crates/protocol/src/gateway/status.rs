@@ -40,6 +40,7 @@ impl Gateway {
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         status.pending = self.outbox.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
+        status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
         let impasse = stopped.then(|| self.impasse(base)).flatten();

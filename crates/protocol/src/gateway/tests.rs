@@ -13,6 +13,7 @@ mod proofs;
 mod rounds;
 mod streams;
 mod takeovers;
+mod turns;
 mod windows;
 
 use super::{

@@ -138,7 +138,7 @@ fn without_the_ledger_a_gateway_refuses_past_its_backlog_limit_and_the_end_of_th
 
 impl Rig {
     /// Among 24 gateways, when slot 1 has saved a fragment and stopped.
-    fn stopped() -> Rig {
+    pub fn stopped() -> Rig {
         let mut rig = Rig::among(24);
         let voter = Voter::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), 0, 0);
         rig.gateway.standing = Standing::Voting(Box::new(voter));

@@ -1,0 +1,126 @@
+//! Who is taken for dead, and who is passed over.
+
+use super::*;
+
+/// The time at which slot 1 starts.
+const START_MS: u64 = 2_000;
+
+impl Rig {
+    /// Among 24 gateways, at the start of slot 1.
+    fn running() -> Rig {
+        let mut rig = Rig::stopped();
+        rig.base.chain.progress_at = START_MS * MS;
+        rig
+    }
+
+    /// Lets time pass in which the peers say what `peer` makes of their presence.
+    /// Returns this gateway's events.
+    fn live(
+        &mut self,
+        ms: std::ops::Range<u64>,
+        peer: impl Fn(GatewayId, Presence) -> Presence,
+        is_leader_heard: impl Fn(u64) -> bool,
+    ) -> Vec<Event> {
+        for unix_ms in ms.step_by(5) {
+            self.base.ctx.set_time(Now { micros: unix_ms * MS, unix_ms });
+            let said = Presence { serial: unix_ms, unix_ms, chain_ms: unix_ms, ..Presence::default() };
+            (0..24).for_each(|id| self.hear(id, Message::Presence(peer(id, said))));
+            if is_leader_heard(unix_ms) {
+                self.base.chain.progress_at = self.base.ctx.now;
+                self.hear(self.leader, Message::Working { slot: 1 });
+            }
+            self.gateway.poll(&mut self.base);
+            self.base.ctx.synced(u64::MAX);
+        }
+        let event = |output| if let Output::Event(event) = output { Some(event) } else { None };
+        self.base.ctx.outputs.drain(..).filter_map(event).collect()
+    }
+
+    fn wish_when_declined(&mut self, until_ms: u64, slots: &[Slot]) -> Slot {
+        let declining: Vec<_> = slots.iter().filter_map(|slot| self.base.ctx.leader(*slot)).collect();
+        let from_ms = self.base.ctx.unix_ms.max(START_MS);
+        self.live(from_ms..until_ms, |id, said| Presence { declines: declining.contains(&id), ..said }, |_| true);
+        self.gateway.pacemaker.said().wish
+    }
+}
+
+fn gives_up(events: &[Event]) -> bool {
+    events.iter().any(|event| matches!(event, Event::GaveUp { .. }))
+}
+
+#[test]
+fn the_patience_with_silence_follows_the_silences_that_the_leader_has_ended() {
+    for (usual_gap_ms, gives_up_within_100_ms) in [(25, true), (100, false)] {
+        let mut rig = Rig::running();
+        let is_heard = |ms: u64| ms.is_multiple_of(usual_gap_ms);
+        rig.live(START_MS..2_205, |_, said| said, is_heard);
+        assert!(!gives_up(&rig.live(2_205..2_805, |_, said| said, is_heard)));
+        assert_eq!(gives_up(&rig.live(2_805..2_905, |_, said| said, |_| false)), gives_up_within_100_ms);
+        assert_ne!(gives_up(&rig.live(2_905..3_000, |_, said| said, |_| false)), gives_up_within_100_ms);
+    }
+}
+
+#[test]
+fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
+    let all_near: Vec<Slot> = (2..=9).collect();
+    for (declined, wish) in [(&[][..], 2), (&[2], 3), (&[2, 3, 5], 4), (&all_near, 2)] {
+        assert_eq!(Rig::running().wish_when_declined(3_700, declined), wish, "{declined:?} are declined");
+    }
+}
+
+#[test]
+fn a_running_leader_that_declines_is_relieved_early_but_only_by_a_willing_one() {
+    let all_near: Vec<Slot> = (1..=9).collect();
+    for (declined, wish) in [(&[2][..], 0), (&[1], 2), (&[1, 2], 3), (&all_near, 0)] {
+        assert_eq!(Rig::running().wish_when_declined(2_300, declined), wish, "{declined:?} are declined");
+    }
+}
+
+#[test]
+fn nobody_can_decline_for_another() {
+    let mut rig = Rig::running();
+    let next = rig.base.ctx.leader(2).unwrap();
+    let weak = |id, said| Presence { declines: id != next, lateness_us: if id == next { 0 } else { 9_000 }, ..said };
+    rig.live(START_MS..3_700, weak, |_| true);
+    assert_eq!(rig.gateway.pacemaker.said().wish, 2);
+}
+
+#[test]
+fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
+    let ctx = &mut Rig::running().base.ctx;
+    let mut declines_after = |strain: &mut Strain, late_ms: &[u64], usual_us| {
+        late_ms.iter().for_each(|late| strain.timer_fired(late * MS));
+        strain.judge(ctx, usual_us, 0);
+        strain.reason().is_some()
+    };
+    let (mut strain, stutter) = (Strain::default(), [0, 9, 0, 0, 5].repeat(8));
+    assert!(!declines_after(&mut strain, &[1_000], 0));
+    assert!(!declines_after(&mut strain, &[1; 100], 0));
+    assert!(!declines_after(&mut strain, &stutter, 2_000));
+    assert!(declines_after(&mut strain, &stutter, 0));
+    assert!(declines_after(&mut strain, &[0; 10], 0));
+    assert!(!declines_after(&mut strain, &[0; 40], 0));
+}
+
+#[test]
+fn no_load_makes_an_ample_line_thin() {
+    let ctx = &mut Rig::running().base.ctx;
+    for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (200, 10_000, false)] {
+        let mut strain = Strain::default();
+        strain.line_bytes_per_s = Some(line_mbit_s * 125_000);
+        strain.judge(ctx, 0, log_mbit_s * 125_000);
+        assert_eq!(strain.reason().is_some(), declines, "{log_mbit_s} Mbit/s on a line of {line_mbit_s}");
+    }
+}
+
+#[test]
+fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
+    let mut rig = Rig::running();
+    rig.live(START_MS..2_100, |_, said| said, |_| true);
+    rig.base.ctx.now += 1;
+    for draining_since in [Some(0), None].repeat(10) {
+        (rig.gateway.draining_since, rig.gateway.stirred) = (draining_since, true);
+        rig.gateway.poll(&mut rig.base);
+    }
+    assert_eq!(rig.sent().filter(|sent| matches!(sent, Message::Presence(_))).count(), 1);
+}
