@@ -7,7 +7,7 @@ const START_MS: u64 = 2_000;
 
 impl Rig {
     /// Among 24 gateways, at the start of slot 1.
-    fn running() -> Rig {
+    fn starting() -> Rig {
         let mut rig = Rig::stopped();
         rig.base.chain.progress_at = START_MS * MS;
         rig
@@ -51,7 +51,7 @@ fn gives_up(events: &[Event]) -> bool {
 #[test]
 fn the_patience_with_silence_follows_the_silences_that_the_leader_has_ended() {
     for (usual_gap_ms, gives_up_within_100_ms) in [(25, true), (100, false)] {
-        let mut rig = Rig::running();
+        let mut rig = Rig::starting();
         let is_heard = |ms: u64| ms.is_multiple_of(usual_gap_ms);
         rig.live(START_MS..2_205, |_, said| said, is_heard);
         assert!(!gives_up(&rig.live(2_205..2_805, |_, said| said, is_heard)));
@@ -64,7 +64,7 @@ fn the_patience_with_silence_follows_the_silences_that_the_leader_has_ended() {
 fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
     let all_near: Vec<Slot> = (2..=9).collect();
     for (declined, wish) in [(&[][..], 2), (&[2], 3), (&[2, 3, 5], 4), (&all_near, 2)] {
-        assert_eq!(Rig::running().wish_when_declined(3_700, declined), wish, "{declined:?} are declined");
+        assert_eq!(Rig::starting().wish_when_declined(3_700, declined), wish, "{declined:?} are declined");
     }
 }
 
@@ -72,13 +72,13 @@ fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
 fn a_running_leader_that_declines_is_relieved_early_but_only_by_a_willing_one() {
     let all_near: Vec<Slot> = (1..=9).collect();
     for (declined, wish) in [(&[2][..], 0), (&[1], 2), (&[1, 2], 3), (&all_near, 0)] {
-        assert_eq!(Rig::running().wish_when_declined(2_300, declined), wish, "{declined:?} are declined");
+        assert_eq!(Rig::starting().wish_when_declined(2_300, declined), wish, "{declined:?} are declined");
     }
 }
 
 #[test]
 fn nobody_can_decline_for_another() {
-    let mut rig = Rig::running();
+    let mut rig = Rig::starting();
     let next = rig.base.ctx.leader(2).unwrap();
     let weak = |id, said| Presence { declines: id != next, lateness_us: if id == next { 0 } else { 9_000 }, ..said };
     rig.live(START_MS..3_700, weak, |_| true);
@@ -87,7 +87,7 @@ fn nobody_can_decline_for_another() {
 
 #[test]
 fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
-    let ctx = &mut Rig::running().base.ctx;
+    let ctx = &mut Rig::starting().base.ctx;
     let mut declines_after = |strain: &mut Strain, late_ms: &[u64], usual_us| {
         late_ms.iter().for_each(|late| strain.timer_fired(late * MS));
         strain.judge(ctx, usual_us, 0);
@@ -104,7 +104,7 @@ fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
 
 #[test]
 fn no_load_makes_an_ample_line_thin() {
-    let ctx = &mut Rig::running().base.ctx;
+    let ctx = &mut Rig::starting().base.ctx;
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (200, 10_000, false)] {
         let mut strain = Strain::default();
         strain.line_bytes_per_s = Some(line_mbit_s * 125_000);
@@ -115,7 +115,7 @@ fn no_load_makes_an_ample_line_thin() {
 
 #[test]
 fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
-    let mut rig = Rig::running();
+    let mut rig = Rig::starting();
     rig.live(START_MS..2_100, |_, said| said, |_| true);
     rig.base.ctx.now += 1;
     for draining_since in [Some(0), None].repeat(10) {
