@@ -77,8 +77,12 @@ fn a_partition_of_any_length_loses_nothing_though_liars_talk_to_both_sides() {
 #[test]
 fn a_third_lying_witness_can_lose_a_saved_fragment_and_the_run_says_so() {
     for (version, _) in CHAINS {
-        let violations = run(&partition(0, version, 3, 4_000), false).violations;
-        assert!(violations.iter().any(|violation| violation.starts_with("saved fragment")), "{violations:?}");
+        // The takeover waits instead if news of the other side's receipts reaches its leader first, so seeds differ.
+        let loses = |seed: &u64| {
+            let violations = run(&partition(*seed, version, 3, 4_000), false).violations;
+            violations.iter().any(|violation| violation.starts_with("saved fragment"))
+        };
+        assert_eq!((0..12).filter(loses).take(2).count(), 2);
     }
 }
 
