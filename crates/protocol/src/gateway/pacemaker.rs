@@ -99,12 +99,14 @@ impl Pacemaker {
     }
 
     /// Tells the operator of its own turns that the log has just passed over or cut short.
-    fn report_lost_turns(&self, Base { ctx, chain, .. }: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
+    fn report_lost_turns(&self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
+        let Base { ctx, chain, accuser, .. } = base;
         for slot in self.running.max(voter.fit_from)..chain.running() {
             let was_cut_short = slot > self.running || roster.left_ms(ctx, slot) > ARMING_LEAD_MS;
             let was_taken_over = voter.votes.sealed > slot && !(slot == self.running && self.closed);
             let reason = match health.declines {
                 _ if !ctx.leads(slot) || !(was_cut_short || was_taken_over) => continue,
+                _ if ctx.me.is_some_and(|me| accuser.is_convicted(me)) => "it is convicted",
                 Some(reason) => reason,
                 None if !health.fit => "it is draining, behind, or its disk is stuck",
                 None if was_taken_over => "the others gave up on it",
