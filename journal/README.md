@@ -1,0 +1,99 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their figures, the choice, and what went wrong on the way.
+An entry describes the code of its day. For today's behaviour, read [the manual](../README.md#manual).
+
+The last column names the later entry that has superseded all or part of one. Entries older than
+[takeover-by-counting](takeover-by-counting.md) assume seven witnesses, five receipts and a grace period.
+
+## Handoff and takeover
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [takeover-by-counting](takeover-by-counting.md) | How many witnesses and seals does a takeover need, if it trusts no timer? | |
+| [pacemaker](pacemaker.md) | How do gateways agree on the next slot? | |
+| [takeover-time](takeover-time.md) | How is a slow leader told from a dead one? | |
+| [runnable-slots](runnable-slots.md) | How does the schedule avoid slots that cannot run? | The grace period: [takeover-by-counting](takeover-by-counting.md) |
+| [rounds](rounds.md) | Who owns a slot's state, and which clock does the chain follow? | |
+| [restarts](restarts.md) | How does a restarted gateway learn what it may have forgotten? | |
+| [sign-off](sign-off.md) | How do operators revive a chain whose witnesses are gone? | Who pays: [compensation](compensation.md) |
+| [connection-order](connection-order.md) | How is a connection's order kept when a saved fragment loses? | |
+
+## Saving and overload
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [receipts](receipts.md) | How do receipts reach the user? | |
+| [bodies](bodies.md) | Do transactions reach the witnesses through the leader, or around it? | The choice: [links](links.md) |
+| [links](links.md) | What overloads the leader's link? | The bypass by address is gone |
+| [gathering](gathering.md) | How often must a transaction wake a thread? | |
+| [overload](overload.md) | Why did the first version collapse under load? | |
+| [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | |
+| [runtime](runtime.md) | Which threads does a message pass through? | |
+| [signatures](signatures.md) | Who checks which signatures, and with what code? | |
+
+## Transport and relay
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [transport](transport.md) | Plain UDP under Noise, or QUIC? | |
+| [redundancy](redundancy.md) | How much redundancy does a lossy link need? | |
+| [jitter](jitter.md) | How is jitter told from a queue? | |
+| [strangers](strangers.md) | What can a stranger take from the transport? | |
+| [relay](relay.md) | How does the log reach 10,000 followers? | Its figures: [follower-cost](follower-cost.md) |
+| [follower-cost](follower-cost.md) | What do followers cost themselves and the gateways? | |
+
+## Disks and machines
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [storage](storage.md) | Which layout of the journal syncs fastest? | The end of a sync: [garbled-blocks](garbled-blocks.md) |
+| [garbled-blocks](garbled-blocks.md) | What if a power cut garbles a block? | |
+| [own-disk](own-disk.md) | How does a node know that its disk is its own, and still there? | |
+| [shared-disk](shared-disk.md) | Why are syncs slow when many nodes share a disk? | Its blame for the slowest waits: [tails](tails.md) |
+| [surroundings](surroundings.md) | What outside a node can block it? | |
+
+## The base ledger
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [ledger](ledger.md) | How do replicas store batches and survive lost disks? | Time: [ledger-time](ledger-time.md) |
+| [ledger-time](ledger-time.md) | Whose clock decides when to post and settle? | |
+| [membership](membership.md) | Who is in the next set of gateways? | |
+| [slashing](slashing.md) | How does the ledger judge lies and claims without the log? | The single window: [compensation](compensation.md) |
+| [compensation](compensation.md) | How are victims paid who do nothing, and absent witnesses spared? | |
+
+## Clients
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [client-api](client-api.md) | What must an answer hold, and where is it checked? | Expired transactions: [outcomes](outcomes.md) |
+| [outcomes](outcomes.md) | How does a sender learn for certain whether it has paid? | |
+| [client-limits](client-limits.md) | What can one client hold and submit? | |
+| [typescript-verification](typescript-verification.md) | How does JavaScript verify answers? | |
+| [typescript-subscriptions](typescript-subscriptions.md) | How does a reader notice that the saved log was rewound? | |
+| [live-page](live-page.md) | What can a node's own page show? | |
+| [first-use](first-use.md) | How do the guides stay true, and old data readable? | |
+
+## Checking
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [simulation](simulation.md) | How are liars simulated, and the checks themselves checked? | Late seals: [takeover-by-counting](takeover-by-counting.md) |
+| [audit](audit.md) | What does a second, independent checker find? | |
+| [review](review.md) | What did reading the safety code against its libraries find? | |
+| [handoff-faults](handoff-faults.md) | Which test covers each fault that other sequencers have met? | |
+
+## Measuring
+
+[Performance](../docs/performance.md) has the current figures.
+
+| Entry | Question | Superseded |
+| --- | --- | --- |
+| [load-and-checking](load-and-checking.md) | How does the lab measure waits without causing them? | |
+| [floor-and-blame](floor-and-blame.md) | How much of a wait is the machines', and which node is at fault? | |
+| [baseline](baseline.md) | How fast was the first version? | |
+| [tails](tails.md) | What are the slowest waits made of, on one machine? | |
+| [many-machines](many-machines.md) | What did runs on up to 997 machines show? | Figures for 64 gateways: [floor-and-blame](floor-and-blame.md) |
+| [interfaces](interfaces.md) | How do the ways to submit and read compare? | |
+| [soak](soak.md) | Does anything grow or slow down in a quarter of an hour? | |
