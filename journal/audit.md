@@ -82,7 +82,7 @@ through process descriptors, which cannot reach a reused id. Traces of the devne
 
 ## How narrow the exemptions can be
 
-Three exemptions had followed the documents as those were narrowed. Each was held against the brief and the starting design again.
+Three exemptions had followed the documents as those were narrowed. Each was held against the original promises again.
 
 | Exemption | Was | Is |
 | --- | --- | --- |
@@ -133,7 +133,7 @@ restarted. Five with their disks should have been enough. But one of the five ha
 was being armed: some peers already wished for 15, past two slots that could not run. Two gateways that asked at the same moment got 12. So it
 took no part in slot 15, and was a third blank witness there. The sign-off worked, and nothing saved was lost.
 
-The first response was to narrow promise 10, since the starting design takes the horizon from votes, and the product from wishes, which can be further ahead.
+The first response was to narrow promise 10, since the first design took the horizon from votes, and the product from wishes, which can be further ahead.
 That overlooked why the other two got 12. A gateway took its horizon as soon as it could outvote two liars: among 14, the third highest of the first ten answers.
 With all thirteen it is the sixth highest. Since `3247ab1` it waits up to 300 ms for the rest if its horizon would skip a slot, and a unit test fails without that.
 
@@ -144,7 +144,7 @@ On `9abc976` that scenario and seed were clean, with two sign-offs that the loss
 
 ## Power cuts that can show a missing sync
 
-The lent machines keep direct writes through a power cut, and the journal uses them, so earlier runs said little about its syncs. `audit/buffered.c`
+The virtual machines keep direct writes through a power cut, and the journal uses them, so earlier runs said little about its syncs. `audit/buffered.c`
 takes `O_DIRECT` off every open, and a cut then drops what was not synced. Three chains ran side by side on `da2f244`, seed 7302:
 
 | Chain | Transactions | Saved promises lost | Signed ones lost | Slashed | Longest stall after a fault | Violations |

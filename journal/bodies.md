@@ -43,7 +43,7 @@ From 4 KiB, and not by a gateway that is itself a witness. At that size a piece 
 `peak`, where only the busiest gateways reach it. It also regulates itself: when the leader's link fills, trips lengthen, pieces grow,
 and more of them go around. With eight gateways everyone is on duty, and the path is never taken.
 
-Separate machines could be had only afterwards, and they favour 0: with 1,200-byte packets the p99 was 72 ms through the leader, 81 from 4 KiB and 58
+Separate machines were measured only afterwards, and they favour 0: with 1,200-byte packets the p99 was 72 ms through the leader, 81 from 4 KiB and 58
 all around it, and at 20% loss 7,881 from 4 KiB against 148. So no fixed size is right for both, and the self-regulation is too weak. The
 default now [depends on whether a slot's gateways share a machine](links.md).
 

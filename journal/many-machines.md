@@ -114,7 +114,7 @@ down, which needs no such point. A unit test fails without that. Runs 6 and 7 re
 ## The second round, on 549 machines
 
 Commit 92274c2, after a leader that is slow but alive was given time, bodies could bypass it, gateways fed fewer
-followers, and [fetching no longer fed itself](follower-cost.md). Machines came late and were held for 20 minutes, so each
+followers, and [fetching no longer fed itself](follower-cost.md). The round had 20 minutes, so each
 figure is from one short run, and nothing that they showed has been fixed.
 
 Gateways and replicas each had four cores (IFMA), and 480 machines had one. The four sites' delay was the network's, the

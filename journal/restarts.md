@@ -8,7 +8,7 @@ on the slots in which its earlier life signed anything, from somewhere other tha
 
 ## Options
 
-**Boot numbers** (the starting design). A quorum syncs a new boot number for the gateway, rejects its older votes from
+**Boot numbers** (the first design). A quorum syncs a new boot number for the gateway, rejects its older votes from
 then on, and reports the highest slot in which it has seen a vote. Not built. Working it through showed two costs. Every
 vote would carry a boot number, and whether a vote counts would depend on who looks at it and when; but an opening must
 be valid or not for all readers alike, the inbox included. And arming votes go to one leader only, so "the highest slot
