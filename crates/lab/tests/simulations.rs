@@ -37,30 +37,34 @@ fn report(settings: &[&str]) -> Value {
 /// The ceilings are about a tenth above the figures. Lower them when the figures fall.
 fn assert_within(report: &Value, p99_ms: f64, duty_packets_per_s: f64) {
     let figures = [&report["saved_ms"]["p99"], &report["duty_packets_per_s"]].map(|figure| figure.as_f64().unwrap());
-    assert!(figures[0] <= p99_ms && figures[1] <= duty_packets_per_s, "the p99 and the packets are {figures:?}");
+    println!("the p99 and the packets are {figures:?}");
+    assert!(
+        figures[0] <= p99_ms && figures[1] <= duty_packets_per_s,
+        "the ceilings are {p99_ms} and {duty_packets_per_s}"
+    );
     assert_eq!(report["needless_takeovers"], 0);
 }
 
 #[test]
 fn a_calm_chain_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&[]), 39.0, 21_500.0);
+    assert_within(&report(&[]), 39.0, 20_000.0);
 }
 
 #[test]
 fn a_lossy_chain_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&["network.loss_percent=20"]), 40.0, 71_000.0);
+    assert_within(&report(&["network.loss_percent=20"]), 47.5, 43_500.0);
 }
 
 #[test]
 fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&["network.line_mbit_s=250"]), 53.0, 20_500.0);
+    assert_within(&report(&["network.line_mbit_s=250"]), 52.0, 19_500.0);
 }
 
 #[test]
 fn a_takeover_keeps_to_its_wait_and_its_packets() {
     let report = report(&["fault=[{ at_s = 0, offset_ms = 1900, target = 'leader', action = 'kill' }]"]);
     assert_eq!(report["takeovers"], 1);
-    assert_within(&report, 140.0, 21_500.0);
+    assert_within(&report, 116.0, 20_000.0);
 }
 
 #[test]

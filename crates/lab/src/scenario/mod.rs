@@ -163,7 +163,7 @@ impl Scenario {
         Ok(scenario)
     }
 
-    fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<()> {
         let (size, traffic) = (&self.cluster, &self.traffic);
         within("duration_s", self.duration_s, 0.001, MAX_SECONDS)?;
         within("warmup_s", self.warmup_s, 0.0, MAX_SECONDS)?;

@@ -120,7 +120,7 @@ impl Host {
         self.actions.contains(&action)
     }
 
-    pub fn clock_error_ms(&self) -> i64 {
+    fn clock_error_ms(&self) -> i64 {
         self.skew_ms + if self.has(Action::ClockJump) { CLOCK_JUMP_MS as i64 } else { 0 }
     }
 

@@ -43,7 +43,7 @@ use std::{
     },
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidewater_client::Verifier;
 use tidewater_node::Role;
 use tidewater_rules::{SLOT_MS, Schedule};
@@ -95,6 +95,9 @@ pub fn simulate(scenario: &Scenario) -> Result<Part> {
 impl Simulation {
     /// Draws the traffic and starts the nodes. Measured time starts with a slot, soon after they are ready.
     fn start(scenario: &Scenario) -> Result<(Simulation, Draw)> {
+        let mut at_once = scenario.clone();
+        at_once.traffic.stretch_s = None;
+        at_once.validate().context("a simulation keeps all its traffic in memory, whatever traffic.stretch_s is")?;
         let draw = load::draw(scenario, 0..u64::MAX, &vec![true; scenario.cluster.gateways]);
         let place = Place { dir: Path::new("."), data_root: None, host: None };
         let (layout, plan) = Layout::plan(scenario, atlas::place(scenario)?, EPOCH_MS - SLOT_MS, &place)?;

@@ -1,6 +1,6 @@
 //! The simulated base ledger: the shipped inbox, which works while a majority of its replicas are in touch.
 //!
-//! Raft does not run. A replica that has lost its disk counts again as soon as it is back.
+//! Raft does not run, and the replicas' clocks are right. A replica that has lost its disk counts again as soon as it is back.
 
 use std::sync::Arc;
 
@@ -37,7 +37,8 @@ pub fn in_touch(one: &Host, other: &Host) -> bool {
     hears(one, other) && hears(other, one)
 }
 
-fn unix_ms(now: Nanos) -> u64 {
+/// The ledger's clock.
+pub fn unix_ms(now: Nanos) -> u64 {
     EPOCH_MS + now / MS
 }
 

@@ -11,11 +11,11 @@ use tidewater_rules::{Offence, Position, Segment, Slot};
 use tidewater_settle::Update;
 
 use super::{
-    EPOCH_MS, MS, Nanos,
+    MS, Nanos,
     commons::private_copy,
     costs::Unit,
     hosts::Hosts,
-    replicas::{Replicas, in_touch},
+    replicas::{Replicas, in_touch, unix_ms},
     step::{Charged, charge},
 };
 
@@ -187,7 +187,7 @@ impl Settling {
         };
     }
 
-    /// A gateway posts all through the slot after each of its own, by its wall clock.
+    /// A gateway posts all through the slot after each of its own, by the ledger's clock.
     fn post(&mut self, hosts: &mut Hosts, replicas: &mut Replicas, leader: usize) {
         let now = hosts.now();
         if let Some(Upload { slot, batch, .. }) = self.upload.take_if(|upload| upload.transfer.is_through(hosts)) {
@@ -199,9 +199,8 @@ impl Settling {
             }
         }
         let (installation, tip) = (&hosts[self.host].installation, replicas.ledger.state.tip().position());
-        let unix_ms = (EPOCH_MS + now / MS).saturating_add_signed(hosts[self.host].clock_error_ms());
         let schedule = &installation.schedule;
-        let slot = schedule.genesis().slot_at(unix_ms).saturating_sub(1);
+        let slot = schedule.genesis().slot_at(unix_ms(now)).saturating_sub(1);
         let leads = schedule.duty(slot).and_then(|duty| schedule.key(duty.leader)) == Ok(installation.key.public());
         if leads && self.upload.is_none() {
             let batch =
