@@ -37,6 +37,8 @@ const REPORT_AFTER_BYTES: [usize; 2] = [1 << 20, 96 << 10];
 const RIDE_EVERY: (Micros, Micros) = (8 * MS, 150 * MS);
 /// A peer with priority is told of loss and queueing this soon after `Fleeting` messages, which are never acknowledged.
 const FEEDBACK_DELAY: Micros = 100 * MS;
+/// While small `Urgent` messages keep coming, their sender does not probe, and their report waits up to this long.
+const LONGEST_REPORT_DELAY: Micros = 80 * MS;
 /// Datagrams from a peer without priority count as queued from this delay on. Less is often this node's own.
 const QUEUED_WITHOUT_PRIORITY: Micros = 100 * MS;
 /// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
@@ -132,6 +134,8 @@ pub struct Session {
     unreported_bytes: [usize; 2],
     reported_at: Micros,
     report_at: Micros,
+    /// When the small `Urgent` messages since the last report will be reported, unless more come.
+    lull_at: Micros,
     /// The peer waits for the next report, so it is sent in several datagrams.
     report_is_awaited: bool,
     holes_at: Micros,
@@ -169,6 +173,7 @@ impl Session {
             unreported_bytes: [0; 2],
             reported_at: 0,
             report_at: NEVER,
+            lull_at: NEVER,
             report_is_awaited: false,
             holes_at: NEVER,
             answer_at: 0,
@@ -238,7 +243,7 @@ impl Session {
     /// Sends if there are new blocks, or if shards or a report are due.
     pub fn send_if_due(&mut self, step: &mut Step) {
         let now = step.now;
-        if now >= self.report_at.min(self.holes_at) {
+        if now >= self.report_at.min(self.lull_at).min(self.holes_at) {
             // An acknowledgement that is lost is made good by the next.
             let is_awaited = self.report_is_awaited || now >= self.holes_at || !step.path.priority;
             let copies = if is_awaited { step.copies() } else { 1 };
@@ -345,6 +350,7 @@ impl Session {
 
     fn take_report(&mut self, now: Micros) -> Vec<u8> {
         (self.reported_at, self.report_at, self.unreported_bytes) = (now, NEVER, [0; 2]);
+        self.lull_at = NEVER;
         self.report_is_awaited = false;
         if now >= self.holes_at {
             self.holes_at = NEVER;
@@ -399,9 +405,15 @@ impl Session {
         }
         if let Some(unreported) = self.unreported_bytes.get_mut(class) {
             *unreported += shard.data.len();
-            let lazily = on_tick(now + report_delay(shard.header.class) - 10 * MS);
-            self.report_at = self.report_at.min(if *unreported < REPORT_AFTER_BYTES[class] { lazily } else { now });
-            self.report_is_awaited |= shard.shape.message_bytes > SMALL_BYTES;
+            let is_small = shard.shape.message_bytes <= SMALL_BYTES;
+            let mut due = on_tick(now + report_delay(shard.header.class) - 10 * MS);
+            if *unreported >= REPORT_AFTER_BYTES[class] {
+                due = now;
+            } else if is_small && shard.header.class == Class::Urgent {
+                self.lull_at = std::mem::replace(&mut due, on_tick(now + LONGEST_REPORT_DELAY));
+            }
+            self.report_at = self.report_at.min(due);
+            self.report_is_awaited |= !is_small;
         } else if step.path.priority && shard.header.class == Class::Fleeting {
             self.report_at = self.report_at.min(on_tick(now + FEEDBACK_DELAY));
         }
@@ -520,6 +532,11 @@ impl Session {
 
     pub fn deadline(&self) -> Micros {
         let lazy = self.inbound.iter().map(Inbound::deadline).fold(self.ends_at(), Micros::min);
-        on_tick(lazy).min(self.probe_at).min(self.report_at).min(self.holes_at).min(self.transmissions.deadline())
+        on_tick(lazy)
+            .min(self.probe_at)
+            .min(self.report_at)
+            .min(self.lull_at)
+            .min(self.holes_at)
+            .min(self.transmissions.deadline())
     }
 }
