@@ -33,7 +33,7 @@ const REMEMBERED_FOR: Micros = 60 * SECOND;
 const BINDING_FOR: Micros = SECOND;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
-const ASSURED_SHARE: f64 = 0.25;
+const ASSURED_SHARE: f64 = 0.5;
 const ASSURED_BONUS: Micros = 3_500;
 /// That share is theirs only once they have waited this long, so that a mere burst of theirs builds no queue.
 const ASSURED_AFTER: Micros = 10 * MS;
@@ -49,7 +49,7 @@ pub enum Tier {
     Urgent,
     /// Their copies and parity.
     Redundancy,
-    /// `Gossip`, and `Bulk` messages of one block.
+    /// `Gossip`, and the shorter `Bulk` messages.
     Relay,
     /// Longer `Bulk` messages.
     CatchUp,

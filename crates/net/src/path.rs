@@ -15,6 +15,7 @@ const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
 const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 /// The queueing delay at which windows shrink.
 const QUEUEING: Micros = 25 * MS;
+const LEAST_REORDERING: Micros = 3 * MS;
 /// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
 const SHARE_RECOVERY: Micros = SECOND;
 /// A message of one datagram keeps this share, which is one copy where the loss is heavy.
@@ -142,7 +143,12 @@ impl Path {
 
     /// How long after a block was sent a report that lacks it means loss rather than reordering.
     pub fn loss_delay(&self) -> Micros {
-        self.round_trip + (2 * self.deviation).max(3 * MS)
+        self.round_trip + (2 * self.deviation).max(LEAST_REORDERING)
+    }
+
+    /// By how much a later datagram can overtake an earlier one, once the link's jitter is known.
+    pub fn reordering(&self) -> Option<Micros> {
+        self.calm.get().map(|_| self.jitter().max(LEAST_REORDERING))
     }
 
     /// How long after a block was sent its report is overdue.

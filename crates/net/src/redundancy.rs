@@ -20,6 +20,8 @@ const STAY_STEPS: usize = 38;
 const STAY_STEP: f32 = 0.025;
 /// A block that is spread over sends takes at most this many times its own size, apart from spare room.
 const MAX_FACTOR: usize = 4;
+/// Nor is more than this sent extra for each byte that is lost, since a narrow line has better uses than rare bursts.
+const MAX_EXTRA_PER_LOST: f32 = 50.0;
 /// The most sends that a whole message is in, if there is room to spare.
 const MAX_SENDS: usize = 16;
 /// A block of this many shards would seldom arrive whole, so its first send has enough parity for independent loss.
@@ -133,8 +135,10 @@ impl Loss {
     /// Spreads a block over sends, each of which would do by itself. Where a run of losses
     /// outlasts the sends that may be paid for, the gaps between them widen to span it.
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
-        let sends = Self { stay: self.send_stay, ..self }.shards(class, 1);
-        let shards = if needed == 1 { sends } else { self.shards(class, needed) }.min(MAX_FACTOR * needed);
+        let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
+        let sends = Self { stay: self.send_stay, ..self }.shards(class, 1).min(most_for(1));
+        let shards = if needed == 1 { sends } else { self.shards(class, needed).min(most_for(needed)) };
+        let shards = shards.min(MAX_FACTOR * needed);
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
         let independent = Self { stay: self.rate, ..self };
         Plan {

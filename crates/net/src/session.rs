@@ -436,8 +436,13 @@ impl Session {
             return;
         }
         let now = step.now;
-        self.measure(step, report);
-        let overdue = Departure { at: now.saturating_sub(step.path.loss_delay()), number: report.seen };
+        let arrived = self.departures.partition_point(|departure| departure.number < report.seen);
+        let newest = self.departures.drain(..arrived).next_back();
+        self.measure(step, report, newest);
+        // A block is lost once it is late, or one that left well after it has arrived.
+        let overtaken_at = newest.zip(step.path.reordering()).map_or(0, |(newest, by)| newest.at.saturating_sub(by));
+        let overdue =
+            Departure { at: now.saturating_sub(step.path.loss_delay()).max(overtaken_at), number: report.seen };
         let mut probe_at = NEVER;
         (self.probes, self.ask_at) = (0, now + step.ask_every());
         for class in Class::REPAIRED {
@@ -462,10 +467,9 @@ impl Session {
             .retain(|class, sequence| !class.is_repaired() || outbound[class as usize].awaits_report(sequence));
     }
 
-    /// Takes the round trip, the queueing and the loss from a report.
-    fn measure(&mut self, step: &mut Step, report: &Report) {
-        let arrived = self.departures.partition_point(|departure| departure.number < report.seen);
-        if let Some(newest) = self.departures.drain(..arrived).next_back() {
+    /// Takes the round trip, the queueing and the loss from a report, and from the `newest` send that it covers.
+    fn measure(&mut self, step: &mut Step, report: &Report, newest: Option<Departure>) {
+        if let Some(newest) = newest {
             step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + Micros::from(report.held)));
             let arrived_bytes = self.unconfirmed_bytes.min(report.bytes.wrapping_sub(self.reported_bytes) as usize);
             self.unconfirmed_bytes -= arrived_bytes;

@@ -26,6 +26,8 @@ const EARLY: Micros = MS;
 const GRID: Micros = MS;
 /// After a new message the timer waits this much longer, since a sender's next message is often due just then.
 const GRACE: Micros = 300;
+/// A longer `Bulk` message is a page of the log, and not a shard of the relay.
+const MAX_RELAY_BYTES: usize = 256 << 10;
 /// Redundancy that the budget has held up for this long is dropped: a repair would come as soon.
 const REDUNDANCY_PATIENCE: Micros = 20 * MS;
 /// So is a block of which nothing could be sent for this long.
@@ -69,7 +71,7 @@ impl Transmission {
             _ if shape.message_bytes <= SMALL_BYTES && self.is_unfinished() => Tier::Small,
             Class::Urgent | Class::Fleeting if self.is_unfinished() => Tier::Urgent,
             Class::Urgent | Class::Fleeting => Tier::Redundancy,
-            Class::Bulk if shape.blocks() > 1 => Tier::CatchUp,
+            Class::Bulk if shape.message_bytes > MAX_RELAY_BYTES => Tier::CatchUp,
             Class::Bulk | Class::Gossip => Tier::Relay,
         }
     }

@@ -23,7 +23,7 @@ use crate::{
     wire,
 };
 
-/// How often the protocol is told the size of the backlog.
+/// How often the protocol is told the size of the backlog and the rate of the line.
 const BACKLOG_MICROS: u64 = 50_000;
 const MAX_UNPUBLISHED_BYTES: usize = 32 << 20;
 
@@ -209,6 +209,7 @@ impl Turns for Driver {
         if self.shared.gateway && started.micros >= self.backlog_at {
             self.backlog_at = started.micros + BACKLOG_MICROS;
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
+            self.machine.handle(started, Input::Line { bytes_per_s: self.shared.network().line_bytes_per_s() });
         }
         if !self.shared.gateway {
             self.machine.handle(started, Input::ReadDelay(self.shared.read_delay.load(Relaxed)));
