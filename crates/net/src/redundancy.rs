@@ -136,9 +136,10 @@ impl Loss {
     /// outlasts the sends that may be paid for, the gaps between them widen to span it.
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
         let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
-        let sends = Self { stay: self.send_stay, ..self }.shards(class, 1).min(most_for(1));
-        let shards = if needed == 1 { sends } else { self.shards(class, needed).min(most_for(needed)) };
-        let shards = shards.min(MAX_FACTOR * needed);
+        let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
+        let shards = if needed == 1 { wanted } else { self.shards(class, needed) };
+        let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
+        let sends = if most_for(1) > MAX_FACTOR { wanted } else { wanted.min(most_for(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
         let independent = Self { stay: self.rate, ..self };
         Plan {
