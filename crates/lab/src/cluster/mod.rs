@@ -185,6 +185,7 @@ impl Drop for Data {
 fn plan(scenario: &Scenario, placements: Vec<Placement>, time_ms: u64, data_root: Option<&Path>) -> Result<Plan> {
     let mut plan = Plan::new("lab", time_ms, Hash::tagged("lab nodes", &scenario.seed).0, placements);
     let (genesis, settings) = (&mut plan.genesis, &scenario.genesis);
+    genesis.version = settings.version.unwrap_or(genesis.version);
     genesis.block_ms = settings.block_ms.unwrap_or(genesis.block_ms);
     genesis.epoch_slots = settings.epoch_slots.unwrap_or(genesis.epoch_slots);
     genesis.lookahead_slots = settings.lookahead_slots.unwrap_or(genesis.lookahead_slots);

@@ -121,6 +121,7 @@ impl Default for Traffic {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisSettings {
+    pub version: Option<u32>,
     pub block_ms: Option<u64>,
     pub epoch_slots: Option<u64>,
     pub lookahead_slots: Option<u64>,
