@@ -221,8 +221,14 @@ def honest_unharmed(h: History) -> Findings:
         due = payments.charge_share(h, charge) * charge["claims"]
         if not any(map(h.lost_with_disks, lost)):
             yield f"witnesses are charged for a slot that lost nothing with their disks: {charge}"
+        elif bystanders := _payers(h, charge) - careless:
+            yield f"{bystanders} lost no disk with a promise on it, and have paid for {charge}"
         elif not sum(share["paid"] for share in charge["witnesses"]) == charge["paid"] <= due:
             yield f"witnesses have paid more than their victims are due: {charge}"
+
+
+def _payers(h: History, charge: Json) -> set[str]:
+    return {h.chain.name(share["gateway"]) for share in charge["witnesses"] if share["paid"]}
 
 
 def losers_paid(h: History) -> Findings:
@@ -243,7 +249,7 @@ def losers_paid(h: History) -> Findings:
         elif kept or fate.fate == "claimed_late":
             continue
         elif fate.fate != "paid":
-            if fate.level >= f.SAVED or slashing:
+            if (fate.level >= f.SAVED or slashing) and not _own_neglect(h, fate):
                 yield f"not paid: {told}; the slashing is {slashing}"
         elif fate.amount not in (shares := _shares(h, fate, slashing)):
             yield f"paid another amount than one of {shares}: {told}"
@@ -258,6 +264,15 @@ def losers_paid(h: History) -> Findings:
             balances.get(sender, 0) > amount and sender not in unsure
         ):
             yield f"{sender} was paid {amount} and has {balances.get(sender, 0)}"
+
+
+def _own_neglect(h: History, fate: r.Fate) -> bool:
+    """Whether a holder did nothing, though no gateway was left to claim for it."""
+    if not fate.passive:
+        return False
+    fragment = promised(fate).hash
+    given = (p for p in h.record[r.Promised] if p.id == fate.id and p.fragment == fragment)
+    return not any(map(h.owes_claim, given))
 
 
 def _shares(h: History, fate: r.Fate, leaders_slashing: Json | None) -> list[int]:
@@ -293,6 +308,23 @@ def once_only(h: History) -> Findings:
     for sent in h.record[r.Sent]:
         if h.refusal(sent) == "expired" and sent.id in h.places and sent.node not in h.liars:
             yield f"{sent} is refused as expired, and is at (index, slot) {h.places[sent.id]}"
+
+
+def outcomes_true(h: History) -> Findings:
+    for told in h.record[r.Outcome]:
+        sent, placed = h.submissions.get(told.id), h.places.get(told.id)
+        if not sent or told.node in h.liars:
+            continue
+        if told.outcome == "never_ordered":
+            if placed or h.highest_slot(told.time + PROOF_S) < sent[0].expiry:
+                yield f"{told}, but it expires in slot {sent[0].expiry} and is at {placed}"
+        elif told.outcome == "pending":
+            if not any(s.node == told.node and s.time <= told.time for s in sent):
+                yield f"{told}, but that node was never given it"
+        elif told.outcome == "ordered" and told.level >= f.SAVED:
+            may_lose = told.level == f.SAVED and h.payable(h.headers[told.fragment])
+            if h.entries.get(told.place) != told.id and not may_lose:
+                yield f"{told}, but it is at {placed}"
 
 
 def valid_entries(h: History) -> Findings:
@@ -438,5 +470,5 @@ CHECKS: list[Callable[[History], Findings]] = [
     honest_unharmed, losers_paid, money_adds_up, once_only, valid_entries, connection_order,
     refusal_is_final, no_censorship, saving_resumes, nodes_recover, subscriptions,
     ledger_keeps_time, every_answer_comes, saved_beats_rivals, nodes_keep_up, slots_keep_time,
-    guards_hold,
+    guards_hold, outcomes_true,
 ]  # fmt: skip

@@ -1,4 +1,4 @@
-"""Holds a sender's promises until they settle, and claims for those that lose."""
+"""Holds a sender's promises until they settle, and follows those that lose until they are paid."""
 
 import asyncio
 from collections import Counter, defaultdict
@@ -16,8 +16,8 @@ SIGNED_CLAIMS_A_SLOT = 25
 
 
 class Wallet:
-    def __init__(self, session: Session, first_index: int) -> None:
-        self.session, self.first_index = session, first_index
+    def __init__(self, session: Session, first_index: int, passive_share: float) -> None:
+        self.session, self.first_index, self.passive_share = session, first_index, passive_share
         self.held: dict[int, list[Held]] = defaultdict(list)
         self.settled: list[str] = []
         self.claims: dict[tuple[str, int], Held] = {}
@@ -71,6 +71,7 @@ class Wallet:
     async def _pursue(self, held: Held) -> None:
         """A stake pays for any slot of its owner, so `lost` is not the end while lies can come."""
         promise, fate, amount = held.promise(), "unanswered", 0
+        passive = self.session.random.random() < self.passive_share
         try:
             while True:
                 with suppress(NoAnswerError):
@@ -81,12 +82,13 @@ class Wallet:
                         fate = "claimed" if (fate, found) == ("claimed", "claimed_late") else found
                         if fate in ("paid", "settled", "claimed_late"):
                             return
-                        alone = fate == "lost" and not await self._convicted(node, held, promise)
+                        shown = None if passive else promise
+                        alone = fate == "lost" and not await self._convicted(node, held, shown)
                         # The claim for a saved promise is what convicts those who lost it.
                         if alone and held.level == f.SIGNED:
                             if last:
                                 return
-                        elif fate in ("lost", "claimable"):
+                        elif fate in ("lost", "claimable") and not passive:
                             data = held.transaction.data.hex()
                             await self.session.call(
                                 node, "tw_claim", 6, promise=promise, transaction=data
@@ -96,7 +98,7 @@ class Wallet:
             self._open_claims -= 1
             sender = held.transaction.data[9:41].hex()
             facts = held.transaction.id, held.header.slot, held.level, sender
-            self.session.add(Fate(*facts, fate, amount, promise))
+            self.session.add(Fate(*facts, fate, amount, promise, passive))
 
     async def _fate(self, node: Node, promise: Json) -> tuple[str, int]:
         session = self.session
@@ -105,11 +107,11 @@ class Wallet:
             node, evidence, lambda: state.fate(session.chain, promise, evidence)
         )
 
-    async def _convicted(self, node: Node, held: Held, promise: Json) -> bool:
-        """Shows the promise to a node. True if that node then has a proof against its leader."""
+    async def _convicted(self, node: Node, held: Held, promise: Json | None) -> bool:
+        """Shows a node the promise, if given. True if it then has a proof against the leader."""
         session, chain = self.session, self.session.chain
         leader = chain.duty(held.header.slot).leader
-        proof = await session.call(node, "tw_report", evidence={"promise": promise})
+        proof = promise and await session.call(node, "tw_report", evidence={"promise": promise})
         if proof:
             offence = proof["offence"]
             guilty = await session.verified(node, proof, lambda: offences.offender(chain, offence))

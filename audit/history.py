@@ -22,6 +22,7 @@ LIES = frozenset(
         "withhold",
         "fork",
         "lie",
+        "straddle",
         "censor",
         "junk",
     )
@@ -30,6 +31,8 @@ DISK_LOSSES = ("wipe", "rollback", "corrupt")
 RESTARTS = (*DISK_LOSSES, "kill", "terminate", "stop", "power-loss")
 RESUME_S = 10
 RETURN_S = 1
+# A gateway may forget a promise that it gave this shortly before such a fault.
+FORGETS_S = {"kill": 0.02, "power-loss": 5.0} | dict.fromkeys(DISK_LOSSES, inf)
 Submission = tuple[str, int]
 
 
@@ -190,6 +193,17 @@ class History:
     def _payable(self, header: Header) -> bool:
         """Whether a saved fragment may lose, at a stake's expense."""
         return self.forked_by(header) or self.lost_with_disks(header)
+
+    def owes_claim(self, promise: r.Promised) -> bool:
+        """Whether the gateway that gave a promise out must claim for it, should it lose."""
+        submission = promise.lane, promise.number
+        sent = next(s for s in self.submissions[promise.id] if (s.lane, s.number) == submission)
+        return sent.node not in self.liars and not any(
+            sent.time <= (fault.end or inf)
+            and fault.start <= promise.time + FORGETS_S[fault.action]
+            for fault in self.hits[sent.node]
+            if fault.action in FORGETS_S
+        )
 
     def holder(self, place: int) -> Header | None:
         """The settled fragment that has this index."""

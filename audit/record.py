@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from .borsh import Json
 
-VERSION = 3
+VERSION = 4
 
 
 class Began(NamedTuple):
@@ -137,7 +137,7 @@ class Proved(NamedTuple):
 
 
 class Fate(NamedTuple):
-    """The last known fate of a promise that lost."""
+    """The last known fate of a promise that lost. A `passive` holder never reports or claims."""
 
     id: str
     slot: int
@@ -146,6 +146,19 @@ class Fate(NamedTuple):
     fate: str
     amount: int
     promise: Json
+    passive: bool = False
+
+
+class Outcome(NamedTuple):
+    """What a node said had become of a transaction. Only `ordered` has a promise's details."""
+
+    time: float
+    node: str
+    id: str
+    outcome: str
+    place: int = 0
+    level: int = 0
+    fragment: str = ""
 
 
 class Holdings(NamedTuple):
@@ -189,7 +202,7 @@ class Broken(NamedTuple):
 Event = (
     Began | Ended | Fault | Sent | Promised | Declined | Signed | Read | Settled | Rewound
     | Published | Polled | Proved | Fate | Holdings | Probed | Told | Exited | Broken | SignedOff
-    | Tried
+    | Tried | Outcome
 )  # fmt: skip
 KINDS = {kind.__name__: kind for kind in Event.__args__}
 E = TypeVar("E", bound=Event)

@@ -39,6 +39,9 @@ def summarize(record: r.Record) -> Json:
         "slashed": [slashing["name"] for slashing in h.holdings("slashing")],
         "charged_slots": [charge["slot"] for charge in h.holdings("charge")],
         "fates": Counter(fate.fate for fate in record[r.Fate]),
+        "paid_unasked": sum(fate.passive and fate.fate == "paid" for fate in record[r.Fate]),
+        "outcomes": Counter(told.outcome for told in record[r.Outcome]),
+        "set_sizes": sorted({len(epoch["members"]) for epoch in h.chain.epochs}),
         "longest_gap_s": round(max(gaps, default=0), 2),
         "longest_calm_gap_s": round(max(b - a for a, b in calm_gaps(h)), 2),
     }

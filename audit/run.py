@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-from .claims import SETTLE_BLOCKS
+from .claims import SETTLE_BLOCKS, Wallet
 from .guards import try_guards
 from .observer import Observer
 from .reader import Reader
@@ -30,10 +30,12 @@ class Load:
     rate: float
     hot_rate: float
     readers: int
+    # The share of lost promises whose holders leave all claiming to their gateways.
+    passive_share: float = 0.5
 
 
 def _client(
-    name: str, cluster: Cluster, seed: int, out: Path, first_index: int, rate: float, stop: Event
+    name: str, cluster: Cluster, load: Load, out: Path, first_index: int, rate: float, stop: Event
 ) -> None:
     parent = multiprocessing.parent_process()
 
@@ -41,10 +43,11 @@ def _client(
         return stop.is_set() or not (parent and parent.is_alive())
 
     async def work() -> None:
-        async with open_session(name, cluster, seed, out) as session:
+        async with open_session(name, cluster, load.seed, out) as session:
             if rate:
                 kind = HotSender if name.startswith("hot") else Sender
-                await kind(session, first_index, stopped).run(rate)
+                wallet = Wallet(session, first_index, load.passive_share)
+                await kind(session, wallet, stopped).run(rate)
             else:
                 await Reader(session, first_index, stopped).run()
 
@@ -72,7 +75,7 @@ async def audit(cluster: Cluster, load: Load, out: Path, faults: Faults) -> None
         clients = [
             context.Process(
                 target=_client,
-                args=(name, cluster, load.seed, out, first_index, rate, stop),
+                args=(name, cluster, load, out, first_index, rate, stop),
                 daemon=True,
             )
             for name, rate in rates.items()

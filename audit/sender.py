@@ -11,9 +11,11 @@ from . import formats as f
 from .chain import MAX_PAYLOAD
 from .claims import Wallet
 from .lanes import Batch, Lane, Socket, Stream, Transaction
+from .outcomes import keep_asking
 from .session import NoAnswerError, Node, Session, wait_until
 
 DRAIN_S = 10
+ASKED_SHARE = 0.03
 FLAWS = (
     "bad_signature", "wrong_chain", "unknown_version", "malformed", "expired", "expiry_too_far",
 )  # fmt: skip
@@ -23,9 +25,9 @@ class Sender:
     mean_burst = 4
     size_weights = (500, 9000, 480, 20, 1)
 
-    def __init__(self, session: Session, first_index: int, stopped: Callable[[], bool]) -> None:
+    def __init__(self, session: Session, wallet: Wallet, stopped: Callable[[], bool]) -> None:
         self.session, self.stopped, self.random = session, stopped, session.random
-        self.wallet = Wallet(session, first_index)
+        self.wallet = wallet
         self.keys = [SigningKey(self.random.randbytes(32)) for _ in range(200)]
         self.lanes: dict[tuple[Node, type[Lane]], Lane] = {}
         self.slot = 0
@@ -87,6 +89,8 @@ class Sender:
 
     def _burst(self, transactions: list[Transaction]) -> None:
         self._first_send(transactions)
+        if not transactions[0].flaw and self.random.random() < ASKED_SHARE:
+            self.session.spawn(keep_asking(self.session, transactions[0]))
         draw = self.random.random()
         if draw < 0.05:
             self._send(transactions)

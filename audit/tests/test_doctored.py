@@ -313,6 +313,44 @@ def a_later_lie_does_not_excuse_a_swap(story: Story) -> None:
     story.events.append(r.Fault(24, 26, "censor", [story.chain.name(story.chain.duty(10).leader)]))
 
 
+@breaks("outcomes_true")
+def an_entry_is_said_never_to_be_ordered(story: Story) -> None:
+    story.events.append(r.Outcome(50, story.honest, story.all(r.Sent)[0].id, "never_ordered"))
+
+
+@breaks("outcomes_true")
+def never_is_said_before_the_expiry(story: Story) -> None:
+    id = f.transaction_id(story.send(21.9))
+    story.events.append(r.Outcome(22, story.honest, id, "never_ordered"))
+
+
+@breaks("outcomes_true")
+def a_node_that_was_given_nothing_says_pending(story: Story) -> None:
+    story.events.append(r.Outcome(3, "follower", story.all(r.Sent)[0].id, "pending"))
+
+
+@breaks("outcomes_true")
+def an_outcome_has_a_saved_promise_that_is_not_kept(story: Story) -> None:
+    kept = story.all(r.Promised)[0]
+    story.events.append(r.Outcome(3, "follower", kept.id, "ordered", 1, f.SAVED, kept.fragment))
+
+
+def _leave_unpaid(story: Story, action: str, after_s: float) -> None:
+    """The loser's holder does nothing, and its gateway fails this long after it answered."""
+    story.change(r.Fate, 0, fate="claimable", amount=0, passive=True)
+    story.events.append(r.Fault(6.9 + after_s, 7 + after_s, action, [story.honest]))
+
+
+@breaks("losers_paid")
+def a_restarted_gateway_does_not_claim_for_its_user(story: Story) -> None:
+    _leave_unpaid(story, "kill", 0.1)
+
+
+@breaks("losers_paid")
+def a_late_power_cut_does_not_excuse_a_gateway_from_claiming(story: Story) -> None:
+    _leave_unpaid(story, "power-loss", 5.1)
+
+
 def _sign_off(story: Story, wiped: list[str], time: float = 21.95) -> None:
     """Slot 10 stalls after disks were lost, and its last two witnesses are among the signers."""
     story.events.append(r.Polled(21, 21.1, story.honest, [story.liar], 10, 36, 20, 182))
@@ -431,11 +469,26 @@ def an_absent_witness_is_convicted_on_a_new_chain(story: Story) -> None:
     story.events.append(r.Proved(story.honest, story.witnesses(10)[0], {}))
 
 
+@breaks("honest_unharmed", version=3)
+def a_witness_that_was_only_cut_off_pays(story: Story) -> None:
+    shares = _charge_for_the_tail(story)["witnesses"]
+    ids = {story.chain.name(id): id for id in story.chain.duty(10).witnesses}
+    shares.append({"gateway": ids[story.witnesses(10)[6]], "paid": 1})
+    shares[0]["paid"] -= 1
+    story.holdings[3 + shares[0]["gateway"]]["gateway"]["stake"] += 1
+
+
 @breaks("liars_slashed", version=3)
 def the_pool_for_late_claims_is_burnt(story: Story) -> None:
     slashing = story.holdings[1]["slashing"]
     slashing["burnt"] += slashing["pool"]
     slashing["pool"] = 0
+
+
+def test_a_holder_whose_gateway_lost_its_disk_has_to_claim_by_itself() -> None:
+    story = Story()
+    _leave_unpaid(story, "wipe", 9)
+    assert summarize(r.Record(story.events))["violations"] == {}
 
 
 def test_a_charge_for_what_five_disks_lost_passes() -> None:
