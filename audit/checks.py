@@ -276,12 +276,16 @@ def _own_neglect(h: History, fate: r.Fate) -> bool:
 
 
 def _shares(h: History, fate: r.Fate, leaders_slashing: Json | None) -> list[int]:
-    """What each stake that may be liable pays for such a promise."""
-    saved = fate.level >= f.SAVED
+    """What each stake that may be liable pays for such a promise.
+
+    A gateway that has a fragment's receipts claims as saved what it gave out as signed.
+    """
+    saved = fate.level >= f.SAVED or promised(fate).hash in h.saved
+    grades = {saved, fate.level >= f.SAVED}
     slashings = [leaders_slashing] if leaders_slashing else h.holdings("slashing")
     charges = (charge for charge in h.holdings("charge") if charge["slot"] == fate.slot and saved)
     return [
-        *(payments.slashing_share(h, slashing, saved=saved) for slashing in slashings),
+        *(payments.slashing_share(h, s, saved=grade) for s in slashings for grade in grades),
         *(payments.charge_share(h, charge) for charge in charges),
     ]
 
@@ -404,10 +408,24 @@ def no_censorship(h: History) -> Findings:
         if slot > sent.expiry or (placed and placed[1] <= slot):
             continue
         declined = h.declined.get((sent.lane, sent.number))
-        if declined and declined.time < time + PROOF_S and declined.outcome != "unknown":
+        if declined and declined.outcome != "unknown" and _in_time(h, declined, time, slot):
             continue
         if not h.disturbed(sent.node, sent.time - RESUME_S, time + PROOF_S):
             yield f"{sent} was passed over in slot {slot}; it is at {placed}, with {declined}"
+
+
+def _in_time(h: History, declined: r.Declined, turn_began: float, slot: int) -> bool:
+    """Whether a gateway may have declined before a turn was over.
+
+    After a stall, a sender reads its answers a second or two late. It reads them in order, so
+    one that is late for another reason comes behind a promise of a later slot.
+    """
+    if declined.time < turn_began + PROOF_S:
+        return True
+    return declined.time < turn_began + 2 * PROOF_S and not any(
+        p.time < declined.time and h.headers[p.fragment].slot > slot
+        for p in h.answers[declined.lane]
+    )
 
 
 def saving_resumes(h: History) -> Findings:

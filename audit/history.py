@@ -69,6 +69,8 @@ class History:
                 self.entries[place] = id
                 self.places.setdefault(id, (place, header.slot))
         self.settled = {header.hash for header, _ in self.log}
+        self.saved = {p.fragment for p in record[r.Promised] if p.level >= f.SAVED}
+        self.saved.update(*(read.fragments for read in record[r.Read] if read.level >= f.SAVED))
         self._full = [header for header, _ in self.log if header.entries]
         self.length = self.log[-1][0].end if self.log else self.began.first_index
 
@@ -78,6 +80,9 @@ class History:
         self.declined: dict[Submission, r.Declined] = {
             (event.lane, event.number): event for event in record[r.Declined]
         }
+        self.answers: dict[str, list[r.Promised]] = defaultdict(list)
+        for promise in record[r.Promised]:
+            self.answers[promise.lane].append(promise)
         waits = (r.Fault(s.stalled, s.time, "sign-off", []) for s in record[r.SignedOff])
         self.faults = [*record[r.Fault], *waits]
         self.hits: dict[str, list[r.Fault]] = defaultdict(list)

@@ -169,6 +169,24 @@ def a_transaction_is_left_out(story: Story) -> None:
     story.send(9)
 
 
+def _refuse_late(story: Story, lane: str, time: float) -> None:
+    """The second turn after it was sent is slot 6, from 12 s on. Slot 7 answers from 14 s on."""
+    story.send(9, lane)
+    story.events.append(
+        r.Declined(time, lane, story.all(r.Sent)[-1].number, "refused", "overloaded")
+    )
+
+
+@breaks("no_censorship")
+def a_refusal_comes_behind_an_answer_from_two_turns_later(story: Story) -> None:
+    _refuse_late(story, "stream/0", 14.1)
+
+
+@breaks("no_censorship")
+def a_refusal_is_later_than_a_busy_sender_explains(story: Story) -> None:
+    _refuse_late(story, "stream/1", 16.1)
+
+
 @breaks("saving_resumes")
 def nothing_is_saved_after_the_fault(story: Story) -> None:
     story.change(r.Ended, 0, time=32)
@@ -489,6 +507,21 @@ def test_a_holder_whose_gateway_lost_its_disk_has_to_claim_by_itself() -> None:
     story = Story()
     _leave_unpaid(story, "wipe", 9)
     assert summarize(r.Record(story.events))["violations"] == {}
+
+
+def test_a_refusal_that_a_busy_sender_read_late_passes() -> None:
+    story = Story()
+    _refuse_late(story, "stream/1", 14.1)
+    assert summarize(r.Record(story.events))["violations"] == {}
+
+
+def test_a_signed_promise_is_paid_as_saved_only_if_its_fragment_was_saved() -> None:
+    story = Story()
+    story.change(r.Fate, 0, level=f.SIGNED)
+    assert summarize(r.Record(story.events))["violations"] == {}
+    story.change(r.Promised, 10, level=f.SIGNED)
+    story.events.remove(r.Read(story.honest, f.SAVED, [story.loser.hash]))
+    assert "losers_paid" in summarize(r.Record(story.events))["violations"]
 
 
 def test_a_charge_for_what_five_disks_lost_passes() -> None:
