@@ -29,8 +29,7 @@ const USED_UP: f64 = 0.8;
 const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 /// A measurement is forgotten when the line has not been full for this long.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
-/// A rate that was not stated holds `Urgent` messages back only for this long after the line was full.
-const BINDING_FOR: Micros = SECOND;
+const AFTERMATH: Micros = 1_500 * MS;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
 const ASSURED_SHARE: f64 = 0.5;
@@ -101,13 +100,15 @@ pub struct Budget {
     measured: Option<Measurement>,
     /// The rate at which the budget is spent.
     bytes_per_s: f64,
-    /// How many periods have raised it since the line was last full.
+    /// How many periods in a row have raised it.
     raises: u32,
     /// In fractions of microseconds, since a fast line takes less than one for a datagram.
     idle_at: f64,
     /// When the tiers below redundancy will have been sent less than their assured share.
     owed_at: f64,
     period: Period,
+    /// The rate at which the period before sent.
+    sent_bytes_per_s: f64,
     /// The rate at which the line carried bytes in the period before, if it was full then.
     full_bytes_per_s: Option<f64>,
 }
@@ -123,6 +124,7 @@ impl Budget {
             idle_at: 0.0,
             owed_at: 0.0,
             period: Period::default(),
+            sent_bytes_per_s: 0.0,
             full_bytes_per_s: None,
         }
     }
@@ -134,16 +136,21 @@ impl Budget {
         rates.map(|rate| rate as u64).min()
     }
 
+    /// Whether the line has been full so lately that quiet links may still report its drops.
+    pub fn was_full(&self, now: Micros) -> bool {
+        self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
+    }
+
     fn micros_for(&self, bytes: usize) -> f64 {
         bytes as f64 * SECOND as f64 / self.bytes_per_s
     }
 
     /// Takes up to `count` units of `unit_bytes` for a block that has `waited`, and returns how many it may send.
     pub fn grant(&mut self, now: Micros, tier: Tier, waited: Micros, count: usize, unit_bytes: usize) -> usize {
-        let was_full = self.measured.as_ref().is_some_and(|measured| now < measured.at + BINDING_FOR);
         let is_low = matches!(tier, Tier::Relay | Tier::CatchUp);
         let mut granted = count;
-        if tier != Tier::Urgent || was_full || self.stated_bytes_per_s.is_some() {
+        // A rate that is only assumed is no reason to hold up the voting path.
+        if tier != Tier::Urgent || self.was_full(now) || self.line_bytes_per_s().is_some() {
             let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
@@ -191,9 +198,13 @@ impl Budget {
         // A node without watched links, such as a follower, has no way to find its line full.
         let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
         let sent = period.sent_bytes as f64 / seconds;
+        let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
         if queueing < QUEUED {
             self.full_bytes_per_s = None;
-            if queueing < QUEUE_BEGINS && sent >= USED_UP * self.bytes_per_s {
+            // What one period has sent shows only in the next one's reports.
+            if sent.min(sent_before) < USED_UP * self.bytes_per_s {
+                self.raises = 0;
+            } else if queueing < QUEUE_BEGINS {
                 self.raise(sent.min(carried));
             }
             self.forget_if_outdated(now);

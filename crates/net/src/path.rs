@@ -20,6 +20,8 @@ const LEAST_REORDERING: Micros = 3 * MS;
 const SHARE_RECOVERY: Micros = SECOND;
 /// A message of one datagram keeps this share, which is one copy where the loss is heavy.
 const LEAST_WHOLE_SHARE: f32 = 0.3;
+/// A link is quiet if a report covers fewer datagrams than this.
+const QUIET_DATAGRAMS: f32 = 10.0;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -180,7 +182,12 @@ impl Path {
         *window = (*window).clamp(LEAST_WINDOW_BYTES[lane], MAX_WINDOW_BYTES[lane]);
     }
 
-    pub fn on_counts(&mut self, new: Tally) {
+    /// A receiver leaves out what a queue has dropped, by the delay of the datagrams around it. On a quiet link those are
+    /// too far apart to show it, so its counts are left out here if this node's line has been full.
+    pub fn on_counts(&mut self, shared: &Shared, new: Tally) {
+        if new.datagrams < QUIET_DATAGRAMS && shared.budget.lock().was_full(new.at) {
+            return;
+        }
         self.own.add(new);
         self.unshared.add(new);
         self.estimate_at = 0;

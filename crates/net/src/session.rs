@@ -487,7 +487,7 @@ impl Session {
             let sends_per_datagram =
                 std::mem::take(&mut self.sends).max(1) as f32 / std::mem::take(&mut self.datagrams).max(1) as f32;
             let lost_sends = bursts.max(lost * sends_per_datagram);
-            step.path.on_counts(Tally { datagrams, lost, bursts, lost_sends, at: step.now });
+            step.path.on_counts(step.shared, Tally { datagrams, lost, bursts, lost_sends, at: step.now });
             self.reported_counts = new;
         }
     }
