@@ -24,7 +24,7 @@ const CLOSING_EVERY: u64 = MS;
 /// Its own stream to the leader replaces the piece, so that is repeated.
 const PIECE_EVERY: u64 = 100 * MS;
 /// It never comes to lead so far a slot while it lies, and so never signs a second branch of it.
-const FAR_SLOTS: Slot = 4 * MAX_EARLY_SLOTS;
+pub const FAR_SLOTS: Slot = 4 * MAX_EARLY_SLOTS;
 
 #[derive(Default)]
 pub struct Nuisance {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tidewater_protocol::{Message, Output};
 use tidewater_rules::{Certificate, FragmentId, Seal, Vote, VoteKind};
 
-use crate::{Lie, Signed, stage::Stage};
+use crate::{Lie, Signed, nuisance::FAR_SLOTS, stage::Stage};
 
 const REMEMBERED: usize = 1_024;
 
@@ -35,6 +35,11 @@ impl Witness {
         let slot = fragment.position.slot;
         let (Some(me), Some(duty)) = (stage.me(), stage.duty(slot)) else { return };
         let is_receipt = kind == VoteKind::Receipt;
+        // Two liars would echo each other's votes for ever, if they voted again for what they have forgotten.
+        let is_forgotten = self.voted.len() == REMEMBERED && self.voted.first() > Some(&(fragment, kind));
+        if is_forgotten || slot >= stage.running + FAR_SLOTS / 2 {
+            return;
+        }
         if (is_receipt && !duty.witnesses.contains(&me)) || !self.voted.insert((fragment, kind)) {
             return;
         }
