@@ -1,0 +1,71 @@
+# Checking the takeover by counting
+
+## The problem
+
+[The rule of three numbers](takeover-by-counting.md) had been checked for one slot's takeover only. Nothing had tried ten witnesses over
+several slots, restarts and old disks with no grace period, a change of size, sign-offs, or liveness. And the simulator had passed
+100,000 seeds under a rule that lost saved promises, because its oracle excused exactly that loss.
+
+## What the oracle demands
+
+| Before | Now (9227cf4, 0bb828a) |
+| --- | --- |
+| A saved fragment could be lost if its holders were unheard for the grace period. | No such excuse. |
+| Only fragments with a certificate's worth of receipts had to settle. | So must any with five honest receipts. Among ten witnesses those are not saved. |
+| Any fault in force excused a stall. | Only one that leaves too few sound gateways does. Nor may a sign-off end a stall that they could have ended. |
+| Nothing judged how long users wait. | With no fault but nuisances, waits are held to their number of legs. |
+
+There were two ways to judge a nuisance. One is to run each plan again without it and compare, but the two runs share no random numbers after the
+first extra message, and one leg at a handoff is lost in that noise. Limits in legs, for each stage apart, need one run. Of 600 random clusters with no
+fault, 598 met them before any fix. The other two had a leader deposed while users could send expired transactions, and were not traced.
+
+Each move failed its test before 4c7da38, and passed after it with no change to the test:
+
+| Move | Before |
+| --- | --- |
+| a transaction that has just expired | the honest leader was deposed |
+| proposals for a far slot | answers came up to 74 ms after the last receipt, against a limit of 22 |
+| headers for a far slot | nothing became final for 6.2 s |
+| closings for a far slot | a handoff stopped saving for 65 ms, which is two legs |
+| an oversized piece | 8,700 empty fragments a slot, and nothing became final for 8.3 s |
+| most clocks 120 s fast for 3 s, and later two crashes | the chain was at slot 63, and saving did not resume |
+
+## What the runs found
+
+No run lost a fragment whose leader had signed no rival. The flaws were expected at old disks and changes of size, and none showed there.
+
+| Flaw | How it showed | Fix | Test |
+| --- | --- | --- | --- |
+| Half of a set restarted while all clocks were an hour fast. A gateway's own reading then decided the median of the chain's time, so each presence changed its wish, and its poll never returned. | `liars` 11348 on 9f5df8e took 72 GB | 8d7031d: a clock never follows the median away from the log | `a_gateway_keeps_the_chains_time_when_half_of_the_others_started_on_wrong_clocks` |
+| With no fault but lost messages, an equivocator's saved branch lost to its longer one. The new leader waited only for witnesses that had spoken in that round, and for two repeats of their seals. No promise rests on this. | `liars` 10093 and 11095, of those 2,000 | 8d7031d: it waits for any live witness, for up to 500 ms | `the_saved_branch_beats_a_longer_one_though_messages_are_lost` |
+
+The second could have been excused in the oracle instead. The longer wait is paid only in the slot of a proven liar, so the check stayed.
+
+Not mended: leaders that lie one after another each cost an attempt that doubles. Three in a row stopped saving for 6.9 s (`liars` 21060 on 8d7031d).
+
+| Commit | `crashes` | `liars` | `losses` | Failed |
+| --- | --: | --: | --: | --- |
+| 9227cf4 | 3,000 | 3,000 | 1,000 | none |
+| 9f5df8e | 2,000 | about 2,000 | | the three above |
+| 8d7031d | 3,000 | 4,000 | 1,500 | none |
+| 1403ffd, whose sign-offs meet liars and changes of size | | | 1,500 | none |
+
+250 seeds took 54 s of CPU with crashes and 65 s with liars, against 50 and 59 s on 7de8819, side by side on a busy machine.
+
+## The model check
+
+The walk does not know who lies, so it runs once for each multiset of reports, and its outcome is judged for every choice of two liars.
+That makes ten witnesses affordable: 3.0 million takeovers, and 0.4 million with seven, in a few seconds of CPU.
+
+The shipped schedule cannot draw eleven witnesses. A switch for tests would have put one into the product, and a second walk would check nothing
+that ships. So 11-7-7 is a variant in `scripts/mutants` that must pass, and it does. The ordinary tests do not run it.
+
+## Wrong guesses, all in the test bench
+
+- "One holder fewer raises the floor" was to be caught by any equivocation. The runs missed it, since both branches were always equally long. A rival of
+  one fragment was not enough either, while all five holders of the long branch were heard. With one witness muted it is caught.
+  The other 26 variants were caught at the first try, and the late path by whole runs only.
+- Making half of all rollbacks shallow starved a test of exposed disks. Each rollback now names its depth.
+- A fault meant for the other holders could fall on those that had just been rolled back, so that test reached its branch in 19 runs of 40.
+- Two lying witnesses sign whatever the other has. A flood of headers overflowed their memory of that, and `liars` 34333 on 1403ffd never ended.
+  The rest of that campaign of 5,000 was lost with it.
