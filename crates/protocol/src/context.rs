@@ -28,6 +28,8 @@ pub(crate) struct Context {
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
     pub distance: Distance,
+    /// Its line is too slow to lead, so it sends no copies of its pieces either.
+    pub line_is_thin: bool,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Each with the number of the sync that releases it, and when it began to wait.
@@ -49,6 +51,7 @@ impl Context {
             outputs,
             loopback,
             distance: Distance::default(),
+            line_is_thin: false,
             synced_wish: 0,
             deferred,
             syncs: 0,

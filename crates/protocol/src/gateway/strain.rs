@@ -52,8 +52,9 @@ impl Strain {
         let stutters = self.lateness > if declines { STUTTER / 4 } else { STUTTER }
             && self.lateness > usual_lateness * if declines { 2 } else { 4 };
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
-        let is_thin = self.line_bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
-        let reason = if is_thin { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
+        ctx.line_is_thin = self.line_bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
+        let reason =
+            if ctx.line_is_thin { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
         if reason != self.reason {
             self.reason = reason;
             ctx.event(reason.map_or(Event::Recovered, |reason| Event::Declining { reason }));

@@ -31,12 +31,14 @@ pub(in crate::gateway) struct Routes {
     receipts_needed: usize,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, u64)>,
+    /// Those that have said that they cannot keep up. They collect only for their own users.
+    pub weak: Vec<GatewayId>,
 }
 
 impl Routes {
     pub fn new(ctx: &Context, duty: Duty) -> Routes {
         let witnesses = duty.witnesses.into_iter().map(|id| (id, ctx.now)).collect();
-        Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses }
+        Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses, weak: Vec::new() }
     }
 
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
@@ -65,9 +67,10 @@ impl Routes {
         if save_time < NEARBY || gateway == self.leader {
             return self.leader;
         }
-        let near = || working().filter(|id| zone(*id) == zone(gateway));
+        let sound = || working().filter(|id| !self.weak.contains(id));
+        let near = || sound().filter(|id| zone(*id) == zone(gateway));
         // The answers are much of a collector's packets, so the witnesses share them.
-        let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, working()));
+        let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, sound()));
         working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
     }
 }
