@@ -307,9 +307,7 @@ impl Gateway {
 
         for (slot, round) in self.rounds.iter_mut() {
             let Some(leader) = &mut round.leader else { continue };
-            if crate::pace::knob!("NO_WEAK").is_none() {
-                leader.routes.weak = round.duty.witnesses.into_iter().filter(|id| self.roster.declines(*id)).collect();
-            }
+            leader.routes.weak = round.duty.witnesses.into_iter().filter(|id| self.roster.declines(*id)).collect();
             let over = running > slot || !voter.may_sign_in(slot);
             leader.show(&mut base.ctx, &base.chain, &self.roster.audience, over);
             if over {

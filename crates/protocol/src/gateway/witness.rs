@@ -177,9 +177,8 @@ pub(super) fn pass_on(Base { ctx, chain, .. }: &mut Base, roster: &Roster, id: &
     let link = chain.link(&id.hash).filter(|link| !link.fragment.header().closing);
     let (Some(duty), Some(next), Some(link)) = (ctx.duty(slot), ctx.duty(next), link) else { return };
     let since = ctx.now.saturating_sub(ALIVE_FOR);
-    let senders = duty.witnesses.into_iter().filter(|witness| {
-        roster.is_fit(*witness, slot, since) && (!roster.declines(*witness) || crate::pace::knob!("NO_PASS").is_some())
-    });
+    let senders =
+        duty.witnesses.into_iter().filter(|witness| roster.is_fit(*witness, slot, since) && !roster.declines(*witness));
     let pairs = next.witnesses.into_iter().filter(|witness| !duty.involves(*witness)).zip(senders.cycle());
     let to: Vec<GatewayId> = pairs.filter(|(_, sender)| Some(*sender) == ctx.me).map(|(to, _)| to).collect();
     ctx.send(to, Delivery::Urgent, Message::Propose { fragment: link.fragment.clone(), origins: Vec::new() });

@@ -157,7 +157,7 @@ impl Outbox {
             }
         }
         let copied = matches!(copying, Copying::Large)
-            && (!ctx.line_is_thin || crate::pace::knob!("NO_THIN").is_some())
+            && !ctx.line_is_thin
             && bytes
                 >= self.direct_bytes.unwrap_or(crate::pace::knob!("COPY_BYTES").map_or(DIRECT_BYTES, |n| n as usize));
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);

@@ -114,6 +114,15 @@ fn no_load_makes_an_ample_line_thin() {
 }
 
 #[test]
+fn a_weak_witness_collects_only_for_its_own_users() {
+    let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
+    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(1).unwrap());
+    routes.weak = (0..8).collect();
+    let leader = ctx.leader(1).unwrap();
+    assert_eq!([me, 99].map(|gateway| routes.collector(&ctx, gateway, 20 * MS)), [me, leader]);
+}
+
+#[test]
 fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
     let mut rig = Rig::starting();
     rig.live(START_MS..2_100, |_, said| said, |_| true);
