@@ -27,6 +27,7 @@ use crate::{
     gate::Hello,
     message::{Outgoing, SMALL_BYTES},
     output::Output,
+    socket::RECEIVE_SLOTS,
     spacer::Spacer,
 };
 
@@ -41,6 +42,9 @@ const ROUND_BYTES: usize = 128 << 10;
 /// A longer message that is not `Urgent` waits its turn for each peer, where such sends are spaced.
 const UNSPACED_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// While datagrams keep coming, the receiving thread takes them this often. A wake-up, a check of signatures and a turn of
+/// the protocol each cost about the same for twenty messages as for one.
+const DRAIN_EVERY: Micros = 500;
 const MAX_WAITING_HELLOS: usize = 512;
 /// The worker that runs the timers. The `Urgent` workers follow it.
 const BACKGROUND: usize = 0;
@@ -90,6 +94,8 @@ struct Reception<H> {
     handler: Arc<H>,
     greeters: Option<Greeters>,
     out: Output,
+    /// When it last found datagrams.
+    drained_at: Micros,
 }
 
 pub struct Driver {
@@ -117,7 +123,7 @@ impl Driver {
 
     pub fn spawn(
         self: &Arc<Self>,
-        handler: impl Fn(PublicKey, Bytes) + Send + Sync + 'static,
+        handler: impl Fn(Vec<(PublicKey, Bytes)>) + Send + Sync + 'static,
         threads: &mut Vec<Arc<dyn Thread>>,
     ) -> io::Result<()> {
         for (index, worker) in self.workers.iter().enumerate() {
@@ -138,7 +144,7 @@ impl Driver {
             greeters = Some(Greeters { reserved, strangers: greeter("net-greet", Priority::Background)? });
         }
         let handler = Arc::new(handler);
-        let mut reception = Reception { handler, greeters, out: Output::default() };
+        let mut reception = Reception { handler, greeters, out: Output::default(), drained_at: 0 };
         threads.push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&mut reception))?);
         Ok(())
     }
@@ -328,14 +334,14 @@ impl Driver {
         Next::Now
     }
 
-    fn receive(&self, reception: &mut Reception<impl Fn(PublicKey, Bytes) + Send + Sync + 'static>) -> Next {
-        let Reception { handler, greeters, out } = reception;
+    /// Takes what has come, and hands its messages over together.
+    fn receive(&self, reception: &mut Reception<impl Fn(Vec<(PublicKey, Bytes)>) + Send + Sync + 'static>) -> Next {
+        let Reception { handler, greeters, out, drained_at } = reception;
+        let (mut batches, mut began) = (0, None);
         let result = self.socket.receive(&mut |from, batch, segment| {
+            batches += 1;
+            began.get_or_insert_with(|| self.now());
             self.endpoint.receive(self.now(), from, batch, segment, out);
-            for (sender, message) in out.delivered.drain(..) {
-                let handler = handler.clone();
-                self.runtime.then(move || handler(sender, message));
-            }
             for hello in out.hellos.drain(..) {
                 let greeter =
                     greeters.as_ref().map(|both| if hello.reserved { &both.reserved } else { &both.strangers });
@@ -350,6 +356,14 @@ impl Driver {
             tracing::warn!(%error, "cannot receive");
             thread::sleep(Duration::from_millis(10));
         }
-        Next::Now
+        if !out.delivered.is_empty() {
+            let (handler, messages) = (handler.clone(), std::mem::take(&mut out.delivered));
+            self.runtime.then(move || handler(messages));
+        }
+        let Some(began) = began else { return Next::Now };
+        static EVERY: std::sync::LazyLock<Micros> =
+            std::sync::LazyLock::new(|| std::env::var("DRAIN_US").map_or(DRAIN_EVERY, |text| text.parse().unwrap()));
+        let is_busy = began < std::mem::replace(drained_at, began) + 2 * *EVERY;
+        if is_busy && batches < RECEIVE_SLOTS { Next::At(began + *EVERY) } else { Next::Now }
     }
 }

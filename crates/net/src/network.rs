@@ -19,12 +19,12 @@ pub struct Network {
 }
 
 impl Network {
-    /// Starts the threads. `handler` gets each message with its sender. It runs on the receiving thread, so it should
-    /// only pass the message on; it may call [`Network::send`].
+    /// Starts the threads. `handler` gets the messages that came together, each with its sender. It runs on the receiving
+    /// thread, so it should only pass them on; it may call [`Network::send`].
     pub fn start(
         config: Config,
         socket: Arc<dyn Socket>,
-        handler: impl Fn(PublicKey, Bytes) + Send + Sync + 'static,
+        handler: impl Fn(Vec<(PublicKey, Bytes)>) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         config.check()?;
         let mut network = Self { driver: Arc::new(Driver::new(config, socket)), threads: Vec::new() };

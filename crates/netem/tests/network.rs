@@ -38,7 +38,10 @@ fn node(seed: u8, conditions: Conditions, datagram_bytes: usize) -> Node {
     let (sender, inbox) = mpsc::channel();
     let mut config = config(seed);
     config.datagram_bytes = datagram_bytes;
-    let network = Network::start(config, netem.clone(), move |from, message| _ = sender.send((from, message))).unwrap();
+    let network = Network::start(config, netem.clone(), move |messages| {
+        messages.into_iter().for_each(|message| _ = sender.send(message))
+    })
+    .unwrap();
     Node { key: SecretKey::from_seed([seed; 32]).public(), address, netem, network, inbox }
 }
 
@@ -114,7 +117,7 @@ fn a_stranger_is_answered_and_a_blocked_link_recovers() {
 fn bad_settings_and_sizes_are_refused() {
     let mut tiny = config(1);
     tiny.datagram_bytes = 100;
-    let error = Network::start(tiny, Arc::new(loopback()), |_, _| {}).err().unwrap();
+    let error = Network::start(tiny, Arc::new(loopback()), drop).err().unwrap();
     assert!(error.to_string().contains("datagram_bytes is 100"));
 
     let (sender, receiver) = (node(1, Conditions::default(), 1200), node(2, Conditions::default(), 1200));

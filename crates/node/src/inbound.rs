@@ -29,9 +29,21 @@ const MAX_TRANSACTION_THREADS: usize = 8;
 const PROOF_BYTES_PER_S: u64 = 500_000;
 
 /// A gateway's message up to this size is cheaper to handle than to pass to a thread that is asleep.
-const INLINE_BYTES: usize = 2 << 10;
+const INLINE_BYTES: usize = 8 << 10;
 /// So is a shard up to this size, which only has to be hashed.
 const INLINE_SHARD_BYTES: usize = 96 << 10;
+
+/// Where a message is decoded and checked.
+enum Route<'a> {
+    Nowhere,
+    /// On the receiving thread.
+    Here,
+    /// On this lane's threads, or here if it is no larger than `inline_bytes` and they would have to be woken.
+    Lane {
+        lane: &'a Arc<Lane<Bytes>>,
+        inline_bytes: usize,
+    },
+}
 
 pub struct Inbound {
     shared: Arc<Shared>,
@@ -77,41 +89,57 @@ impl Inbound {
         self.strangers_proofs.lock().admit(self.shared.clocks.micros(), bytes.max(4 << 10))
     }
 
-    /// Runs on the network's receiving thread.
-    pub fn receive(self: &Arc<Self>, from: PublicKey, bytes: Bytes) {
-        let (shared, relayed) = (&self.shared, is_relayed(&bytes));
+    /// Runs on the network's receiving thread, with all that has come since its last look.
+    pub fn receive(self: &Arc<Self>, messages: Vec<(PublicKey, Bytes)>) {
+        let (shared, started) = (&self.shared, self.shared.runtime.micros());
         if !shared.gateway
             && let Some(delay) = self.starvation.lock().look(shared.runtime)
         {
             shared.read_delay.store(delay, Relaxed);
         }
-        let (lane, inline_bytes) = match Channel::claimed(&bytes) {
+        let has_time = self.allowance.admits(started);
+        let (mut here, mut spared_a_thread) = (Vec::new(), false);
+        for (from, bytes) in messages {
+            let length = bytes.len();
+            match self.route(&from, &bytes) {
+                Route::Nowhere => shared.metrics.dropped("malformed"),
+                Route::Here => here.push((from, bytes)),
+                Route::Lane { lane, inline_bytes } if has_time && length <= inline_bytes && lane.is_idle() => {
+                    spared_a_thread = true;
+                    here.push((from, bytes));
+                }
+                Route::Lane { lane, .. } => {
+                    if !lane.push(from, bytes, length) {
+                        shared.metrics.overflowed(lane.name());
+                    }
+                }
+            }
+        }
+        process(shared, here);
+        if spared_a_thread {
+            let inbound = self.clone();
+            shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros()));
+        }
+    }
+
+    fn route(&self, from: &PublicKey, bytes: &Bytes) -> Route<'_> {
+        let (shared, relayed) = (&self.shared, is_relayed(bytes));
+        let (lane, inline_bytes) = match Channel::claimed(bytes) {
             // Relaying is a follower's main job, and it has no votes that this could hold up.
-            None if relayed && !shared.gateway => return process(shared, vec![(from, bytes)]),
-            None if !relayed => return shared.metrics.dropped("malformed"),
-            Some(Channel::Proofs) if shared.peers.is_gateway(&from) || self.has_room_for_proof(bytes.len()) => {
+            None if relayed && !shared.gateway => return Route::Here,
+            None if !relayed => return Route::Nowhere,
+            Some(Channel::Proofs) if shared.peers.is_gateway(from) || self.has_room_for_proof(bytes.len()) => {
                 (&self.proofs, 0)
             }
             Some(Channel::Proofs) => (&self.strangers, 0),
-            _ if !shared.peers.is_gateway(&from) => (&self.strangers, 0),
+            _ if !shared.peers.is_gateway(from) => (&self.strangers, 0),
             None => (&self.shards, INLINE_SHARD_BYTES),
-            Some(Channel::Notes) => return process(shared, vec![(from, bytes)]),
+            Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_BYTES),
             Some(Channel::Transactions) => (&self.transactions, INLINE_BYTES),
             Some(Channel::Log) => (&self.log, 0),
         };
-        let length = bytes.len();
-        if length <= inline_bytes && lane.is_idle() {
-            let started = shared.runtime.micros();
-            if self.allowance.admits(started) {
-                process(shared, vec![(from, bytes)]);
-                let inbound = self.clone();
-                return shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros()));
-            }
-        }
-        if !lane.push(from, bytes, length) {
-            shared.metrics.overflowed(lane.name());
-        }
+        Route::Lane { lane, inline_bytes }
     }
 }
 

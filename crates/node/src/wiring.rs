@@ -132,7 +132,7 @@ impl Unconnected {
     pub fn connect(self, socket: Arc<dyn Socket>) -> Result<Core> {
         let shared = &self.core.shared;
         let inbound = Arc::new(Inbound::new(shared));
-        let network = Network::start(self.network, socket, move |from, bytes| inbound.receive(from, bytes))?;
+        let network = Network::start(self.network, socket, move |messages| inbound.receive(messages))?;
         shared.network.get_or_init(|| Arc::new(network));
         self.core.locate_peers();
         shared.protocol.start("protocol", self.driver)?;

@@ -12,7 +12,7 @@ const BUFFER_BYTES: usize = 8 << 20;
 const BOOKKEEPING_BYTES: usize = 768;
 /// What one system call sends, and how many such batches one receives.
 const CALL_BYTES: usize = 64 << 10;
-const BATCHES_PER_CALL: usize = 16;
+const BATCHES_PER_CALL: usize = 32;
 
 /// Datagrams of `segment` bytes, laid end to end.
 pub struct Batch {
@@ -94,7 +94,9 @@ impl tidewater_net::Socket for Socket {
             taken += batch.calls();
             each(batch.peer, &mut batch.bytes, batch.segment);
         }
-        cause(Effect::AwaitDatagrams);
+        if taken == 0 {
+            cause(Effect::AwaitDatagrams);
+        }
         Ok(())
     }
 

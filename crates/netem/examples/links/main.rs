@@ -37,7 +37,9 @@ fn main() -> io::Result<()> {
         let (loss_percent, loss_burst) = (setting("loss", 0.0), setting("burst", 1.0));
         let conditions = Conditions { loss_percent, loss_burst, seed: index.into(), ..Conditions::default() };
         let (netem, latencies) = (Netem::new(Arc::new(socket), conditions, move |_| delay)?, latencies.clone());
-        nodes.push(Network::start(config, Arc::new(netem), move |_, message| latencies.record(&message))?);
+        nodes.push(Network::start(config, Arc::new(netem), move |messages| {
+            messages.iter().for_each(|(_, message)| latencies.record(message))
+        })?);
     }
     let wire_bytes = || nodes.iter().map(|node| node.stats().bytes_sent).sum();
     let per_call = setting("per_call", keys.len());
