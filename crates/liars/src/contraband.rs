@@ -25,13 +25,18 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
     let count = Some(entries.len() as u32).filter(|count| *count > 0)?;
     let header = Header { count, entries_root: merkle::root(entries.ids()), ..*model };
     let header = SignedHeader::sign(stage.chain(), &stage.key, header);
+    let checksum = tidewater_protocol::checksum(&header, &Vec::from_iter(entries.transactions()));
     let outline = |copied, rest| {
-        let shares = vec![Share { gateway: me, collector: me, count, taken: 1, copied, skipped: Vec::new() }];
-        Message::Outline(Arc::new(Outline { header, shares, rest, is_reply: false }))
+        let shares = vec![Share { gateway: me, collector: me, count, taken: 1, copied, checksum, skipped: Vec::new() }];
+        Message::Outline(Arc::new(Outline { header, shares, rest }))
     };
-    Some(match stage.rng.u32(..3) {
+    Some(match stage.rng.u32(..4) {
         0 => Message::Propose { fragment: Arc::new(Fragment::assemble(header, None, entries).ok()?), origins: vec![] },
         1 => outline(0, entries),
+        2 => {
+            stage.send(to.to_vec(), outline(1, Entries::default()));
+            Message::Supply { position: header.position(), shares: vec![0], entries }
+        }
         _ => {
             let copy = Message::Forward {
                 slot,

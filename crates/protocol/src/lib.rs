@@ -21,5 +21,5 @@ pub use gateway::furthest_wish;
 pub use io::{Config, Delivery, Event, Input, Machine, Now, Output, Promised, Status, Ticket};
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
-pub use outline::{Outline, Share};
+pub use outline::{Outline, Share, checksum};
 pub use repair::SMALL_PAGE_BYTES;

@@ -139,10 +139,16 @@ pub enum Message {
     },
     /// Leader to witnesses, in place of a [`Message::Propose`] with copied pieces.
     Outline(Arc<Outline>),
-    /// Witness to leader: it cannot fill that outline. It has no copies `from` these gateways, or with none a false copy.
+    /// Witness to leader: it cannot fill that outline. It has no copies of the shares at these places.
     Lacking {
         position: Position,
-        from: Vec<GatewayId>,
+        shares: Vec<u8>,
+    },
+    /// The answer: the entries of those shares, end to end.
+    Supply {
+        position: Position,
+        shares: Vec<u8>,
+        entries: Entries,
     },
     /// Leader to gateways, while it has no new saved fragment to show: it is alive and at work on `slot`.
     Working {
@@ -163,7 +169,7 @@ impl Message {
             Message::Placed { header, .. } => Some(header.slot),
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
             Message::Outline(outline) => Some(outline.header.slot),
-            Message::Lacking { position, .. } => Some(position.slot),
+            Message::Lacking { position, .. } | Message::Supply { position, .. } => Some(position.slot),
             Message::Vote(vote) => Some(vote.fragment.position.slot),
             Message::Certified { certificate, .. } => Some(certificate.header.slot),
             _ => None,
@@ -214,13 +220,17 @@ impl Verify for Message {
                 bounded(later.len() <= MAX_HEADERS)?;
                 self.placed_backing().collect(header, schedule, batch)
             }
-            Message::Lacking { from, .. } => bounded(from.len() <= MAX_GATEWAYS),
+            Message::Lacking { shares, .. } => bounded(shares.len() <= MAX_GATEWAYS),
+            Message::Supply { shares, entries: supplied, .. } => {
+                bounded(shares.len() <= MAX_GATEWAYS && supplied.bytes().len() <= MAX_FRAGMENT_BYTES)?;
+                supplied.collect(schedule.chain(), batch)
+            }
             Message::Propose { fragment, origins } => {
                 bounded(origins.len() <= MAX_GATEWAYS)?;
                 fragment.header().collect(schedule, batch)
             }
             Message::Outline(outline) => {
-                let Outline { header, shares, rest, .. } = &**outline;
+                let Outline { header, shares, rest } = &**outline;
                 let skipped: usize = shares.iter().map(|share| share.skipped.len()).sum();
                 bounded(
                     shares.len() <= MAX_GATEWAYS && skipped <= MAX_SKIPPED && rest.bytes().len() <= MAX_FRAGMENT_BYTES,

@@ -1,12 +1,12 @@
 //! A fragment told by reference to the pieces that its witnesses have from the users' gateways.
 //!
-//! It takes about eight bytes for each gateway, so that at peak it fits one datagram.
+//! It takes about ten bytes for each gateway, so that at peak it fits one datagram.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Entries, Fragment, GatewayId, MAX_FRAGMENT_BYTES, SignedHeader, Transaction};
+use tidewater_rules::{Entries, Fragment, GatewayId, Hash, Header, SignedHeader, Transaction};
 
 use crate::Origin;
 
@@ -20,6 +20,8 @@ pub struct Share {
     pub taken: u64,
     /// The entries are the copies of this much of the stream before `taken`. With 0, the outline carries them.
     pub copied: u64,
+    /// Tells a witness whether its copies are the ones that the leader took. See [`checksum`].
+    pub checksum: [u8; 2],
     /// The places in those copies of the transactions that the leader left out, rising.
     pub skipped: Vec<u32>,
 }
@@ -32,8 +34,6 @@ pub struct Outline {
     pub shares: Vec<Share>,
     /// The entries of the shares that are not copied.
     pub rest: Entries,
-    /// It answers a witness that lacked copies for the first outline of this fragment.
-    pub is_reply: bool,
 }
 
 fn write_shares<W: io::Write>(shares: &[Share], writer: &mut W) -> io::Result<()> {
@@ -46,6 +46,13 @@ fn read_shares<R: io::Read>(reader: &mut R) -> io::Result<Vec<Share>> {
     // Every message has one encoding, and postcard would take padded numbers and trailing bytes.
     let is_canonical = |shares: &Vec<Share>| postcard::to_allocvec(shares).is_ok_and(|again| again == bytes);
     shares.filter(is_canonical).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// A short digest of a share's ids. It depends on the whole fragment, so no gateway can prepare a false copy that passes.
+/// One that passes by chance is caught by the fragment's own root.
+pub fn checksum(header: &Header, entries: &[Transaction]) -> [u8; 2] {
+    let ids: Vec<Hash> = entries.iter().map(Transaction::id).collect();
+    *Hash::tagged("share", &(header.entries_root, ids)).0.first_chunk().expect("a hash has 32 bytes")
 }
 
 /// Where each share lies in its fragment.
@@ -61,34 +68,31 @@ pub(crate) fn origins(shares: &[Share]) -> Vec<Origin> {
 
 impl Outline {
     /// `shares` are those of `fragment`.
-    pub(crate) fn new(fragment: &Fragment, shares: Vec<Share>) -> Outline {
-        let is_carried = shares.iter().flat_map(|share| std::iter::repeat_n(share.copied == 0, share.count as usize));
-        let carried = fragment.entries().transactions().zip(is_carried).filter(|(_, is_carried)| *is_carried);
-        let rest: Vec<Transaction> = carried.map(|(transaction, _)| transaction).collect();
-        Outline { header: *fragment.header(), shares, rest: rest.iter().collect(), is_reply: false }
+    pub(crate) fn new(fragment: &Fragment, mut shares: Vec<Share>) -> Outline {
+        let (mut entries, mut rest) = (fragment.entries().transactions(), Vec::new());
+        for share in &mut shares {
+            let own: Vec<Transaction> = entries.by_ref().take(share.count as usize).collect();
+            if share.copied == 0 {
+                rest.extend(own);
+            } else {
+                share.checksum = checksum(fragment.header(), &own);
+            }
+        }
+        Outline { header: *fragment.header(), shares, rest: rest.iter().collect() }
     }
 
     pub fn origins(&self) -> Vec<Origin> {
         origins(&self.shares)
     }
 
-    /// The fragment, if the pieces that `copies` gives for each copied share make up what the header commits to.
-    pub(crate) fn fill(&self, mut copies: impl FnMut(&Share) -> Vec<Entries>) -> Option<Fragment> {
+    /// The fragment, if the entries that were `found` for the copied shares, by their places, make up what the header commits to.
+    pub(crate) fn fill(&self, found: &BTreeMap<usize, Vec<Transaction>>) -> Option<Fragment> {
         let (mut rest, mut all) = (self.rest.transactions(), Vec::<Transaction>::new());
-        let mut bytes = self.rest.bytes().len();
-        for share in &self.shares {
-            if share.copied == 0 {
-                all.extend(rest.by_ref().take(share.count as usize));
-                continue;
+        for (place, share) in self.shares.iter().enumerate() {
+            match share.copied {
+                0 => all.extend(rest.by_ref().take(share.count as usize)),
+                _ => all.extend_from_slice(found.get(&place)?),
             }
-            let pieces = copies(share);
-            bytes += pieces.iter().map(|piece| piece.bytes().len()).sum::<usize>();
-            if bytes > MAX_FRAGMENT_BYTES {
-                return None;
-            }
-            let placed = pieces.iter().flat_map(Entries::transactions).zip(0..);
-            let kept = placed.filter(|(_, place)| share.skipped.binary_search(place).is_err());
-            all.extend(kept.map(|(transaction, _)| transaction));
         }
         Fragment::assemble(self.header, None, all.iter().collect()).ok()
     }

@@ -71,10 +71,13 @@ impl Gateway {
             Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.expect(ctx, outline)
             }
-            Message::Lacking { position, from: gateways } if round.duty.involves(from) => {
+            Message::Lacking { position, shares } if round.duty.involves(from) => {
                 if let Some(leader) = &mut round.leader {
-                    leader.outliner.lacking(ctx, &round.duty, from, position, &gateways);
+                    leader.outliner.lacking(ctx, &round.duty, from, position, &shares);
                 }
+            }
+            Message::Supply { position, shares, entries } if from_leader => {
+                round.copies.supply(position.sequence, &shares, &entries);
             }
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
             Message::Placed { .. } if round.duty.involves(from) => {

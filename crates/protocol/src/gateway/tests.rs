@@ -208,7 +208,15 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     let (user, all) = ((0..8).find(|id| ![rig.me, rig.leader].contains(id)).unwrap(), rig.transactions(6, 0));
     let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
     let (fragment, _) = rig.saved(opening.header(), &[0, 1, 3, 4].map(|n| all[n].clone()));
-    let share = |count, taken, copied, skipped| Share { gateway: user, collector: 0, count, taken, copied, skipped };
+    let share = |count, taken, copied, skipped| Share {
+        gateway: user,
+        collector: 0,
+        count,
+        taken,
+        copied,
+        checksum: [0; 2],
+        skipped,
+    };
     let shares = vec![share(1, 0, 0, vec![]), share(2, 3, 3, vec![1]), share(1, 0, 0, vec![])];
     let outline = Arc::new(Outline::new(&fragment, shares));
     assert_eq!(outline.rest, [&all[0], &all[4]].into_iter().collect());
@@ -233,7 +241,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     rig.hear(rig.leader, Message::Outline(outline.clone()));
     assert!(outcome(&mut rig).is_empty());
     rig.base.ctx.now = rig.gateway.rounds.deadline();
-    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { from, .. }] if *from == [user]));
+    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
     rig.hear(user, copy(3));
     assert!(
         matches!(&outcome(&mut rig)[..], [Message::Propose { fragment: got, .. }] if got.entries() == fragment.entries())
@@ -241,7 +249,19 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
 
     rig.hear(user, copy(5));
     rig.hear(rig.leader, Message::Outline(outline));
-    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { from, .. }] if from.is_empty()));
+    assert!(outcome(&mut rig).is_empty());
+    rig.base.ctx.now = rig.gateway.rounds.deadline();
+    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
+    let supply = |last: usize| {
+        let entries = [&all[1], &all[last]].into_iter().collect();
+        Message::Supply { position: fragment.id().position, shares: vec![1], entries }
+    };
+    rig.hear(rig.leader, supply(5));
+    assert!(matches!(&outcome(&mut rig)[..], [Message::Lacking { shares, .. }] if *shares == [1]));
+    rig.hear(rig.leader, supply(3));
+    assert!(
+        matches!(&outcome(&mut rig)[..], [Message::Propose { fragment: got, .. }] if got.entries() == fragment.entries())
+    );
 }
 
 /// Every turn of the protocol goes through the outlines that wait, so none may be large or stay for long.
@@ -255,8 +275,9 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
         let leader = schedule.duty(slot).unwrap().leader;
         let header = Header { slot, sequence: 1, opening: None, ..opening.header().header };
         let header = tidewater_rules::SignedHeader::sign(schedule.chain(), &key(leader), header);
-        let share = Share { gateway: leader, collector: 0, count: 1, taken: 1, copied: 1, skipped: vec![] };
-        let outline = Outline { header, shares: vec![share; shares], rest: Default::default(), is_reply: false };
+        let share =
+            Share { gateway: leader, collector: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] };
+        let outline = Outline { header, shares: vec![share; shares], rest: Default::default() };
         (leader, Message::Outline(Arc::new(outline)))
     };
     let passes = |shares| tidewater_rules::Verify::verify(&outline(later, shares).1, &schedule).is_ok();

@@ -3,15 +3,19 @@
 //! Their signatures are checked as they arrive, while the leader checks its own. Nobody acknowledges or repairs a copy.
 //! A witness that lacks one asks the leader for that gateway's share, so a missing or false copy only costs time.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
-use tidewater_rules::{Entries, Fragment, GatewayId, MAX_REPORT_HEADERS};
+use tidewater_rules::{Entries, GatewayId, Header, MAX_FRAGMENT_BYTES, MAX_REPORT_HEADERS, Transaction};
 
 use crate::{
     Delivery, Message, Outline, Share,
     chain::Chain,
     context::{Context, MS},
     gateway::outbox::WINDOW_BYTES,
+    outline::checksum,
 };
 
 /// A copy has had the leader's detour to arrive in. One that is still missing after this long has been lost more than once.
@@ -36,25 +40,61 @@ impl Pieces {
         ends.find(|end| *end >= share.taken) == Some(share.taken)
     }
 
-    /// A piece serves one attempt, so that short messages cannot have it copied and hashed again.
-    fn take(&mut self, share: &Share) -> Vec<Entries> {
-        let (mut start, mut pieces) = (share.taken.saturating_sub(share.copied), Vec::new());
-        while start < share.taken
-            && let Some((end, piece)) = self.remove(start)
-        {
+    /// The entries of a share, if its pieces are here and are the leader's. A piece serves one attempt, so that short
+    /// messages cannot have it hashed again.
+    fn take(&mut self, header: &Header, share: &Share) -> Option<Vec<Transaction>> {
+        let mut start = self.has(share).then(|| share.taken - share.copied)?;
+        let mut pieces = Vec::new();
+        while start < share.taken {
+            let (end, piece) = self.remove(start)?;
             pieces.push(piece);
             start = end;
         }
-        pieces
+        let placed = pieces.iter().flat_map(Entries::transactions).zip(0..);
+        let kept = placed.filter(|(_, place)| share.skipped.binary_search(place).is_err());
+        let entries: Vec<Transaction> = kept.map(|(transaction, _)| transaction).collect();
+        (checksum(header, &entries) == share.checksum).then_some(entries)
     }
 }
 
 struct Waiting {
     outline: Arc<Outline>,
-    /// When to ask the leader, unless that is done.
+    /// The entries of the copied shares, by their places.
+    found: BTreeMap<usize, Vec<Transaction>>,
+    found_bytes: usize,
+    /// The places of the others.
+    lacking: Vec<usize>,
+    /// When to ask the leader for those, unless that is done.
     ask_at: Option<u64>,
-    /// How many of its first shares have been found, so that each poll looks for one only.
-    found: usize,
+    /// What was found did not make the fragment, so it relies on no copy any more.
+    has_failed: bool,
+}
+
+impl Waiting {
+    fn new(outline: Arc<Outline>, ask_at: u64) -> Waiting {
+        let lacking = (0..outline.shares.len()).filter(|place| outline.shares[*place].copied > 0).collect();
+        Waiting { outline, found: BTreeMap::new(), found_bytes: 0, lacking, ask_at: Some(ask_at), has_failed: false }
+    }
+
+    /// Takes what `find` has for the shares that it lacks, up to the size of a fragment.
+    fn gather(&mut self, mut find: impl FnMut(usize, &Share) -> Option<Vec<Transaction>>) {
+        self.lacking.retain(|place| {
+            let has_room = self.found_bytes <= MAX_FRAGMENT_BYTES;
+            let Some(entries) = has_room.then(|| find(*place, &self.outline.shares[*place])).flatten() else {
+                return true;
+            };
+            self.found_bytes += entries.iter().map(|entry| entry.bytes().len()).sum::<usize>();
+            self.found.insert(*place, entries);
+            false
+        });
+    }
+
+    fn gather_copies(&mut self, gateway: GatewayId, pieces: &mut Pieces) {
+        let header = self.outline.header.header;
+        if !self.has_failed {
+            self.gather(|_, share| if share.gateway == gateway { pieces.take(&header, share) } else { None });
+        }
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +113,7 @@ impl Copies {
         pieces.remove(start);
         pieces.bytes += piece.bytes().len();
         pieces.by_start.insert(start, (end, piece));
+        self.waiting.values_mut().for_each(|waiting| waiting.gather_copies(gateway, pieces));
         while (pieces.bytes > WINDOW_BYTES || pieces.by_start.len() > MAX_PIECES)
             && let Some(oldest) = pieces.by_start.keys().next().copied()
         {
@@ -81,18 +122,28 @@ impl Copies {
     }
 
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
-        let sequence = outline.header.sequence;
-        if outline.is_reply && !self.waiting.contains_key(&sequence) {
-            return;
-        }
-        self.waiting.insert(
-            sequence,
-            Waiting { outline, ask_at: Some(ctx.now + crate::pace::knob!("PULL_US").unwrap_or(PATIENCE)), found: 0 },
-        );
+        let Entry::Vacant(vacant) = self.waiting.entry(outline.header.sequence) else { return };
+        let header = outline.header.header;
+        let patience = crate::pace::knob!("PULL_US").unwrap_or(PATIENCE);
+        let waiting = vacant.insert(Waiting::new(outline, ctx.now + patience));
+        waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
             self.waiting.pop_first();
         }
+    }
+
+    /// The leader's answer: the entries of the shares at these places, end to end.
+    pub fn supply(&mut self, sequence: u32, places: &[u8], entries: &Entries) {
+        let Some(waiting) = self.waiting.get_mut(&sequence) else { return };
+        let mut entries = entries.transactions();
+        let mut own = |place: usize| {
+            let count = waiting.outline.shares.get(place)?.count as usize;
+            Some((place, entries.by_ref().take(count).collect()))
+        };
+        let mut supplied: BTreeMap<usize, Vec<Transaction>> =
+            places.iter().filter_map(|place| own((*place).into())).collect();
+        waiting.gather(|place, _| supplied.remove(&place));
     }
 
     pub fn deadline(&self) -> u64 {
@@ -101,48 +152,36 @@ impl Copies {
 
     /// The proposals that are complete now, each with its leader.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain) -> Vec<(GatewayId, Message)> {
-        let (by_gateway, mut complete) = (&mut self.by_gateway, Vec::new());
-        self.waiting.retain(|_, Waiting { outline, ask_at, found }| {
+        let mut complete = Vec::new();
+        self.waiting.retain(|_, waiting| {
+            let outline = waiting.outline.clone();
             let position = outline.header.position();
             let Some(leader) = ctx.leader(position.slot) else { return false };
-            let is_here = |share: &&Share| {
-                share.copied == 0 || by_gateway.get(&share.gateway).is_some_and(|pieces| pieces.has(share))
-            };
-            *found += outline.shares[*found..].iter().take_while(is_here).count();
-            let is_whole = *found == outline.shares.len();
-            if !is_whole && position > chain.held.position() {
-                if ask_at.take_if(|at| ctx.now >= *at).is_some() {
-                    let lacking = outline.shares[*found..].iter().filter(|share| !is_here(share));
-                    let from = lacking.map(|share| share.gateway).collect();
-                    ctx.send([leader], Delivery::Urgent, Message::Lacking { position, from });
-                }
+            let is_due = waiting.ask_at.is_some_and(|at| ctx.now >= at);
+            if !waiting.lacking.is_empty() && !is_due && position > chain.held.position() {
                 return true;
             }
-            match fill(ctx, chain, outline, by_gateway) {
-                Some(fragment) => complete.push((leader, Message::Propose { fragment, origins: outline.origins() })),
-                None if is_whole => {
-                    ctx.send([leader], Delivery::Urgent, Message::Lacking { position, from: Vec::new() })
-                }
-                None => {}
+            let known = chain.link(&outline.header.hash()).map(|link| link.fragment.clone());
+            let filled = || {
+                let fragment = waiting.lacking.is_empty().then(|| outline.fill(&waiting.found))??;
+                fragment.check_all_but_entry_signatures(&ctx.schedule);
+                Some(Arc::new(fragment))
+            };
+            if let Some(fragment) = known.or_else(filled) {
+                complete.push((leader, Message::Propose { fragment, origins: outline.origins() }));
+                return false;
             }
-            false
+            if position <= chain.held.position() || (waiting.lacking.is_empty() && waiting.has_failed) {
+                return false;
+            }
+            if waiting.lacking.is_empty() {
+                *waiting = Waiting { has_failed: true, ..Waiting::new(outline, ctx.now) };
+            }
+            waiting.ask_at = None;
+            let shares = waiting.lacking.iter().map(|place| *place as u8).collect();
+            ctx.send([leader], Delivery::Urgent, Message::Lacking { position, shares });
+            true
         });
         complete
     }
-}
-
-fn fill(
-    ctx: &Context,
-    chain: &Chain,
-    outline: &Outline,
-    by_gateway: &mut BTreeMap<GatewayId, Pieces>,
-) -> Option<Arc<Fragment>> {
-    if let Some(known) = chain.link(&outline.header.hash()) {
-        return Some(known.fragment.clone());
-    }
-    let copies =
-        |share: &Share| by_gateway.get_mut(&share.gateway).map(|pieces| pieces.take(share)).unwrap_or_default();
-    let fragment = outline.fill(copies)?;
-    fragment.check_all_but_entry_signatures(&ctx.schedule);
-    Some(Arc::new(fragment))
 }

@@ -222,6 +222,7 @@ impl Leader {
                 count: (chosen.len() - start) as u32,
                 taken: taken.end,
                 copied: copied_from.map_or(0, |from| taken.end - from),
+                checksum: [0; 2],
                 skipped: if copied_from.is_some() { skipped } else { Vec::new() },
             });
             want_signed.push(taken.wants_signed);
@@ -255,7 +256,8 @@ impl Leader {
             self.resent_at = ctx.now;
             let overdue = self.duty.witnesses.into_iter().filter(|id| !receipts.has_vote(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());
-            ctx.send(overdue, Delivery::Repeat, Message::Propose { fragment, origins });
+            let repeat = self.outliner.repeat(&fragment).unwrap_or(Message::Propose { fragment, origins });
+            ctx.send(overdue, Delivery::Repeat, repeat);
         }
     }
 

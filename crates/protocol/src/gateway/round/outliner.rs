@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Duty, Fragment, GatewayId, MAX_LIARS, MAX_REPORT_HEADERS, Position};
+use tidewater_rules::{Duty, Fragment, GatewayId, MAX_LIARS, MAX_REPORT_HEADERS, Position, Transaction};
 
 use crate::{Delivery, Message, Outline, Share, context::Context};
 
@@ -17,77 +17,67 @@ const MAX_REPLIES: usize = 2;
 
 struct Sent {
     fragment: Arc<Fragment>,
-    shares: Vec<Share>,
+    outline: Arc<Outline>,
     /// How many replies each witness has had.
     replies: BTreeMap<GatewayId, usize>,
-    /// How many witnesses have lacked each gateway's share, or with `None` have had a false copy.
-    lacked: BTreeMap<Option<GatewayId>, usize>,
+    /// How many witnesses have lacked each gateway's share.
+    lacked: BTreeMap<GatewayId, usize>,
 }
 
 #[derive(Default)]
 pub(in crate::gateway) struct Outliner {
     recent: VecDeque<Sent>,
-    /// The gateways whose missing copies have held saving up, newest last.
+    /// The gateways whose missing or false copies have held saving up, newest last.
     carried: VecDeque<GatewayId>,
-    /// False copies have held it up, and no witness can tell whose.
-    carries_all: bool,
 }
 
 impl Outliner {
     pub fn relies_on(&self, gateway: GatewayId) -> bool {
-        !self.carries_all && !self.carried.contains(&gateway)
+        !self.carried.contains(&gateway)
     }
 
     pub fn outline(&mut self, fragment: &Arc<Fragment>, shares: Vec<Share>) -> Message {
         if self.recent.len() == MAX_REPORT_HEADERS {
             self.recent.pop_front();
         }
-        let outline = Outline::new(fragment, shares.clone());
+        let outline = Arc::new(Outline::new(fragment, shares));
         let (replies, lacked) = Default::default();
-        self.recent.push_back(Sent { fragment: fragment.clone(), shares, replies, lacked });
-        Message::Outline(Arc::new(outline))
+        self.recent.push_back(Sent { fragment: fragment.clone(), outline: outline.clone(), replies, lacked });
+        Message::Outline(outline)
     }
 
-    /// `witness` lacks the copies `from` these gateways, or with none has a false one.
-    pub fn lacking(
-        &mut self,
-        ctx: &mut Context,
-        duty: &Duty,
-        witness: GatewayId,
-        position: Position,
-        from: &[GatewayId],
-    ) {
+    /// The outline of the newest fragment again, if it had one.
+    pub fn repeat(&self, newest: &Fragment) -> Option<Message> {
+        let sent = self.recent.back().filter(|sent| sent.fragment.id() == newest.id())?;
+        Some(Message::Outline(sent.outline.clone()))
+    }
+
+    /// `witness` lacks the shares at these places of an outline.
+    pub fn lacking(&mut self, ctx: &mut Context, duty: &Duty, witness: GatewayId, position: Position, places: &[u8]) {
         let Some(sent) = self.recent.iter_mut().rfind(|sent| sent.fragment.id().position == position) else { return };
         let replies = sent.replies.entry(witness).or_default();
         *replies += 1;
         if *replies > MAX_REPLIES {
             return;
         }
-        let mut shares = sent.shares.clone();
-        let reply = if from.is_empty() {
-            Message::Propose { fragment: sent.fragment.clone(), origins: crate::outline::origins(&shares) }
-        } else {
-            for share in shares.iter_mut().filter(|share| from.contains(&share.gateway)) {
-                share.copied = 0;
-                share.skipped.clear();
-            }
-            Message::Outline(Arc::new(Outline { is_reply: true, ..Outline::new(&sent.fragment, shares) }))
-        };
-        ctx.send([witness], Delivery::Urgent, reply);
-        if *replies > 1 {
-            return;
-        }
-        let named = sent.shares.iter().map(|share| share.gateway).filter(|gateway| from.contains(gateway));
-        for gateway in named.map(Some).chain(from.is_empty().then_some(None)) {
-            let lacked = sent.lacked.entry(gateway).or_default();
-            *lacked += 1;
-            match gateway {
-                _ if *lacked != duty.rule.spare() + 1 => {}
-                Some(gateway) if self.carried.contains(&gateway) => {}
-                Some(gateway) => self.carried.push_back(gateway),
-                None => self.carries_all = true,
+        let all: Vec<Transaction> = sent.fragment.entries().transactions().collect();
+        let (mut shares, mut entries) = (Vec::new(), Vec::new());
+        for (origin, place) in
+            sent.outline.origins().into_iter().zip(0..=u8::MAX).filter(|(_, place)| places.contains(place))
+        {
+            shares.push(place);
+            entries.extend(&all[origin.first as usize..][..origin.count as usize]);
+            let lacked = sent.lacked.entry(origin.gateway).or_default();
+            *lacked += usize::from(*replies == 1);
+            if *replies == 1 && *lacked == duty.rule.spare() + 1 && !self.carried.contains(&origin.gateway) {
+                self.carried.push_back(origin.gateway);
             }
         }
         self.carried.drain(..self.carried.len().saturating_sub(MAX_CARRIED));
+        ctx.send(
+            [witness],
+            Delivery::Urgent,
+            Message::Supply { position, shares, entries: entries.into_iter().collect() },
+        );
     }
 }

@@ -21,8 +21,10 @@ fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (G
     let leader = schedule.duty(slot).unwrap().leader;
     let parent = Header { slot, ..opening.header().header };
     let fragment = Fragment::sign(schedule.chain(), &key(leader), &parent, None, [piece].into_iter().collect(), false);
-    let outline =
-        Outline::new(&fragment, vec![Share { gateway, collector: 0, count: 1, taken: 1, copied: 1, skipped: vec![] }]);
+    let outline = Outline::new(
+        &fragment,
+        vec![Share { gateway, collector: 0, count: 1, taken: 1, copied: 1, checksum: [0; 2], skipped: vec![] }],
+    );
     (leader, Message::Outline(Arc::new(outline)))
 }
 
