@@ -25,6 +25,8 @@ use crate::{
 pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 /// A gateway's answer to a follower stops at this size, so that it never holds the gateway's link for long.
 pub const SMALL_PAGE_BYTES: usize = 512 << 10;
+/// About the last 10 ms of the log at peak.
+const RECENT_BYTES: usize = 96 << 10;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
 const RELAY_WAIT: u64 = 70 * MS;
 /// After this much silence a node asks around, in case the relay has passed it by.
@@ -320,7 +322,10 @@ impl Repair {
             };
             bytes = answer.size();
             if bytes > 0 {
-                let delivery = if class == 1 && bytes < SEGMENT_BYTES { Delivery::Urgent } else { Delivery::Bulk };
+                // A handoff may wait for what is not saved or has only just been. Catching up must not fill the line.
+                let is_unsaved = answer.fragments.last().is_some_and(|last| last.id().position > chain.held.position());
+                let delivery =
+                    if class == 1 && (is_unsaved || bytes < RECENT_BYTES) { Delivery::Urgent } else { Delivery::Bulk };
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));
             }
         }

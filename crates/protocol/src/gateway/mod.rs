@@ -165,7 +165,13 @@ impl Gateway {
         let witnesses = ctx.duty(chain.running()).map(|duty| duty.witnesses).into_iter().flatten();
         let alive = || self.roster.alive(ctx.now);
         let ahead = alive().filter(|(_, presence)| presence.held > chain.held.position()).map(|(id, _)| id);
-        if self.chase.is_some() && chain.held.header.slot + 1 < chain.running() {
+        let has_duty = ctx.me.is_some_and(|me| {
+            [chain.running(), self.rounds.highest()]
+                .into_iter()
+                .filter_map(|slot| ctx.duty(slot))
+                .any(|duty| duty.involves(me))
+        });
+        if !has_duty || (self.chase.is_some() && chain.held.header.slot + 1 < chain.running()) {
             // Many have what it lacks, and users wait for those on duty.
             let on_duty = |id: &GatewayId| ctx.duty(chain.running()).is_some_and(|duty| duty.involves(*id));
             let spare = ctx.keys(ahead.clone().filter(|id| !on_duty(id)));
