@@ -98,9 +98,9 @@ impl Gateway {
                     self.outbox.taken(ctx, slot, own.taken);
                 }
                 if ctx.witnesses(slot) {
-                    round.proposals.add(ctx, &round.duty, fragment.id(), &origins);
+                    round.proposals.add(&round.duty, fragment.id(), &origins);
                 }
-                round.collector.propose(ctx, &round.duty, fragment, origins);
+                round.collector.propose(ctx, fragment, origins);
             }
             // A witness passes its slot's last fragments on to those of the next.
             Message::Propose { fragment, .. } if round.duty.involves(from) => chain.insert(ctx, fragment, false),

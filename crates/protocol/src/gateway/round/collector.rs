@@ -81,20 +81,6 @@ fn pick_for(gateway: GatewayId, mut among: impl Iterator<Item = GatewayId> + Clo
     among.nth((hash as usize).checked_rem(among.clone().count())?)
 }
 
-/// Who answers the gateway of `origin`: the collector that the leader has named, and the next witness in that one's zone.
-/// So a collector that stalls for a moment holds nobody up.
-pub(in crate::gateway) fn collectors(ctx: &Context, duty: &Duty, origin: &Origin) -> [Option<GatewayId>; 2] {
-    let zone = |id: &GatewayId| ctx.schedule.member(*id).map(|member| &member.zone);
-    let place = duty.witnesses.iter().position(|id| *id == origin.collector);
-    let second = place
-        .filter(|_| origin.collector != origin.gateway && crate::pace::knob!("SECOND").is_some())
-        .and_then(|place| {
-            let (before, from) = duty.witnesses.split_at(place);
-            from[1..].iter().chain(before).copied().find(|id| zone(id) == zone(&origin.collector))
-        });
-    [Some(origin.collector), second]
-}
-
 /// The fragments for whose origins this node collects.
 #[derive(Default)]
 pub(in crate::gateway) struct Collector {
@@ -102,8 +88,8 @@ pub(in crate::gateway) struct Collector {
 }
 
 impl Collector {
-    pub fn propose(&mut self, ctx: &Context, duty: &Duty, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
-        origins.retain(|origin| collectors(ctx, duty, origin).contains(&ctx.me) && Some(origin.gateway) != ctx.me);
+    pub fn propose(&mut self, ctx: &Context, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
+        origins.retain(|origin| Some(origin.collector) == ctx.me && Some(origin.gateway) != ctx.me);
         // Runs that overlap would let a leader have each id sent hundreds of times.
         origins.dedup_by(|next, kept| next.first < kept.first.saturating_add(kept.count));
         if !origins.is_empty() {
