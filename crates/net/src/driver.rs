@@ -27,7 +27,6 @@ use crate::{
     gate::Hello,
     message::{Outgoing, SMALL_BYTES},
     output::Output,
-    socket::RECEIVE_SLOTS,
     spacer::Spacer,
 };
 
@@ -42,9 +41,6 @@ const ROUND_BYTES: usize = 128 << 10;
 /// A longer message that is not `Urgent` waits its turn for each peer, where such sends are spaced.
 const UNSPACED_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
-/// While datagrams keep coming, the receiving thread takes them this often. A wake-up, a check of signatures and a turn of
-/// the protocol each cost about the same for twenty messages as for one.
-const DRAIN_EVERY: Micros = 500;
 const MAX_WAITING_HELLOS: usize = 512;
 /// The worker that runs the timers. The `Urgent` workers follow it.
 const BACKGROUND: usize = 0;
@@ -94,8 +90,6 @@ struct Reception<H> {
     handler: Arc<H>,
     greeters: Option<Greeters>,
     out: Output,
-    /// When it last found datagrams.
-    drained_at: Micros,
 }
 
 pub struct Driver {
@@ -144,7 +138,7 @@ impl Driver {
             greeters = Some(Greeters { reserved, strangers: greeter("net-greet", Priority::Background)? });
         }
         let handler = Arc::new(handler);
-        let mut reception = Reception { handler, greeters, out: Output::default(), drained_at: 0 };
+        let mut reception = Reception { handler, greeters, out: Output::default() };
         threads.push(self.start("net-receive", Priority::Inherited, move |driver| driver.receive(&mut reception))?);
         Ok(())
     }
@@ -334,13 +328,11 @@ impl Driver {
         Next::Now
     }
 
-    /// Takes what has come, and hands its messages over together.
+    /// Takes what has come, and hands its messages over together: a check of signatures and a turn of the protocol cost
+    /// little more for twenty than for one.
     fn receive(&self, reception: &mut Reception<impl Fn(Vec<(PublicKey, Bytes)>) + Send + Sync + 'static>) -> Next {
-        let Reception { handler, greeters, out, drained_at } = reception;
-        let (mut batches, mut began) = (0, None);
+        let Reception { handler, greeters, out } = reception;
         let result = self.socket.receive(&mut |from, batch, segment| {
-            batches += 1;
-            began.get_or_insert_with(|| self.now());
             self.endpoint.receive(self.now(), from, batch, segment, out);
             for hello in out.hellos.drain(..) {
                 let greeter =
@@ -360,10 +352,6 @@ impl Driver {
             let (handler, messages) = (handler.clone(), std::mem::take(&mut out.delivered));
             self.runtime.then(move || handler(messages));
         }
-        let Some(began) = began else { return Next::Now };
-        static EVERY: std::sync::LazyLock<Micros> =
-            std::sync::LazyLock::new(|| std::env::var("DRAIN_US").map_or(DRAIN_EVERY, |text| text.parse().unwrap()));
-        let is_busy = began < std::mem::replace(drained_at, began) + 2 * *EVERY;
-        if is_busy && batches < RECEIVE_SLOTS { Next::At(began + *EVERY) } else { Next::Now }
+        Next::Now
     }
 }

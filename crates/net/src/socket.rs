@@ -14,7 +14,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// The most that one UDP send can carry, segmented or not.
 const MAX_SEND_BYTES: usize = 65_507;
-pub(crate) const RECEIVE_SLOTS: usize = 32;
+const RECEIVE_SLOTS: usize = 32;
 const SLOT_BYTES: usize = 1 << 16;
 
 /// Moves batches of datagrams. A batch is datagrams of `segment` bytes laid end to end; the last may be shorter.

@@ -73,13 +73,3 @@ impl Distance {
         Self::MARGIN + 2 * self.get()
     }
 }
-
-/// A number under trial, from the environment.
-macro_rules! knob {
-    ($name:literal) => {{
-        static VALUE: std::sync::LazyLock<Option<u64>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok()?.parse().ok());
-        *VALUE
-    }};
-}
-pub(crate) use knob;

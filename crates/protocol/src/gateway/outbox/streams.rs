@@ -23,8 +23,6 @@ const MAX_PROBE_WAIT: u64 = 200 * MS;
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
 const PIECE_BYTES: usize = 32 * 1024;
-/// The least piece that is worth a message to each witness.
-const DIRECT_BYTES: usize = 400;
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -156,10 +154,7 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
-        let copied = matches!(copying, Copying::Large)
-            && !ctx.line_is_thin
-            && bytes
-                >= self.direct_bytes.unwrap_or(crate::pace::knob!("COPY_BYTES").map_or(DIRECT_BYTES, |n| n as usize));
+        let copied = matches!(copying, Copying::Large) && !ctx.line_is_thin && bytes >= self.direct_bytes.unwrap_or(0);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);

@@ -18,8 +18,8 @@ use crate::{
     outline::checksum,
 };
 
-/// A copy has had the leader's detour to arrive in. One that is still missing after this long has been lost more than once.
-const PATIENCE: u64 = 4 * MS;
+/// A copy has had the leader's detour to arrive in. One that is still missing after this long has been lost in each of its sends.
+const PATIENCE: u64 = 8 * MS;
 const MAX_PIECES: usize = 512;
 
 /// One gateway's pieces by the offset of their start, each with the offset of its end.
@@ -124,8 +124,7 @@ impl Copies {
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
         let Entry::Vacant(vacant) = self.waiting.entry(outline.header.sequence) else { return };
         let header = outline.header.header;
-        let patience = crate::pace::knob!("PULL_US").unwrap_or(PATIENCE);
-        let waiting = vacant.insert(Waiting::new(outline, ctx.now + patience));
+        let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {

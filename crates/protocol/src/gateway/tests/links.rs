@@ -29,8 +29,8 @@ fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (G
 }
 
 #[test]
-fn all_but_small_pieces_go_around_the_leader() {
-    for (n, (payload, expected)) in [(1_000, [true, true]), (10, [false, false])].into_iter().enumerate() {
+fn all_pieces_go_around_the_leader() {
+    for (n, (payload, expected)) in [(1_000, [true, true]), (10, [true, true])].into_iter().enumerate() {
         let mut rig = apart();
         let duty = rig.base.ctx.duty(1).unwrap();
         let bystander = (0..16).find(|id| !duty.involves(*id)).unwrap();
