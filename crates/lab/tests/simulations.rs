@@ -67,6 +67,50 @@ fn a_takeover_keeps_to_its_wait_and_its_packets() {
     assert_within(&report, 116.0, 20_000.0);
 }
 
+/// The leaders of the slots that stayed empty.
+fn skipped_leaders(report: &Value) -> Vec<&Value> {
+    let slots = report["slots"].as_array().unwrap();
+    slots.iter().filter(|slot| slot["closed"] == false && slot["ordered"] == 0).map(|slot| &slot["leader"]).collect()
+}
+
+#[test]
+fn leaders_in_a_distant_zone_keep_their_turns() {
+    let far = "network.zone_rtt_ms=[[0, 10, 16, 300], [10, 0, 10, 300], [16, 10, 0, 300], [300, 300, 300, 0]]";
+    let report = report(&[far, "duration_s=34", "rate=[[0, 100]]"]);
+    assert_eq!((&report["takeovers"], &report["turns_kept_percent"]), (&json!(0), &json!(100.0)));
+}
+
+#[test]
+fn a_gateway_that_stutters_is_passed_over_until_it_has_recovered() {
+    let stutter = "fault=[{ at_s = 0, target = 'successors', count = 4, action = 'stutter', for_s = 3 }]";
+    let report = report(&[stutter, "duration_s=44", "rate=[[0, 100]]"]);
+    let (skipped, stuttered) = (skipped_leaders(&report), report["faults"][0]["nodes"].as_array().unwrap());
+    assert!(!skipped.is_empty() && skipped.iter().all(|leader| stuttered.contains(leader)), "{skipped:?}");
+    let slots = report["slots"].as_array().unwrap();
+    let leads = |leader: &Value| slots.iter().any(|slot| slot["leader"] == *leader && slot["closed"] == true);
+    assert!(stuttered.iter().all(leads), "{slots:?}");
+    assert_eq!(report["takeovers"], 0);
+}
+
+#[test]
+fn a_leader_that_began_to_stutter_too_late_to_decline_closes_early() {
+    let stutter = "fault=[{ at_s = 0, offset_ms = 1200, target = 'successors', action = 'stutter', for_s = 3 }]";
+    let report = report(&[stutter, "rate=[[0, 4000]]"]);
+    let turn = &report["slots"][1];
+    // A whole turn orders 8,000.
+    assert!(turn["closed"] == true && turn["ordered"].as_u64() < Some(2_000), "{turn}");
+    assert_eq!(report["takeovers"], 0);
+}
+
+#[test]
+fn a_leader_on_a_thin_line_is_passed_over_and_its_own_users_are_served() {
+    let throttle = "fault=[{ at_s = 0, target = 'successors', action = 'throttle', for_s = 4 }]";
+    let report = report(&[throttle, "traffic.gateway_zipf=0"]);
+    assert_eq!(skipped_leaders(&report), [&report["faults"][0]["nodes"][0]]);
+    assert!(report["slots"][2]["p99"].as_f64().is_some_and(|ms| ms < 50.0), "{}", report["slots"]);
+    assert_eq!(report["takeovers"], 0);
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_number_of_threads() {
     let troubles = [
