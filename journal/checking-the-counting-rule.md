@@ -32,7 +32,7 @@ Each move failed its test before 4c7da38, and passed after it with no change to 
 
 ## What the runs found
 
-No run lost a fragment whose leader had signed no rival. The flaws were expected at old disks and changes of size, and none showed there.
+Short of a sign-off, no run lost a fragment whose leader had signed no rival. The flaws were expected at old disks and changes of size, and none showed there.
 
 | Flaw | How it showed | Fix | Test |
 | --- | --- | --- | --- |
@@ -49,6 +49,14 @@ Not mended: leaders that lie one after another each cost an attempt that doubles
 | 9f5df8e | 2,000 | about 2,000 | | the three above |
 | 8d7031d | 3,000 | 4,000 | 1,500 | none |
 | 1403ffd, whose sign-offs meet liars and changes of size | | | 1,500 | none |
+| f36c7ef, with the liars of acf831b | 1,500 | 2,000 | 600 | the two below |
+
+Both of the last failures follow a sign-off, and neither is mended in the protocol:
+
+- In `losses` 33292 three gateways sealed for slot 7 while the rest sealed for 6. Two of them were the only holders left of fragments with five copies.
+  The leader of 6 waited its second, and opened without them. It could refuse to open while a live witness is bound to a later slot, but a liar must not be able to block a sign-off that way.
+- In `losses` 33331 every disk of the set was wiped. The operators signed off slot 0, and the gateways then contradicted their old votes.
+  The plans with small sets now leave three disks.
 
 250 seeds took 54 s of CPU with crashes and 65 s with liars, against 50 and 59 s on 7de8819, side by side on a busy machine.
 

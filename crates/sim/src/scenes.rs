@@ -63,6 +63,10 @@ fn vary_losses(plan: &mut Plan, rng: &mut Rng) {
         1 => {
             change_size(plan, rng);
             plan.faults_at_resize.clear();
+            // If no disk of the set is left, no status can name the slot to sign off.
+            if let Witnesses(count) | LeaderAndWitnesses(count) | Gateways(count) = &mut plan.faults[0].target {
+                *count = (*count).min(SMALL_SET - 4);
+            }
         }
         _ => {}
     }
