@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Status, Ticket};
+use tidewater_protocol::{Client, Status, Submission};
 use tidewater_rules::{ArmVote, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_store::Log;
 
@@ -19,9 +19,9 @@ pub struct Identity {
 /// The API calls these on its async threads, so none may block for longer than a turn of the protocol.
 pub trait Backend: Send + Sync + 'static {
     /// Queues transactions whose chain and signature have been checked, in order. An error refuses them all.
-    fn submit(&self, transactions: Vec<(Ticket, Transaction)>) -> Result<(), Refusal>;
+    fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal>;
     /// The places, in order, of one client's transactions that it is not worth checking, and why they are refused.
-    fn screen(&self, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
+    fn screen(&self, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
     fn status(&self) -> Status;
     fn schedule(&self) -> Schedule;
     /// The epoch of `slot`, if the node holds it. Clients need it even while the ledger is down.

@@ -141,7 +141,7 @@ impl Round {
         let verdicts = check(server, runtime, &transactions);
         let checked = tickets.iter().copied().zip(transactions.into_iter().zip(verdicts));
         let stream_at = |place| &streams[streams.partition_point(|(end, _)| *end <= place)].1;
-        for (place, refusal) in server.hand_over(|place| &stream_at(place).peer.quota, checked) {
+        for (place, refusal) in server.hand_over(|place| &stream_at(place).peer, checked) {
             stream_at(place).post(Reply::Refused(tickets[place] as u32, refusal), false);
         }
     }

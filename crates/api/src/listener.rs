@@ -16,6 +16,7 @@ use bytes::Bytes;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn, upgrade::Upgraded};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::{SockRef, TcpKeepalive};
+use tidewater_protocol::Client;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::oneshot,
@@ -29,7 +30,7 @@ use crate::{
     Answers, Backend, Identity, Limits,
     connections::Connection,
     http, jsonrpc,
-    quota::{Quota, Resource},
+    quota::{Quota, Resource, new_client},
     server::Server,
 };
 
@@ -47,6 +48,14 @@ pub(crate) struct Peer {
     pub server: Arc<Server>,
     pub quota: Arc<Quota>,
     pub connection: Arc<Connection>,
+    /// The connection's own number as a client.
+    number: Client,
+}
+
+impl Peer {
+    pub fn client(&self) -> Client {
+        self.quota.client(self.number)
+    }
 }
 
 impl Deref for Peer {
@@ -93,7 +102,12 @@ async fn accept(listener: TcpListener, server: Arc<Server>) {
     loop {
         let (socket, address) = next_client(&listener).await;
         let quota = server.quotas.of(address.ip());
-        let peer = |connection| Peer { server: server.clone(), quota: quota.clone(), connection: Arc::new(connection) };
+        let peer = |connection| Peer {
+            server: server.clone(),
+            quota: quota.clone(),
+            connection: Arc::new(connection),
+            number: new_client(),
+        };
         if let Ok(connection) = server.connections.admit(&quota) {
             tokio::spawn(converse(socket, peer(connection), router.clone(), true));
             continue;

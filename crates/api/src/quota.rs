@@ -11,7 +11,7 @@ use std::{
 };
 
 use tidewater_client::wire::{Cause, RpcError};
-
+use tidewater_protocol::Client;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Limits;
@@ -139,6 +139,13 @@ pub(crate) struct Quota {
     watchers: AtomicU64,
     all_watchers: Arc<AtomicU64>,
     trusted: bool,
+    number: Client,
+}
+
+/// A number that no other address or connection has.
+pub(crate) fn new_client() -> Client {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    LAST.fetch_add(1, Relaxed)
 }
 
 impl Quota {
@@ -162,6 +169,11 @@ impl Quota {
     /// What it holds, for comparing clients. The trusted are many users in one, and never count as greedy.
     pub fn share_of(&self, resource: Resource) -> u64 {
         if self.trusted { 0 } else { self.own.used(resource) }
+    }
+
+    /// Who it is to the node's fair queue. The trusted are many users in one, so each of their connections counts.
+    pub fn client(&self, connection: Client) -> Client {
+        if self.trusted { connection } else { self.number }
     }
 
     pub fn admit_submission(&self, bytes: usize) -> Result<(), RpcError> {
@@ -359,6 +371,7 @@ impl Quotas {
             watchers: AtomicU64::new(0),
             all_watchers: Arc::default(),
             trusted: true,
+            number: new_client(),
         });
         let public_reads = Arc::new(Rate::new(Some(limits.public_read_bytes_per_s)));
         Quotas {
@@ -425,6 +438,7 @@ impl Quotas {
             watchers: AtomicU64::new(0),
             all_watchers: self.trusted.all_watchers.clone(),
             trusted: false,
+            number: new_client(),
         };
         table.by_address.entry(client).or_insert_with(|| Arc::new(new())).clone()
     }

@@ -12,7 +12,7 @@ use std::{
 use rustc_hash::FxHashSet;
 use tidewater_client::wire::{Stage, StageTime};
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Hash, Lengths, Level, Promise, Slot, Transaction};
+use tidewater_rules::{Hash, Lengths, Level, Promise, Slot};
 use tidewater_store::Log;
 
 use crate::answers::{Placement, unix_us};
@@ -88,8 +88,8 @@ impl Recent {
         }
     }
 
-    pub fn received(&self, submissions: &[(Ticket, Transaction)]) {
-        self.note(submissions.iter().map(|(ticket, transaction)| {
+    pub fn received(&self, submissions: &[tidewater_protocol::Submission]) {
+        self.note(submissions.iter().map(|tidewater_protocol::Submission { ticket, transaction, .. }| {
             (*ticket, Step::Received { id: transaction.id(), expiry: transaction.fields().expiry() })
         }));
     }

@@ -210,7 +210,7 @@ impl Stream {
                 Err(refusal) => refused.push((tag, refusal)),
             }
         });
-        refused.extend(server.screen(&mut tags, &mut parsed));
+        refused.extend(server.screen(self.peer.client(), &mut tags, &mut parsed));
         self.peer.quota.refusals.spend(refused.len() as u64);
         let pestering = !refused.is_empty() && self.peer.quota.refusals.delay().is_some();
         let state = &mut *self.state.lock().unwrap();

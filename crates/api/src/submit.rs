@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_client::wire::{At, Cause, RpcError};
-use tidewater_protocol::Ticket;
+use tidewater_protocol::{Client, Submission, Ticket};
 use tidewater_rules::{Level, Promise, Refusal, Transaction};
 use tokio::{
     sync::mpsc,
@@ -15,7 +15,7 @@ use crate::{
     jsonrpc::{Message, Work, to_json},
     listener::Peer,
     methods::Call,
-    quota::{Leased, Quota},
+    quota::Leased,
     reads::{MAX_WAIT_MS, wait_time},
     server::Server,
 };
@@ -42,23 +42,23 @@ impl Server {
     /// Hands the transactions that passed their check to the node, and gives the place and cause of each refusal.
     pub fn hand_over<'a>(
         &self,
-        quota_at: impl Fn(usize) -> &'a Quota,
+        peer_at: impl Fn(usize) -> &'a Peer,
         checked: impl ExactSizeIterator<Item = (Ticket, (Transaction, Result<(), Refusal>))>,
     ) -> Vec<(usize, Refusal)> {
         let (count, mut refused) = (checked.len(), Vec::new());
         let mut passed = Vec::with_capacity(count);
         for (place, (ticket, (transaction, verdict))) in checked.enumerate() {
             match verdict {
-                Ok(()) => passed.push((ticket, transaction)),
+                Ok(()) => passed.push(Submission { ticket, client: peer_at(place).client(), transaction }),
                 Err(refusal) => refused.push((place, refusal)),
             }
         }
         for (place, _) in refused.iter().filter(|(_, refusal)| *refusal == Refusal::BadSignature) {
-            quota_at(*place).requests.spend(BAD_SIGNATURE_COST);
+            peer_at(*place).quota.requests.spend(BAD_SIGNATURE_COST);
         }
         self.metrics.submitted(passed.len());
         self.answers.recent.received(&passed);
-        let tickets: Vec<Ticket> = passed.iter().map(|(ticket, _)| *ticket).collect();
+        let tickets: Vec<Ticket> = passed.iter().map(|submission| submission.ticket).collect();
         if !passed.is_empty()
             && let Err(refusal) = self.backend.submit(passed)
         {
@@ -71,11 +71,16 @@ impl Server {
     }
 
     /// Takes out those of one client's submissions that the node has no room for, before anything is spent on them.
-    pub fn screen<T>(&self, owners: &mut Vec<T>, transactions: &mut Vec<Transaction>) -> Vec<(T, Refusal)> {
+    pub fn screen<T>(
+        &self,
+        client: Client,
+        owners: &mut Vec<T>,
+        transactions: &mut Vec<Transaction>,
+    ) -> Vec<(T, Refusal)> {
         if transactions.is_empty() || !self.answers.is_pressed() {
             return Vec::new();
         }
-        let refused = self.backend.screen(transactions);
+        let refused = self.backend.screen(client, transactions);
         if !refused.is_empty() {
             self.answers.note_pressure();
         }
@@ -109,7 +114,7 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
             Err(error) => request.work = Work::Failed(error),
         }
     }
-    for ((_, request), refusal) in server.screen(&mut started, &mut transactions) {
+    for ((_, request), refusal) in server.screen(peer.client(), &mut started, &mut transactions) {
         request.work = Work::Failed(refusal.into());
     }
     let verdicts;
@@ -119,7 +124,7 @@ pub(crate) async fn start(peer: &Peer, messages: &mut [Message]) {
         (transactions, verdicts) = server.check_aside(transactions).await;
     }
     let checked = started.iter().map(|(ticket, _)| *ticket).zip(transactions.into_iter().zip(verdicts));
-    for (place, refusal) in server.hand_over(|_| &peer.quota, checked) {
+    for (place, refusal) in server.hand_over(|_| peer, checked) {
         started[place].1.work = Work::Failed(refusal.into());
     }
 }

@@ -97,8 +97,7 @@ impl Intake {
     fn censor(&mut self, stage: &mut Stage, input: Input) -> Option<Input> {
         let checked = match input {
             Input::Submit(mut passed) if stage.leads(stage.running) => {
-                let held =
-                    passed.split_off(passed.iter().take_while(|(_, transaction)| self.passes(transaction)).count());
+                let held = passed.split_off(passed.iter().take_while(|own| self.passes(&own.transaction)).count());
                 if !held.is_empty() {
                     stage.report(Lie::Censor, stage.running, Vec::new());
                     self.censored.push(Input::Submit(held));

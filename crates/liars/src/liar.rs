@@ -1,7 +1,7 @@
 //! Passes each input and output of the honest node through the lies that are on.
 
 use fastrand::Rng;
-use tidewater_protocol::{Config, Input, Machine, Message, Node, Now, Output, Status};
+use tidewater_protocol::{Client, Config, Input, Machine, Message, Node, Now, Output, Status};
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
@@ -140,8 +140,8 @@ impl Machine for Liar {
         self.node.alive(now)
     }
 
-    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
-        self.node.screen(now, transactions)
+    fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.node.screen(now, client, transactions)
     }
 
     fn gather_micros(&self) -> u64 {

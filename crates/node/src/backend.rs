@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
-use tidewater_protocol::{Input, Message, Status, Ticket};
+use tidewater_protocol::{Client, Input, Message, Status, Submission};
 use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
@@ -24,12 +24,12 @@ pub struct NodeBackend {
 }
 
 impl Backend for NodeBackend {
-    fn submit(&self, transactions: Vec<(Ticket, Transaction)>) -> Result<(), Refusal> {
+    fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal> {
         self.core.submit(transactions)
     }
 
-    fn screen(&self, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
-        self.core.screen(transactions)
+    fn screen(&self, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.core.screen(client, transactions)
     }
 
     fn status(&self) -> Status {

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tidewater_ledger_client::Clock;
 use tidewater_names::Names;
 use tidewater_net::{Entropy, Network, Socket};
-use tidewater_protocol::{Input, Message, Status, Ticket};
+use tidewater_protocol::{Client, Input, Message, Status, Submission};
 use tidewater_relay::Relay;
 use tidewater_rules::{Offence, Recovered, Refusal, Schedule, SecretKey, Segment, Transaction};
 use tidewater_runtime::Runtime;
@@ -157,14 +157,14 @@ impl Core {
     }
 
     /// Queues transactions whose chain and signature have been checked, in order. An error refuses them all.
-    pub fn submit(&self, transactions: Vec<(Ticket, Transaction)>) -> Result<(), Refusal> {
-        let bytes = transactions.iter().map(|(_, transaction)| transaction.bytes().len()).sum();
+    pub fn submit(&self, transactions: Vec<Submission>) -> Result<(), Refusal> {
+        let bytes = transactions.iter().map(|submission| submission.transaction.bytes().len()).sum();
         if self.shared.offer([Input::Submit(transactions)], bytes) { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
     /// See [`tidewater_protocol::Machine::screen`].
-    pub fn screen(&self, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
-        let screen = |driver: &mut Driver| driver.machine().screen(self.shared.clocks.now(), transactions);
+    pub fn screen(&self, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        let screen = |driver: &mut Driver| driver.machine().screen(self.shared.clocks.now(), client, transactions);
         self.shared.protocol.inspect(screen).unwrap_or_default()
     }
 

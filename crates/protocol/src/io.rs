@@ -12,6 +12,16 @@ use crate::{Checked, Message};
 
 /// Names one submission. The driver chooses it.
 pub type Ticket = u64;
+/// Names an address or a connection. Clients share a gateway evenly, and each one's order is kept. The driver chooses it.
+pub type Client = u64;
+
+/// A transaction whose chain and signature have been checked.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    pub ticket: Ticket,
+    pub client: Client,
+    pub transaction: Transaction,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -39,8 +49,8 @@ pub struct Config {
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Input {
     Message(Checked),
-    /// Transactions whose chain and signature have been checked, in the order in which they must be ordered.
-    Submit(Vec<(Ticket, Transaction)>),
+    /// Each client's in the order in which they must be ordered.
+    Submit(Vec<Submission>),
     /// Whether any client waits for [`Output::Signed`], which costs the leader a message for each fragment.
     WantSigned(bool),
     /// Every record before the [`Output::Sync`] with this number, and so before all earlier ones, is on disk.
@@ -245,7 +255,7 @@ pub trait Machine: Send {
     fn alive(&self, now: Now) -> Vec<GatewayId>;
     /// Refuses, by their places, those of one client's transactions that cannot be taken now whatever their signatures.
     /// The others must still be checked and submitted, and may be refused then.
-    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
+    fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
     /// The least time between two forwardings. Submitting more often than that gains nothing.
     fn gather_micros(&self) -> u64;
     /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.

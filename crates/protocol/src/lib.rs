@@ -18,7 +18,7 @@ mod repair;
 mod watch;
 
 pub use gateway::furthest_wish;
-pub use io::{Config, Delivery, Event, Input, Machine, Now, Output, Promised, Status, Ticket};
+pub use io::{Client, Config, Delivery, Event, Input, Machine, Now, Output, Promised, Status, Submission, Ticket};
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};

@@ -7,7 +7,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Config, Input, Machine, Message, Now, Output, Status,
+    Client, Config, Input, Machine, Message, Now, Output, Status, Submission,
     accuser::Accuser,
     chain::Chain,
     context::{Context, MS},
@@ -114,7 +114,7 @@ impl Machine for Node {
             }
             (input, Some(gateway)) => gateway.handle(&mut self.base, input),
             (Input::Submit(submissions), None) => {
-                let refuse = |(ticket, _)| Output::Refused { ticket, refusal: Refusal::NotAGateway };
+                let refuse = |Submission { ticket, .. }| Output::Refused { ticket, refusal: Refusal::NotAGateway };
                 self.base.ctx.outputs.extend(submissions.into_iter().map(refuse));
             }
             (_, None) => {}
@@ -176,9 +176,9 @@ impl Machine for Node {
         status
     }
 
-    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+    fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         self.base.ctx.set_time(now);
-        self.gateway.as_mut().map(|gateway| gateway.screen(&self.base, transactions)).unwrap_or_default()
+        self.gateway.as_mut().map(|gateway| gateway.screen(&self.base, client, transactions)).unwrap_or_default()
     }
 
     fn gather_micros(&self) -> u64 {

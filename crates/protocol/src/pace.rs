@@ -2,28 +2,6 @@
 
 use crate::context::MS;
 
-/// Counts something over the last whole period and the current one.
-#[derive(Default)]
-pub(crate) struct Throughput {
-    last: usize,
-    pub current: usize,
-    period_end: u64,
-}
-
-impl Throughput {
-    /// Begins a period of this length, if the current one is over.
-    pub fn turn(&mut self, now: u64, period: u64) {
-        if now >= self.period_end {
-            *self = Throughput { last: self.current, current: 0, period_end: now + period };
-        }
-    }
-
-    /// The larger of the two counts.
-    pub fn lately(&self) -> usize {
-        self.last.max(self.current)
-    }
-}
-
 /// A rate, averaged over about two seconds, so that bursts and stalls even out.
 #[derive(Default)]
 pub(crate) struct Fading {

@@ -72,7 +72,8 @@ impl World<'_> {
             answer: None,
             answered_at: 0,
         }));
-        self.happen(Happening::Input(index, Input::Submit(tickets).into()));
+        let submit = |(ticket, transaction)| tidewater_protocol::Submission { ticket, client: 0, transaction };
+        self.happen(Happening::Input(index, Input::Submit(tickets.into_iter().map(submit).collect()).into()));
     }
 
     /// The traffic of the next quarter second, and all dealings with the ledger.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use tidewater_api::{Answers, Backend, Identity, Ledger, Limits};
 use tidewater_client::{Client, Rpc};
 use tidewater_inbox::Request;
-use tidewater_protocol::{Output, Status, Ticket};
+use tidewater_protocol::{Client, Output, Status, Submission, Ticket};
 use tidewater_rules::*;
 use tidewater_store::Log;
 use tokio::runtime::{Builder, Runtime};
@@ -34,9 +34,9 @@ pub struct StandIn {
 }
 
 impl StandIn {
-    fn order(&self, submitted: Vec<(Ticket, Transaction)>) {
+    fn order(&self, submitted: Vec<Submission>) {
         let (mut tickets, mut transactions) = (Vec::new(), Vec::new());
-        for (ticket, transaction) in submitted {
+        for Submission { ticket, transaction, .. } in submitted {
             match self.world.log.find(&transaction.id()).unwrap() {
                 Some(index) => self.answers.deliver(Output::Found { ticket, index }),
                 None => {
@@ -60,26 +60,28 @@ fn saved(tickets: Vec<(Ticket, u32)>, certificate: Arc<Certificate>, tree: Arc<m
 }
 
 impl Backend for StandIn {
-    fn submit(&self, submitted: Vec<(Ticket, Transaction)>) -> Result<(), Refusal> {
+    fn submit(&self, submitted: Vec<Submission>) -> Result<(), Refusal> {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {
             Conduct::Honest => self.order(submitted),
             Conduct::Ignoring => {}
             Conduct::Refusing(Refusal::Overloaded) => return Err(Refusal::Overloaded),
             Conduct::Refusing(refusal) => {
-                submitted.into_iter().for_each(|(ticket, _)| self.answers.deliver(Output::Refused { ticket, refusal }));
+                submitted
+                    .into_iter()
+                    .for_each(|Submission { ticket, .. }| self.answers.deliver(Output::Refused { ticket, refusal }));
             }
             Conduct::Swapping => {
                 let first = self.log.fragment_at(0).unwrap();
                 let certificate = self.world.certify(VoteKind::Receipt, first.header());
-                let tickets = submitted.iter().map(|(ticket, _)| (*ticket, 0)).collect();
+                let tickets = submitted.iter().map(|submission| (submission.ticket, 0)).collect();
                 self.answers.deliver(saved(tickets, certificate, first.tree().clone()));
             }
         }
         Ok(())
     }
 
-    fn screen(&self, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+    fn screen(&self, _: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         let odd = |place: &usize| transactions[*place].fields().nonce() % 2 == 1;
         match *self.conduct.lock().unwrap() {
             Conduct::Refusing(Refusal::BacklogFull) => {

@@ -12,7 +12,7 @@ use tidewater_api::Limits;
 use tidewater_client::stream::{Answer, Placed, Run};
 use tidewater_net::Bucket;
 use tidewater_node::{Audience, Core};
-use tidewater_protocol::{Event, Output, Ticket};
+use tidewater_protocol::{Event, Output, Submission, Ticket};
 use tidewater_rules::{Backing, ChainId, Hash, Offence, Refusal, SignedHeader, Slot, Transaction, merkle::Tree};
 use tidewater_runtime::{Micros, Next, Priority, Thread};
 
@@ -200,7 +200,11 @@ impl State {
             charge(Unit::StreamCall, 1);
             charge(Unit::StreamByte, bytes);
             charge(Unit::Submission, tags.len());
-            let screened = if now < self.pressed_until { core.screen(&transactions) } else { Vec::new() };
+            let screened = if now < self.pressed_until {
+                core.screen(session.caller.stream.into(), &transactions)
+            } else {
+                Vec::new()
+            };
             if !screened.is_empty() {
                 self.pressed_until = now + PRESSURE;
             }
@@ -232,13 +236,13 @@ impl State {
         let more = submissions.len() >= SHARE || submissions.is_empty();
         self.next_round_at = RUNTIME.micros() + if more { 0 } else { self.gathering };
         let mut passed = Vec::with_capacity(submissions.len());
-        for (submission, verdict) in submissions.into_iter().zip(verdicts.into_iter().flatten().flatten()) {
+        for ((ticket, transaction), verdict) in submissions.into_iter().zip(verdicts.into_iter().flatten().flatten()) {
             match verdict {
-                Ok(()) => passed.push(submission),
-                Err(refusal) => self.refuse(submission.0, refusal),
+                Ok(()) => passed.push(Submission { ticket, client: ticket >> 32, transaction }),
+                Err(refusal) => self.refuse(ticket, refusal),
             }
         }
-        let tickets: Vec<Ticket> = passed.iter().map(|(ticket, _)| *ticket).collect();
+        let tickets: Vec<Ticket> = passed.iter().map(|submission| submission.ticket).collect();
         if !passed.is_empty()
             && let Err(refusal) = core.submit(passed)
         {

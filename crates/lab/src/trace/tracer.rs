@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use tidewater_protocol::{Config, Input, Machine, Now, Output, Status, Ticket};
+use tidewater_protocol::{Client, Config, Input, Machine, Now, Output, Status, Ticket};
 use tidewater_rules::{ArmVote, GatewayId, Position, PublicKey, Record, Refusal, Schedule, Slot, Transaction};
 
 use super::{Mark, Moment};
@@ -58,7 +58,7 @@ impl Traced {
                     self.submitted_us.clear();
                 }
                 let now_us = (self.clock_us)();
-                self.submitted_us.extend(transactions.iter().map(|(ticket, _)| (*ticket, now_us)));
+                self.submitted_us.extend(transactions.iter().map(|submission| (submission.ticket, now_us)));
             }
             Input::Synced(number) => {
                 while let Some((fragment, _)) =
@@ -120,8 +120,8 @@ impl Machine for Traced {
         self.inner.alive(now)
     }
 
-    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
-        self.inner.screen(now, transactions)
+    fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.inner.screen(now, client, transactions)
     }
 
     fn gather_micros(&self) -> u64 {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_liars::{Deed, Liar, Lie};
 use tidewater_net::{Class, Network};
 use tidewater_node::Role;
-use tidewater_protocol::{Input, Machine, Message, Now, Output, Status};
+use tidewater_protocol::{Client, Input, Machine, Message, Now, Output, Status};
 use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHeader, Slot, Transaction};
 use tokio::sync::watch;
 
@@ -151,8 +151,8 @@ impl Machine for Tap {
         self.node.alive(now)
     }
 
-    fn screen(&mut self, now: Now, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
-        self.node.screen(now, transactions)
+    fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+        self.node.screen(now, client, transactions)
     }
 
     fn gather_micros(&self) -> u64 {

@@ -2,20 +2,25 @@
 
 use tidewater_rules::{MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
-use super::{Gateway, load::Usage};
+use super::{
+    Gateway,
+    clients::{Service, Usage},
+};
 use crate::{
-    Output, Ticket,
+    Client, Output, Submission,
+    context::MS,
     node::{BEHIND, Base},
 };
 
+/// With no new saved fragment for this long, the log stands still.
+const STALLED: u64 = 80 * MS;
 /// The last of this many parts of the backlog's limit is kept for small senders.
 const BACKLOG_PARTS: u64 = 8;
 
 /// What is the same for all submissions of one moment.
 struct Conditions {
     closed: Option<Refusal>,
-    current: bool,
-    stalled_for: u64,
+    service: Service,
     now_slot: Slot,
 }
 
@@ -26,15 +31,34 @@ enum Verdict {
 }
 
 impl Gateway {
-    pub(super) fn admit(&mut self, base: &mut Base, submissions: Vec<(Ticket, Transaction)>) {
+    pub(super) fn admit(&mut self, base: &mut Base, submissions: Vec<Submission>) {
         self.follow_chain(base);
+        self.release_held(base);
         let (conditions, nothing) = (self.conditions(base), Usage::default());
-        for (ticket, transaction) in submissions {
+        for submission in submissions {
+            let Submission { ticket, client, ref transaction } = submission;
             if self.outbox.join(ticket, &transaction.id()) {
                 continue;
             }
-            match self.judge(base, &conditions, &transaction, &nothing) {
-                Verdict::Take => self.outbox.push(&base.ctx, Some(ticket), transaction),
+            match self.judge(base, &conditions, client, transaction, &nothing) {
+                Verdict::Take => self.outbox.submit(&base.ctx, submission),
+                Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
+                Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
+            }
+        }
+    }
+
+    /// Lets held submissions go as far as the credit covers them. One may have been saved or have expired meanwhile.
+    pub(super) fn release_held(&mut self, base: &mut Base) {
+        if base.ctx.since(base.chain.progress_at) >= STALLED {
+            self.stalled_at = base.ctx.now;
+        }
+        while let Some(Submission { ticket, client, transaction }) = self.outbox.release_held(&base.ctx) {
+            if self.outbox.join(ticket, &transaction.id()) {
+                continue;
+            }
+            match self.judge_by_log(base, &transaction) {
+                Verdict::Take => self.outbox.push(&base.ctx, client, Some(ticket), transaction),
                 Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
                 Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
             }
@@ -42,14 +66,14 @@ impl Gateway {
     }
 
     /// See [`crate::Machine::screen`].
-    pub fn screen(&mut self, base: &Base, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+    pub fn screen(&self, base: &Base, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         let (conditions, mut ahead, mut refused) = (self.conditions(base), Usage::default(), Vec::new());
         for (place, transaction) in transactions.iter().enumerate() {
             if self.outbox.holds(&transaction.id()) {
                 continue;
             }
-            match self.judge(base, &conditions, transaction, &ahead) {
-                Verdict::Take => ahead.add(transaction, self.outbox.load.is_repeat(transaction)),
+            match self.judge(base, &conditions, client, transaction, &ahead) {
+                Verdict::Take => ahead.add(transaction),
                 Verdict::Refuse(refusal) if refusal.retry_after_ms().is_some() => refused.push((place, refusal)),
                 Verdict::Found(_) | Verdict::Refuse(_) => {}
             }
@@ -78,32 +102,47 @@ impl Gateway {
 
     fn conditions(&self, base: &Base) -> Conditions {
         let Base { ctx, chain, .. } = base;
+        let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
         Conditions {
             closed: self.closed(base),
-            current: self.is_current(base),
-            stalled_for: ctx.since(chain.progress_at),
+            service: Service { credit_bytes: self.outbox.credit.bytes(), trip: self.outbox.credit.trip(), stalled_at },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),
         }
     }
 
-    /// For a transaction that is not waiting already, if `ahead` joins the queue before it.
-    fn judge(&mut self, base: &Base, conditions: &Conditions, transaction: &Transaction, ahead: &Usage) -> Verdict {
-        let (Base { ctx, chain, .. }, expiry) = (base, transaction.fields().expiry());
-        let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
-        let refusal = match (self.seen.index_of(&transaction.id(), expiry), conditions.closed) {
-            (Some(index), _) if index < chain.saved_len() && conditions.current => return Verdict::Found(index),
+    /// What the log alone says of a transaction that is not in flight.
+    fn judge_by_log(&self, base: &Base, transaction: &Transaction) -> Verdict {
+        let expiry = transaction.fields().expiry();
+        match self.seen.index_of(&transaction.id(), expiry).filter(|index| *index < base.chain.saved_len()) {
+            Some(index) if self.is_current(base) => Verdict::Found(index),
             // One that expired above the checkpoint may be in a fragment that has not arrived, so it waits.
-            _ if expiry < chain.root().position.slot => Refusal::Expired,
+            _ if expiry < base.chain.root().position.slot => Verdict::Refuse(Refusal::Expired),
+            Some(_) => Verdict::Refuse(Refusal::Unavailable),
+            None => Verdict::Take,
+        }
+    }
+
+    /// For a transaction that is not in flight, if `ahead` joins its client's queue before it.
+    fn judge(
+        &self,
+        base: &Base,
+        conditions: &Conditions,
+        client: Client,
+        transaction: &Transaction,
+        ahead: &Usage,
+    ) -> Verdict {
+        let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
+        let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
+        Verdict::Refuse(match (self.judge_by_log(base, transaction), conditions.closed) {
+            (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
-            _ if expiry > chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
-            _ if nearly_full && !self.outbox.load.is_small(transaction, ahead) => Refusal::BacklogFull,
-            _ if !self.outbox.has_room_for(ctx, transaction, ahead, conditions.stalled_for) => Refusal::Overloaded,
+            _ if expiry > base.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
+            _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,
+            _ if !clients.has_room_for(base.ctx.now, client, transaction, ahead, conditions.service) => {
+                Refusal::Overloaded
+            }
             _ => return Verdict::Take,
-        };
-        if matches!(refusal, Refusal::Overloaded | Refusal::BacklogFull) {
-            self.outbox.load.refuse(ctx.now, transaction);
-        }
-        Verdict::Refuse(refusal)
+        })
     }
 }

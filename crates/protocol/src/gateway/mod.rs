@@ -2,10 +2,11 @@
 
 mod admission;
 mod candidate;
+mod clients;
 mod clock;
+mod credit;
 mod detector;
 mod impasse;
-mod load;
 mod outbox;
 mod pacemaker;
 mod pulse;
@@ -84,6 +85,8 @@ pub(crate) struct Gateway {
     backlog_bytes: u64,
     draining_since: Option<u64>,
     hears_quorum: bool,
+    /// When it last saw the whole log stand still.
+    stalled_at: u64,
     /// It takes no duty and no transaction until this is over.
     chase: Option<Chase>,
     ticked_at: u64,
@@ -120,6 +123,7 @@ impl Gateway {
             backlog_bytes: 0,
             draining_since: None,
             hears_quorum: false,
+            stalled_at: 0,
             chase: None,
             ticked_at: 0,
             tick_due_at: ctx.now,
@@ -255,6 +259,7 @@ impl Gateway {
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
         self.pacemaker.detector.observe(&base.ctx, &base.chain);
+        self.release_held(base);
         let ticked = base.ctx.now >= self.next_tick(base);
         self.watch_itself(base, ticked);
         if ticked {

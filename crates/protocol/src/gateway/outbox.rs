@@ -22,24 +22,20 @@ use tidewater_rules::{
 use self::streams::Stream;
 pub(super) use self::streams::WINDOW_BYTES;
 use super::{
-    load::{Load, Usage},
+    clients::Clients,
+    credit::{Credit, Terms},
     seen::Seen,
 };
 use crate::{
-    Message, Output, Promised, Ticket,
+    Client, Message, Output, Promised, Submission, Ticket,
     chain::Chain,
     context::{Context, MS},
-    pace::{Fading, Throughput},
 };
 
 /// Submissions of one transaction that may wait at once.
 const MAX_TICKETS: usize = 64;
 /// A longer trip counts as this in the average, so that one stall does not linger there.
 const MAX_TRIP: u64 = 500 * MS;
-/// With no new saved fragment for this long, a takeover is near, and transactions wait for it rather than be refused.
-const STALLED: u64 = 80 * MS;
-/// That does not hold if the queue was this long before the stall, as when a slow line saves in fits.
-const BACKLOG: u64 = 1_000 * MS;
 
 enum State {
     Waiting { ticket: Option<Ticket>, repeats: Vec<Ticket> },
@@ -50,8 +46,7 @@ enum State {
 struct Item {
     transaction: Transaction,
     state: State,
-    /// It had been refused lately.
-    repeat: bool,
+    client: Client,
     submitted_at: u64,
     forwarded_at: u64,
 }
@@ -85,7 +80,6 @@ impl Answered {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Outbox {
     stream_id: u64,
     direct_bytes: Option<usize>,
@@ -100,11 +94,9 @@ pub(super) struct Outbox {
     waiting: HashMap<Hash, u64>,
     /// For each slot that is not all final, the last fragment that holds a saved item.
     saved_in: BTreeMap<Slot, FragmentId>,
-    pub load: Load,
+    pub clients: Clients,
+    pub credit: Credit,
     streams: BTreeMap<Slot, Stream>,
-    /// The bytes that leaders took.
-    pace: Throughput,
-    long_pace: Fading,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: u64,
@@ -117,11 +109,31 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(stream_id: u64, direct_bytes: Option<usize>) -> Outbox {
-        Outbox { stream_id, direct_bytes, save_time: 16 * MS, ..Outbox::default() }
-    }
-
-    pub fn waiting(&self) -> usize {
-        self.waiting.len()
+        let k = |v: Option<u64>, d: u64| v.unwrap_or(d);
+        let terms = Terms {
+            tolerance: k(crate::pace::knob!("TOL"), 12) * MS,
+            step_bytes: (k(crate::pace::knob!("STEP"), 16) as usize) << 10,
+            idle_bytes: (k(crate::pace::knob!("IDLE"), 256) as usize) << 10,
+            max_bytes: WINDOW_BYTES,
+        };
+        Outbox {
+            stream_id,
+            direct_bytes,
+            wants_signed: false,
+            queue: VecDeque::new(),
+            running: 0,
+            front: 0,
+            first_waiting: 0,
+            waiting: HashMap::default(),
+            saved_in: BTreeMap::new(),
+            clients: Clients::default(),
+            credit: Credit::new(terms),
+            streams: BTreeMap::new(),
+            progress_at: 0,
+            save_time: 16 * MS,
+            flushed_at: 0,
+            next_flush: None,
+        }
     }
 
     /// Whether nothing waits for a leader. What has expired only waits to be found in the log, or refused.
@@ -181,31 +193,46 @@ impl Outbox {
         true
     }
 
-    /// `stalled_for` is the time since the whole log last grew.
-    pub fn has_room_for(&self, ctx: &Context, transaction: &Transaction, ahead: &Usage, stalled_for: u64) -> bool {
-        let oldest = self.queue.get((self.first_waiting - self.front) as usize);
-        let wait = oldest.map(|item| ctx.since(item.submitted_at));
-        let wait = wait.filter(|wait| stalled_for < STALLED || *wait > stalled_for + BACKLOG);
-        self.load.has_room_for(transaction, ahead, wait.unwrap_or(0))
+    /// What may be in flight now.
+    fn open_credit(&self, ctx: &Context) -> usize {
+        self.credit.bytes_after(self.starved_for(ctx))
     }
 
-    pub fn push(&mut self, ctx: &Context, ticket: Option<Ticket>, transaction: Transaction) {
-        let item = self.wait(ctx, self.end(), ticket, transaction);
+    /// Takes an admitted transaction into the queue, or holds it until the credit covers it.
+    pub fn submit(&mut self, ctx: &Context, submission: Submission) {
+        let covered = self.clients.hold_unless_covered(ctx.now, submission, self.open_credit(ctx));
+        if let Some(Submission { ticket, client, transaction }) = covered {
+            self.push(ctx, client, Some(ticket), transaction);
+        }
+    }
+
+    pub fn release_held(&mut self, ctx: &Context) -> Option<Submission> {
+        self.clients.release(self.open_credit(ctx))
+    }
+
+    pub fn push(&mut self, ctx: &Context, client: Client, ticket: Option<Ticket>, transaction: Transaction) {
+        let item = self.wait(ctx, self.end(), client, ticket, transaction);
         self.queue.push_back(item);
         self.skip_what_no_leader_needs();
     }
 
     /// Begins the wait of a transaction, and gives the item that belongs at `offset`.
-    fn wait(&mut self, ctx: &Context, offset: u64, ticket: Option<Ticket>, transaction: Transaction) -> Item {
+    fn wait(
+        &mut self,
+        ctx: &Context,
+        offset: u64,
+        client: Client,
+        ticket: Option<Ticket>,
+        transaction: Transaction,
+    ) -> Item {
         if self.is_idle() {
             self.progress_at = ctx.now;
         }
         self.waiting.insert(transaction.id(), offset);
         self.first_waiting = self.first_waiting.min(offset);
-        let repeat = self.load.is_repeat(&transaction);
-        self.load.usage.add(&transaction, repeat);
+        self.clients.sent(client, &transaction);
         let state = State::Waiting { ticket, repeats: Vec::new() };
-        Item { transaction, state, repeat, submitted_at: ctx.now, forwarded_at: 0 }
+        Item { transaction, state, client, submitted_at: ctx.now, forwarded_at: 0 }
     }
 
     fn rely_on(&mut self, fragment: FragmentId) {
@@ -218,7 +245,7 @@ impl Outbox {
         let mut tickets = (None, Vec::new());
         if let Some(offset) = self.waiting.remove(id) {
             let item = &mut self.queue[(offset - self.front) as usize];
-            self.load.remove(&item.transaction, item.repeat);
+            self.clients.resolved(item.client, &item.transaction);
             if let State::Waiting { ticket, repeats } = std::mem::replace(&mut item.state, state) {
                 tickets = (ticket, repeats);
             }
@@ -227,17 +254,41 @@ impl Outbox {
         tickets.0.into_iter().chain(tickets.1)
     }
 
+    /// Tells the credit of the newest of `ids`, unless the leader had that sooner from another gateway.
+    fn measure_trip(&mut self, ctx: &Context, slot: Slot, ids: &[Hash]) {
+        let Some(taken) = self.streams.get(&slot).map(Stream::taken) else { return };
+        let newest = ids.iter().rev().filter_map(|id| self.waiting.get(id).copied()).find(|offset| *offset < taken);
+        if let Some(forwarded_at) = newest.map(|offset| self.item(offset).forwarded_at) {
+            let dbg = self.credit.trip();
+            self.credit.saved(ctx.now, slot, forwarded_at, self.clients.in_flight_bytes());
+            if crate::pace::knob!("DBG").is_some() && dbg != self.credit.trip() {
+                eprintln!(
+                    "DBG g{} t={} slot={slot} L{} w{} trip={} last={} W={} fl={} wait={}",
+                    ctx.me.unwrap(),
+                    ctx.unix_ms % 100000,
+                    ctx.leader(slot).unwrap(),
+                    ctx.witnesses(slot) as u8,
+                    self.credit.trip() / 1000,
+                    ctx.since(forwarded_at) / 1000,
+                    self.credit.bytes() >> 10,
+                    self.clients.in_flight_bytes() >> 10,
+                    self.clients.waiting()
+                );
+            }
+        }
+    }
+
     /// Marks those of `ids` that are waiting as saved in `fragment`.
     fn save(&mut self, ctx: &mut Context, fragment: FragmentId, first: u32, ids: &[Hash]) -> Answered {
         let mut answered = Answered::default();
         let mut measured = false;
+        self.measure_trip(ctx, fragment.position.slot, ids);
         for (id, place) in ids.iter().zip(first..) {
             let Some(offset) = self.waiting.get(id).copied() else { continue };
             if !std::mem::replace(&mut measured, true) {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(MAX_TRIP)) / 8;
                 ctx.stage("trip", forwarded_at.max(submitted_at));
-                self.load.tick(ctx.now, self.save_time);
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);
             }
@@ -258,7 +309,6 @@ impl Outbox {
             if let Some(offset) = ids.last().and_then(|id| self.waiting.get(id)).copied() {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 ctx.distance.note(ctx.now, ctx.since(forwarded_at.max(submitted_at)));
-                self.load.expect_at_least(ctx.distance.get());
             }
             return self.save(ctx, header.id(), *first, ids).give(ctx, *header, backing, tree);
         }
@@ -309,7 +359,8 @@ impl Outbox {
                 // Its user has sent it again.
                 self.item(offset).state = State::Done;
             } else {
-                *self.item(offset) = self.wait(ctx, offset, None, transaction);
+                let client = self.item(offset).client;
+                *self.item(offset) = self.wait(ctx, offset, client, None, transaction);
                 self.skip_what_no_leader_needs();
             }
         }
@@ -336,7 +387,7 @@ impl Outbox {
 
     /// Frees some of the items that are done with. A checkpoint ends a second's worth, and freeing 100,000 at once would
     /// hold up saving for 25 ms.
-    fn release(&mut self) {
+    fn free_done(&mut self) {
         let most = (self.queue.len() / 64).max(256);
         let done = self.queue.iter().take(most).take_while(|item| matches!(item.state, State::Done)).count();
         self.queue.drain(..done);
@@ -357,14 +408,14 @@ mod tests {
         let item = |n| Item {
             transaction: transaction.clone(),
             state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },
-            repeat: false,
+            client: 0,
             submitted_at: 0,
             forwarded_at: 0,
         };
-        let mut outbox = Outbox { queue: (0..64_000).map(item).collect(), ..Outbox::default() };
-        outbox.release();
+        let mut outbox = Outbox { queue: (0..64_000).map(item).collect(), ..Outbox::new(0, None) };
+        outbox.free_done();
         assert_eq!(outbox.front, 1_000);
-        (0..150).for_each(|_| outbox.release());
+        (0..150).for_each(|_| outbox.free_done());
         assert_eq!((outbox.front, outbox.end()), (60_000, 64_000));
     }
 }

@@ -38,7 +38,7 @@ impl Gateway {
         // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
         status.ready &= self.voter().is_some_and(|voter| voter.fit_from <= running);
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
-        status.pending = self.outbox.waiting();
+        status.pending = self.outbox.clients.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
         // A leader and its witnesses go on saving though no quorum is left to end their slot.

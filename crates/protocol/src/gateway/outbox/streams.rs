@@ -2,21 +2,15 @@
 
 use std::collections::VecDeque;
 
-use tidewater_rules::{MAX_GATEWAYS, Slot};
+use tidewater_rules::Slot;
 
-use super::{MAX_TRIP, Outbox, State};
+use super::{Outbox, State};
 use crate::{
     Delivery, Message,
     context::{Context, MS},
+    gateway::clients::most_in_flight,
 };
 
-/// What all gateways together may send a leader beyond what it has taken, whatever they sent before. After a stall each
-/// has a full queue, and much more than this drowns the seals and receipts that the leader needs.
-const FIRST_WINDOWS_BYTES: usize = 4 << 20;
-/// Each may add what leaders took from it in this time, so that a busy gateway keeps its pace across a handoff.
-const PACE: u64 = 250 * MS;
-/// While saving is slow, a window is at most this and what leaders take in a second. Each new one is sent it again.
-const LEAST_WINDOW_BYTES: usize = 8 << 10;
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
 const MAX_PROBE_WAIT: u64 = 200 * MS;
@@ -38,6 +32,12 @@ pub(super) struct Stream {
     probes: u32,
     /// How much it may still ask to have sent again, in answer to the last probe.
     resend_bytes: usize,
+}
+
+impl Stream {
+    pub fn taken(&self) -> u64 {
+        self.taken
+    }
 }
 
 /// Which pieces go to the witnesses too.
@@ -66,7 +66,7 @@ impl Outbox {
             self.start_streams_again();
         }
         self.next_flush = None;
-        self.release();
+        self.free_done();
         if self.is_idle() {
             return;
         }
@@ -76,9 +76,6 @@ impl Outbox {
             let done = stream.taken.max(self.first_waiting);
             while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
                 stream.in_flight_bytes -= bytes;
-                self.pace.turn(ctx.now, PACE);
-                self.pace.current += bytes;
-                self.long_pace.add(ctx.now, bytes);
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
@@ -90,7 +87,8 @@ impl Outbox {
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
-            let window = self.window(ctx, slot);
+            // More than this is waiting only if the credit has shrunk, or what was saved has lost.
+            let window = most_in_flight(self.credit.bytes()).min(WINDOW_BYTES);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
@@ -113,17 +111,6 @@ impl Outbox {
         self.stream_id = self.stream_id.wrapping_add(1);
     }
 
-    /// How much may be sent to the leader of `slot` beyond what it has taken.
-    fn window(&self, ctx: &Context, slot: Slot) -> usize {
-        let gateways = ctx.schedule.epoch(slot).map_or(MAX_GATEWAYS, |epoch| epoch.members.len());
-        let window = WINDOW_BYTES.min(FIRST_WINDOWS_BYTES / gateways + self.pace.lately());
-        if self.save_time < ctx.distance.slow().min(MAX_TRIP * 7 / 8) {
-            window
-        } else {
-            window.min(LEAST_WINDOW_BYTES + self.long_pace.within(ctx.now, 1_000 * MS))
-        }
-    }
-
     /// Sends a part of a stream again, if the leader was asked what it lacks.
     pub fn fill_gap(&mut self, ctx: &mut Context, slot: Slot, from: u64, to: u64) {
         let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
@@ -139,7 +126,7 @@ impl Outbox {
     fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64, copying: Copying) -> (u64, usize) {
         let mut to = from.max(self.first_waiting).min(limit);
         let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
-        let most = PIECE_BYTES.min(self.window(ctx, slot) / 4);
+        let most = PIECE_BYTES.min(self.credit.bytes() / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
                 break;

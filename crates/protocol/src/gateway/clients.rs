@@ -1,0 +1,213 @@
+//! How a gateway's clients share its credit, and how much each may have waiting for it.
+//!
+//! What the credit does not cover is held here, in a queue for each client, and the queues are served evenly by bytes
+//! (start-time fair queueing). A client within its even share is never held, so it does not wait behind another's bytes.
+//! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for a short wait.
+
+use std::collections::{BTreeSet, VecDeque, hash_map::Entry};
+
+use foldhash::HashMap;
+use tidewater_rules::{MAX_PAYLOAD_BYTES, PublicKey, Transaction};
+
+use crate::{Client, Submission, context::MS};
+
+const MAX_WAITING: usize = 100_000;
+const MAX_WAITING_BYTES: usize = 48 << 20;
+/// A client's queue has room for a wait this long, which lets a burst through.
+const BURST_WAIT: u64 = 300 * MS;
+/// One that has not been empty for `STANDING_AFTER` only adds delay, and has room for `STANDING_WAIT`.
+const STANDING_AFTER: u64 = 1_000 * MS;
+const STANDING_WAIT: u64 = 20 * MS;
+/// A sender with fewer than this waiting is small. It keeps the room for a burst, since a client may be a proxy for many.
+const SMALL: usize = 16;
+
+/// The most that is in flight with this much credit, when clients within their shares come on top of a full window.
+pub(super) fn most_in_flight(credit_bytes: usize) -> usize {
+    2 * credit_bytes + MAX_PAYLOAD_BYTES
+}
+
+#[derive(Clone, Copy, Default)]
+struct Amount {
+    count: usize,
+    bytes: usize,
+}
+
+impl Amount {
+    fn add(&mut self, transaction: &Transaction) {
+        self.count += 1;
+        self.bytes += transaction.bytes().len();
+    }
+
+    fn remove(&mut self, transaction: &Transaction) {
+        self.count -= 1;
+        self.bytes -= transaction.bytes().len();
+    }
+}
+
+/// Some transactions, in all and by sender.
+#[derive(Default)]
+pub(super) struct Usage {
+    total: Amount,
+    by_sender: HashMap<PublicKey, usize>,
+}
+
+impl Usage {
+    pub fn add(&mut self, transaction: &Transaction) {
+        self.total.add(transaction);
+        *self.by_sender.entry(transaction.fields().sender()).or_default() += 1;
+    }
+
+    fn remove(&mut self, transaction: &Transaction) {
+        self.total.remove(transaction);
+        if let Entry::Occupied(mut count) = self.by_sender.entry(transaction.fields().sender()) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+
+    fn of_sender(&self, transaction: &Transaction) -> usize {
+        self.by_sender.get(&transaction.fields().sender()).copied().unwrap_or(0)
+    }
+}
+
+/// A client that has something held or in flight.
+#[derive(Default)]
+struct Account {
+    held: VecDeque<Submission>,
+    /// What is held and what is in flight, together.
+    waiting: Amount,
+    in_flight_bytes: usize,
+    /// Since when `held` has not been empty.
+    holding_since: u64,
+    /// Its place among the queues, which each byte that leaves its own moves back.
+    turn: u64,
+}
+
+/// How fast the queues are served now.
+#[derive(Clone, Copy)]
+pub(super) struct Service {
+    pub credit_bytes: usize,
+    pub trip: u64,
+    /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
+    pub stalled_at: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Clients {
+    accounts: HashMap<Client, Account>,
+    /// The clients that have something held, by their turns.
+    turns: BTreeSet<(u64, Client)>,
+    /// The turn that was served last.
+    turn: u64,
+    waiting: Usage,
+    in_flight_bytes: usize,
+}
+
+impl Clients {
+    /// How many transactions are held or in flight.
+    pub fn waiting(&self) -> usize {
+        self.waiting.total.count
+    }
+
+    pub fn in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
+    }
+
+    /// Here and below, `ahead` is what the client will add first.
+    pub fn is_small(&self, transaction: &Transaction, ahead: &Usage) -> bool {
+        self.waiting.of_sender(transaction) + ahead.of_sender(transaction) < SMALL
+    }
+
+    pub fn has_room_for(&self, now: u64, client: Client, new: &Transaction, ahead: &Usage, service: Service) -> bool {
+        let account = self.accounts.get(&client);
+        let own = account.map(|account| account.waiting).unwrap_or_default();
+        // No client gets more of the memory than stays free, so many get equal shares, and one such share is left.
+        let fits = |part: fn(&Amount) -> usize, limit: usize| {
+            part(&own) + part(&self.waiting.total) + 2 * part(&ahead.total) < limit
+        };
+        if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
+            return false;
+        }
+        let holding = account.filter(|account| !account.held.is_empty());
+        let holding_for =
+            holding.map_or(0, |account| now.saturating_sub(account.holding_since.max(service.stalled_at)));
+        let is_standing = holding_for > STANDING_AFTER && !self.is_small(new, ahead);
+        let wait = if is_standing { STANDING_WAIT } else { BURST_WAIT };
+        let share = service.credit_bytes / (self.turns.len() + usize::from(holding.is_none()));
+        let held_bytes = own.bytes - account.map_or(0, |account| account.in_flight_bytes) + ahead.total.bytes;
+        service.stalled_at == now || held_bytes as u64 * service.trip <= share as u64 * wait
+    }
+
+    fn is_covered(&self, client: Client, transaction: &Transaction, credit_bytes: usize) -> bool {
+        let own = self.accounts.get(&client).map_or(0, |account| account.in_flight_bytes);
+        let is_within_share = (own + transaction.bytes().len()) * (self.turns.len() + 1) <= credit_bytes;
+        let has_turn = self.turns.first().is_none_or(|(_, first)| *first == client);
+        (has_turn && self.in_flight_bytes < credit_bytes)
+            || (is_within_share && self.in_flight_bytes < most_in_flight(credit_bytes))
+    }
+
+    /// Holds a submission, or gives it back if it may be sent at once.
+    pub fn hold_unless_covered(&mut self, now: u64, submission: Submission, credit_bytes: usize) -> Option<Submission> {
+        let Submission { client, transaction, .. } = &submission;
+        let is_first = self.accounts.get(client).is_none_or(|account| account.held.is_empty());
+        if is_first && self.is_covered(*client, transaction, credit_bytes) {
+            return Some(submission);
+        }
+        let account = self.accounts.entry(*client).or_default();
+        if is_first {
+            account.holding_since = now;
+            account.turn = account.turn.max(self.turn);
+            self.turns.insert((account.turn, *client));
+        }
+        account.waiting.add(transaction);
+        self.waiting.add(transaction);
+        account.held.push_back(submission);
+        None
+    }
+
+    /// Takes out the next held submission, if the credit covers it.
+    pub fn release(&mut self, credit_bytes: usize) -> Option<Submission> {
+        let (turn, client) = *self.turns.first()?;
+        if !self.is_covered(client, &self.accounts.get(&client)?.held.front()?.transaction, credit_bytes) {
+            return None;
+        }
+        self.turns.pop_first();
+        self.turn = turn;
+        let account = self.accounts.get_mut(&client)?;
+        let submission = account.held.pop_front()?;
+        account.turn += submission.transaction.bytes().len() as u64;
+        if !account.held.is_empty() {
+            self.turns.insert((account.turn, client));
+        }
+        self.end_wait(client, &submission.transaction, 0);
+        Some(submission)
+    }
+
+    /// A transaction of `client` is in flight from now on.
+    pub fn sent(&mut self, client: Client, transaction: &Transaction) {
+        let account = self.accounts.entry(client).or_default();
+        account.waiting.add(transaction);
+        account.in_flight_bytes += transaction.bytes().len();
+        self.in_flight_bytes += transaction.bytes().len();
+        self.waiting.add(transaction);
+    }
+
+    /// One that was in flight has been saved or refused.
+    pub fn resolved(&mut self, client: Client, transaction: &Transaction) {
+        self.end_wait(client, transaction, transaction.bytes().len());
+    }
+
+    fn end_wait(&mut self, client: Client, transaction: &Transaction, in_flight_bytes: usize) {
+        let Entry::Occupied(mut entry) = self.accounts.entry(client) else { return };
+        let account = entry.get_mut();
+        account.waiting.remove(transaction);
+        account.in_flight_bytes -= in_flight_bytes;
+        if account.waiting.count == 0 {
+            entry.remove();
+        }
+        self.in_flight_bytes -= in_flight_bytes;
+        self.waiting.remove(transaction);
+    }
+}

@@ -1,0 +1,119 @@
+//! How many bytes may be on their way to being saved: a window that follows the queueing delay, as in FAST TCP.
+//!
+//! The quickest trip of a slot is taken for distance and work, and what a round's quickest takes longer for a queue. Past
+//! a tolerance the window moves halfway to what would have crossed in the tolerated time, plus `step_bytes`. So it
+//! settles where its holder has `step_bytes` in the queue beyond the tolerance, wherever that queue is, and holders that
+//! share one get equal rates. A passing delay has no effect, since it spares some trip of the round.
+
+use tidewater_rules::Slot;
+
+use crate::context::MS;
+
+/// What is assumed of a trip before any has been measured.
+const FIRST_TRIP: u64 = 25 * MS;
+
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// The queueing delay that is let pass.
+    pub tolerance: u64,
+    /// The least window, and what it grows by in a round without a queue.
+    pub step_bytes: usize,
+    /// A window that is not used grows up to this, so that a surge finds room.
+    pub idle_bytes: usize,
+    pub max_bytes: usize,
+}
+
+/// Lasts until something that was sent after its start has been saved.
+#[derive(Clone, Copy)]
+struct Round {
+    began_at: u64,
+    quickest: u64,
+    most_in_flight: usize,
+}
+
+impl Round {
+    fn new(began_at: u64) -> Round {
+        Round { began_at, quickest: u64::MAX, most_in_flight: 0 }
+    }
+}
+
+pub(super) struct Credit {
+    terms: Terms,
+    bytes: usize,
+    /// The last slot in which a trip was measured, and the quickest there.
+    slot: Slot,
+    base_trip: u64,
+    round: Round,
+    last_round: Round,
+}
+
+fn scale(bytes: usize, numerator: u64, denominator: u64) -> usize {
+    ((bytes as u64).saturating_mul(numerator) / denominator.max(1)) as usize
+}
+
+impl Credit {
+    pub fn new(terms: Terms) -> Credit {
+        let last_round = Round { quickest: FIRST_TRIP, ..Round::new(0) };
+        Credit { terms, bytes: terms.idle_bytes, slot: 0, base_trip: FIRST_TRIP, round: Round::new(0), last_round }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The quickest trip of the last round.
+    pub fn trip(&self) -> u64 {
+        self.last_round.quickest
+    }
+
+    fn tolerated_trip(&self) -> u64 {
+        self.base_trip + self.terms.tolerance
+    }
+
+    /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
+    pub fn bytes_after(&self, silence: u64) -> usize {
+        let tolerated = self.tolerated_trip().max(self.trip());
+        scale(self.bytes, tolerated, silence.max(tolerated)).max(self.terms.step_bytes)
+    }
+
+    /// Something that was sent at `sent_at` has been saved in `slot`. `in_flight` bytes were unsaved until now.
+    pub fn saved(&mut self, now: u64, slot: Slot, sent_at: u64, in_flight: usize) {
+        let trip = now.saturating_sub(sent_at).max(1);
+        if slot < self.slot {
+            return;
+        }
+        if slot > self.slot {
+            self.drain_queue();
+            self.slot = slot;
+            self.base_trip = trip;
+        }
+        self.base_trip = self.base_trip.min(trip);
+        self.round.quickest = self.round.quickest.min(trip);
+        self.round.most_in_flight = self.round.most_in_flight.max(in_flight);
+        if sent_at >= self.round.began_at {
+            self.last_round = std::mem::replace(&mut self.round, Round::new(now));
+            self.adjust();
+        }
+    }
+
+    /// Each slot has its own distances. A standing queue would pass for distance, and grow by the tolerance with every
+    /// slot. So all whose windows are full let it run empty at the same moment, which is the handoff.
+    fn drain_queue(&mut self) {
+        if self.last_round.most_in_flight >= self.bytes {
+            let without_queue = scale(self.bytes, self.base_trip, self.trip());
+            self.bytes = (without_queue / 4 * 3).max(self.terms.step_bytes);
+        }
+    }
+
+    fn adjust(&mut self) {
+        let Terms { step_bytes, idle_bytes, max_bytes, .. } = self.terms;
+        let Round { quickest, most_in_flight, .. } = self.last_round;
+        let fitting = scale(most_in_flight, self.tolerated_trip(), quickest) + step_bytes;
+        let next = if quickest > self.tolerated_trip() {
+            self.bytes.midpoint(fitting.min(self.bytes + step_bytes))
+        } else {
+            fitting.max(self.bytes + step_bytes)
+        };
+        self.bytes = next.min(idle_bytes.max(2 * most_in_flight)).min(max_bytes);
+    }
+}
