@@ -30,7 +30,7 @@ use crate::{
     Answers, Backend, Identity, Limits,
     connections::Connection,
     http, jsonrpc,
-    quota::{Quota, Resource, new_client},
+    quota::{Quota, Resource, new_client_number},
     server::Server,
 };
 
@@ -49,7 +49,7 @@ pub(crate) struct Peer {
     pub quota: Arc<Quota>,
     pub connection: Arc<Connection>,
     /// The connection's own number as a client.
-    number: Client,
+    number: u64,
 }
 
 impl Peer {
@@ -106,7 +106,7 @@ async fn accept(listener: TcpListener, server: Arc<Server>) {
             server: server.clone(),
             quota: quota.clone(),
             connection: Arc::new(connection),
-            number: new_client(),
+            number: new_client_number(),
         };
         if let Ok(connection) = server.connections.admit(&quota) {
             tokio::spawn(converse(socket, peer(connection), router.clone(), true));

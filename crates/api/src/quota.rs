@@ -139,11 +139,11 @@ pub(crate) struct Quota {
     watchers: AtomicU64,
     all_watchers: Arc<AtomicU64>,
     trusted: bool,
-    number: Client,
+    number: u64,
 }
 
 /// A number that no other address or connection has.
-pub(crate) fn new_client() -> Client {
+pub(crate) fn new_client_number() -> u64 {
     static LAST: AtomicU64 = AtomicU64::new(0);
     LAST.fetch_add(1, Relaxed)
 }
@@ -172,8 +172,8 @@ impl Quota {
     }
 
     /// Who it is to the node's fair queue. The trusted are many users in one, so each of their connections counts.
-    pub fn client(&self, connection: Client) -> Client {
-        if self.trusted { connection } else { self.number }
+    pub fn client(&self, connection: u64) -> Client {
+        if self.trusted { Client::Trusted(connection) } else { Client::Address(self.number) }
     }
 
     pub fn admit_submission(&self, bytes: usize) -> Result<(), RpcError> {
@@ -371,7 +371,7 @@ impl Quotas {
             watchers: AtomicU64::new(0),
             all_watchers: Arc::default(),
             trusted: true,
-            number: new_client(),
+            number: new_client_number(),
         });
         let public_reads = Arc::new(Rate::new(Some(limits.public_read_bytes_per_s)));
         Quotas {
@@ -438,7 +438,7 @@ impl Quotas {
             watchers: AtomicU64::new(0),
             all_watchers: self.trusted.all_watchers.clone(),
             trusted: false,
-            number: new_client(),
+            number: new_client_number(),
         };
         table.by_address.entry(client).or_insert_with(|| Arc::new(new())).clone()
     }

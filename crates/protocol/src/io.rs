@@ -12,8 +12,15 @@ use crate::{Checked, Message};
 
 /// Names one submission. The driver chooses it.
 pub type Ticket = u64;
-/// Names an address or a connection. Clients share a gateway evenly, and each one's order is kept. The driver chooses it.
-pub type Client = u64;
+
+/// Who submits. Clients share a gateway evenly, and each one's order is kept. The driver chooses the numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Client {
+    /// All connections from one address.
+    Address(u64),
+    /// One connection from an address that the operator trusts. It may stand for many users.
+    Trusted(u64),
+}
 
 /// A transaction whose chain and signature have been checked.
 #[derive(Clone, Debug)]

@@ -1,6 +1,6 @@
 //! What goes on around the cluster: the users' traffic, and the dealings with the ledger.
 
-use tidewater_protocol::{Input, Machine, Message, Ticket};
+use tidewater_protocol::{Client, Input, Machine, Message, Ticket};
 use tidewater_rules::{Hash, Slot, Transaction};
 
 use crate::{
@@ -72,7 +72,7 @@ impl World<'_> {
             answer: None,
             answered_at: 0,
         }));
-        let submit = |(ticket, transaction)| tidewater_protocol::Submission { ticket, client: 0, transaction };
+        let submit = |(ticket, transaction)| tidewater_protocol::Submission { ticket, client: Client::Trusted(0), transaction };
         self.happen(Happening::Input(index, Input::Submit(tickets.into_iter().map(submit).collect()).into()));
     }
 

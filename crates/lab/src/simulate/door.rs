@@ -12,7 +12,7 @@ use tidewater_api::Limits;
 use tidewater_client::stream::{Answer, Placed, Run};
 use tidewater_net::Bucket;
 use tidewater_node::{Audience, Core};
-use tidewater_protocol::{Event, Output, Submission, Ticket};
+use tidewater_protocol::{Client, Event, Output, Submission, Ticket};
 use tidewater_rules::{Backing, ChainId, Hash, Offence, Refusal, SignedHeader, Slot, Transaction, merkle::Tree};
 use tidewater_runtime::{Micros, Next, Priority, Thread};
 
@@ -53,6 +53,13 @@ struct Session {
     in_flight: Load,
     rates: Option<Rates>,
     unwritten: Vec<Answer>,
+}
+
+impl Session {
+    fn client(&self) -> Client {
+        let number = self.caller.stream.into();
+        if self.caller.is_hog { Client::Address(number) } else { Client::Trusted(number) }
+    }
 }
 
 struct Pending {
@@ -201,7 +208,7 @@ impl State {
             charge(Unit::StreamByte, bytes);
             charge(Unit::Submission, tags.len());
             let screened = if now < self.pressed_until {
-                core.screen(session.caller.stream.into(), &transactions)
+                core.screen(session.client(), &transactions)
             } else {
                 Vec::new()
             };
@@ -238,7 +245,7 @@ impl State {
         let mut passed = Vec::with_capacity(submissions.len());
         for ((ticket, transaction), verdict) in submissions.into_iter().zip(verdicts.into_iter().flatten().flatten()) {
             match verdict {
-                Ok(()) => passed.push(Submission { ticket, client: ticket >> 32, transaction }),
+                Ok(()) => passed.push(Submission { ticket, client: self.session(ticket).client(), transaction }),
                 Err(refusal) => self.refuse(ticket, refusal),
             }
         }

@@ -4,7 +4,7 @@ use tidewater_rules::{MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLO
 
 use super::{
     Gateway,
-    clients::{Service, Usage},
+    clients::{Service, Usage, Windows},
 };
 use crate::{
     Client, Output, Submission,
@@ -102,10 +102,11 @@ impl Gateway {
 
     fn conditions(&self, base: &Base) -> Conditions {
         let Base { ctx, chain, .. } = base;
+        let credit = &self.outbox.credit;
         let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
         Conditions {
             closed: self.closed(base),
-            service: Service { credit_bytes: self.outbox.credit.bytes(), trip: self.outbox.credit.trip(), stalled_at },
+            service: Service { windows: Windows::new(credit.bytes(), credit.base_trip()), trip: credit.trip(), stalled_at },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),
         }
     }

@@ -21,6 +21,29 @@ const STANDING_WAIT: u64 = 20 * MS;
 /// A sender with fewer than this waiting is small. It keeps the room for a burst, since a client may be a proxy for many.
 const SMALL: usize = 16;
 
+/// What one address may send. A gateway's line carries each byte eleven times, so this is under half of a gigabit, and
+/// builds no queue there. Its window is that rate for a trip, and for `LEAST_TRIP` at least.
+const ADDRESS_BYTES_PER_S: u64 = 5_200_000;
+const LEAST_TRIP: u64 = 25 * MS;
+
+/// How many bytes may be in flight.
+#[derive(Clone, Copy)]
+pub(super) struct Windows {
+    all_bytes: usize,
+    address_bytes: usize,
+}
+
+impl Windows {
+    pub fn new(credit_bytes: usize, base_trip: u64) -> Windows {
+        let address_bytes = (crate::pace::knob!("ADDR").unwrap_or(ADDRESS_BYTES_PER_S) * base_trip.max(LEAST_TRIP) / (1_000 * MS)) as usize;
+        Windows { all_bytes: credit_bytes, address_bytes }
+    }
+
+    fn of(&self, client: Client) -> usize {
+        if matches!(client, Client::Trusted(_)) { usize::MAX } else { self.address_bytes }
+    }
+}
+
 /// The most that is in flight with this much credit, when clients within their shares come on top of a full window.
 pub(super) fn most_in_flight(credit_bytes: usize) -> usize {
     2 * credit_bytes + MAX_PAYLOAD_BYTES
@@ -88,7 +111,7 @@ struct Account {
 /// How fast the queues are served now.
 #[derive(Clone, Copy)]
 pub(super) struct Service {
-    pub credit_bytes: usize,
+    pub windows: Windows,
     pub trip: u64,
     /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
     pub stalled_at: u64,
@@ -97,10 +120,12 @@ pub(super) struct Service {
 #[derive(Default)]
 pub(super) struct Clients {
     accounts: HashMap<Client, Account>,
-    /// The clients that have something held, by their turns.
+    /// The clients that have something held, by their turns. One whose own window is full is out until it has room.
     turns: BTreeSet<(u64, Client)>,
     /// The turn that was served last.
     turn: u64,
+    /// How many clients have something held.
+    holding: usize,
     waiting: Usage,
     in_flight_bytes: usize,
 }
@@ -135,54 +160,69 @@ impl Clients {
             holding.map_or(0, |account| now.saturating_sub(account.holding_since.max(service.stalled_at)));
         let is_standing = holding_for > STANDING_AFTER && !self.is_small(new, ahead);
         let wait = if is_standing { STANDING_WAIT } else { BURST_WAIT };
-        let share = service.credit_bytes / (self.turns.len() + usize::from(holding.is_none()));
+        let share = service.windows.all_bytes / (self.holding + usize::from(holding.is_none()));
+        let share = share.min(service.windows.of(client));
         let held_bytes = own.bytes - account.map_or(0, |account| account.in_flight_bytes) + ahead.total.bytes;
         service.stalled_at == now || held_bytes as u64 * service.trip <= share as u64 * wait
     }
 
-    fn is_covered(&self, client: Client, transaction: &Transaction, credit_bytes: usize) -> bool {
-        let own = self.accounts.get(&client).map_or(0, |account| account.in_flight_bytes);
-        let is_within_share = (own + transaction.bytes().len()) * (self.turns.len() + 1) <= credit_bytes;
+    fn in_flight_of(&self, client: Client) -> usize {
+        self.accounts.get(&client).map_or(0, |account| account.in_flight_bytes)
+    }
+
+    fn fits_own_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
+        let own = self.in_flight_of(client);
+        own == 0 || own + bytes <= windows.of(client)
+    }
+
+    fn fits_common_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
         let has_turn = self.turns.first().is_none_or(|(_, first)| *first == client);
-        (has_turn && self.in_flight_bytes < credit_bytes)
-            || (is_within_share && self.in_flight_bytes < most_in_flight(credit_bytes))
+        let is_within_share = (self.in_flight_of(client) + bytes) * (self.holding + 1) <= windows.all_bytes;
+        (has_turn && self.in_flight_bytes < windows.all_bytes)
+            || (is_within_share && self.in_flight_bytes < most_in_flight(windows.all_bytes))
     }
 
     /// Holds a submission, or gives it back if it may be sent at once.
-    pub fn hold_unless_covered(&mut self, now: u64, submission: Submission, credit_bytes: usize) -> Option<Submission> {
-        let Submission { client, transaction, .. } = &submission;
-        let is_first = self.accounts.get(client).is_none_or(|account| account.held.is_empty());
-        if is_first && self.is_covered(*client, transaction, credit_bytes) {
+    pub fn hold_unless_covered(&mut self, now: u64, submission: Submission, windows: Windows) -> Option<Submission> {
+        let (client, bytes) = (submission.client, submission.transaction.bytes().len());
+        let is_first = self.accounts.get(&client).is_none_or(|account| account.held.is_empty());
+        if is_first && self.fits_own_window(client, bytes, windows) && self.fits_common_window(client, bytes, windows) {
             return Some(submission);
         }
-        let account = self.accounts.entry(*client).or_default();
+        let account = self.accounts.entry(client).or_default();
         if is_first {
             account.holding_since = now;
             account.turn = account.turn.max(self.turn);
-            self.turns.insert((account.turn, *client));
+            self.turns.insert((account.turn, client));
+            self.holding += 1;
         }
-        account.waiting.add(transaction);
-        self.waiting.add(transaction);
+        account.waiting.add(&submission.transaction);
+        self.waiting.add(&submission.transaction);
         account.held.push_back(submission);
         None
     }
 
-    /// Takes out the next held submission, if the credit covers it.
-    pub fn release(&mut self, credit_bytes: usize) -> Option<Submission> {
-        let (turn, client) = *self.turns.first()?;
-        if !self.is_covered(client, &self.accounts.get(&client)?.held.front()?.transaction, credit_bytes) {
-            return None;
+    /// Takes out the next held submission, if the windows cover it.
+    pub fn release(&mut self, windows: Windows) -> Option<Submission> {
+        loop {
+            let (turn, client) = *self.turns.first()?;
+            let bytes = self.accounts.get(&client)?.held.front()?.transaction.bytes().len();
+            if !self.fits_own_window(client, bytes, windows) {
+                self.turns.pop_first();
+                continue;
+            }
+            if !self.fits_common_window(client, bytes, windows) {
+                return None;
+            }
+            self.turns.pop_first();
+            self.turn = self.turn.max(turn);
+            let account = self.accounts.get_mut(&client)?;
+            let submission = account.held.pop_front()?;
+            account.turn = self.turn + bytes as u64;
+            self.holding -= usize::from(account.held.is_empty());
+            self.end_wait(client, &submission.transaction, 0);
+            return Some(submission);
         }
-        self.turns.pop_first();
-        self.turn = turn;
-        let account = self.accounts.get_mut(&client)?;
-        let submission = account.held.pop_front()?;
-        account.turn += submission.transaction.bytes().len() as u64;
-        if !account.held.is_empty() {
-            self.turns.insert((account.turn, client));
-        }
-        self.end_wait(client, &submission.transaction, 0);
-        Some(submission)
     }
 
     /// A transaction of `client` is in flight from now on.
@@ -204,6 +244,9 @@ impl Clients {
         let account = entry.get_mut();
         account.waiting.remove(transaction);
         account.in_flight_bytes -= in_flight_bytes;
+        if !account.held.is_empty() {
+            self.turns.insert((account.turn, client));
+        }
         if account.waiting.count == 0 {
             entry.remove();
         }

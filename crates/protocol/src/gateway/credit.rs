@@ -45,6 +45,8 @@ pub(super) struct Credit {
     base_trip: u64,
     round: Round,
     last_round: Round,
+    /// How many more rounds the window stays as it is, for the queue to run empty.
+    draining_rounds: u32,
 }
 
 fn scale(bytes: usize, numerator: u64, denominator: u64) -> usize {
@@ -54,7 +56,7 @@ fn scale(bytes: usize, numerator: u64, denominator: u64) -> usize {
 impl Credit {
     pub fn new(terms: Terms) -> Credit {
         let last_round = Round { quickest: FIRST_TRIP, ..Round::new(0) };
-        Credit { terms, bytes: terms.idle_bytes, slot: 0, base_trip: FIRST_TRIP, round: Round::new(0), last_round }
+        Credit { terms, bytes: terms.idle_bytes, slot: 0, base_trip: FIRST_TRIP, round: Round::new(0), last_round, draining_rounds: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -64,6 +66,10 @@ impl Credit {
     /// The quickest trip of the last round.
     pub fn trip(&self) -> u64 {
         self.last_round.quickest
+    }
+
+    pub fn base_trip(&self) -> u64 {
+        self.base_trip
     }
 
     fn tolerated_trip(&self) -> u64 {
@@ -92,16 +98,20 @@ impl Credit {
         self.round.most_in_flight = self.round.most_in_flight.max(in_flight);
         if sent_at >= self.round.began_at {
             self.last_round = std::mem::replace(&mut self.round, Round::new(now));
-            self.adjust();
+            match self.draining_rounds.checked_sub(1) {
+                Some(left) => self.draining_rounds = left,
+                None => self.adjust(),
+            }
         }
     }
 
     /// Each slot has its own distances. A standing queue would pass for distance, and grow by the tolerance with every
     /// slot. So all whose windows are full let it run empty at the same moment, which is the handoff.
     fn drain_queue(&mut self) {
-        if self.last_round.most_in_flight >= self.bytes {
-            let without_queue = scale(self.bytes, self.base_trip, self.trip());
-            self.bytes = (without_queue / 4 * 3).max(self.terms.step_bytes);
+        let is_full = self.last_round.most_in_flight > self.bytes / 4 * 3;
+        if is_full && self.trip() > self.base_trip + self.terms.tolerance / 2 {
+            self.bytes = scale(self.bytes, self.base_trip, self.trip()).max(self.terms.step_bytes);
+            self.draining_rounds = 3;
         }
     }
 

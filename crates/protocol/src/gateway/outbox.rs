@@ -22,7 +22,7 @@ use tidewater_rules::{
 use self::streams::Stream;
 pub(super) use self::streams::WINDOW_BYTES;
 use super::{
-    clients::Clients,
+    clients::{Clients, Windows},
     credit::{Credit, Terms},
     seen::Seen,
 };
@@ -111,7 +111,7 @@ impl Outbox {
     pub fn new(stream_id: u64, direct_bytes: Option<usize>) -> Outbox {
         let k = |v: Option<u64>, d: u64| v.unwrap_or(d);
         let terms = Terms {
-            tolerance: k(crate::pace::knob!("TOL"), 12) * MS,
+            tolerance: k(crate::pace::knob!("TOL"), 25) * MS,
             step_bytes: (k(crate::pace::knob!("STEP"), 16) as usize) << 10,
             idle_bytes: (k(crate::pace::knob!("IDLE"), 256) as usize) << 10,
             max_bytes: WINDOW_BYTES,
@@ -194,8 +194,8 @@ impl Outbox {
     }
 
     /// What may be in flight now.
-    fn open_credit(&self, ctx: &Context) -> usize {
-        self.credit.bytes_after(self.starved_for(ctx))
+    fn open_credit(&self, ctx: &Context) -> Windows {
+        Windows::new(self.credit.bytes_after(self.starved_for(ctx)), self.credit.base_trip())
     }
 
     /// Takes an admitted transaction into the queue, or holds it until the credit covers it.
@@ -408,7 +408,7 @@ mod tests {
         let item = |n| Item {
             transaction: transaction.clone(),
             state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },
-            client: 0,
+            client: Client::Trusted(0),
             submitted_at: 0,
             forwarded_at: 0,
         };
