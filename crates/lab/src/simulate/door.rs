@@ -207,11 +207,8 @@ impl State {
             charge(Unit::StreamCall, 1);
             charge(Unit::StreamByte, bytes);
             charge(Unit::Submission, tags.len());
-            let screened = if now < self.pressed_until {
-                core.screen(session.client(), &transactions)
-            } else {
-                Vec::new()
-            };
+            let screened =
+                if now < self.pressed_until { core.screen(session.client(), &transactions) } else { Vec::new() };
             if !screened.is_empty() {
                 self.pressed_until = now + PRESSURE;
             }

@@ -106,7 +106,11 @@ impl Gateway {
         let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
         Conditions {
             closed: self.closed(base),
-            service: Service { windows: Windows::new(credit.bytes(), credit.base_trip()), trip: credit.trip(), stalled_at },
+            service: Service {
+                windows: Windows::new(credit.bytes(), credit.base_trip()),
+                trip: credit.trip(),
+                stalled_at,
+            },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),
         }
     }

@@ -27,13 +27,18 @@ pub(super) struct Terms {
 #[derive(Clone, Copy)]
 struct Round {
     began_at: u64,
-    quickest: u64,
+    trips: u64,
+    sum_of_trips: u64,
     most_in_flight: usize,
 }
 
 impl Round {
     fn new(began_at: u64) -> Round {
-        Round { began_at, quickest: u64::MAX, most_in_flight: 0 }
+        Round { began_at, trips: 0, sum_of_trips: 0, most_in_flight: 0 }
+    }
+
+    fn mean_trip(&self) -> u64 {
+        self.sum_of_trips / self.trips.max(1)
     }
 }
 
@@ -55,17 +60,25 @@ fn scale(bytes: usize, numerator: u64, denominator: u64) -> usize {
 
 impl Credit {
     pub fn new(terms: Terms) -> Credit {
-        let last_round = Round { quickest: FIRST_TRIP, ..Round::new(0) };
-        Credit { terms, bytes: terms.idle_bytes, slot: 0, base_trip: FIRST_TRIP, round: Round::new(0), last_round, draining_rounds: 0 }
+        let last_round = Round { trips: 1, sum_of_trips: FIRST_TRIP, ..Round::new(0) };
+        Credit {
+            terms,
+            bytes: terms.idle_bytes,
+            slot: 0,
+            base_trip: FIRST_TRIP,
+            round: Round::new(0),
+            last_round,
+            draining_rounds: 0,
+        }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// The quickest trip of the last round.
+    /// The mean trip of the last round.
     pub fn trip(&self) -> u64 {
-        self.last_round.quickest
+        self.last_round.mean_trip()
     }
 
     pub fn base_trip(&self) -> u64 {
@@ -94,7 +107,8 @@ impl Credit {
             self.base_trip = trip;
         }
         self.base_trip = self.base_trip.min(trip);
-        self.round.quickest = self.round.quickest.min(trip);
+        self.round.trips += 1;
+        self.round.sum_of_trips += trip;
         self.round.most_in_flight = self.round.most_in_flight.max(in_flight);
         if sent_at >= self.round.began_at {
             self.last_round = std::mem::replace(&mut self.round, Round::new(now));
@@ -117,13 +131,14 @@ impl Credit {
 
     fn adjust(&mut self) {
         let Terms { step_bytes, idle_bytes, max_bytes, .. } = self.terms;
-        let Round { quickest, most_in_flight, .. } = self.last_round;
-        let fitting = scale(most_in_flight, self.tolerated_trip(), quickest) + step_bytes;
-        let next = if quickest > self.tolerated_trip() {
+        let in_flight = self.last_round.most_in_flight;
+        let fitting = scale(in_flight, self.tolerated_trip(), self.trip()) + step_bytes;
+        let next = if self.trip() > self.tolerated_trip() {
             self.bytes.midpoint(fitting.min(self.bytes + step_bytes))
         } else {
-            fitting.max(self.bytes + step_bytes)
+            fitting.clamp(self.bytes, self.bytes + self.bytes / crate::pace::knob!("GROW").unwrap_or(8) as usize)
+                + step_bytes
         };
-        self.bytes = next.min(idle_bytes.max(2 * most_in_flight)).min(max_bytes);
+        self.bytes = next.min(idle_bytes.max(in_flight + in_flight / 2)).min(max_bytes);
     }
 }
