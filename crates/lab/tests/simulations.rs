@@ -173,3 +173,12 @@ fn every_action_is_played() {
     assert_eq!((&report["faults_fired"], &report["warnings"]), (&json!(22), &json!([])));
     assert!(!report["slashed"].as_array().unwrap().is_empty() && report["proof_max_ms"].is_number());
 }
+
+#[test]
+fn hogs_are_served_and_delay_nobody() {
+    let hogs = "hog=[{ at_s = 0, for_s = 2, rate = 600, payload_bytes = 100000 },
+        { at_s = 2, for_s = 2, rate = 30000, payload_bytes = 400, fresh_keys = true }]";
+    let report = report(&["network.line_mbit_s=1000", hogs]);
+    assert_within(&report, 50.0, 55_000.0);
+    assert!(report["hog_saved_mbit_s"].as_f64().unwrap() >= 20.0, "{}", report["hog_saved_mbit_s"]);
+}

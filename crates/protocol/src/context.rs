@@ -123,9 +123,6 @@ impl Context {
     }
 
     pub fn event(&mut self, event: Event) {
-        if crate::pace::knob!("DBG").is_some() && !matches!(event, Event::Stage { .. }) {
-            eprintln!("EVT g{:?} t={} {event:?}", self.me, self.unix_ms % 100000);
-        }
         self.outputs.push(Output::Event(event));
     }
 

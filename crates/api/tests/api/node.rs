@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use tidewater_api::{Answers, Backend, Identity, Ledger, Limits};
 use tidewater_client::{Client, Rpc};
 use tidewater_inbox::Request;
-use tidewater_protocol::{Client, Output, Status, Submission, Ticket};
+use tidewater_protocol::{Output, Status, Submission, Ticket};
 use tidewater_rules::*;
 use tidewater_store::Log;
 use tokio::runtime::{Builder, Runtime};
@@ -81,7 +81,7 @@ impl Backend for StandIn {
         Ok(())
     }
 
-    fn screen(&self, _: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+    fn screen(&self, _: tidewater_protocol::Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         let odd = |place: &usize| transactions[*place].fields().nonce() % 2 == 1;
         match *self.conduct.lock().unwrap() {
             Conduct::Refusing(Refusal::BacklogFull) => {

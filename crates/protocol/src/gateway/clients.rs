@@ -35,8 +35,7 @@ pub(super) struct Windows {
 
 impl Windows {
     pub fn new(credit_bytes: usize, base_trip: u64) -> Windows {
-        let address_bytes = (crate::pace::knob!("ADDR").unwrap_or(ADDRESS_BYTES_PER_S) * base_trip.max(LEAST_TRIP)
-            / (1_000 * MS)) as usize;
+        let address_bytes = (ADDRESS_BYTES_PER_S * base_trip.max(LEAST_TRIP) / (1_000 * MS)) as usize;
         Windows { all_bytes: credit_bytes, address_bytes }
     }
 

@@ -1,9 +1,9 @@
 //! How many bytes may be on their way to being saved: a window that follows the queueing delay, as in FAST TCP.
 //!
-//! The quickest trip of a slot is taken for distance and work, and what a round's quickest takes longer for a queue. Past
-//! a tolerance the window moves halfway to what would have crossed in the tolerated time, plus `step_bytes`. So it
-//! settles where its holder has `step_bytes` in the queue beyond the tolerance, wherever that queue is, and holders that
-//! share one get equal rates. A passing delay has no effect, since it spares some trip of the round.
+//! The quickest trip of a slot is taken for distance and work, and whatever a round's trips take longer for a queue. Past
+//! a tolerance the window moves halfway to what would have crossed in the tolerated time, plus a step. So it settles where
+//! its holder has one step in the queue beyond the tolerance, wherever that queue is, and holders that share a queue get
+//! equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
 
 use tidewater_rules::Slot;
 
@@ -136,9 +136,83 @@ impl Credit {
         let next = if self.trip() > self.tolerated_trip() {
             self.bytes.midpoint(fitting.min(self.bytes + step_bytes))
         } else {
-            fitting.clamp(self.bytes, self.bytes + self.bytes / crate::pace::knob!("GROW").unwrap_or(8) as usize)
-                + step_bytes
+            fitting.clamp(self.bytes, self.bytes + self.bytes / 8) + step_bytes
         };
         self.bytes = next.min(idle_bytes.max(in_flight + in_flight / 2)).min(max_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TERMS: Terms = Terms { tolerance: 25 * MS, step_bytes: 16 << 10, idle_bytes: 256 << 10, max_bytes: 8 << 20 };
+
+    /// Holders that keep their windows full, and share a line.
+    struct Path {
+        now: u64,
+        slot: Slot,
+        holders: Vec<Credit>,
+    }
+
+    impl Path {
+        fn new(holders: usize) -> Path {
+            let mut path = Path { now: 0, slot: 0, holders: (0..holders).map(|_| Credit::new(TERMS)).collect() };
+            path.holders.iter_mut().for_each(|holder| holder.saved(20 * MS, 1, 0, 0));
+            path.now = 20 * MS;
+            path
+        }
+
+        /// Gives the last trip of the next slot.
+        fn run_slot(&mut self, bytes_per_ms: usize, distance: u64) -> u64 {
+            self.slot += 1;
+            let end = self.now + 2_000 * MS;
+            loop {
+                let in_flight: usize = self.holders.iter().map(Credit::bytes).sum();
+                let trip = distance.max(scale(in_flight, MS, bytes_per_ms as u64) as u64);
+                for holder in &mut self.holders {
+                    holder.saved(self.now + trip, self.slot, self.now, holder.bytes());
+                }
+                self.now += trip;
+                if self.now >= end {
+                    return trip;
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_full_line_keeps_a_short_queue_slot_after_slot() {
+        for bytes_per_ms in [1_000, 10_000, 100_000] {
+            let mut path = Path::new(1);
+            let trips: Vec<u64> = (0..50).map(|_| path.run_slot(bytes_per_ms, 20 * MS) / MS).collect();
+            assert!(trips.iter().all(|trip| (40..=70).contains(trip)), "{trips:?} at {bytes_per_ms}");
+        }
+    }
+
+    #[test]
+    fn holders_that_share_a_line_end_up_with_equal_windows() {
+        let mut path = Path::new(4);
+        path.holders[0].bytes = 2 << 20;
+        (0..5).for_each(|_| _ = path.run_slot(10_000, 20 * MS));
+        let windows: Vec<usize> = path.holders.iter().map(Credit::bytes).collect();
+        assert!(windows[0] < windows[1] + windows[1] / 20, "{windows:?}");
+    }
+
+    /// As under a far leader, or when the witnesses' disks slow down.
+    #[test]
+    fn a_delay_that_no_queue_causes_narrows_no_window() {
+        let mut path = Path::new(1);
+        path.run_slot(1_000_000, 20 * MS);
+        let before = path.holders[0].bytes();
+        (0..10).for_each(|_| _ = path.run_slot(1_000_000, 450 * MS));
+        assert!(path.holders[0].bytes() >= before);
+    }
+
+    #[test]
+    fn an_unused_window_does_not_grow_and_closes_while_nothing_is_saved() {
+        let mut credit = Credit::new(TERMS);
+        (1..100).for_each(|round| credit.saved(round * 25 * MS, 1, (round - 1) * 25 * MS, 1_000));
+        assert_eq!([0, 50, 200, 5_000].map(|ms| credit.bytes_after(ms * MS) >> 10), [256, 256, 64, 16]);
     }
 }

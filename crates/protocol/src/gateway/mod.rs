@@ -263,16 +263,6 @@ impl Gateway {
         let ticked = base.ctx.now >= self.next_tick(base);
         self.watch_itself(base, ticked);
         if ticked {
-            if crate::pace::knob!("DBG").is_some() && self.ticked_at / 200_000 != base.ctx.now / 200_000 {
-                eprintln!(
-                    "LAG g{:?} t={} w{} lag={} best={}",
-                    base.ctx.me.unwrap_or(0),
-                    base.ctx.unix_ms % 100000,
-                    base.ctx.witnesses(base.chain.running()) as u8,
-                    base.chain.best.header.end_index() - base.chain.held.header.end_index(),
-                    base.chain.best.header.end_index()
-                );
-            }
             self.ticked_at = base.ctx.now;
             self.rejoin(base);
             self.chase.take_if(|chase| chase.is_over(&base.ctx, &base.chain));

@@ -1,6 +1,6 @@
 //! Users' transactions, from admission until they are final.
 //!
-//! They wait in one queue, and each leader gets a stream of those not yet saved, in order. A leader orders a prefix of
+//! Those that the credit covers wait in one queue, and each leader gets a stream of those not yet saved, in order. A leader orders a prefix of
 //! its stream and skips what the log already has, so the order survives any handoff.
 //!
 //! A saved fragment can still lose, to a lie or a sign-off. So a stream names the fragments that hold what it leaves
@@ -36,6 +36,8 @@ use crate::{
 const MAX_TICKETS: usize = 64;
 /// A longer trip counts as this in the average, so that one stall does not linger there.
 const MAX_TRIP: u64 = 500 * MS;
+/// An unused window carries a surge of 70 Mbit/s at the usual trip, which with its copies nearly fills a gigabit line.
+const TERMS: Terms = Terms { tolerance: 25 * MS, step_bytes: 16 << 10, idle_bytes: 256 << 10, max_bytes: WINDOW_BYTES };
 
 enum State {
     Waiting { ticket: Option<Ticket>, repeats: Vec<Ticket> },
@@ -109,13 +111,6 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(stream_id: u64, direct_bytes: Option<usize>) -> Outbox {
-        let k = |v: Option<u64>, d: u64| v.unwrap_or(d);
-        let terms = Terms {
-            tolerance: k(crate::pace::knob!("TOL"), 25) * MS,
-            step_bytes: (k(crate::pace::knob!("STEP"), 16) as usize) << 10,
-            idle_bytes: (k(crate::pace::knob!("IDLE"), 256) as usize) << 10,
-            max_bytes: WINDOW_BYTES,
-        };
         Outbox {
             stream_id,
             direct_bytes,
@@ -127,7 +122,7 @@ impl Outbox {
             waiting: HashMap::default(),
             saved_in: BTreeMap::new(),
             clients: Clients::default(),
-            credit: Credit::new(terms),
+            credit: Credit::new(TERMS),
             streams: BTreeMap::new(),
             progress_at: 0,
             save_time: 16 * MS,
@@ -259,22 +254,7 @@ impl Outbox {
         let Some(taken) = self.streams.get(&slot).map(Stream::taken) else { return };
         let newest = ids.iter().rev().filter_map(|id| self.waiting.get(id).copied()).find(|offset| *offset < taken);
         if let Some(forwarded_at) = newest.map(|offset| self.item(offset).forwarded_at) {
-            let dbg = self.credit.trip();
             self.credit.saved(ctx.now, slot, forwarded_at, self.clients.in_flight_bytes());
-            if crate::pace::knob!("DBG").is_some() && dbg != self.credit.trip() {
-                eprintln!(
-                    "DBG g{} t={} slot={slot} L{} w{} trip={} last={} W={} fl={} wait={}",
-                    ctx.me.unwrap(),
-                    ctx.unix_ms % 100000,
-                    ctx.leader(slot).unwrap(),
-                    ctx.witnesses(slot) as u8,
-                    self.credit.trip() / 1000,
-                    ctx.since(forwarded_at) / 1000,
-                    self.credit.bytes() >> 10,
-                    self.clients.in_flight_bytes() >> 10,
-                    self.clients.waiting()
-                );
-            }
         }
     }
 

@@ -7,6 +7,7 @@ use tidewater_rules::{
     Transaction, VoteKind,
 };
 
+mod clients;
 mod clocks;
 mod links;
 mod proofs;
@@ -20,7 +21,12 @@ use super::{
     round::intake::{Intake, Piece},
     *,
 };
-use crate::{Now, Origin, Outline, Output, Presence, Share, Status, chain::Chain, gateway::outbox::WINDOW_BYTES};
+use crate::{
+    Client, Now, Origin, Outline, Output, Presence, Share, Status, Submission, chain::Chain,
+    gateway::outbox::WINDOW_BYTES,
+};
+
+const CLIENT: Client = Client::Trusted(0);
 
 fn key(id: GatewayId) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
@@ -105,7 +111,8 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
         chain.certify(ctx, later_receipts);
         repair.poll(ctx, chain, |_| Vec::new());
         ctx.now += lag;
-        rig.gateway.admit(&mut rig.base, vec![(7, transactions[0].clone())]);
+        rig.gateway
+            .admit(&mut rig.base, vec![Submission { ticket: 7, client: CLIENT, transaction: transactions[0].clone() }]);
         let answer = rig.base.ctx.outputs.pop();
         let answered = matches!(
             answer,
@@ -119,7 +126,7 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
 fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
     let mut rig = Rig::voting();
     for transaction in rig.transactions(10, 100_000) {
-        rig.gateway.outbox.push(&rig.base.ctx, None, transaction);
+        rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
     }
     for _probe in 0..2 {
         for _ in 0..2 {

@@ -37,7 +37,7 @@ fn all_pieces_go_around_the_leader() {
         for (me, copied) in [bystander, rig.me, rig.leader].into_iter().zip(expected.into_iter().chain([false])) {
             rig.base.ctx.me = Some(me);
             let mut outbox = Outbox::new(0, None);
-            outbox.push(&rig.base.ctx, None, rig.transactions(1, payload).remove(0));
+            outbox.push(&rig.base.ctx, CLIENT, None, rig.transactions(1, payload).remove(0));
             outbox.forward(&mut rig.base.ctx, Some(1), None, false);
             let looped = rig.base.ctx.loopback.drain(..).count();
             let receivers: usize = sends(&mut rig).iter().map(|(to, _)| to.len()).sum();
@@ -52,7 +52,7 @@ fn the_next_witnesses_get_copies_once_the_running_leader_is_leaving() {
     for leaving in [false, true] {
         let mut rig = apart();
         let next = (2..100).find(|slot| !rig.base.ctx.leads(*slot)).unwrap();
-        rig.gateway.outbox.push(&rig.base.ctx, None, rig.transactions(1, 1_000).remove(0));
+        rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, rig.transactions(1, 1_000).remove(0));
         rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), Some(next), leaving);
         let copied = |sent| if let Message::Forward { slot, copied, .. } = sent { Some((slot, copied)) } else { None };
         let mut sent: Vec<_> = rig.sent().filter_map(copied).collect();

@@ -117,9 +117,9 @@ fn only_a_transaction_that_the_running_slot_can_order_counts_against_its_leader(
     let mut starved_after = |expiry: Option<Slot>, running| {
         let (ctx, outbox) = (&mut rig.base.ctx, &mut rig.gateway.outbox);
         outbox.follow_slot(running);
-        expiry
-            .iter()
-            .for_each(|expiry| outbox.push(ctx, None, Transaction::sign(&chain, &key(50), 0, *expiry, b"").unwrap()));
+        expiry.iter().for_each(|expiry| {
+            outbox.push(ctx, CLIENT, None, Transaction::sign(&chain, &key(50), 0, *expiry, b"").unwrap())
+        });
         ctx.now += 300 * MS;
         outbox.starved_for(ctx) / MS
     };

@@ -34,7 +34,7 @@ fn open(rig: &mut Rig, slot: Slot, parent: &Header, entries: &[Transaction]) -> 
 fn with_two_saved() -> (Rig, Header, Vec<Transaction>) {
     let mut rig = Rig::voting();
     let (genesis, all) = (rig.base.chain.held.header.header, rig.transactions(3, 0));
-    all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, None, transaction.clone()));
+    all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction.clone()));
     open(&mut rig, 1, &genesis, &all[..2]);
     (rig, genesis, all)
 }
@@ -73,7 +73,8 @@ fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
 fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
     let (mut gateway, leader, mut intake) = (Rig::voting(), Rig::voting(), Intake::default());
     let all = gateway.transactions(2, 0);
-    all.iter().for_each(|transaction| gateway.gateway.outbox.push(&gateway.base.ctx, None, transaction.clone()));
+    all.iter()
+        .for_each(|transaction| gateway.gateway.outbox.push(&gateway.base.ctx, CLIENT, None, transaction.clone()));
     let mut spoilt = false;
     for _ in 0..300 {
         gateway.base.ctx.now += 10 * MS;

@@ -36,38 +36,6 @@ fn distance_alone_does_not_narrow_a_leaders_window() {
     assert!(rig.gateway.window.bytes(&rig.base.ctx, 600 * MS) < 16 << 10);
 }
 
-#[test]
-fn a_new_leader_is_sent_little_of_a_backlog_while_saving_is_slow() {
-    let forwarded = |save_time| {
-        let mut rig = Rig::voting();
-        for transaction in rig.transactions(400, 1_000) {
-            rig.gateway.outbox.push(&rig.base.ctx, None, transaction);
-        }
-        rig.gateway.outbox.save_time = save_time;
-        rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None, false);
-        let count = |output: &Output| match output {
-            Output::Send { to, message: Message::Forward { entries, .. }, .. }
-                if to.contains(&key(rig.leader).public()) =>
-            {
-                entries.len()
-            }
-            _ => 0,
-        };
-        rig.base.ctx.outputs.iter().map(count).sum::<usize>()
-    };
-    assert_eq!((forwarded(20 * MS), forwarded(300 * MS)), (400, 8));
-}
-
-#[test]
-fn a_stall_makes_room_unless_the_queue_was_long_before_it() {
-    let mut rig = Rig::voting();
-    let (transactions, Rig { base, gateway, .. }) = (rig.transactions(300, 0), &mut rig);
-    transactions.iter().for_each(|transaction| gateway.outbox.push(&base.ctx, None, transaction.clone()));
-    base.ctx.now += 3_000 * MS;
-    let has_room = |ms| gateway.outbox.has_room_for(&base.ctx, &transactions[0], &Default::default(), ms * MS);
-    assert_eq!([3_000, 2_100, 1_900, 0].map(has_room), [true, true, false, false]);
-}
-
 /// As when the witnesses' disks slow down.
 #[test]
 fn a_delay_that_no_queue_causes_does_not_shrink_the_window_slot_after_slot() {

@@ -1,0 +1,116 @@
+//! How clients share a gateway's credit and its room.
+
+use super::*;
+use crate::gateway::clients::{Clients, Service, Usage, Windows};
+
+const TRIP: u64 = 25 * MS;
+
+fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submission {
+    let chain = tidewater_rules::ChainId::new(tidewater_rules::Hash::ZERO);
+    let transaction = Transaction::sign(&chain, &key(sender), 0, 9, &vec![0; payload_bytes]).unwrap();
+    Submission { ticket: 0, client, transaction }
+}
+
+/// Says whether it is sent at once.
+fn submit(clients: &mut Clients, submission: &Submission, windows: Windows) -> bool {
+    let covered = clients.hold_unless_covered(0, submission.clone(), windows);
+    covered.inspect(|sent| clients.sent(sent.client, &sent.transaction)).is_some()
+}
+
+/// Submits until there is no room, and says how many were taken.
+fn fill(clients: &mut Clients, now: u64, new: &Submission, service: Service) -> usize {
+    let mut taken = 0;
+    while clients.has_room_for(now, new.client, &new.transaction, &Usage::default(), service) {
+        submit(clients, new, service.windows);
+        taken += 1;
+    }
+    taken
+}
+
+#[test]
+fn clients_get_equal_bytes_whatever_their_sizes_and_each_keeps_its_order() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
+    let kinds = [(0, 100), (1, 5_000), (2, 100_000)].map(|(n, bytes)| submission(Client::Trusted(n), 1, bytes));
+    let closed = Windows::new(0, TRIP);
+    for ticket in 0..20_000 {
+        kinds.iter().for_each(|kind| _ = submit(&mut clients, &Submission { ticket, ..kind.clone() }, closed));
+    }
+    let mut served = [0; 3];
+    while served[0] < 2_000_000 {
+        let next = clients.release(windows).unwrap();
+        let kind = kinds.iter().position(|kind| kind.client == next.client).unwrap();
+        assert_eq!(served[kind], next.ticket as usize * next.transaction.bytes().len());
+        served[kind] += next.transaction.bytes().len();
+    }
+    assert!(served.iter().all(|bytes| bytes.abs_diff(2_000_000) < 110_000), "{served:?}");
+}
+
+#[test]
+fn an_address_has_a_window_of_its_own_and_nobody_waits_behind_it() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(2 << 20, TRIP));
+    let hog = submission(Client::Address(0), 1, 100_000);
+    assert_eq!([(); 3].map(|()| submit(&mut clients, &hog, windows)), [true, false, false]);
+    assert!(clients.release(windows).is_none());
+    let proxy = submission(Client::Trusted(0), 1, 100_000);
+    assert_eq!([(); 3].map(|()| submit(&mut clients, &proxy, windows)), [true; 3]);
+    clients.resolved(hog.client, &hog.transaction);
+    assert!(clients.release(windows).is_some_and(|next| next.client == hog.client));
+}
+
+#[test]
+fn a_light_client_passes_a_full_window_and_full_queues() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
+    let service = Service { windows, trip: TRIP, stalled_at: 0 };
+    (0..5).for_each(|n| _ = fill(&mut clients, 1, &submission(Client::Address(n), 1, 1_000), service));
+    assert!(clients.in_flight_bytes() >= 64 << 10);
+    let light = submission(Client::Address(9), 1, 100);
+    assert!(clients.has_room_for(1, light.client, &light.transaction, &Usage::default(), service));
+    assert!(submit(&mut clients, &light, windows));
+}
+
+#[test]
+fn a_queue_has_room_for_a_burst_but_only_small_senders_keep_that_once_it_stands() {
+    let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
+    let service =
+        Service { windows: Windows::new(100 * new.transaction.bytes().len(), TRIP), trip: TRIP, stalled_at: 0 };
+    // One trip in flight, and twelve held.
+    assert_eq!(fill(&mut clients, 1, &new, service), 1_301);
+    (0..600).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
+    assert_eq!(fill(&mut clients, 2_000 * MS, &new, service), 0);
+    assert_eq!(fill(&mut clients, 2_000 * MS, &submission(CLIENT, 2, 1_000), service), 16);
+}
+
+#[test]
+fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
+    let service = Service { windows, trip: TRIP, stalled_at: 5 };
+    let taken = [0, 1].map(|n| fill(&mut clients, 5, &submission(Client::Address(n), 1, 0), service));
+    assert_eq!(taken, [50_000, 25_000]);
+}
+
+/// If it went into the queue, nothing would ever save it again.
+#[test]
+fn a_held_transaction_that_was_saved_through_another_gateway_is_answered() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(2, 100_000);
+    let submit = |(ticket, transaction)| Submission { ticket, client: Client::Address(0), transaction };
+    rig.gateway.admit(&mut rig.base, (0..).zip(all.clone()).map(submit).collect());
+    assert!(!rig.gateway.outbox.holds(&all[1].id()));
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &all);
+    rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    rig.gateway.admit(&mut rig.base, Vec::new());
+    assert!(matches!(rig.base.ctx.outputs.pop(), Some(Output::Found { ticket: 1, index: 1 })));
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
+}
+
+#[test]
+fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
+    let mut rig = Rig::voting();
+    for (ticket, transaction) in (0..).zip(rig.transactions(2_000, 1_000)) {
+        rig.base.ctx.now += MS;
+        rig.gateway.admit(&mut rig.base, vec![Submission { ticket, client: CLIENT, transaction }]);
+    }
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 2_000);
+    assert!(rig.gateway.outbox.clients.in_flight_bytes() < 128 << 10);
+}
