@@ -5,7 +5,8 @@ use tidewater_protocol::{Client, Config, Input, Machine, Message, Node, Now, Out
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
-    Deed, Lie, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance, stage::Stage, wild, witness::Witness,
+    Deed, Lie, appeals::FalseAppeals, intake::Intake, junk::Junk, leader::Leader, nuisance::Nuisance, stage::Stage,
+    wild, witness::Witness,
 };
 
 pub struct Liar {
@@ -16,6 +17,7 @@ pub struct Liar {
     witness: Witness,
     junk: Junk,
     nuisance: Nuisance,
+    appeals: FalseAppeals,
     /// From its first lie on, it passes on no proof against itself.
     has_lied: bool,
 }
@@ -37,7 +39,7 @@ impl Liar {
             reported: Default::default(),
         };
         let (intake, leader, witness, junk, nuisance) = Default::default();
-        Liar { node, stage, intake, leader, witness, junk, nuisance, has_lied: false }
+        Liar { node, stage, intake, leader, witness, junk, nuisance, appeals: FalseAppeals::default(), has_lied: false }
     }
 
     /// Replaces the lies that are on. A second branch that has been begun is kept up until its slot ends.
@@ -86,6 +88,7 @@ impl Machine for Liar {
                 self.leader.hear(stage, checked.message());
                 self.witness.hear(stage, checked.message());
                 self.junk.hear(stage, checked.message());
+                self.appeals.hear(stage, checked);
             }
             _ => {}
         }
@@ -124,6 +127,7 @@ impl Machine for Liar {
         self.leader.poll(&mut self.stage);
         self.junk.poll(&mut self.stage);
         self.nuisance.poll(&mut self.stage);
+        self.appeals.poll(&mut self.stage);
         std::mem::take(&mut self.stage.outputs)
     }
 

@@ -4,6 +4,7 @@
 //! rewrites what passes, and signs what the honest node never would. Liars need no channel to collude: a lying witness
 //! signs for whatever any leader shows it, and a forking leader picks the seals that admit the least.
 
+mod appeals;
 mod branch;
 mod contraband;
 mod fork;
@@ -56,6 +57,9 @@ pub enum Lie {
     FloodClosings,
     /// Forwards a piece that is larger than a leader takes at once.
     Oversize,
+    /// Appeals against sound leaders with transactions that they cannot or need not order, and tells each gateway that
+    /// the leader has taken all of its stream.
+    FalseAppeals,
 }
 
 /// Something that the honest node did not sign.

@@ -28,9 +28,11 @@ impl Channel {
         match message {
             Message::Log(_) => Channel::Log,
             Message::Offence(_) => Channel::Proofs,
-            Message::Forward { .. } | Message::Propose { .. } | Message::Outline(_) | Message::Supply { .. } => {
-                Channel::Transactions
-            }
+            Message::Forward { .. }
+            | Message::Appeal { .. }
+            | Message::Propose { .. }
+            | Message::Outline(_)
+            | Message::Supply { .. } => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
             Message::Presence(_) | Message::Armed { .. } | Message::Working { .. } | Message::Tail { .. } => {
                 Channel::Notes

@@ -20,6 +20,8 @@ pub enum Client {
     Address(u64),
     /// One connection from an address that the operator trusts. It may stand for many users.
     Trusted(u64),
+    /// Another gateway, which has appealed against the leader. A driver never names one.
+    Gateway(GatewayId),
 }
 
 /// A transaction whose chain and signature have been checked.

@@ -158,6 +158,11 @@ pub enum Message {
     Tail {
         tip: FragmentId,
     },
+    /// Gateway to gateways: the leader of `slot` ignores this one transaction, so forward it too.
+    Appeal {
+        slot: Slot,
+        entry: Entries,
+    },
 }
 
 impl Message {
@@ -165,7 +170,7 @@ impl Message {
     pub(crate) fn round(&self) -> Option<Slot> {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
-            Message::Armed { slot } | Message::Working { slot } => Some(*slot),
+            Message::Armed { slot } | Message::Working { slot } | Message::Appeal { slot, .. } => Some(*slot),
             Message::Placed { header, .. } => Some(header.slot),
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
             Message::Outline(outline) => Some(outline.header.slot),
@@ -215,6 +220,10 @@ impl Verify for Message {
             Message::Forward { entries, .. } => {
                 bounded(entries.bytes().len() <= MAX_PIECE_BYTES)?;
                 entries.collect(schedule.chain(), batch)
+            }
+            Message::Appeal { entry, .. } => {
+                bounded(entry.len() <= 1)?;
+                entry.collect(schedule.chain(), batch)
             }
             Message::Placed { header, later, .. } => {
                 bounded(later.len() <= MAX_HEADERS)?;

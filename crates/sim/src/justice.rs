@@ -98,6 +98,7 @@ impl World<'_> {
             (Lie::FloodHeaders, _) => "flood of headers",
             (Lie::FloodClosings, _) => "flood of closings",
             (Lie::Oversize, _) => "oversized piece",
+            (Lie::FalseAppeals, _) => "false appeal",
         });
         if let (Lie::EquivocateSaved, Some(Signed::Header(saved))) = (deed.lie, deed.signed.first()) {
             self.justice.baits.push((saved.id(), self.time));

@@ -76,6 +76,7 @@ const LIARS_PATHS: &[&str] = &[
     "flood of headers",
     "flood of closings",
     "oversized piece",
+    "false appeal",
     "expired transaction",
     "runs with nuisances alone",
     "saved across a partition",

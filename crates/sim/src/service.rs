@@ -24,12 +24,13 @@ const MAX_EMPTY_FRAGMENTS: usize = 400;
 const FIRST_JUDGED_SLOT: Slot = 2;
 
 /// Moves that break no rule, and must cost honest leaders and their users nothing.
-pub const NUISANCES: [Action; 5] = [
+pub const NUISANCES: [Action; 6] = [
     Action::SendExpired,
     Action::Lie(Lie::FloodProposals),
     Action::Lie(Lie::FloodHeaders),
     Action::Lie(Lie::FloodClosings),
     Action::Lie(Lie::Oversize),
+    Action::Lie(Lie::FalseAppeals),
 ];
 
 impl Plan {

@@ -1,6 +1,6 @@
 //! Which submissions a gateway takes.
 
-use tidewater_rules::{MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
+use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Transaction, VALIDITY_SLOTS};
 
 use super::{
     Gateway,
@@ -62,6 +62,18 @@ impl Gateway {
                 Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
                 Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
             }
+        }
+    }
+
+    /// Takes up another gateway's appeal, if the running leader is bound to order its transaction.
+    pub(super) fn hear_appeal(&mut self, base: &mut Base, from: GatewayId, entry: &Entries) {
+        self.follow_chain(base);
+        if let Some(transaction) = entry.transactions().next()
+            && transaction.fields().is_valid_in(base.chain.running())
+            && self.closed(base).is_none()
+            && matches!(self.judge_by_log(base, &transaction), Verdict::Take)
+        {
+            self.outbox.adopt(&base.ctx, from, transaction);
         }
     }
 

@@ -40,7 +40,12 @@ impl Windows {
     }
 
     fn of(&self, client: Client) -> usize {
-        if matches!(client, Client::Trusted(_)) { usize::MAX } else { self.address_bytes }
+        match client {
+            Client::Trusted(_) => usize::MAX,
+            Client::Address(_) => self.address_bytes,
+            // Any window lets one transaction through.
+            Client::Gateway(_) => 0,
+        }
     }
 }
 
@@ -182,11 +187,17 @@ impl Clients {
             || (is_within_share && self.in_flight_bytes < most_in_flight(windows.all_bytes))
     }
 
+    /// Whether a transaction may be sent now.
+    pub fn covers(&self, client: Client, transaction: &Transaction, windows: Windows) -> bool {
+        let bytes = transaction.bytes().len();
+        self.fits_own_window(client, bytes, windows) && self.fits_common_window(client, bytes, windows)
+    }
+
     /// Holds a submission, or gives it back if it may be sent at once.
     pub fn hold_unless_covered(&mut self, now: u64, submission: Submission, windows: Windows) -> Option<Submission> {
-        let (client, bytes) = (submission.client, submission.transaction.bytes().len());
+        let client = submission.client;
         let is_first = self.accounts.get(&client).is_none_or(|account| account.held.is_empty());
-        if is_first && self.fits_own_window(client, bytes, windows) && self.fits_common_window(client, bytes, windows) {
+        if is_first && self.covers(client, &submission.transaction, windows) {
             return Some(submission);
         }
         let account = self.accounts.entry(client).or_default();

@@ -36,6 +36,8 @@ const WAKING: u64 = 30 * MS;
 pub(super) struct Health {
     /// How long its transactions have gone without one being saved.
     pub starved_for: u64,
+    /// The running leader has passed over a transaction that it could order.
+    pub passed_over: bool,
     /// It could lead or witness.
     pub fit: bool,
     /// Why it would rather not lead.
@@ -173,6 +175,8 @@ impl Detector {
             Some("its leader is silent")
         } else if ctx.leader(self.running).is_some_and(|leader| accuser.is_convicted(leader)) {
             Some("its leader is convicted")
+        } else if health.passed_over {
+            Some("a transaction is being left out")
         } else if ctx.since(chain.progress_at) > limit {
             Some("saving has stopped")
         } else if health.starved_for.min(ctx.since(self.running_since)) > limit {

@@ -87,6 +87,8 @@ pub(crate) struct Gateway {
     hears_quorum: bool,
     /// When it last saw the whole log stand still.
     stalled_at: u64,
+    /// The running leader has passed over one of its transactions.
+    passed_over: bool,
     /// It takes no duty and no transaction until this is over.
     chase: Option<Chase>,
     ticked_at: u64,
@@ -124,6 +126,7 @@ impl Gateway {
             draining_since: None,
             hears_quorum: false,
             stalled_at: 0,
+            passed_over: false,
             chase: None,
             ticked_at: 0,
             tick_due_at: ctx.now,
@@ -269,6 +272,9 @@ impl Gateway {
             let epoch = base.ctx.schedule.epoch(base.chain.running());
             self.hears_quorum = epoch.is_ok_and(|epoch| self.roster.alive(base.ctx.now).count() >= epoch.quorum());
         }
+        let growing_for = base.ctx.since(self.stalled_at);
+        let passed_over = self.outbox.watch_leader(&mut base.ctx, &base.chain, &self.roster.audience, growing_for);
+        self.stirred |= passed_over != std::mem::replace(&mut self.passed_over, passed_over);
         let Standing::Voting(voter) = &mut self.standing else { return };
         if std::mem::take(&mut self.stirred) || ticked {
             let Base { ctx, chain, repair, .. } = &*base;
@@ -278,6 +284,7 @@ impl Gateway {
             let fit = self.draining_since.is_none() && caught_up && !ctx.disk_is_stuck();
             let health = Health {
                 starved_for: self.outbox.starved_for(ctx),
+                passed_over,
                 fit,
                 declines: self.strain.reason(),
                 lateness: self.strain.lateness(),

@@ -7,6 +7,7 @@
 //! out, and a leader whose log lacks one takes no more of it. The gateway then puts those transactions back in their
 //! places and starts a new stream.
 
+mod appeals;
 mod streams;
 
 use std::{
@@ -19,8 +20,8 @@ use tidewater_rules::{
     Backing, Certificate, Fragment, FragmentId, Hash, Position, Refusal, SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
-use self::streams::Stream;
 pub(super) use self::streams::WINDOW_BYTES;
+use self::{appeals::Appeals, streams::Stream};
 use super::{
     clients::{Clients, Windows},
     credit::{Credit, Terms},
@@ -51,6 +52,13 @@ struct Item {
     client: Client,
     submitted_at: u64,
     forwarded_at: u64,
+}
+
+impl Item {
+    /// It came with an appeal. It is for the running leader only, since its own gateway keeps its order.
+    fn is_adopted(&self) -> bool {
+        matches!(self.client, Client::Gateway(_))
+    }
 }
 
 /// The submissions that one fragment answers, each with its offset there.
@@ -92,6 +100,8 @@ pub(super) struct Outbox {
     /// The offsets of the first item, and of the first one that is waiting and can still be ordered.
     front: u64,
     first_waiting: u64,
+    /// The highest offset of an item that has been saved.
+    newest_saved: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
     /// For each slot that is not all final, the last fragment that holds a saved item.
@@ -99,6 +109,7 @@ pub(super) struct Outbox {
     pub clients: Clients,
     pub credit: Credit,
     streams: BTreeMap<Slot, Stream>,
+    appeals: Appeals,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: u64,
@@ -119,11 +130,13 @@ impl Outbox {
             running: 0,
             front: 0,
             first_waiting: 0,
+            newest_saved: 0,
             waiting: HashMap::default(),
             saved_in: BTreeMap::new(),
             clients: Clients::default(),
             credit: Credit::new(TERMS),
             streams: BTreeMap::new(),
+            appeals: Appeals::default(),
             progress_at: 0,
             save_time: 16 * MS,
             flushed_at: 0,
@@ -146,7 +159,13 @@ impl Outbox {
     }
 
     pub fn follow_slot(&mut self, running: Slot) {
-        self.running = running;
+        if std::mem::replace(&mut self.running, running) != running {
+            let adopted =
+                self.waiting.iter().filter(|(_, offset)| self.queue[(**offset - self.front) as usize].is_adopted());
+            for id in adopted.map(|(id, _)| *id).collect::<Vec<Hash>>() {
+                self.resolve(&id, State::Done).for_each(drop);
+            }
+        }
         self.skip_what_no_leader_needs();
     }
 
@@ -180,6 +199,11 @@ impl Outbox {
     /// no answer.
     pub fn join(&mut self, ticket: Ticket, id: &Hash) -> bool {
         let Some(offset) = self.waiting.get(id).copied() else { return false };
+        if self.item(offset).is_adopted() {
+            // The submission takes its place, at the end of the queue.
+            self.resolve(id, State::Done).for_each(drop);
+            return false;
+        }
         if let State::Waiting { repeats, .. } = &mut self.item(offset).state
             && repeats.len() < MAX_TICKETS
         {
@@ -272,7 +296,9 @@ impl Outbox {
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);
             }
-            let tickets = self.resolve(id, State::Saved(fragment));
+            self.newest_saved = self.newest_saved.max(offset);
+            let state = if self.item(offset).is_adopted() { State::Done } else { State::Saved(fragment) };
+            let tickets = self.resolve(id, state);
             answered.add(place, &self.item(offset).transaction, tickets);
         }
         answered

@@ -80,6 +80,7 @@ impl Gateway {
                 round.copies.supply(position.sequence, &shares, &entries);
             }
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
+            Message::Appeal { entry, .. } if slot == chain.running() => return self.hear_appeal(base, from, &entry),
             Message::Placed { .. } if round.duty.involves(from) => {
                 self.outbox.placed(ctx, &message);
                 if let Some(receipts) = message.placed_certificate() {

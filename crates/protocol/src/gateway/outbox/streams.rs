@@ -126,13 +126,16 @@ impl Outbox {
     fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64, copying: Copying) -> (u64, usize) {
         let mut to = from.max(self.first_waiting).min(limit);
         let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
+        // Every gateway sends what it has adopted, and the witnesses need it only once.
+        let mut has_adopted = false;
         let most = PIECE_BYTES.min(self.credit.bytes() / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
                 break;
             }
             to += 1;
-            if matches!(item.state, State::Waiting { .. }) {
+            if matches!(item.state, State::Waiting { .. }) && (slot == self.running || !item.is_adopted()) {
+                has_adopted |= item.is_adopted();
                 if item.forwarded_at == 0 {
                     item.forwarded_at = ctx.now;
                     oldest.get_or_insert(item.submitted_at);
@@ -141,7 +144,10 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
-        let copied = matches!(copying, Copying::Large) && !ctx.line_is_thin && bytes >= self.direct_bytes.unwrap_or(0);
+        let copied = matches!(copying, Copying::Large)
+            && !has_adopted
+            && !ctx.line_is_thin
+            && bytes >= self.direct_bytes.unwrap_or(0);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
