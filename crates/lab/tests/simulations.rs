@@ -182,3 +182,12 @@ fn hogs_are_served_and_delay_nobody() {
     assert_within(&report, 50.0, 55_000.0);
     assert!(report["hog_saved_mbit_s"].as_f64().unwrap() >= 20.0, "{}", report["hog_saved_mbit_s"]);
 }
+
+#[test]
+fn a_censor_loses_its_turn_within_half_a_second() {
+    let censor =
+        "fault=[{ at_s = 0, offset_ms = 500, target = 'successors', count = 1, action = 'censor', for_s = 4 }]";
+    let report = report(&["network.line_mbit_s=1000", censor]);
+    assert_eq!((&report["takeovers"], &report["needless_takeovers"]), (&json!(1), &json!(0)));
+    assert!(report["saved_ms"]["max"].as_f64().unwrap() <= 500.0, "{}", report["saved_ms"]);
+}

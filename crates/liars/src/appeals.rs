@@ -57,7 +57,7 @@ impl FalseAppeals {
             3 => expiring(slot + VALIDITY_SLOTS + 1),
             _ => self.ordered.clone(),
         };
-        let appeal = Message::Appeal { slot, entry: transaction.iter().collect() };
+        let appeal = Message::Appeal { slot, entries: transaction.iter().collect() };
         stage.send(stage.keys(stage.alive.clone()), appeal);
         stage.report(Lie::FalseAppeals, slot, Vec::new());
     }

@@ -111,6 +111,8 @@ impl Intake {
             Message::Log(segment) => {
                 self.count(stage, segment.fragments.iter().flat_map(|fragment| senders(fragment.entries())));
             }
+            // The honest node would forward these to itself.
+            Message::Appeal { .. } if stage.leads(stage.running) => return None,
             &Message::Forward { slot, stream, from, to, ref entries, ref relies_on, signed, copied } => {
                 self.count(stage, senders(entries));
                 let passed: Vec<_> = entries.transactions().filter(|transaction| self.passes(transaction)).collect();

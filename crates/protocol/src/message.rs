@@ -13,6 +13,8 @@ use crate::Outline;
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
+/// The most transaction bytes in a [`Message::Appeal`], unless it has only one.
+pub(crate) const APPEAL_BYTES: usize = 8 << 10;
 /// More transactions than a fragment can have.
 const MAX_SKIPPED: usize = MAX_FRAGMENT_BYTES / 100;
 /// The most headers in one [`Message::Headers`] or [`Message::Placed`].
@@ -158,10 +160,10 @@ pub enum Message {
     Tail {
         tip: FragmentId,
     },
-    /// Gateway to gateways: the leader of `slot` ignores this one transaction, so forward it too.
+    /// Gateway to gateways: the leader of `slot` ignores these transactions, so forward them too.
     Appeal {
         slot: Slot,
-        entry: Entries,
+        entries: Entries,
     },
 }
 
@@ -221,9 +223,9 @@ impl Verify for Message {
                 bounded(entries.bytes().len() <= MAX_PIECE_BYTES)?;
                 entries.collect(schedule.chain(), batch)
             }
-            Message::Appeal { entry, .. } => {
-                bounded(entry.len() <= 1)?;
-                entry.collect(schedule.chain(), batch)
+            Message::Appeal { entries, .. } => {
+                bounded(entries.len() == 1 || entries.bytes().len() <= APPEAL_BYTES)?;
+                entries.collect(schedule.chain(), batch)
             }
             Message::Placed { header, later, .. } => {
                 bounded(later.len() <= MAX_HEADERS)?;

@@ -65,15 +65,18 @@ impl Gateway {
         }
     }
 
-    /// Takes up another gateway's appeal, if the running leader is bound to order its transaction.
-    pub(super) fn hear_appeal(&mut self, base: &mut Base, from: GatewayId, entry: &Entries) {
+    /// Takes up another gateway's appeal, for those of its transactions that the running leader is bound to order.
+    pub(super) fn hear_appeal(&mut self, base: &mut Base, from: GatewayId, entries: &Entries) {
         self.follow_chain(base);
-        if let Some(transaction) = entry.transactions().next()
-            && transaction.fields().is_valid_in(base.chain.running())
-            && self.closed(base).is_none()
-            && matches!(self.judge_by_log(base, &transaction), Verdict::Take)
-        {
-            self.outbox.adopt(&base.ctx, from, transaction);
+        if self.closed(base).is_some() || !self.outbox.heeds(&base.ctx, from, entries.bytes().len()) {
+            return;
+        }
+        for transaction in entries.transactions() {
+            let is_owed = transaction.fields().is_valid_in(base.chain.running())
+                && matches!(self.judge_by_log(base, &transaction), Verdict::Take);
+            if is_owed && !self.outbox.adopt(&base.ctx, from, transaction) {
+                return;
+            }
         }
     }
 

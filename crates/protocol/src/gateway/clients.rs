@@ -42,9 +42,7 @@ impl Windows {
     fn of(&self, client: Client) -> usize {
         match client {
             Client::Trusted(_) => usize::MAX,
-            Client::Address(_) => self.address_bytes,
-            // Any window lets one transaction through.
-            Client::Gateway(_) => 0,
+            Client::Address(_) | Client::Gateway(_) => self.address_bytes,
         }
     }
 }

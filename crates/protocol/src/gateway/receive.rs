@@ -80,7 +80,9 @@ impl Gateway {
                 round.copies.supply(position.sequence, &shares, &entries);
             }
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
-            Message::Appeal { entry, .. } if slot == chain.running() => return self.hear_appeal(base, from, &entry),
+            Message::Appeal { entries, .. } if slot == chain.running() => {
+                return self.hear_appeal(base, from, &entries);
+            }
             Message::Placed { .. } if round.duty.involves(from) => {
                 self.outbox.placed(ctx, &message);
                 if let Some(receipts) = message.placed_certificate() {

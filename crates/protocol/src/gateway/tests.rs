@@ -7,6 +7,7 @@ use tidewater_rules::{
     Transaction, VoteKind,
 };
 
+mod appeals;
 mod clients;
 mod clocks;
 mod links;

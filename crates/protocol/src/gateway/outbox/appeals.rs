@@ -1,30 +1,30 @@
 //! What a gateway does about a leader that leaves out a transaction.
 //!
 //! A sound leader orders each stream in order, so it never passes over a transaction that it can order. A gateway that
-//! sees one ignored appeals: it hands it to the others, who forward it too. Each gives up on the leader only if it is passed
-//! over in its own stream. So an appeal asks for no trust, and against a sound leader it only gets a transaction ordered.
+//! sees some ignored appeals: it hands them to the others, who forward them too. Each gives up on the leader only if it is passed
+//! over in its own stream. So an appeal asks for no trust, and against a sound leader it only gets transactions ordered.
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{GatewayId, Position, Transaction};
+use tidewater_rules::{Entries, GatewayId, Position, Transaction};
 
-use super::{Outbox, Stream};
+use super::{Outbox, State, Stream};
 use crate::{
     Client, Delivery, Message,
     chain::Chain,
     context::{Context, MS},
+    message::APPEAL_BYTES,
 };
 
 /// Answers can overtake each other by two trips and this.
 const MARGIN: u64 = 30 * MS;
 /// How much longer a stream may get nothing at all saved while the log grows, before its gateway appeals.
 const SHUT_OUT: u64 = 200 * MS;
-/// Every gateway forwards what is appealed, so each one's appeals are this far apart, and more for each byte.
+/// Every gateway forwards what is appealed, so each one's appeals are this far apart, and further after a large transaction.
 const SPACING: u64 = 250 * MS;
-const SPACING_PER_BYTE: u64 = 16;
 
-fn spacing(transaction: &Transaction) -> u64 {
-    SPACING + SPACING_PER_BYTE * transaction.bytes().len() as u64
+fn spacing(bytes: usize) -> u64 {
+    SPACING * bytes.max(APPEAL_BYTES) as u64 / APPEAL_BYTES as u64
 }
 
 /// The oldest transaction is waiting, though the leader has taken the stream past it and a later one is saved.
@@ -49,8 +49,8 @@ impl Outbox {
     /// The log has been growing for `growing_for`.
     pub fn watch_leader(&mut self, ctx: &mut Context, chain: &Chain, audience: &[GatewayId], growing_for: u64) -> bool {
         let (slot, offset) = (self.running, self.first_waiting);
-        let taken = self.streams.get(&slot).map_or(0, Stream::taken);
-        let is_passed = !self.is_idle() && offset < taken.min(self.newest_saved);
+        let passed_below = self.streams.get(&slot).map_or(0, Stream::taken).min(self.newest_saved);
+        let is_passed = offset < passed_below;
         let known = self.appeals.suspicion.filter(|known| known.offset == offset && known.due_by.slot == slot);
         let new = Suspicion { offset, since: ctx.now, due_by: chain.best.position() };
         self.appeals.suspicion = is_passed.then(|| known.unwrap_or(new));
@@ -60,27 +60,46 @@ impl Outbox {
         let is_shut_out = self.starved_for(ctx).min(growing_for) > patience + SHUT_OUT;
         // Without the slot's opening, it cannot tell whether an earlier transaction has lost and must go first.
         if (overdue.is_some() || is_shut_out) && chain.held.header.slot == slot && ctx.now >= self.appeals.next_at {
-            let oldest = self.item(offset);
-            if !oldest.is_adopted() {
-                let transaction = oldest.transaction.clone();
-                self.appeals.next_at = ctx.now + spacing(&transaction);
-                let message = Message::Appeal { slot, entry: [&transaction].into_iter().collect() };
-                ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, message);
+            let entries = self.oldest_own(if overdue.is_some() { passed_below } else { self.end() });
+            self.appeals.next_at = ctx.now + spacing(entries.bytes().len());
+            if !entries.is_empty() {
+                ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, Message::Appeal { slot, entries });
             }
         }
         overdue.is_some_and(|suspicion| chain.held.position() >= suspicion.due_by)
     }
 
-    /// Forwards what `from` has appealed, if the credit covers it. The running slot must be able to order it.
-    pub fn adopt(&mut self, ctx: &Context, from: GatewayId, transaction: Transaction) {
-        let (client, windows) = (Client::Gateway(from), self.open_credit(ctx));
+    /// An appeal's worth of its own clients' transactions that wait below offset `end`, in order.
+    fn oldest_own(&self, end: u64) -> Entries {
+        let items = self.queue.range((self.first_waiting - self.front) as usize..(end - self.front) as usize);
+        let own = items.filter(|item| matches!(item.state, State::Waiting { .. }) && !item.is_adopted());
+        let mut bytes = 0;
+        let fits = |transaction: &&Transaction| {
+            let is_first = bytes == 0;
+            bytes += transaction.bytes().len();
+            is_first || bytes <= APPEAL_BYTES
+        };
+        own.map(|item| &item.transaction).take_while(fits).collect()
+    }
+
+    /// Whether `from` has waited long enough since its last appeal to make one of this size.
+    pub fn heeds(&mut self, ctx: &Context, from: GatewayId, bytes: usize) -> bool {
         let heeds_at = self.appeals.heeds_at.entry(from).or_default();
-        if ctx.now >= *heeds_at {
+        let is_due = ctx.now >= *heeds_at;
+        if is_due {
             // Half, since the network may bring two appeals closer together.
-            *heeds_at = ctx.now + spacing(&transaction) / 2;
-            if !self.holds(&transaction.id()) && self.clients.covers(client, &transaction, windows) {
-                self.push(ctx, client, None, transaction);
-            }
+            *heeds_at = ctx.now + spacing(bytes) / 2;
         }
+        is_due
+    }
+
+    /// Forwards a transaction that `from` has appealed and the running slot can order. False if the credit does not cover it.
+    pub fn adopt(&mut self, ctx: &Context, from: GatewayId, transaction: Transaction) -> bool {
+        let (client, is_new) = (Client::Gateway(from), !self.holds(&transaction.id()));
+        let is_covered = self.clients.covers(client, &transaction, self.open_credit(ctx));
+        if is_new && is_covered {
+            self.push(ctx, client, None, transaction);
+        }
+        is_covered
     }
 }

@@ -1,0 +1,80 @@
+//! When a gateway takes its leader for a censor, and when it takes up another's appeal.
+
+use super::*;
+
+/// A gateway that has forwarded three transactions to the leader of slot 1.
+fn forwarding() -> (Rig, Vec<Transaction>) {
+    let mut rig = Rig::voting();
+    save(&mut rig, &[]);
+    let all = rig.transactions(3, 0);
+    all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction.clone()));
+    rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None, false);
+    rig.base.ctx.outputs.clear();
+    (rig, all)
+}
+
+fn save(rig: &mut Rig, entries: &[Transaction]) {
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, entries);
+    rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    rig.gateway.follow_chain(&mut rig.base);
+}
+
+/// Whether it gives up within `ms` of a growing log, and how many transactions it appeals.
+fn watch(rig: &mut Rig, ms: u64) -> (bool, usize) {
+    let mut passed_over = false;
+    for _ in 0..ms {
+        let Base { ctx, chain, .. } = &mut rig.base;
+        ctx.now += MS;
+        passed_over |= rig.gateway.outbox.watch_leader(ctx, chain, &[rig.leader], u64::MAX);
+    }
+    let appealed = |sent| if let Message::Appeal { entries, .. } = sent { entries.len() } else { 0 };
+    (passed_over, rig.sent().map(appealed).sum())
+}
+
+#[test]
+fn a_leader_that_passes_over_transactions_is_appealed_against_and_given_up() {
+    let (mut rig, all) = forwarding();
+    rig.gateway.outbox.taken(&rig.base.ctx, 1, 3);
+    save(&mut rig, &all[2..]);
+    assert_eq!(watch(&mut rig, 20), (false, 0));
+    assert_eq!(watch(&mut rig, 100), (true, 2));
+    save(&mut rig, &all[..2]);
+    assert_eq!(watch(&mut rig, 1_000), (false, 0));
+}
+
+/// A user can have its last transaction saved first through another gateway, and a witness can lie about what is taken.
+#[test]
+fn neither_a_user_nor_a_witness_can_make_a_slow_leader_look_like_a_censor() {
+    let (mut rig, all) = forwarding();
+    save(&mut rig, &all[2..]);
+    assert!(!watch(&mut rig, 5_000).0);
+    let (mut rig, _) = forwarding();
+    rig.gateway.outbox.taken(&rig.base.ctx, 1, 3);
+    assert!(!watch(&mut rig, 5_000).0);
+}
+
+#[test]
+fn a_lost_answer_is_looked_for_in_the_log_before_the_leader_is_blamed() {
+    let (mut rig, all) = forwarding();
+    rig.gateway.outbox.taken(&rig.base.ctx, 1, 3);
+    save(&mut rig, &all[2..]);
+    let (_, unseen) = rig.saved(&rig.base.chain.held.header, &all[..2]);
+    rig.base.chain.certify(&mut rig.base.ctx, unseen);
+    assert!(!watch(&mut rig, 500).0);
+}
+
+#[test]
+fn only_what_the_running_leader_must_order_is_adopted_and_only_for_that_leader() {
+    let (mut rig, all) = forwarding();
+    save(&mut rig, &all);
+    let chain = *rig.base.ctx.schedule.chain();
+    let expiring = |expiry| Transaction::sign(&chain, &key(51), 0, expiry, b"").unwrap();
+    let appealed = [expiring(0), expiring(1_000), all[0].clone(), expiring(9)];
+    rig.hear(rig.leader, Message::Appeal { slot: 1, entries: appealed.iter().collect() });
+    assert_eq!(appealed.each_ref().map(|each| rig.gateway.outbox.holds(&each.id())), [false, false, false, true]);
+    rig.hear(rig.leader, Message::Appeal { slot: 1, entries: [&expiring(8)].into_iter().collect() });
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 1, "a second appeal is heeded at once");
+    rig.gateway.outbox.follow_slot(2);
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
+}
