@@ -122,8 +122,8 @@ impl Gateway {
         Conditions {
             closed: self.closed(base),
             service: Service {
-                windows: Windows::new(credit.bytes(), credit.base_trip()),
-                trip: credit.trip(),
+                windows: Windows::new(credit.uncongested_bytes(), credit.base_trip()),
+                trip: credit.base_trip(),
                 stalled_at,
             },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),

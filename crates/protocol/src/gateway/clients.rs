@@ -2,7 +2,7 @@
 //!
 //! What the credit does not cover is held here, in a queue for each client, and the queues are served evenly by bytes
 //! (start-time fair queueing). A client within its even share is never held, so it does not wait behind another's bytes.
-//! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for a short wait.
+//! Past what the network can carry, a quick refusal is better than a late answer, so a queue has room for a limited wait.
 
 use std::collections::{BTreeSet, VecDeque, hash_map::Entry};
 
@@ -13,12 +13,10 @@ use crate::{Client, Submission, context::MS};
 
 const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
-/// A client's queue has room for a wait this long, which lets a burst through.
-const BURST_WAIT: u64 = 300 * MS;
-/// One that has not been empty for `STANDING_AFTER` only adds delay, and has room for `STANDING_WAIT`.
-const STANDING_AFTER: u64 = 1_000 * MS;
-const STANDING_WAIT: u64 = 20 * MS;
-/// A sender with fewer than this waiting is small. It keeps the room for a burst, since a client may be a proxy for many.
+/// A client is refused while its oldest has been held for this long, or it has as much held as an open window serves in
+/// that time. A refused user tries again, so refusing helps only when a backlog does not clear by itself.
+const MAX_SOJOURN: u64 = 1_000 * MS;
+/// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
 const SMALL: usize = 16;
 
 /// What one address may send. A gateway's line carries each byte eleven times, so this is under half of a gigabit, and
@@ -101,17 +99,16 @@ impl Usage {
 /// A client that has something held or in flight.
 #[derive(Default)]
 struct Account {
-    held: VecDeque<Submission>,
+    /// Each with the time at which it came.
+    held: VecDeque<(u64, Submission)>,
     /// What is held and what is in flight, together.
     waiting: Amount,
     in_flight_bytes: usize,
-    /// Since when `held` has not been empty.
-    holding_since: u64,
     /// Its place among the queues, which each byte that leaves its own moves back.
     turn: u64,
 }
 
-/// How fast the queues are served now.
+/// How fast the queues are served when nothing is congested.
 #[derive(Clone, Copy)]
 pub(super) struct Service {
     pub windows: Windows,
@@ -158,15 +155,13 @@ impl Clients {
         if !fits(|amount| amount.count, MAX_WAITING) || !fits(|amount| amount.bytes, MAX_WAITING_BYTES) {
             return false;
         }
-        let holding = account.filter(|account| !account.held.is_empty());
-        let holding_for =
-            holding.map_or(0, |account| now.saturating_sub(account.holding_since.max(service.stalled_at)));
-        let is_standing = holding_for > STANDING_AFTER && !self.is_small(new, ahead);
-        let wait = if is_standing { STANDING_WAIT } else { BURST_WAIT };
-        let share = service.windows.all_bytes / (self.holding + usize::from(holding.is_none()));
-        let share = share.min(service.windows.of(client));
-        let held_bytes = own.bytes - account.map_or(0, |account| account.in_flight_bytes) + ahead.total.bytes;
-        service.stalled_at == now || held_bytes as u64 * service.trip <= share as u64 * wait
+        let max_sojourn = if self.is_small(new, ahead) { 2 * MAX_SOJOURN } else { MAX_SOJOURN };
+        let oldest = account.and_then(|account| account.held.front());
+        let sojourn = oldest.map_or(0, |(came_at, _)| now.saturating_sub(service.stalled_at.max(*came_at)));
+        let share = service.windows.all_bytes / (self.holding + usize::from(oldest.is_none()));
+        let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;
+        let is_short = held_bytes as u64 * service.trip <= share.min(service.windows.of(client)) as u64 * max_sojourn;
+        service.stalled_at == now || (sojourn <= max_sojourn && is_short)
     }
 
     fn in_flight_of(&self, client: Client) -> usize {
@@ -200,14 +195,13 @@ impl Clients {
         }
         let account = self.accounts.entry(client).or_default();
         if is_first {
-            account.holding_since = now;
             account.turn = account.turn.max(self.turn);
             self.turns.insert((account.turn, client));
             self.holding += 1;
         }
         account.waiting.add(&submission.transaction);
         self.waiting.add(&submission.transaction);
-        account.held.push_back(submission);
+        account.held.push_back((now, submission));
         None
     }
 
@@ -215,7 +209,7 @@ impl Clients {
     pub fn release(&mut self, windows: Windows) -> Option<Submission> {
         loop {
             let (turn, client) = *self.turns.first()?;
-            let bytes = self.accounts.get(&client)?.held.front()?.transaction.bytes().len();
+            let bytes = self.accounts.get(&client)?.held.front()?.1.transaction.bytes().len();
             if !self.fits_own_window(client, bytes, windows) {
                 self.turns.pop_first();
                 continue;
@@ -226,7 +220,7 @@ impl Clients {
             self.turns.pop_first();
             self.turn = self.turn.max(turn);
             let account = self.accounts.get_mut(&client)?;
-            let submission = account.held.pop_front()?;
+            let (_, submission) = account.held.pop_front()?;
             account.turn = self.turn + bytes as u64;
             self.holding -= usize::from(account.held.is_empty());
             self.end_wait(client, &submission.transaction, 0);

@@ -1,6 +1,6 @@
 //! How many bytes may be on their way to being saved: a window that follows the queueing delay, as in FAST TCP.
 //!
-//! The quickest trip of a slot is taken for distance and work, and whatever a round's trips take longer for a queue. Past
+//! The quickest round of a slot is taken for distance, work and loss, and whatever another takes longer for a queue. Past
 //! a tolerance the window moves halfway to what would have crossed in the tolerated time, plus a step. So it settles where
 //! its holder has one step in the queue beyond the tolerance, wherever that queue is, and holders that share a queue get
 //! equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
@@ -45,9 +45,11 @@ impl Round {
 pub(super) struct Credit {
     terms: Terms,
     bytes: usize,
-    /// The last slot in which a trip was measured, and the quickest there.
+    /// The last slot in which a trip was measured, and the least mean trip of a round there.
     slot: Slot,
     base_trip: u64,
+    /// No round has ended in that slot yet, so `base_trip` is an earlier one's.
+    is_base_stale: bool,
     round: Round,
     last_round: Round,
     /// How many more rounds the window stays as it is, for the queue to run empty.
@@ -66,6 +68,7 @@ impl Credit {
             bytes: terms.idle_bytes,
             slot: 0,
             base_trip: FIRST_TRIP,
+            is_base_stale: true,
             round: Round::new(0),
             last_round,
             draining_rounds: 0,
@@ -74,6 +77,10 @@ impl Credit {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn uncongested_bytes(&self) -> usize {
+        self.bytes.max(self.terms.idle_bytes)
     }
 
     /// The mean trip of the last round.
@@ -104,14 +111,16 @@ impl Credit {
         if slot > self.slot {
             self.drain_queue();
             self.slot = slot;
-            self.base_trip = trip;
+            self.round = Round::new(now);
+            self.is_base_stale = true;
         }
-        self.base_trip = self.base_trip.min(trip);
         self.round.trips += 1;
         self.round.sum_of_trips += trip;
         self.round.most_in_flight = self.round.most_in_flight.max(in_flight);
         if sent_at >= self.round.began_at {
             self.last_round = std::mem::replace(&mut self.round, Round::new(now));
+            let is_first = std::mem::take(&mut self.is_base_stale);
+            self.base_trip = if is_first { self.trip() } else { self.base_trip.min(self.trip()) };
             match self.draining_rounds.checked_sub(1) {
                 Some(left) => self.draining_rounds = left,
                 None => self.adjust(),
@@ -158,8 +167,10 @@ mod tests {
     impl Path {
         fn new(holders: usize) -> Path {
             let mut path = Path { now: 0, slot: 0, holders: (0..holders).map(|_| Credit::new(TERMS)).collect() };
-            path.holders.iter_mut().for_each(|holder| holder.saved(20 * MS, 1, 0, 0));
-            path.now = 20 * MS;
+            for _round in 0..2 {
+                path.holders.iter_mut().for_each(|holder| holder.saved(path.now + 20 * MS, 1, path.now, 0));
+                path.now += 20 * MS;
+            }
             path
         }
 

@@ -69,15 +69,19 @@ fn a_light_client_passes_a_full_window_and_full_queues() {
 }
 
 #[test]
-fn a_queue_has_room_for_a_burst_but_only_small_senders_keep_that_once_it_stands() {
+fn a_queue_has_room_for_a_second_and_for_small_senders_two() {
     let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
-    let service =
-        Service { windows: Windows::new(100 * new.transaction.bytes().len(), TRIP), trip: TRIP, stalled_at: 0 };
-    // One trip in flight, and twelve held.
-    assert_eq!(fill(&mut clients, 1, &new, service), 1_301);
-    (0..600).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
-    assert_eq!(fill(&mut clients, 2_000 * MS, &new, service), 0);
-    assert_eq!(fill(&mut clients, 2_000 * MS, &submission(CLIENT, 2, 1_000), service), 16);
+    let windows = Windows::new(100 * new.transaction.bytes().len(), TRIP);
+    let service = Service { windows, trip: TRIP, stalled_at: 0 };
+    // One trip in flight, and forty held.
+    assert_eq!(fill(&mut clients, 1, &new, service), 4_101);
+    assert_eq!(fill(&mut clients, 1, &submission(CLIENT, 2, 1_000), service), 16);
+    (0..3_000).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
+    let has_room = |ms, stalled_ms| {
+        let service = Service { stalled_at: stalled_ms * MS, ..service };
+        clients.has_room_for(ms * MS, CLIENT, &new.transaction, &Usage::default(), service)
+    };
+    assert_eq!([has_room(900, 0), has_room(1_100, 0), has_room(1_100, 600)], [true, false, true]);
 }
 
 #[test]
