@@ -1,6 +1,6 @@
 //! The threads around the core.
 //!
-//! One thread receives. One runs timers and sends `Bulk` and `Gossip`. The rest send `Urgent` messages: small ones on
+//! One thread receives. One runs timers, and sends `Bulk` and `Gossip`. The rest send urgent messages: small ones on
 //! the first half of them, large ones from the other end, so that a vote seldom waits for a fragment to be coded.
 
 use std::{

@@ -1,7 +1,8 @@
 //! The network between nodes: opaque messages over UDP, between peers named by their public keys.
 //!
 //! A message arrives whole and at most once, from an authenticated sender, in no particular order. Delivery is best
-//! effort. Redundancy that follows the measured loss makes repair rare, and a message to a dead peer is dropped.
+//! effort. Redundancy follows the measured loss and is spread over time, which makes repair rare. Everything is paid from
+//! one budget for the node's line. A message to a dead peer is dropped.
 //!
 //! [`Network`] and its driver take threads and time from a runtime, and [`Socket`] does the I/O. Everything from
 //! `endpoint` down takes the time and datagrams in and hands datagrams and messages out, and draws on the [`Entropy`]
@@ -27,6 +28,7 @@ mod path;
 mod peer;
 mod queue;
 mod redundancy;
+mod reporter;
 mod session;
 mod socket;
 mod spacer;

@@ -1,4 +1,4 @@
-//! One set of keys with one process of a peer: sealing, reports, repair and probes.
+//! One set of keys with one process of a peer: sealing, sending, repair and probes.
 
 use std::{collections::VecDeque, net::SocketAddr};
 
@@ -6,18 +6,16 @@ use aws_lc_rs::aead::{Aad, Nonce};
 
 use crate::{
     Class, MS, Micros, NEVER, SECOND,
-    arrivals::Arrivals,
-    budget::QUEUED,
     endpoint::Shared,
     handshake::Keys,
-    inbound::{Inbound, report_delay},
+    inbound::Inbound,
     message::SMALL_BYTES,
     on_tick,
     outbound::{Block, Departure, Outbound},
     output::Output,
     path::Path,
     redundancy::{Plan, Tally},
-    transit::Transit,
+    reporter::{HOLE_DELAY, Reporter},
     transmissions::Transmissions,
     wire::{
         Body, DATAGRAM_OVERHEAD_BYTES, Kind, LossCounts, PREFIX_BYTES, Report, SEALED_HEADER_BYTES, Shard, Stamp,
@@ -29,18 +27,6 @@ use crate::{
 const REKEY_AFTER: u32 = if cfg!(test) { 1 << 16 } else { 1 << 23 };
 /// Numbers are nonces, so nothing is sent once they run out.
 const LAST_NUMBER: u32 = 1 << 31;
-/// A hole is reported once it has lasted this long.
-const HOLE_DELAY: Micros = 5 * MS;
-/// A report goes out early after this many bytes of `Urgent` or of `Bulk`, to keep the sender's window open.
-const REPORT_AFTER_BYTES: [usize; 2] = [1 << 20, 96 << 10];
-/// The least time between reports that ride on other datagrams, when there are blocks to report and when not.
-const RIDE_EVERY: (Micros, Micros) = (8 * MS, 150 * MS);
-/// A peer with priority is told of loss and queueing this soon after `Fleeting` messages, which are never acknowledged.
-const FEEDBACK_DELAY: Micros = 100 * MS;
-/// While small `Urgent` messages keep coming, their sender does not probe, and their report waits up to this long.
-const LONGEST_REPORT_DELAY: Micros = 80 * MS;
-/// Datagrams from a peer without priority count as queued from this delay on. Less is often this node's own.
-const QUEUED_WITHOUT_PRIORITY: Micros = 100 * MS;
 /// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
 const ASK_EVERY: (Micros, Micros) = (SECOND, 2_500 * MS);
 /// For a peer with priority, and for any other. That is often late because it is overloaded, and each probe wakes it.
@@ -127,20 +113,8 @@ pub struct Session {
     probe_at: Micros,
     probes: u32,
 
-    arrivals: Arrivals,
-    transit: Transit,
-    received_bytes: u32,
     inbound: [Inbound; 4],
-    unreported_bytes: [usize; 2],
-    reported_at: Micros,
-    report_at: Micros,
-    /// When the small `Urgent` messages since the last report will be reported, unless more come.
-    lull_at: Micros,
-    /// The peer waits for the next report, so it is sent in several datagrams.
-    report_is_awaited: bool,
-    holes_at: Micros,
-    /// Asks before this time are copies of one that was answered.
-    answer_at: Micros,
+    reporter: Reporter,
 }
 
 impl Session {
@@ -166,17 +140,8 @@ impl Session {
             ask_at: now,
             probe_at: NEVER,
             probes: 0,
-            arrivals: Arrivals::new(now),
-            transit: Transit::new(),
-            received_bytes: 0,
             inbound: Class::ALL.map(|_| Inbound::new(&shared.pool)),
-            unreported_bytes: [0; 2],
-            reported_at: 0,
-            report_at: NEVER,
-            lull_at: NEVER,
-            report_is_awaited: false,
-            holes_at: NEVER,
-            answer_at: 0,
+            reporter: Reporter::new(now),
         }
     }
 
@@ -243,10 +208,8 @@ impl Session {
     /// Sends if there are new blocks, or if shards or a report are due.
     pub fn send_if_due(&mut self, step: &mut Step) {
         let now = step.now;
-        if now >= self.report_at.min(self.lull_at).min(self.holes_at) {
-            // An acknowledgement that is lost is made good by the next.
-            let is_awaited = self.report_is_awaited || now >= self.holes_at || !step.path.priority;
-            let copies = if is_awaited { step.copies() } else { 1 };
+        if now >= self.reporter.deadline() {
+            let copies = if self.reporter.is_awaited(now) || !step.path.priority { step.copies() } else { 1 };
             self.send(step, false, copies);
         } else if self.transmissions.is_due(now) {
             self.send(step, now >= self.ask_at, 0);
@@ -261,11 +224,13 @@ impl Session {
         let packed = self.transmissions.pack(now, &shared.budget, room, &mut packer);
         if report_copies > 0 {
             report_copies = report_copies.max(OPENING_DATAGRAMS.saturating_sub(self.next_number as usize));
-        } else if !packer.is_empty() && self.may_report_ride(now) {
+        } else if !packer.is_empty() && self.reporter.may_ride(now) {
             report_copies = 1;
         }
         if report_copies > 0 {
-            let (report, mut first_place) = (self.take_report(now), 0);
+            let progress = Class::REPAIRED.map(|class| self.inbound[class as usize].progress());
+            let report = self.reporter.take(now, progress).encode();
+            let mut first_place = 0;
             for _ in 0..report_copies {
                 let place = packer.find(first_place, report.len(), room);
                 packer.frames(place).extend_from_slice(&report);
@@ -292,12 +257,6 @@ impl Session {
             step.out.exempt_from_ration(packed.long_gossip_bytes);
         }
         step.out.packer = packer;
-    }
-
-    fn may_report_ride(&self, now: Micros) -> bool {
-        let interval = if self.report_at == NEVER { RIDE_EVERY.1 } else { RIDE_EVERY.0 };
-        let has_news = self.heard_at > self.reported_at || self.report_at != NEVER;
-        has_news && now >= self.reported_at + interval
     }
 
     fn on_block_sent(&mut self, step: &Step, class: Class, sequence: u32) {
@@ -348,27 +307,6 @@ impl Session {
         });
     }
 
-    fn take_report(&mut self, now: Micros) -> Vec<u8> {
-        (self.reported_at, self.report_at, self.unreported_bytes) = (now, NEVER, [0; 2]);
-        self.lull_at = NEVER;
-        self.report_is_awaited = false;
-        if now >= self.holes_at {
-            self.holes_at = NEVER;
-        }
-        let held = now.saturating_sub(self.arrivals.seen_at).try_into().unwrap_or(u32::MAX);
-        let progress = Class::REPAIRED.map(|class| self.inbound[class as usize].progress());
-        let queueing = self.transit.standing.try_into().unwrap_or(u32::MAX);
-        Report {
-            seen: self.arrivals.seen,
-            held,
-            queueing,
-            bytes: self.received_bytes,
-            counts: self.arrivals.counts,
-            progress,
-        }
-        .encode()
-    }
-
     /// Asks the peer for a report.
     pub fn ping(&mut self, step: &mut Step) {
         let copies = step.copies().max(persistence(self.probes as usize));
@@ -377,17 +315,14 @@ impl Session {
 
     /// Takes one datagram, and returns whether it was authentic and new. Call `after_receiving` after a batch.
     pub fn receive(&mut self, step: &mut Step, datagram: &mut [u8]) -> bool {
-        let Some(number) = number_of(datagram).filter(|number| self.arrivals.is_new(*number)) else { return false };
+        let Some(number) = number_of(datagram).filter(|number| self.reporter.is_new(*number)) else { return false };
         let line_bytes = datagram.len() + UDP_IP_HEADER_BYTES;
         let Some(body) = unseal(&self.keys, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
-        let queued_from = if step.path.priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
-        self.arrivals.record(now, number, self.transit.record(now, body.stamp) >= queued_from);
-        self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
+        self.reporter.on_datagram(now, number, body.stamp, line_bytes, step.path.priority);
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
-        if body.ask && now >= self.answer_at {
-            (self.report_at, self.answer_at) = (now, now + 2 * MS);
-            self.report_is_awaited = true;
+        if body.ask {
+            self.reporter.on_ask(now);
         }
         for shard in &body.shards {
             self.on_shard(step, shard);
@@ -400,23 +335,7 @@ impl Session {
 
     fn on_shard(&mut self, step: &mut Step, shard: &Shard) {
         let (now, class) = (step.now, shard.header.class as usize);
-        if step.path.priority && self.transit.standing >= QUEUED {
-            self.report_at = self.report_at.min(on_tick(now + report_delay(Class::Urgent) - 10 * MS));
-        }
-        if let Some(unreported) = self.unreported_bytes.get_mut(class) {
-            *unreported += shard.data.len();
-            let is_small = shard.shape.message_bytes <= SMALL_BYTES;
-            let mut due = on_tick(now + report_delay(shard.header.class) - 10 * MS);
-            if *unreported >= REPORT_AFTER_BYTES[class] {
-                due = now;
-            } else if is_small && shard.header.class == Class::Urgent {
-                self.lull_at = std::mem::replace(&mut due, on_tick(now + LONGEST_REPORT_DELAY));
-            }
-            self.report_at = self.report_at.min(due);
-            self.report_is_awaited |= !is_small;
-        } else if step.path.priority && shard.header.class == Class::Fleeting {
-            self.report_at = self.report_at.min(on_tick(now + FEEDBACK_DELAY));
-        }
+        self.reporter.on_shard(now, shard, step.path.priority);
         let reserved = step.path.priority || step.shared.feeders.read().contains(&self.keys.peer);
         if let Some(message) = self.inbound[class].accept(now, shard, reserved) {
             step.shared.counters.messages_received.add(1);
@@ -426,8 +345,7 @@ impl Session {
     }
 
     pub fn after_receiving(&mut self, step: &mut Step) {
-        let holes = self.inbound[..2].iter().any(Inbound::has_holes);
-        self.holes_at = if holes { self.holes_at.min(step.now + HOLE_DELAY) } else { NEVER };
+        self.reporter.set_holes(step.now, self.inbound[..2].iter().any(Inbound::has_holes));
         self.send_if_due(step);
     }
 
@@ -536,11 +454,6 @@ impl Session {
 
     pub fn deadline(&self) -> Micros {
         let lazy = self.inbound.iter().map(Inbound::deadline).fold(self.ends_at(), Micros::min);
-        on_tick(lazy)
-            .min(self.probe_at)
-            .min(self.report_at)
-            .min(self.lull_at)
-            .min(self.holes_at)
-            .min(self.transmissions.deadline())
+        on_tick(lazy).min(self.probe_at).min(self.reporter.deadline()).min(self.transmissions.deadline())
     }
 }
