@@ -13,6 +13,9 @@ use crate::{MS, Micros, SECOND};
 pub const QUEUED: Micros = 8 * MS;
 /// From this much on, the rate is not raised.
 const QUEUE_BEGINS: Micros = 2 * MS;
+/// Either shows that the line never idles: a queue this long, or that this multiple of what it carries is sent.
+const LONG_QUEUE: Micros = 35 * MS;
+const FALLING_BEHIND: f64 = 1.25;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
 const LEAST_LINKS: usize = 3;
@@ -199,10 +202,11 @@ impl Budget {
         let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
         let sent = period.sent_bytes as f64 / seconds;
         let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
+        // What one period has sent shows only in the next one's reports.
+        let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
         if queueing < QUEUED {
             self.full_bytes_per_s = None;
-            // What one period has sent shows only in the next one's reports.
-            if sent.min(sent_before) < USED_UP * self.bytes_per_s {
+            if !is_used_up {
                 self.raises = 0;
             } else if queueing < QUEUE_BEGINS {
                 self.raise(sent.min(carried));
@@ -212,7 +216,12 @@ impl Budget {
             // One period alone may be chance, and its rate is a rough one.
             && let Some(carried_before) = self.full_bytes_per_s.replace(carried)
         {
-            self.tighten(now, queueing, (carried + carried_before) / 2.0);
+            // A line that idles between bursts has queues too, but carries far less than it could.
+            let carried = (carried + carried_before) / 2.0;
+            let falls_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
+            if is_used_up || falls_behind || queueing >= LONG_QUEUE {
+                self.tighten(now, queueing, carried);
+            }
         }
     }
 

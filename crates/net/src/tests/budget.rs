@@ -109,3 +109,15 @@ fn redundancy_does_not_shut_the_relay_out() {
     });
     assert!(arrived >= 27, "{arrived} of 30");
 }
+
+#[test]
+fn bursts_on_a_line_that_mostly_idles_are_not_taken_for_its_rate() {
+    let mut world = behind_a_line(2, config(0));
+    for _ in 0..100 {
+        // Each datagram waits behind 25 KB that the budget does not see, such as answers to clients.
+        world.line.as_mut().unwrap().wait(world.now, 25_000);
+        (1..8).for_each(|peer| world.send_stamped(0, peer, Class::Urgent, 2_500));
+        world.run(50 * MS);
+        assert_eq!(found_rate(&world), None);
+    }
+}
