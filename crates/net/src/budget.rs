@@ -220,7 +220,8 @@ impl Budget {
             let carried = (carried + carried_before) / 2.0;
             let falls_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
             if is_used_up || falls_behind || queueing >= LONG_QUEUE {
-                self.tighten(now, queueing, carried);
+                // Reports come in lumps, which can make it seem that more was carried than was sent.
+                self.tighten(now, queueing, carried.min(sent.max(sent_before).max(self.bytes_per_s)));
             }
         }
     }
