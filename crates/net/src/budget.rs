@@ -219,9 +219,11 @@ impl Budget {
             // A line that idles between bursts has queues too, but carries far less than it could.
             let carried = (carried + carried_before) / 2.0;
             let falls_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
+            // A queue that others keep up, such as TCP, shows no lower rate. To give way to it would starve the votes.
+            let known = self.measured.as_ref().filter(|_| !falls_behind).map_or(0.0, |measured| measured.bytes_per_s);
             if is_used_up || falls_behind || queueing >= LONG_QUEUE {
                 // Reports come in lumps, which can make it seem that more was carried than was sent.
-                self.tighten(now, queueing, carried.min(sent.max(sent_before).max(self.bytes_per_s)));
+                self.tighten(now, queueing, carried.min(sent.max(sent_before).max(self.bytes_per_s)).max(known));
             }
         }
     }

@@ -29,6 +29,8 @@ const CODED_AT_ONCE: usize = 4;
 /// An urgent block is worth sending once more if that lowers its chance of failing by this much. A fixed aim would spend
 /// as much on 1% of loss in bursts as on 20%.
 const WORTHWHILE_GAIN: f64 = 0.003;
+/// Losses count as independent while one makes the next no more than this much likelier.
+const INDEPENDENT_WITHIN: f32 = 0.12;
 /// How many datagrams of its own evidence the node-wide prior is worth to a link.
 const PRIOR_WEIGHT: f32 = 1000.0;
 const MEMORY_DATAGRAMS: f32 = 4000.0;
@@ -100,11 +102,13 @@ pub struct Plan {
     pub widening: Micros,
     /// For how long a whole message also fills the room that datagrams have to spare.
     pub linger: Micros,
+    /// What is left after the first send only rides with other messages, and is not worth a send of its own.
+    pub only_rides: bool,
 }
 
 impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
-        Self { needed, shards, first_send: shards, widening: 0, linger: 0 }
+        Self { needed, shards, first_send: shards, widening: 0, linger: 0, only_rides: false }
     }
 
     /// With only a share of the redundancy.
@@ -134,11 +138,17 @@ impl Loss {
 
     /// Spreads a block over sends, each of which would do by itself. Where a run of losses
     /// outlasts the sends that may be paid for, the gaps between them widen to span it.
+    ///
+    /// Where datagrams are lost independently, later sends would gain nothing, and a send costs far more than a datagram.
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
         let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
         let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
         let shards = if needed == 1 { wanted } else { self.shards(class, needed) };
         let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
+        if self.stay < self.rate + INDEPENDENT_WITHIN {
+            let first_send = self.shards(Class::Gossip, needed).max(needed + 1);
+            return Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards) };
+        }
         let sends = if most_for(1) > MAX_FACTOR { wanted } else { wanted.min(most_for(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
         let independent = Self { stay: self.rate, ..self };
@@ -148,6 +158,7 @@ impl Loss {
             first_send: if needed < CODED_AT_ONCE { needed } else { independent.shards(Class::Gossip, needed) },
             widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
+            only_rides: false,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A block's first send carries about as many shards as should get it through. The rest of its redundancy follows in later
 //! sends, so that neither a lost send nor a spell of loss takes all of it. Those shards ride with new messages where they
-//! can, and else leave on a timer.
+//! can, and else leave on a timer, unless datagrams are lost independently.
 
 use std::sync::Arc;
 
@@ -234,11 +234,12 @@ impl Transmissions {
 
     fn set_timer(&mut self, now: Micros) {
         let next_of = |entry: &Transmission| {
-            let due_at = if entry.has_shards() { entry.due_at } else { NEVER };
+            let needs_timer = entry.has_shards() && !(entry.plan.only_rides && entry.sends > 0);
+            let due_at = if needs_timer { entry.due_at } else { NEVER };
             if entry.linger_until > now { due_at.min(now + SPACING) } else { due_at }
         };
         self.timer_at = match self.list.iter().map(next_of).min() {
-            None => NEVER,
+            None | Some(NEVER) => NEVER,
             Some(due_at) if self.has_news && due_at > now => (due_at + GRACE).next_multiple_of(GRID),
             Some(due_at) => due_at.saturating_sub(EARLY / 2).max(now + 1).next_multiple_of(GRID),
         };

@@ -91,6 +91,7 @@ struct World {
     line: Option<Line>,
     /// By time of arrival and order of sending: from, to and the datagram.
     in_flight: BTreeMap<(Micros, usize), (usize, usize, Vec<u8>)>,
+    sends: usize,
     datagrams: usize,
     /// What each node has sent.
     bytes: HashMap<usize, usize>,
@@ -112,6 +113,7 @@ impl World {
             jitter: 0,
             line: None,
             in_flight: BTreeMap::new(),
+            sends: 0,
             datagrams: 0,
             bytes: HashMap::new(),
             tape: None,
@@ -155,6 +157,7 @@ impl World {
         out.drain_batches(|to, batch, segment| {
             assert!(segment <= self.nodes[node].endpoint.shared.config.datagram_bytes);
             let (to, due) = (usize::from(to.port()), self.now + self.delay + self.random.u64(..=self.jitter));
+            self.sends += 1;
             *self.bytes.entry(node).or_default() += batch.len();
             for (at, datagram) in batch.chunks(segment).enumerate() {
                 self.datagrams += 1;

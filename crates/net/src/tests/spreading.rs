@@ -9,6 +9,7 @@ use crate::{Class, MS, Micros, SECOND, message::Outgoing};
 #[derive(Debug)]
 struct Outcome {
     missing: usize,
+    sends_per_message: f64,
     p99_delay: Micros,
     datagrams_per_message: f64,
     bytes_per_byte: f64,
@@ -18,19 +19,20 @@ struct Outcome {
 fn stream(world: &mut World, class: Class, bytes: usize, interval: Micros) -> Outcome {
     const COUNT: usize = 5000;
     let send = |world: &mut World, count| {
-        let before = (world.datagrams, world.bytes[&0]);
+        let (sends, datagrams, wire_bytes) = (world.sends, world.datagrams, world.bytes[&0]);
         for _ in 0..count {
             world.send_stamped(0, 1, class, bytes);
             world.run(interval);
         }
         world.run(SECOND / 2);
-        (world.latencies(1), world.datagrams - before.0, world.bytes[&0] - before.1)
+        (world.latencies(1), world.sends - sends, world.datagrams - datagrams, world.bytes[&0] - wire_bytes)
     };
     world.run(SECOND);
     send(world, 1000);
-    let (mut latencies, datagrams, wire_bytes) = send(world, COUNT);
+    let (mut latencies, sends, datagrams, wire_bytes) = send(world, COUNT);
     latencies.sort();
     Outcome {
+        sends_per_message: sends as f64 / COUNT as f64,
         missing: COUNT - latencies.len(),
         p99_delay: latencies.get(COUNT * 99 / 100).map_or(Micros::MAX, |latency| latency - ONE_WAY),
         datagrams_per_message: datagrams as f64 / COUNT as f64,
@@ -48,7 +50,7 @@ fn lossy(loss_unit: LossUnit, rate: f64, burst: f64) -> World {
 #[test]
 fn small_messages_pass_every_kind_of_loss_in_few_datagrams() {
     for (unit, burst, delay_ceiling, datagrams_ceiling) in [
-        (LossUnit::Datagram, 1.0, 5 * MS, 1.2),
+        (LossUnit::Datagram, 1.0, 2 * MS, 3.2),
         (LossUnit::Send, 1.0, 5 * MS, 1.2),
         (LossUnit::Datagram, 4.0, 32 * MS, 2.0),
         (LossUnit::Millisecond, 4.0, 20 * MS, 2.2),
@@ -59,6 +61,14 @@ fn small_messages_pass_every_kind_of_loss_in_few_datagrams() {
             let is_prompt = outcome.missing <= most_missing && outcome.p99_delay <= delay_ceiling;
             assert!(is_cheap && is_prompt, "{class:?}, lost by {unit:?} in runs of {burst}: {outcome:?}");
         }
+    }
+}
+
+#[test]
+fn independent_loss_costs_no_further_sends() {
+    for bytes in [250, 2400] {
+        let outcome = stream(&mut lossy(LossUnit::Datagram, 0.2, 1.0), Class::Fleeting, bytes, 8 * MS);
+        assert!(outcome.sends_per_message < 1.3 && outcome.missing < 25, "{bytes} bytes: {outcome:?}");
     }
 }
 
