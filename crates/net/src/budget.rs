@@ -15,7 +15,7 @@ pub const QUEUED: Micros = 8 * MS;
 const QUEUE_BEGINS: Micros = 2 * MS;
 /// Either shows that the line never idles: a queue this long, or that this multiple of what it carries is sent.
 const LONG_QUEUE: Micros = 35 * MS;
-const FALLING_BEHIND: f64 = 1.25;
+const FALLING_BEHIND: f64 = 1.2;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
 const LEAST_LINKS: usize = 3;
@@ -33,6 +33,7 @@ const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 /// A measurement is forgotten when the line has not been full for this long.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
 const AFTERMATH: Micros = 1_500 * MS;
+const FLOOR_SHARE: f64 = 0.7;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
 const ASSURED_SHARE: f64 = 0.5;
@@ -94,6 +95,8 @@ struct Period {
 /// What was learnt when the line ran full.
 struct Measurement {
     bytes_per_s: f64,
+    /// It falls below this only if the line falls behind. A queue that others keep up, such as TCP, would else take all.
+    floor_bytes_per_s: f64,
     at: Micros,
     full_periods: u32,
 }
@@ -216,22 +219,22 @@ impl Budget {
             // One period alone may be chance, and its rate is a rough one.
             && let Some(carried_before) = self.full_bytes_per_s.replace(carried)
         {
-            // A line that idles between bursts has queues too, but carries far less than it could.
-            let carried = (carried + carried_before) / 2.0;
+            // Reports come in lumps, which can make it seem that more was carried than was sent.
+            let carried = ((carried + carried_before) / 2.0).min(sent.max(sent_before).max(self.bytes_per_s));
             let falls_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
-            // A queue that others keep up, such as TCP, shows no lower rate. To give way to it would starve the votes.
-            let known = self.measured.as_ref().filter(|_| !falls_behind).map_or(0.0, |measured| measured.bytes_per_s);
+            // A line that idles between bursts has queues too, but carries far less than it could.
             if is_used_up || falls_behind || queueing >= LONG_QUEUE {
-                // Reports come in lumps, which can make it seem that more was carried than was sent.
-                self.tighten(now, queueing, carried.min(sent.max(sent_before).max(self.bytes_per_s)).max(known));
+                self.tighten(now, queueing, carried, falls_behind);
             }
         }
     }
 
-    fn tighten(&mut self, now: Micros, queueing: Micros, carried_bytes_per_s: f64) {
-        let bytes_per_s = carried_bytes_per_s.max(LEAST_BYTES_PER_S);
+    fn tighten(&mut self, now: Micros, queueing: Micros, carried_bytes_per_s: f64, falls_behind: bool) {
+        let kept = self.measured.as_ref().filter(|_| !falls_behind).map(|old| old.floor_bytes_per_s);
+        let floor_bytes_per_s = kept.unwrap_or((FLOOR_SHARE * carried_bytes_per_s).max(LEAST_BYTES_PER_S));
+        let bytes_per_s = carried_bytes_per_s.max(floor_bytes_per_s);
         let full_periods = self.measured.as_ref().map_or(0, |old| old.full_periods).saturating_add(1);
-        self.measured = Some(Measurement { bytes_per_s, at: now, full_periods });
+        self.measured = Some(Measurement { bytes_per_s, floor_bytes_per_s, at: now, full_periods });
         self.set_rate(bytes_per_s * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE)));
         self.raises = 0;
     }

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -22,15 +22,14 @@ use crate::{
     message::Outgoing,
     output::Output,
     peer::Peer,
-    redundancy::{Loss, Tally},
+    redundancy::{HEAVY_RATE, Loss, Tally},
     stats::Counters,
     wire::{self, Kind, PREFIX_BYTES, SHARD_OVERHEAD_BYTES},
 };
 
 /// When the table of strangers is full, one that has been quiet for this long makes way for a new one.
 const EVICT_AFTER: Micros = 5 * SECOND;
-/// Above this loss on the node's links, a message is cut into this many shards if they are no smaller than usual.
-const LOSSY_RATE: f32 = 0.05;
+/// Under heavy loss on the node's links, a message is cut into this many shards if they are no smaller than usual.
 const LOSSY_SHARDS: usize = 8;
 
 /// What all peers share.
@@ -40,6 +39,9 @@ pub struct Shared {
     pub budget: Mutex<Budget>,
     /// The loss on all links to configured peers, for links with too little traffic to tell.
     pub prior_loss: Mutex<Tally>,
+    /// Until then, losses are taken to come in runs on every link. Sends of one datagram cannot show that whole sends are
+    /// lost, so the node would otherwise forget it as soon as it had adapted.
+    pub runs_until: AtomicU64,
     pub ration: Ration,
     pub pool: Pool,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
@@ -54,6 +56,7 @@ impl Shared {
             config,
             counters: Counters::default(),
             prior_loss: Mutex::default(),
+            runs_until: AtomicU64::new(0),
             pool: Pool::default(),
             feeders: RwLock::default(),
         }
@@ -63,7 +66,7 @@ impl Shared {
     /// eight pieces about two.
     pub fn datagram_bytes(&self, now: Micros, message_bytes: usize) -> usize {
         let smaller = (message_bytes / LOSSY_SHARDS + 2 * SHARD_OVERHEAD_BYTES).max(PLAIN_DATAGRAM_BYTES);
-        let is_lossy = || Loss::estimate(Tally::default(), self.prior_loss.lock().aged(now)).rate > LOSSY_RATE;
+        let is_lossy = || Loss::estimate(Tally::default(), self.prior_loss.lock().aged(now)).rate > HEAVY_RATE;
         if smaller < self.config.datagram_bytes && is_lossy() { smaller } else { self.config.datagram_bytes }
     }
 }

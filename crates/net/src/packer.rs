@@ -1,7 +1,7 @@
 //! Packs the frames of one send into datagrams.
 
 /// The most padding that saves a system call: datagrams leave in one call only if all but the last are equally long.
-const MAX_PADDING_BYTES: usize = 512;
+const MAX_PADDING_BYTES: usize = 1536;
 /// Buffers beyond this many bytes are freed after a send.
 const KEPT_BYTES: usize = 1 << 20;
 

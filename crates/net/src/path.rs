@@ -1,5 +1,7 @@
 //! What is known of the way to one peer, and what may be sent on it. It outlives sessions.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use crate::{
     Class, Config, MS, Micros, SECOND,
     budget::{Evidence, QUEUED},
@@ -22,6 +24,9 @@ const SHARE_RECOVERY: Micros = SECOND;
 const LEAST_WHOLE_SHARE: f32 = 0.3;
 /// A link is quiet if a report covers fewer datagrams than this.
 const QUIET_DATAGRAMS: f32 = 10.0;
+/// A link with this many losses that come in runs makes the node expect runs for this long.
+const RUNS_PROVEN_BY_LOSSES: f32 = 150.0;
+const RUNS_REMEMBERED_FOR: Micros = 10 * SECOND;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -204,21 +209,24 @@ impl Path {
     pub fn loss(&mut self, now: Micros, shared: &Shared) -> Loss {
         if now >= self.estimate_at {
             let prior = *shared.prior_loss.lock();
-            self.loss = Loss::estimate(self.own.aged(now), prior.aged(now));
+            let own = self.own.aged(now);
+            self.loss = Loss::estimate(own, prior.aged(now));
+            if self.priority && !self.loss.is_independent && own.lost >= RUNS_PROVEN_BY_LOSSES {
+                shared.runs_until.store(now + RUNS_REMEMBERED_FOR, Relaxed);
+            }
+            self.loss.is_independent &= now >= shared.runs_until.load(Relaxed);
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss
     }
 
     /// Plans the shards of a block of which `needed` must arrive, as reliably as for `class`.
-    ///
-    /// Each send wakes the receiver, so only urgent messages and small ones to peers with priority are spread over several.
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
         let plan = if class.is_urgent() || (self.priority && is_whole) {
             loss.spread(class, needed, is_whole)
         } else {
-            Plan::at_once(needed, loss.shards(class, needed))
+            loss.plan_unhurried(class, needed)
         };
         let thinned = plan.thinned(self.redundancy_share.max(if is_whole { LEAST_WHOLE_SHARE } else { 0.0 }));
         shared.counters.blocks_capped.add(usize::from(thinned.shards < plan.shards));

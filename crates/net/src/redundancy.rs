@@ -29,6 +29,7 @@ const CODED_AT_ONCE: usize = 4;
 /// An urgent block is worth sending once more if that lowers its chance of failing by this much. A fixed aim would spend
 /// as much on 1% of loss in bursts as on 20%.
 const WORTHWHILE_GAIN: f64 = 0.003;
+pub const HEAVY_RATE: f32 = 0.05;
 /// Losses count as independent while one makes the next no more than this much likelier.
 const INDEPENDENT_WITHIN: f32 = 0.12;
 /// How many datagrams of its own evidence the node-wide prior is worth to a link.
@@ -89,15 +90,18 @@ pub struct Loss {
     pub stay: f32,
     /// The same for whole sends: the chance that a run of losses reaches into the next.
     pub send_stay: f32,
+    /// Whether a loss makes the next no likelier, so that copies may as well leave together.
+    pub is_independent: bool,
 }
 
 /// How the shards of a block are spread over sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Plan {
-    /// How many must arrive, how many are sent in all, and how many in the first send. A later one has `needed`.
+    /// How many must arrive, how many are sent in all, and how many in the first send and in each later one.
     pub needed: usize,
     pub shards: usize,
     pub first_send: usize,
+    pub later_send: usize,
     /// Each gap between sends is this much longer than the last.
     pub widening: Micros,
     /// For how long a whole message also fills the room that datagrams have to spare.
@@ -108,7 +112,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
-        Self { needed, shards, first_send: shards, widening: 0, linger: 0, only_rides: false }
+        Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, only_rides: false }
     }
 
     /// With only a share of the redundancy.
@@ -133,7 +137,20 @@ impl Loss {
         let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
         let stay = stay + (stay.max(0.0) * (1.0 - stay) / all.lost).sqrt();
         let send_stay = 1.0 - all.bursts / all.lost_sends;
-        Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95) }
+        let is_independent = stay < rate + INDEPENDENT_WITHIN;
+        Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_independent }
+    }
+
+    /// Plans a block that is not urgent. It goes at once, since each send wakes the receiver. But where heavy loss comes
+    /// in runs, one of which could take all of it, it goes in four sends of which any two will do.
+    pub fn plan_unhurried(self, class: Class, needed: usize) -> Plan {
+        let shards = self.shards(class, needed);
+        if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_independent {
+            return Plan::at_once(needed, shards);
+        }
+        let half = needed.div_ceil(2);
+        let widening = self.spread(Class::Urgent, 1, false).widening;
+        Plan { first_send: half, later_send: half, widening, ..Plan::at_once(needed, 4 * half) }
     }
 
     /// Spreads a block over sends, each of which would do by itself. Where a run of losses
@@ -145,7 +162,7 @@ impl Loss {
         let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
         let shards = if needed == 1 { wanted } else { self.shards(class, needed) };
         let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
-        if self.stay < self.rate + INDEPENDENT_WITHIN {
+        if self.is_independent {
             let first_send = self.shards(Class::Gossip, needed).max(needed + 1);
             return Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards) };
         }
@@ -156,6 +173,7 @@ impl Loss {
             needed,
             shards,
             first_send: if needed < CODED_AT_ONCE { needed } else { independent.shards(Class::Gossip, needed) },
+            later_send: needed,
             widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
             only_rides: false,

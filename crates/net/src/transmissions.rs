@@ -85,10 +85,10 @@ impl Transmission {
 
     /// Asks the budget for the rest of the current send, and returns how many shards may leave.
     fn claim(&mut self, now: Micros, budget: &Mutex<Budget>) -> usize {
-        let send_end = self.plan.shards.min(self.plan.first_send + self.sends as usize * self.plan.needed);
+        let send_end = self.plan.shards.min(self.plan.first_send + self.sends as usize * self.plan.later_send);
         let (before, waited) = (self.sent, now.saturating_sub(self.added_at));
         // The shards that are needed, and then the redundancy, which may be of a lower tier.
-        for end in [self.plan.needed, send_end] {
+        for end in [self.plan.needed.min(send_end), send_end] {
             if self.sent < end {
                 self.sent += budget.lock().grant(now, self.tier(), waited, end - self.sent, self.shard_cost());
                 if self.sent < end {

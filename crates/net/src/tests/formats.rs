@@ -113,7 +113,7 @@ fn any_shards_of_the_right_number_rebuild_a_block() {
 #[test]
 fn shard_counts_match_the_closed_forms() {
     assert_eq!(Loss::default().shards(Class::Urgent, 14), 14);
-    let chain = |rate, stay| Loss { rate, stay, send_stay: stay };
+    let chain = |rate, stay| Loss { rate, stay, send_stay: stay, is_independent: false };
     // The estimate rounds up to a rate of 0.25. A fifth copy would gain 0.75 * 0.25^4, which is under 0.003.
     assert_eq!(chain(0.24, 0.24).shards(Class::Urgent, 1), 4);
     // Copy n gains 0.25 * 0.5^(n - 1), which is under 0.003 from n = 8.

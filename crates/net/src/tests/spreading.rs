@@ -51,7 +51,7 @@ fn lossy(loss_unit: LossUnit, rate: f64, burst: f64) -> World {
 fn small_messages_pass_every_kind_of_loss_in_few_datagrams() {
     for (unit, burst, delay_ceiling, datagrams_ceiling) in [
         (LossUnit::Datagram, 1.0, 2 * MS, 3.2),
-        (LossUnit::Send, 1.0, 5 * MS, 1.2),
+        (LossUnit::Send, 1.0, SPREAD, 1.3),
         (LossUnit::Datagram, 4.0, 32 * MS, 2.0),
         (LossUnit::Millisecond, 4.0, 20 * MS, 2.2),
     ] {
@@ -102,4 +102,10 @@ fn a_fleeting_message_is_never_repaired() {
     world.send_stamped(0, 1, Class::Fleeting, 100);
     world.run(3 * SECOND);
     assert_eq!(world.latencies(1), [ONE_WAY]);
+}
+
+#[test]
+fn the_relays_shards_outlast_lost_sends() {
+    let outcome = stream(&mut lossy(LossUnit::Send, 0.2, 1.0), Class::Gossip, 12_000, 20 * MS);
+    assert!(outcome.missing < 200 && outcome.bytes_per_byte < 2.4, "{outcome:?}");
 }
