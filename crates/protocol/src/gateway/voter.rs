@@ -46,6 +46,8 @@ pub(super) struct Voter {
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fit_from: Slot,
     arm_vote: Option<ArmVote>,
+    /// The slot that a quorum last gave up for. It is below `votes.sealed` if this gateway has gone further than the rest.
+    agreed: Slot,
     repeat_arm: Every,
     repeat_seal: Every,
 }
@@ -62,6 +64,7 @@ impl Voter {
             votes,
             fit_from: horizon + 1,
             arm_vote: None,
+            agreed: 0,
             repeat_arm: Every::default(),
             repeat_seal: Every::default(),
         };
@@ -109,10 +112,12 @@ impl Voter {
     }
 
     pub fn seal(&mut self, ctx: &mut Context, slot: Slot) {
+        if std::mem::replace(&mut self.agreed, slot) != slot {
+            self.repeat_seal = Every::default();
+        }
         if slot > self.votes.sealed {
             self.votes.sealed = slot;
             self.store(ctx);
-            self.repeat_seal = Every::default();
             ctx.event(Event::Sealed { slot });
         }
     }
@@ -134,8 +139,12 @@ impl Voter {
         let last_armed = self.votes.armed.last().copied();
         self.votes.armed.retain(|slot| *slot >= chain.root().position.slot || Some(*slot) == last_armed);
         if self.votes.sealed > running && self.repeat_seal.due(ctx.now, REPEAT_EVERY) {
-            let seal = self.make_seal(chain, receipts).sign(ctx.schedule.chain(), &ctx.key);
-            tell_leader(ctx, seal.slot, Message::Seal(Arc::new(seal)));
+            // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
+            let lower = Some(self.agreed).filter(|agreed| (running + 1..self.votes.sealed).contains(agreed));
+            for slot in lower.into_iter().chain([self.votes.sealed]) {
+                let seal = self.make_seal(slot, chain, receipts).sign(ctx.schedule.chain(), &ctx.key);
+                tell_leader(ctx, slot, Message::Seal(Arc::new(seal)));
+            }
         }
     }
 
@@ -162,8 +171,8 @@ impl Voter {
         if chain.running() < self.votes.signed_off_below { &chain.held } else { &chain.best }
     }
 
-    fn make_seal(&self, chain: &Chain, receipts: &BTreeMap<Slot, FragmentId>) -> Seal {
-        let (slot, floor) = (self.votes.sealed, self.floor(chain).clone());
+    fn make_seal(&self, slot: Slot, chain: &Chain, receipts: &BTreeMap<Slot, FragmentId>) -> Seal {
+        let floor = self.floor(chain).clone();
         let is_open = |tip: &FragmentId| tip.position > floor.position() && tip.position.slot < slot;
         let mut covers_from = self.votes.covers_from;
         let mut reports = Vec::new();

@@ -334,3 +334,18 @@ fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots
         assert_eq!(rejoin.poll(ctx, &audience, 0), expected, "{ahead} of {answering} ahead, after {waited} ms");
     }
 }
+
+/// After a sign-off the others would open without it, and drop what only it holds.
+#[test]
+fn a_gateway_that_has_sealed_for_a_later_slot_seals_for_the_others_choice_too() {
+    let mut rig = Rig::stopped();
+    let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
+    [7, 6].into_iter().for_each(|slot| voter.seal(&mut rig.base.ctx, slot));
+    voter.poll(&mut rig.base, &Default::default());
+    rig.base.ctx.synced(u64::MAX);
+    let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
+    let slot_of = |sent| if let Message::Seal(seal) = sent { Some(seal.slot) } else { None };
+    let mut sealed: Vec<Slot> = rig.sent().chain(to_itself).filter_map(slot_of).collect();
+    sealed.sort_unstable();
+    assert_eq!(sealed, [6, 7]);
+}
