@@ -6,7 +6,7 @@ use tidewater_fuzz::{TAPE, edits};
 use tidewater_ledger_client::wire;
 use tidewater_protocol::Message;
 use tidewater_rules::{
-    Offence, Opening, Promise, Record, Segment, SignedBlock, SignedEpoch, Transaction, Verify, encode,
+    Header, Offence, Opening, Promise, Record, Segment, SignedBlock, SignedEpoch, Transaction, Verify, encode,
 };
 
 fn decode<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
@@ -26,7 +26,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         3 => verify::<Offence>(bytes),
         4 => verify::<SignedBlock>(bytes),
         5 => verify::<SignedEpoch>(bytes),
-        6 => _ = decode::<Opening>(bytes).map(|opening| opening.collect(2, &TAPE.schedule, &mut Default::default())),
+        6 => {
+            _ = decode::<Opening>(bytes).map(|opening| {
+                let first = Header { slot: 2, ..Header::genesis(TAPE.schedule.chain()) };
+                opening.collect(&first, &TAPE.schedule, &mut Default::default())
+            })
+        }
         7 => _ = decode::<Record>(bytes),
         8 => _ = decode::<tidewater_inbox::Request>(bytes).map(|request| request.check(&TAPE.schedule)),
         9 => _ = decode::<wire::Request>(bytes),

@@ -12,8 +12,14 @@ mod archive;
 mod clock;
 #[path = "../../crates/ledger/src/damage.rs"]
 mod damage;
+#[path = "../../crates/ledger/src/evidence.rs"]
+mod evidence;
+#[path = "../../crates/ledger/src/forward.rs"]
+mod forward;
 #[path = "../../crates/ledger/src/frame.rs"]
 mod frame;
+#[path = "../../crates/ledger/src/gateway_clocks.rs"]
+mod gateway_clocks;
 #[path = "../../crates/ledger/src/heal.rs"]
 mod heal;
 #[path = "../../crates/ledger/src/lead.rs"]

@@ -28,9 +28,13 @@ static RECORDS: LazyLock<Vec<Record>> = LazyLock::new(|| {
     records.into_iter().chain([Record::Votes(Votes { wished: 2, ..Votes::default() })]).collect()
 });
 
+fn owner() -> tidewater_store::Owner {
+    tidewater_store::Owner { chain: *TAPE.schedule.chain(), key: TAPE.config.key.public() }
+}
+
 static FILES: LazyLock<Vec<(OsString, Vec<u8>)>> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
-    let (writer, ..) = Store::open(dir.path(), TAPE.schedule.chain(), options(), Arc::new(OsDisk)).unwrap();
+    let (writer, ..) = Store::open(dir.path(), &owner(), options(), Arc::new(OsDisk)).unwrap();
     RECORDS.iter().cloned().for_each(|record| writer.append(record));
     drop(writer);
     let files = fs::read_dir(dir.path()).unwrap().map(Result::unwrap);
@@ -45,8 +49,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (dir, mut files) = (tempfile::tempdir().unwrap(), FILES.clone());
     edits(input, FILES.len()).for_each(|(file, edit)| edit.apply(&mut files[file].1));
     files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
-    let Ok((_writer, log, recovered)) = Store::open(dir.path(), TAPE.schedule.chain(), options(), Arc::new(OsDisk))
-    else {
+    let Ok((_writer, log, recovered)) = Store::open(dir.path(), &owner(), options(), Arc::new(OsDisk)) else {
         return;
     };
     let written: Vec<_> = RECORDS.iter().map(encode).collect();
