@@ -40,4 +40,6 @@ the next failure stopped it for minutes.
 | Hold against any jump for 30 s (`4c7da38`) | **Failed** in the simulator, seed 221 of `crashes`: all gateways restarted on wrong clocks, and then held the wrong time. |
 | Hold unless the jump leads toward the running slot (`6cf900f`) | Chosen, with the first option for errors that outlast the hold. |
 
+A further fault of the hold, and its fix, is in [checking the counting rule](checking-the-counting-rule.md).
+
 Presences carry the chain's time beside the wall clock, so that a gateway which restarts during a hold takes the others' time.

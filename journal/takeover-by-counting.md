@@ -51,3 +51,6 @@ which no honest node signs.
 - After a sign-off, a slot used to be tried with three signers among its witnesses. It needs R now, or its own failure would call for
   a second sign-off.
 - A contested takeover used to wait out the grace period for all witnesses. It now waits 150 ms, and only for gateways that it hears.
+  [Checking the rule](checking-the-counting-rule.md) showed that to be too short under loss, and it became 500 ms.
+- After a sign-off, the only holders that were left could seal for slot 7 at the instant when the rest sealed for 6, and leader 6 opened without
+  them (`losses` seed 33292). Waiting for them would let a liar block every attempt. But a seal for 7 implies one for 6, so they now give both.
