@@ -104,10 +104,12 @@ fn a_leader_that_began_to_stutter_too_late_to_decline_closes_early() {
 
 #[test]
 fn a_leader_on_a_thin_line_is_passed_over_and_its_own_users_are_served() {
-    let throttle = "fault=[{ at_s = 0, target = 'successors', action = 'throttle', for_s = 4 }]";
-    let report = report(&[throttle, "traffic.gateway_zipf=0"]);
+    let throttle = "fault=[{ at_s = 0, target = 'successors', action = 'throttle', for_s = 6 }]";
+    let report = report(&[throttle, "traffic.gateway_zipf=0", "duration_s=6"]);
     assert_eq!(skipped_leaders(&report), [&report["faults"][0]["nodes"][0]]);
-    assert!(report["slots"][2]["p99"].as_f64().is_some_and(|ms| ms < 50.0), "{}", report["slots"]);
+    // Its users' waits count here, in the slot that it would have led and in the one in which it would have posted.
+    let mut seconds = report["timeline"].as_array().unwrap()[2..].iter();
+    assert!(seconds.all(|second| second["p99"].as_f64().is_some_and(|ms| ms < 50.0)), "{}", report["timeline"]);
     assert_eq!(report["takeovers"], 0);
 }
 

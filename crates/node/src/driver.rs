@@ -187,7 +187,7 @@ impl Driver {
             Event::GaveUp { slot, reason } => tracing::info!(slot, reason, "gave up on the running slot"),
             Event::Declining { reason } => tracing::warn!(reason, "declining to lead"),
             Event::Recovered => tracing::info!("willing to lead again"),
-            Event::LostTurn { slot, reason } => tracing::warn!(slot, reason, "lost a turn"),
+            Event::LostTurn { slot, reason, .. } => tracing::warn!(slot, reason, "lost a turn"),
             Event::Sealed { slot } => tracing::info!(slot, "sealed the earlier slots"),
             Event::Rejected { position, reason } => {
                 tracing::warn!(slot = position.slot, sequence = position.sequence, reason, "refused a fragment");

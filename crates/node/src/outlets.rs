@@ -94,6 +94,9 @@ impl Audience for ApiAndLedger {
 
     fn event(&self, event: &Event) {
         self.answers.event(event);
+        if let Event::LostTurn { slot, declined: true, .. } = event {
+            self.settler.leave_posting(*slot);
+        }
     }
 
     fn offence(&self, offence: Arc<Offence>) {

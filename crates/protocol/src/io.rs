@@ -192,6 +192,7 @@ pub enum Event {
     LostTurn {
         slot: Slot,
         reason: &'static str,
+        declined: bool,
     },
     Sealed {
         slot: Slot,

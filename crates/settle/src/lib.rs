@@ -92,6 +92,8 @@ struct Shared {
     reports: Reports,
     status: Mutex<Status>,
     times: LedgerTimes,
+    /// The last of its slots for which the gateway posts nothing.
+    declined: Mutex<Option<Slot>>,
     /// The end of the settled log, as far as the node has been given its epochs.
     tip: watch::Sender<Position>,
 }
@@ -124,8 +126,8 @@ impl Settler {
     /// Reads the cached epochs. It needs no word from the ledger.
     pub fn open(config: Config, client: Client) -> Settler {
         let epochs = Mutex::new(Epochs::load(client.genesis(), &*config.disk, &config.dir));
-        let (reports, status, times, tip) = Default::default();
-        Settler(Arc::new(Shared { config, client, epochs, reports, status, times, tip }))
+        let (reports, status, times, declined, tip) = Default::default();
+        Settler(Arc::new(Shared { config, client, epochs, reports, status, times, declined, tip }))
     }
 
     pub fn schedule(&self) -> Schedule {
@@ -142,6 +144,11 @@ impl Settler {
         if let Ok(offender) = offence.offender(&self.schedule()) {
             self.0.reports.add(offender, offence);
         }
+    }
+
+    /// The gateway was too weak to lead `slot`, so it leaves the posting to the one that led in its place.
+    pub fn leave_posting(&self, slot: Slot) {
+        *self.0.declined.lock() = Some(slot);
     }
 
     pub fn status(&self) -> Status {

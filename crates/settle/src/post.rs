@@ -30,7 +30,7 @@ impl Tasks<'_> {
         let mut warned = None;
         loop {
             let slot = self.slot();
-            if !self.leads(slot) {
+            if !self.leads(slot) || *self.shared.declined.lock() == Some(slot) {
                 let next = self.shared.client.genesis().slot_start_ms(slot + 2);
                 sleep(Duration::from_millis(next.saturating_sub(self.ledger_ms()).min(SLOT_MS))).await;
             } else if let Err(error) = self.post_during(slot).await {

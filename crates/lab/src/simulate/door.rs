@@ -372,7 +372,11 @@ impl Audience for Inside {
         self.0.state.lock().unwrap().gathering = micros;
     }
 
-    fn event(&self, _: &Event) {}
+    fn event(&self, event: &Event) {
+        if let Event::LostTurn { slot, declined: true, .. } = event {
+            self.0.storage.lock().unwrap().declined = Some(*slot);
+        }
+    }
 
     fn offence(&self, offence: Arc<Offence>) {
         cause(Effect::Outward(Outward::Offence(offence)));

@@ -187,7 +187,7 @@ impl Settling {
         };
     }
 
-    /// A gateway posts all through the slot after each of its own, by the ledger's clock.
+    /// A gateway posts all through the slot after each of its own that it has not declined, by the ledger's clock.
     fn post(&mut self, hosts: &mut Hosts, replicas: &mut Replicas, leader: usize) {
         let now = hosts.now();
         if let Some(Upload { slot, batch, .. }) = self.upload.take_if(|upload| upload.transfer.is_through(hosts)) {
@@ -202,7 +202,7 @@ impl Settling {
         let schedule = &installation.schedule;
         let slot = schedule.genesis().slot_at(unix_ms(now)).saturating_sub(1);
         let leads = schedule.duty(slot).and_then(|duty| schedule.key(duty.leader)) == Ok(installation.key.public());
-        if leads && self.upload.is_none() {
+        if leads && installation.storage.lock().unwrap().declined != Some(slot) && self.upload.is_none() {
             let batch =
                 installation.storage.lock().unwrap().batch_after(tip, installation.config.settlement.batch_bytes);
             if !batch.fragments.is_empty() {

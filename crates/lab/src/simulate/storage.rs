@@ -39,6 +39,8 @@ pub struct Storage {
     certificates: BTreeMap<Position, Arc<Certificate>>,
     /// The end of the settled log, as far as the node has heard.
     pub settled: Position,
+    /// The last of its slots for which the gateway posts nothing.
+    pub declined: Option<Slot>,
     pub slow: bool,
     pub full: bool,
     rng: Xoshiro256PlusPlus,
@@ -59,6 +61,7 @@ impl Storage {
             votes_lost: false,
             certificates: BTreeMap::new(),
             settled: Position::default(),
+            declined: None,
             slow: false,
             full: false,
             rng,

@@ -112,7 +112,7 @@ impl Pacemaker {
                 None if was_taken_over => "the others gave up on it",
                 None => "the others did not hear it or its witnesses",
             };
-            ctx.event(Event::LostTurn { slot, reason });
+            ctx.event(Event::LostTurn { slot, reason, declined: health.declines.is_some() });
         }
     }
 
