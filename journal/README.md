@@ -79,6 +79,7 @@ The last column names the later entry that has superseded all or part of one. En
 
 | Entry | Question | Superseded |
 | --- | --- | --- |
+| [whole-node-simulator](whole-node-simulator.md) | How does a scenario run in virtual time, and how near does that come to real machines? | |
 | [simulation](simulation.md) | How are liars simulated, and the checks themselves checked? | Late seals: [takeover-by-counting](takeover-by-counting.md) |
 | [audit](audit.md) | What does a second, independent checker find? | |
 | [review](review.md) | What did reading the safety code against its libraries find? | |
