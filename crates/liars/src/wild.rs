@@ -94,6 +94,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         Message::Fetch { after, .. } => twist_position(stage, after),
         Message::Presence(said) => {
             said.serial = said.serial.saturating_add(1);
+            said.declines = said.serial.is_multiple_of(2);
             let slots = [&mut said.fit_from, &mut said.wish, &mut said.give_up, &mut said.bound, &mut said.unix_ms];
             twist_all(stage, slots);
             twist_all(stage, [&mut said.covers_from, &mut said.arms_from]);

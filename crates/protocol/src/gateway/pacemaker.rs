@@ -45,6 +45,8 @@ pub(super) struct Pacemaker {
     failed: bool,
     /// The running slot has a saved closing.
     closed: bool,
+    /// Its leader has declined. That stands, or a liar could have all gateways change their wishes again and again.
+    declined: bool,
     said: Presence,
     speak: Every,
 }
@@ -86,7 +88,9 @@ impl Pacemaker {
         if base.chain.running() != self.running {
             self.report_lost_turns(base, roster, voter, &health);
             (self.running, self.roll_call) = (base.chain.running(), RollCall::default());
+            self.declined = false;
         }
+        self.declined |= roster.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best.header.closing;
         self.detect(base, voter, &health);
         let wishes = self.choose(base, roster, voter).unwrap_or_default();
@@ -137,6 +141,7 @@ impl Pacemaker {
             voter,
             due: ctx.schedule.genesis().slot_at(roster.clock_ms(ctx) + lead_ms),
             failed: self.failed,
+            is_declined: self.declined,
             attempted: self.detector.attempted(),
             passed: self.detector.passed(ctx, self.running < voter.votes.signed_off_below),
             is_starting: ctx.since(started_at) <= ALIVE_FOR / 2,

@@ -31,6 +31,8 @@ pub(super) struct Succession<'a> {
     pub due: Slot,
     /// It has given up on the running slot.
     pub failed: bool,
+    /// The running slot's leader has asked to be relieved.
+    pub is_declined: bool,
     /// The slot whose takeover it has last sealed for, and the last one whose takeover has had its time.
     pub attempted: Option<Slot>,
     pub passed: Slot,
@@ -49,7 +51,7 @@ impl Succession<'_> {
         let content = Wishes { wish: bound, give_up: voter.votes.sealed };
         let is_over = failed || due > running || chain.best.header.closing;
         let is_agreed = !failed && bound > running.max(due.saturating_sub(1));
-        if is_agreed || !(is_over || roster.leader_declines(ctx, running)) {
+        if is_agreed || !(is_over || self.is_declined) {
             return Some(content);
         }
         // Nothing below a slot that a blocking set is bound to can gather a quorum any more.

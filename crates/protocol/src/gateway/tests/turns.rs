@@ -77,6 +77,13 @@ fn a_running_leader_that_declines_is_relieved_early_but_only_by_a_willing_one() 
 }
 
 #[test]
+fn a_leader_that_keeps_changing_its_mind_changes_no_wish() {
+    let mut rig = Rig::starting();
+    assert_eq!(rig.wish_when_declined(2_100, &[1]), 2);
+    assert_eq!(rig.wish_when_declined(2_200, &[]), 2);
+}
+
+#[test]
 fn nobody_can_decline_for_another() {
     let mut rig = Rig::starting();
     let next = rig.base.ctx.leader(2).unwrap();
