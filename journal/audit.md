@@ -292,6 +292,44 @@ were paid. The longest stall after a fault was 2.6 s, and the longest across a p
 At 20 Mbit/s there were three takeovers. Of 149,876 submissions, 121,935 were refused as `overloaded`, and the median wait of those saved was 3.5 s. At 6 Mbit/s saving stopped within a second, and no takeover
 completed until 0.5 s after the cap's end.
 
+## Ten witnesses, outcomes and claims by gateways
+
+The promises were listed once more from the requirements and the documents. That added three checks: what `tw_outcome` says is true, a holder that
+never claims is paid, and only witnesses that lost a disk with the promise on it pay for a sign-off. Half of the lost promises are now left to the gateways, and
+in three scenarios all are.
+
+Faults that had been sized for seven witnesses no longer reached their limits among ten. Three slow disks leave seven fast ones, so `slow-then-cut` made no takeover fail,
+and four empty disks leave six seals, so `blank-and-restarted` needed no sign-off. Eight scenarios were scaled up, and nine are new.
+
+Two series ran, each run on a virtual machine of eight cores, for 65 core-hours in all. Beside the audit's scenarios each had the lab's `crashes`, `liars`, `failover`, `zone-loss`
+and `many-down` with seeds 2701 to 2703, and `witnesses-die`. Those ran in virtual time at full rate, and on real processes at 2,000 transactions a second for `crashes`,
+1,000 for `witnesses-die`, 500 for `liars` and 300 for the rest.
+
+| Commit | Runs | Transactions | Faults | Violations |
+| --- | --- | --: | --: | --- |
+| `2ece3c8` | 32 of the audit, seed 8101 | 5,657,618 | 957 | 8 |
+| | 16 in virtual time | 15,358,931 | 102 | 0 |
+| | 13 on real processes | 809,384 | 81 | 3 |
+| `f36c7ef` | 35 of the audit, seed 8102 | 5,592,309 | 1,001 | 0 |
+| | 16 in virtual time | 15,358,931 | 102 | 0 |
+| | 16 on real processes | 888,563 | 102 | 0 |
+
+| Violations of the first series | Cause | Outcome |
+| --- | --- | --- |
+| 4 nodes that did not restart, and 5 clusters that did not start | Local clusters took ports from 16384 to 32767, which on these machines the kernel gives to outgoing connections. | They now avoid the kernel's range. |
+| 6 of `no_censorship` in `old-chain-liars` | After a stall, a sender read a refusal 2.8 s after it had sent. On its connection the refusal lay ahead of the answers of the slot that it seemed to have sat out. | The check now also goes by that order. |
+| 1 of `losers_paid` in `old-and-blank` | A signed promise was paid as a saved one. Its fragment had been saved, so that is right. | The check allows it if a client saw the fragment saved. |
+
+The first series ended before `lost-holders` had. After it, `straddled-seven` moved to an old chain of 14, since in a set of ten the far side is no quorum and attempts
+nothing. `hot-rivals` now silences four holders, since with five the takeover only waits.
+
+In the second series, `liars` with seed 2703 ran out of time in virtual second 46, just as its junk began. The first guess was a loop. On another machine the same program
+gave the same lines, went on and ended clean, so that virtual machine was only slow. That run is the one in the table.
+
+`witnesses-die` had gaps of 40 ms in virtual time and 106 ms on real processes. In virtual time, `many-down` with seed 2703 stopped for good in both series, as the promises
+allow when a slot loses too many witnesses. Real processes kept their machines 40 to 81% busy, so their gaps of up to 1.7 s in `zone-loss` say little. `crashes` with seed 2703 had a
+median wait of 1.4 s and saved only 89%, with long waits before its first fault. It had saved all in the first series, and the cause was not traced.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -313,6 +351,8 @@ completed until 0.5 s after the cap's end.
 | `988ebb5` | 7601 | 25 scenarios | 2,099,048 | 772 | 477 | 0 |
 | `988ebb5` | 7602 | 13 machines | 997,255 | 9 | 85 | 0 |
 | `988ebb5` | 7603 to 7606 | 2 scenarios, four times each | 251,928 | 72 | 403 | 0 |
+| `2ece3c8` | 8101 | 32 scenarios | 5,657,618 | 957 | 1,023 | 8: 7 the audit's, and a port |
+| `f36c7ef` | 8102 | 35 scenarios | 5,592,309 | 1,001 | 980 | 0 |
 
 The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
 ordered again after a later one of its connection. `b81531f` fixed it.
