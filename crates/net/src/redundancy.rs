@@ -43,7 +43,7 @@ pub struct Tally {
     pub datagrams: f32,
     pub lost: f32,
     pub bursts: f32,
-    /// About how many sends the lost datagrams made up, with at least one for each burst.
+    /// About how many sends the lost datagrams made up.
     pub lost_sends: f32,
     pub at: Micros,
 }

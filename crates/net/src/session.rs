@@ -404,7 +404,7 @@ impl Session {
             let [datagrams, lost, bursts] = [datagrams, lost, bursts].map(|count| count as f32);
             let sends_per_datagram =
                 std::mem::take(&mut self.sends).max(1) as f32 / std::mem::take(&mut self.datagrams).max(1) as f32;
-            let lost_sends = bursts.max(lost * sends_per_datagram);
+            let lost_sends = (bursts / 2.0).max(lost * sends_per_datagram);
             step.path.on_counts(step.shared, Tally { datagrams, lost, bursts, lost_sends, at: step.now });
             self.reported_counts = new;
         }
