@@ -16,6 +16,8 @@ const QUEUE_BEGINS: Micros = 2 * MS;
 /// Either shows that the line never idles: a queue this long, or that this multiple of what it carries is sent.
 const LONG_QUEUE: Micros = 35 * MS;
 const FALLING_BEHIND: f64 = 1.2;
+/// One period alone shows it at this multiple.
+const FLOODED: f64 = 3.0;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
 const LEAST_LINKS: usize = 3;
@@ -221,7 +223,8 @@ impl Budget {
         {
             // Reports come in lumps, which can make it seem that more was carried than was sent.
             let carried = ((carried + carried_before) / 2.0).min(sent.max(sent_before).max(self.bytes_per_s));
-            let falls_behind = sent.min(sent_before) > FALLING_BEHIND * carried;
+            let falls_behind =
+                sent.min(sent_before) > FALLING_BEHIND * carried || sent.max(sent_before) > FLOODED * carried;
             // A line that idles between bursts has queues too, but carries far less than it could.
             if is_used_up || falls_behind || queueing >= LONG_QUEUE {
                 self.tighten(now, queueing, carried, falls_behind);
