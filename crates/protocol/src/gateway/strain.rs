@@ -19,8 +19,8 @@ const TIMERS: u64 = 16;
 const STUTTER: u64 = 1_200;
 /// A leader sends about this many bytes for each byte of the log.
 const LEADER_BYTES_PER_BYTE: u64 = 3;
-/// A line of 200 Mbit/s can lead at the peak rate. It is never thin, whatever users send.
-const AMPLE_BYTES_PER_S: u64 = 25_000_000;
+/// A line of 160 Mbit/s is never thin, whatever users send. A full line can measure a fifth below its rate, so one of 200 is safe.
+const AMPLE_BYTES_PER_S: u64 = 20_000_000;
 
 #[derive(Default)]
 pub(super) struct Strain {

@@ -112,7 +112,7 @@ fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
 #[test]
 fn no_load_makes_an_ample_line_thin() {
     let ctx = &mut Rig::starting().base.ctx;
-    for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (200, 10_000, false)] {
+    for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
         let mut strain = Strain::default();
         strain.line_bytes_per_s = Some(line_mbit_s * 125_000);
         strain.judge(ctx, 0, log_mbit_s * 125_000);
