@@ -12,7 +12,8 @@ The last column names the later entry that has superseded all or part of one. En
 | --- | --- | --- |
 | [takeover-by-counting](takeover-by-counting.md) | How many witnesses and seals does a takeover need, if it trusts no timer? | |
 | [pacemaker](pacemaker.md) | How do gateways agree on the next slot? | |
-| [takeover-time](takeover-time.md) | How is a slow leader told from a dead one? | |
+| [takeover-time](takeover-time.md) | How is a slow leader told from a dead one? | Its timers: [stepping-aside](stepping-aside.md) |
+| [stepping-aside](stepping-aside.md) | How does a distant leader keep its turn, and a weak one give it up? | |
 | [runnable-slots](runnable-slots.md) | How does the schedule avoid slots that cannot run? | The grace period: [takeover-by-counting](takeover-by-counting.md) |
 | [rounds](rounds.md) | Who owns a slot's state, and which clock does the chain follow? | |
 | [restarts](restarts.md) | How does a restarted gateway learn what it may have forgotten? | |
