@@ -164,9 +164,7 @@ impl Leader {
         let left_ms = ctx.schedule.genesis().slot_start_ms(self.slot + 1).saturating_sub(clock_ms);
         let closing =
             left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
-        // On a thin line, more would only delay its closing.
-        let is_relieved = ctx.line_is_thin && left_ms == 0 && self.successor.is_some();
-        let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES && !is_relieved;
+        let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
         let period = if full { 0 } else { cut_period(self.save_time, ready_bytes) };
