@@ -86,7 +86,7 @@ No run had a violation or a needless takeover, and each kept all its sound turns
 
 **`weak-leaders` misses in one seed of seven.** Seeds 4 to 7 ran for 8 s only, and passed over both weak leaders. In seed 3 one gateway's line was not yet found full when its
 turn came. It led, declined 0.4 s later, and the trouble lasted 2.5 s. A gateway learns its line's rate only by filling it. An operator can state the rate, and a probe before each
-turn would find it; that was not built.
+turn would find it; that was not built. Ordering nothing more once it had a successor (`63cb269`) took the p99 of an 8 s run from 1,143 to 1,118, and was dropped.
 
 **`uneven` misses.** Half of the slowest waits are spent at the user's own gateway, which can be frozen for 20 ms on the way in and again on the way out. No choice of leader helps there.
 
