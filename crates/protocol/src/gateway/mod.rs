@@ -294,7 +294,8 @@ impl Gateway {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }
             self.standby.fetch(base, voter);
-            voter.poll(base, &self.witness.receipts);
+            let is_bereft = impasse::remains(base, &self.roster, voter).is_some();
+            voter.poll(base, &self.witness.receipts, is_bereft);
             let since = self.pacemaker.fresh_since(&base.ctx);
             let in_reach = self.roster.alive(base.ctx.now).map(|(id, _)| id);
             let closing = self.rounds.get(base.chain.running()).and_then(|round| round.closing);

@@ -142,8 +142,7 @@ impl Roster {
     /// Whether the slot's leader and enough of its witnesses are fit for it, and have been heard from since `since`.
     ///
     /// If the log is lost beyond `remains`, a gateway that holds that much can witness, though it thinks itself behind.
-    /// Until its operator signs off it cannot lead, and its seals are set aside. So the fit witnesses must be enough to
-    /// speak for the slot, should it fail.
+    /// Until its operator signs off it cannot lead.
     pub fn can_run(&self, ctx: &Context, slot: Slot, since: u64, remains: Option<Position>) -> bool {
         // One that is bound to a later slot may have sealed this one.
         let free =
@@ -155,7 +154,6 @@ impl Roster {
         let witnesses = || duty.witnesses.iter().filter_map(free);
         free(&duty.leader).is_some_and(fit)
             && witnesses().filter(|peer| fit(peer) || level(peer)).count() >= duty.rule.receipts
-            && witnesses().filter(|peer| fit(peer)).count() >= duty.rule.seals
     }
 
     /// Whether each set from `running`'s to `slot`'s has a quorum that has not passed `slot`, and does not sit it out after

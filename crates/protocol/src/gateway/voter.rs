@@ -128,8 +128,8 @@ impl Voter {
     }
 
     /// Sends its open votes to their leader, and repeats them. `receipts` is the last fragment that it has given a receipt
-    /// for in each slot.
-    pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>) {
+    /// for in each slot. With `is_bereft`, nobody has been able to serve the last saved fragment.
+    pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>, is_bereft: bool) {
         let running = chain.running();
         if let Some(vote) = self.arm_vote.filter(|vote| vote.slot > running)
             && self.repeat_arm.due(ctx.now, REPEAT_EVERY)
@@ -141,8 +141,10 @@ impl Voter {
         if self.votes.sealed > running && self.repeat_seal.due(ctx.now, REPEAT_EVERY) {
             // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
             let lower = Some(self.agreed).filter(|agreed| (running + 1..self.votes.sealed).contains(agreed));
+            // A leader that has signed off could not use a seal with that fragment as its floor. Any other has the floor itself.
+            let floor = if is_bereft { &chain.held } else { self.floor(chain) };
             for slot in lower.into_iter().chain([self.votes.sealed]) {
-                let seal = self.make_seal(slot, chain, receipts).sign(ctx.schedule.chain(), &ctx.key);
+                let seal = self.make_seal(slot, floor.clone(), chain, receipts).sign(ctx.schedule.chain(), &ctx.key);
                 tell_leader(ctx, slot, Message::Seal(Arc::new(seal)));
             }
         }
@@ -171,8 +173,13 @@ impl Voter {
         if chain.running() < self.votes.signed_off_below { &chain.held } else { &chain.best }
     }
 
-    fn make_seal(&self, slot: Slot, chain: &Chain, receipts: &BTreeMap<Slot, FragmentId>) -> Seal {
-        let floor = self.floor(chain).clone();
+    fn make_seal(
+        &self,
+        slot: Slot,
+        floor: Arc<Certificate>,
+        chain: &Chain,
+        receipts: &BTreeMap<Slot, FragmentId>,
+    ) -> Seal {
         let is_open = |tip: &FragmentId| tip.position > floor.position() && tip.position.slot < slot;
         let mut covers_from = self.votes.covers_from;
         let mut reports = Vec::new();

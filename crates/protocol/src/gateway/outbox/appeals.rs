@@ -34,6 +34,8 @@ struct Suspicion {
     since: u64,
     /// If only its answer was lost, the log has it by this position.
     due_by: Position,
+    /// The length of the log there. A tail that a takeover adopted is in the log, but answers nobody until a checkpoint.
+    due_length: u64,
 }
 
 #[derive(Default)]
@@ -52,11 +54,21 @@ impl Outbox {
         let passed_below = self.streams.get(&slot).map_or(0, Stream::taken).min(self.newest_saved);
         let is_passed = offset < passed_below;
         let known = self.appeals.suspicion.filter(|known| known.offset == offset && known.due_by.slot == slot);
-        let new = Suspicion { offset, since: ctx.now, due_by: chain.best.position() };
+        let new = Suspicion {
+            offset,
+            since: ctx.now,
+            due_by: chain.best.position(),
+            due_length: chain.best.header.end_index(),
+        };
         self.appeals.suspicion = is_passed.then(|| known.unwrap_or(new));
 
         let patience = 2 * self.credit.trip() + MARGIN;
-        let overdue = self.appeals.suspicion.filter(|suspicion| ctx.since(suspicion.since).min(growing_for) > patience);
+        let is_overdue = |suspicion: &Suspicion| {
+            ctx.since(suspicion.since).min(growing_for) > patience
+                && chain.held.position() >= suspicion.due_by
+                && chain.saved_len() >= suspicion.due_length
+        };
+        let overdue = self.appeals.suspicion.filter(is_overdue);
         let is_shut_out = self.starved_for(ctx).min(growing_for) > patience + SHUT_OUT;
         // Without the slot's opening, it cannot tell whether an earlier transaction has lost and must go first.
         if (overdue.is_some() || is_shut_out) && chain.held.header.slot == slot && ctx.now >= self.appeals.next_at {
@@ -66,7 +78,7 @@ impl Outbox {
                 ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, Message::Appeal { slot, entries });
             }
         }
-        overdue.is_some_and(|suspicion| chain.held.position() >= suspicion.due_by)
+        overdue.is_some()
     }
 
     /// An appeal's worth of its own clients' transactions that wait below offset `end`, in order.

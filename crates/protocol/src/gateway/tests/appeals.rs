@@ -64,6 +64,27 @@ fn a_lost_answer_is_looked_for_in_the_log_before_the_leader_is_blamed() {
     assert!(!watch(&mut rig, 500).0);
 }
 
+/// The new leader skips what the tail holds, and its gateway cannot answer for that until the checkpoint.
+#[test]
+fn a_transaction_in_an_adopted_tail_is_not_taken_for_left_out() {
+    let (mut rig, all) = forwarding();
+    let (tail, receipts) = rig.saved(&rig.base.chain.held.header, &all[..2]);
+    let Base { ctx, chain, .. } = &mut rig.base;
+    rig.gateway.outbox.follow_slot(2);
+    ctx.now += 20 * MS;
+    rig.gateway.outbox.forward(ctx, Some(2), None, false);
+    let opening = Some((2, Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
+    let first = Fragment::sign(ctx.schedule.chain(), &key(0), tail.header(), opening, all[2..].iter().collect(), false);
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: rig.leader };
+    rig.gateway.outbox.placed(ctx, &Message::placed(&first, &origin, receipts.signatures.clone(), Vec::new()).unwrap());
+    let receipts = Arc::new(Certificate { header: *first.header(), ..Certificate::clone(&receipts) });
+    [tail, Arc::new(first)].into_iter().for_each(|fragment| chain.insert(ctx, fragment, false));
+    chain.certify(ctx, receipts);
+    rig.gateway.follow_chain(&mut rig.base);
+    assert_eq!(rig.gateway.outbox.clients.waiting(), 2);
+    assert!(!watch(&mut rig, 200).0);
+}
+
 #[test]
 fn only_what_the_running_leader_must_order_is_adopted_and_only_for_that_leader() {
     let (mut rig, all) = forwarding();

@@ -247,10 +247,10 @@ fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum_a
 }
 
 #[test]
-fn those_who_have_not_signed_off_can_be_four_of_a_slots_witnesses_but_not_its_leader() {
+fn those_who_have_not_signed_off_can_be_a_slots_witnesses_but_not_its_leader() {
     let remains = Position { slot: 1, sequence: 5 };
     for (leader, witnesses, sequence, runs) in
-        [(false, 4, 5, true), (false, 4, 4, false), (false, 5, 5, false), (true, 0, 5, false)]
+        [(false, 4, 5, true), (false, 4, 4, false), (false, 10, 5, true), (true, 0, 5, false)]
     {
         let mut rig = Rig::among(24);
         let duty = rig.base.ctx.duty(9).unwrap();
@@ -341,7 +341,7 @@ fn a_gateway_that_has_sealed_for_a_later_slot_seals_for_the_others_choice_too() 
     let mut rig = Rig::stopped();
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
     [7, 6].into_iter().for_each(|slot| voter.seal(&mut rig.base.ctx, slot));
-    voter.poll(&mut rig.base, &Default::default());
+    voter.poll(&mut rig.base, &Default::default(), false);
     rig.base.ctx.synced(u64::MAX);
     let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
     let slot_of = |sent| if let Message::Seal(seal) = sent { Some(seal.slot) } else { None };
