@@ -87,7 +87,7 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
         Message::Lacking { position, .. } => twist_position(stage, position),
         Message::Gap { slot, from, to } => twist_all(stage, [slot, from, to]),
         Message::Tail { tip } => twist_position(stage, &mut tip.position),
-        Message::Appeal { slot, .. } => twist(stage, slot),
+        Message::Appeal { slot, .. } | Message::Behind { slot } => twist(stage, slot),
         Message::Armed { slot } | Message::Working { slot } | Message::Restarted { nonce: slot } => twist(stage, slot),
         Message::Horizon { wished, .. } if stage.rng.bool() => *wished = stage.schedule.end_slot() - 1,
         Message::Horizon { wished, seen, .. } => twist_all(stage, [wished, seen]),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
-use crate::{Delivery, Event, Message, Now, Output, pace::Distance};
+use crate::{Delivery, Event, Message, Now, Output};
 
 /// One millisecond on the clock of [`Now::micros`].
 pub(crate) const MS: u64 = 1_000;
@@ -27,7 +27,6 @@ pub(crate) struct Context {
     pub outputs: Vec<Output>,
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
-    pub distance: Distance,
     /// Its line is too slow to lead, so it sends no copies of its pieces either.
     pub line_is_thin: bool,
     /// The highest wish that is on disk.
@@ -50,7 +49,6 @@ impl Context {
             unix_ms,
             outputs,
             loopback,
-            distance: Distance::default(),
             line_is_thin: false,
             synced_wish: 0,
             deferred,

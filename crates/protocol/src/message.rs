@@ -160,6 +160,10 @@ pub enum Message {
     Tail {
         tip: FragmentId,
     },
+    /// Gateway to leader: the log reaches it late.
+    Behind {
+        slot: Slot,
+    },
     /// Gateway to gateways: the leader of `slot` ignores these transactions, so forward them too.
     Appeal {
         slot: Slot,
@@ -172,7 +176,8 @@ impl Message {
     pub(crate) fn round(&self) -> Option<Slot> {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
-            Message::Armed { slot } | Message::Working { slot } | Message::Appeal { slot, .. } => Some(*slot),
+            Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
+            Message::Appeal { slot, .. } => Some(*slot),
             Message::Placed { header, .. } => Some(header.slot),
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
             Message::Outline(outline) => Some(outline.header.slot),
@@ -264,6 +269,7 @@ impl Verify for Message {
             | Message::Presence(_)
             | Message::Armed { .. }
             | Message::Working { .. }
+            | Message::Behind { .. }
             | Message::Tail { .. }
             | Message::Fetch { .. }
             | Message::Restarted { .. } => Ok(()),

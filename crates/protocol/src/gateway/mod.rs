@@ -23,7 +23,6 @@ mod succession;
 #[cfg(test)]
 mod tests;
 mod voter;
-mod window;
 mod witness;
 
 use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
@@ -37,19 +36,23 @@ use self::{
     pulse::Pulse,
     rejoin::{Chase, Rejoin},
     roster::Roster,
-    round::{Rounds, leader::Leader},
+    round::{
+        Rounds,
+        grant::{self, Grant},
+        leader::Leader,
+    },
     seen::Seen,
     standby::Standby,
     strain::Strain,
     voter::Voter,
-    window::Window,
     witness::Witness,
 };
 use crate::{
-    Config, Event, Input, Message,
+    Config, Delivery, Event, Input, Message,
     chain::{Chain, Change},
-    context::{Context, MS},
+    context::{Context, Every, MS},
     node::{BEHIND, Base},
+    pace::Fading,
 };
 
 /// The timers that need no precision run this often during a handoff, and otherwise.
@@ -79,7 +82,10 @@ pub(crate) struct Gateway {
     seen: Seen,
     witness: Witness,
     candidate: Candidate,
-    window: Window,
+    /// The bytes that the log has taken, under any leader.
+    logged: Fading,
+    /// When to tell the leader again that the log arrives late.
+    complaint: Every,
     outbox: Outbox,
     max_backlog_bytes: u64,
     backlog_bytes: u64,
@@ -119,7 +125,8 @@ impl Gateway {
             seen: Seen::default(),
             witness: Witness::new(witnessed),
             candidate: Candidate::default(),
-            window: Window::default(),
+            logged: Fading::default(),
+            complaint: Every::default(),
             outbox: Outbox::new(ctx.random(), config.direct_bytes),
             max_backlog_bytes: config.max_backlog_bytes,
             backlog_bytes: 0,
@@ -217,7 +224,7 @@ impl Gateway {
         for change in std::mem::take(&mut chain.changes) {
             match change {
                 Change::Saved(fragments, certificate) => {
-                    self.window.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
+                    self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     self.outbox.logged(ctx, &fragments, &certificate);
                 }
                 Change::Final(fragments) => {
@@ -272,6 +279,7 @@ impl Gateway {
             let epoch = base.ctx.schedule.epoch(base.chain.running());
             self.hears_quorum = epoch.is_ok_and(|epoch| self.roster.alive(base.ctx.now).count() >= epoch.quorum());
         }
+        self.report_lag(base);
         let growing_for = base.ctx.since(self.stalled_at);
         let passed_over = self.outbox.watch_leader(&mut base.ctx, &base.chain, &self.roster.audience, growing_for);
         self.stirred |= passed_over != std::mem::replace(&mut self.passed_over, passed_over);
@@ -304,7 +312,7 @@ impl Gateway {
                     previous.show(&mut base.ctx, &base.chain, &self.roster.audience, true);
                 }
                 if let Some(round) = self.rounds.begin(&base.ctx, slot) {
-                    self.window.begin_slot();
+                    round.grant = Grant::new(self.logged.within(base.ctx.now, 1_000 * MS));
                     let mut leader = Leader::new(base, slot, round.duty, parent, opening, self.outbox.save_time);
                     leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
                     round.leader = Some(leader);
@@ -335,13 +343,22 @@ impl Gateway {
                 // A leader that declines is at the end of its turn, and closes as soon as it has a successor.
                 let declines = self.strain.reason().is_some() && voter.bound() > slot;
                 let clock_ms = if declines { u64::MAX } else { clock_ms };
-                leader.extend(base, &mut self.seen, &mut round.intake, &mut self.window, clock_ms);
+                leader.extend(base, &mut self.seen, &mut round.intake, &mut round.grant, clock_ms);
                 leader.resend(&mut base.ctx, &round.receipts);
             }
         }
         let working = self.working_on(base);
         self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
         self.tick_due_at = self.next_tick(base).max(base.ctx.now);
+    }
+
+    /// Tells the leader that the log is arriving late. One that is further behind is not waited for.
+    fn report_lag(&mut self, Base { ctx, chain, repair, .. }: &mut Base) {
+        let is_late = (grant::LATE + 2 * self.outbox.credit.base_trip()..BEHIND).contains(&repair.lag(ctx));
+        if is_late && self.chase.is_none() && self.complaint.due(ctx.now, grant::REPORT_EVERY) {
+            let slot = chain.running();
+            ctx.send(ctx.leader(slot), Delivery::Fleeting, Message::Behind { slot });
+        }
     }
 
     /// Judges whether it is strong enough to lead.
@@ -351,7 +368,7 @@ impl Gateway {
             self.strain.timer_fired(ctx.now - self.tick_due_at);
         }
         if ticked && self.pacemaker.is_before_choice(ctx, &self.roster) {
-            let log_bytes_per_s = self.window.logged.within(ctx.now, 1_000 * MS) as u64;
+            let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
             self.strain.judge(ctx, self.roster.usual_lateness(ctx.now), log_bytes_per_s);
         }
     }

@@ -311,11 +311,6 @@ impl Outbox {
         let tree = Tree::from_run(header.count as usize, *first as usize, ids, path);
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
         if let backing @ Backing::Certificate { .. } = message.placed_backing() {
-            // Only here, since the log also shows what another gateway forwarded earlier.
-            if let Some(offset) = ids.last().and_then(|id| self.waiting.get(id)).copied() {
-                let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
-                ctx.distance.note(ctx.now, ctx.since(forwarded_at.max(submitted_at)));
-            }
             return self.save(ctx, header.id(), *first, ids).give(ctx, *header, backing, tree);
         }
         let mut answered = Answered::default();

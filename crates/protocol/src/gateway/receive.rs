@@ -80,6 +80,7 @@ impl Gateway {
                 round.copies.supply(position.sequence, &shares, &entries);
             }
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
+            Message::Behind { .. } if ctx.leads(slot) => round.grant.hear_behind(ctx, &round.duty, from),
             Message::Appeal { entries, .. } if slot == chain.running() => {
                 return self.hear_appeal(base, from, &entries);
             }

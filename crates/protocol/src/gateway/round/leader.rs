@@ -7,12 +7,12 @@ use tidewater_rules::{
     Basis, Duty, Fragment, GatewayId, Header, MAX_REPORT_HEADERS, Opening, Position, Slot, Transaction,
 };
 
-use super::{collector::Routes, intake::Intake, outliner::Outliner, tally::Tally};
+use super::{collector::Routes, grant::Grant, intake::Intake, outliner::Outliner, tally::Tally};
 use crate::{
     Delivery, Message, Origin, Output, Share,
     chain::Chain,
     context::{Context, Every, MS},
-    gateway::{seen::Seen, window::Window},
+    gateway::seen::Seen,
     node::Base,
     outline,
     repair::segment,
@@ -135,28 +135,22 @@ impl Leader {
     }
 
     /// Signs the next fragment, if it is time.
-    pub fn extend(
-        &mut self,
-        base: &mut Base,
-        seen: &mut Seen,
-        intake: &mut Intake,
-        window: &mut Window,
-        clock_ms: u64,
-    ) {
+    pub fn extend(&mut self, base: &mut Base, seen: &mut Seen, intake: &mut Intake, grant: &mut Grant, clock_ms: u64) {
         let Base { ctx, chain, .. } = base;
         let saved = chain.held.position();
+        let mut unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum();
         while let Some(done) = self.unsaved.pop_front_if(|first| first.fragment.id().position <= saved) {
             // An opening also waits for the handoff, which says nothing about the slot.
             if done.fragment.header().sequence > 0 {
                 ctx.stage("save", done.signed_at);
-                window.saved(ctx, done.fragment.size(), ctx.since(done.signed_at));
+                grant.saved(ctx, self.slot, done.signed_at, unsaved_bytes);
                 self.save_time = (7 * self.save_time + ctx.since(done.signed_at)) / 8;
             }
+            unsaved_bytes -= done.fragment.size();
         }
         self.next_cut = u64::MAX;
-        let unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum();
-        let longest_wait = self.unsaved.front().map_or(0, |oldest| ctx.since(oldest.signed_at)).max(self.save_time);
-        let room = window.bytes(ctx, longest_wait).saturating_sub(unsaved_bytes);
+        let longest_wait = self.unsaved.front().map_or(0, |oldest| ctx.since(oldest.signed_at));
+        let room = grant.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || room == 0;
         if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
             return;

@@ -11,6 +11,7 @@
 
 pub(super) mod collector;
 pub(super) mod copies;
+pub(super) mod grant;
 pub(super) mod intake;
 pub(super) mod leader;
 mod outliner;
@@ -20,7 +21,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{Duty, FragmentId, Header, Position, Slot, VoteKind};
 
-use self::{collector::Collector, copies::Copies, intake::Intake, leader::Leader, tally::Tally};
+use self::{collector::Collector, copies::Copies, grant::Grant, intake::Intake, leader::Leader, tally::Tally};
 use super::{voter::CheckpointRequests, witness::Proposals};
 use crate::context::Context;
 
@@ -29,8 +30,9 @@ const MAX_COMING: usize = 4;
 
 pub(super) struct Round {
     pub duty: Duty,
-    /// As its leader: what gateways have forwarded, and the signer once the slot is open.
+    /// As its leader: what gateways have forwarded, how much of it may be ordered, and the signer once the slot is open.
     pub intake: Intake,
+    pub grant: Grant,
     pub leader: Option<Leader>,
     /// As a witness: the gateways' copies, and the fragments that await a receipt.
     pub copies: Copies,
@@ -49,6 +51,7 @@ impl Round {
         Round {
             duty,
             intake: Intake::default(),
+            grant: Grant::new(0),
             leader: None,
             copies: Copies::default(),
             proposals: Proposals::default(),

@@ -1,49 +1,19 @@
-//! What is let into the pipeline while saving is slow.
+//! What a leader lets into the pipeline, and whose.
 
 use super::*;
 
-/// Fills the window for a slot, on a line that saves `bytes_per_ms` after `trip`. Gives the last window and wait.
-fn lead(rig: &mut Rig, bytes_per_ms: usize, trip: u64, mut wait: u64) -> (usize, u64) {
-    let (ctx, window) = (&mut rig.base.ctx, &mut rig.gateway.window);
-    let end = ctx.now + 2_000 * MS;
-    window.begin_slot();
-    while ctx.now < end {
-        let bytes = window.bytes(ctx, wait);
-        wait = trip.max((bytes / bytes_per_ms) as u64 * MS);
-        ctx.now += wait;
-        window.logged.add(ctx.now, bytes);
-        window.saved(ctx, bytes, wait);
-    }
-    (window.bytes(ctx, wait), wait)
-}
-
 #[test]
-fn a_leaders_window_fits_a_slow_line_and_opens_on_a_fast_one() {
-    let mut rig = Rig::voting();
-    rig.base.ctx.distance.note(0, 10 * MS);
-    for _slot in 0..5 {
-        let (bytes, wait) = lead(&mut rig, 200, 10 * MS, 300 * MS);
-        assert!(bytes >= 20_000 && wait <= 500 * MS, "{bytes} bytes wait {wait}");
-    }
-    assert!(lead(&mut rig, 100_000, 10 * MS, 300 * MS).0 >= 2 << 20);
-}
-
-#[test]
-fn distance_alone_does_not_narrow_a_leaders_window() {
-    let mut rig = Rig::voting();
-    rig.base.ctx.distance.note(0, 250 * MS);
-    assert_eq!(rig.gateway.window.bytes(&rig.base.ctx, 400 * MS), 2 << 20);
-    assert!(rig.gateway.window.bytes(&rig.base.ctx, 600 * MS) < 16 << 10);
-}
-
-/// As when the witnesses' disks slow down.
-#[test]
-fn a_delay_that_no_queue_causes_does_not_shrink_the_window_slot_after_slot() {
-    let mut rig = Rig::voting();
-    rig.base.ctx.distance.note(0, 10 * MS);
-    lead(&mut rig, 100_000, 10 * MS, 0);
-    let windows: Vec<usize> = (0..15).map(|_| lead(&mut rig, 100_000, 450 * MS, 450 * MS).0).collect();
-    assert_eq!(windows, [2 << 20; 15]);
+fn a_leader_slows_down_only_while_most_gateways_off_duty_are_behind() {
+    let mut rig = Rig::among(64);
+    let (ctx, mut grant) = (&mut rig.base.ctx, Grant::new(0));
+    let duty = ctx.duty(1).unwrap();
+    let off_duty: Vec<GatewayId> = (0..64).filter(|id| !duty.involves(*id)).collect();
+    duty.witnesses.iter().chain(&off_duty[..35]).for_each(|id| grant.hear_behind(ctx, &duty, *id));
+    assert_eq!(grant.bytes(ctx, 1, 0), 1 << 20);
+    grant.hear_behind(ctx, &duty, off_duty[35]);
+    assert_eq!(grant.bytes(ctx, 1, 0), 32 << 10);
+    ctx.now += 200 * MS;
+    assert_eq!(grant.bytes(ctx, 1, 0), 1 << 20);
 }
 
 #[test]

@@ -1,0 +1,61 @@
+//! How much a leader may have signed and not yet saved.
+//!
+//! It has two kinds of receivers. The witnesses grant by how long they take to save. The other gateways get the log from
+//! the relay, and need it to lead and witness next, so they grant by not falling behind. What is not granted waits in the
+//! intake, where heavy gateways meet it as delay and narrow their own windows.
+
+use std::collections::BTreeMap;
+
+use tidewater_rules::{Duty, GatewayId, MAX_LIARS, Slot};
+
+use crate::{
+    context::{Context, MS},
+    gateway::credit::{Credit, Terms},
+};
+
+/// Wider than a gateway's, so that gateways hold back first and the leader only if they do not.
+const TOLERANCE: u64 = 100 * MS;
+const STEP_BYTES: usize = 32 << 10;
+const MAX_BYTES: usize = 6 << 20;
+/// A slot begins with what the log takes in a tenth of a second, and with this at least.
+const LEAST_FIRST_BYTES: usize = 1 << 20;
+/// A gateway says that it is behind once it has lacked a saved fragment for this much longer than two trips.
+pub(in crate::gateway) const LATE: u64 = 250 * MS;
+pub(in crate::gateway) const REPORT_EVERY: u64 = 40 * MS;
+
+pub(in crate::gateway) struct Grant {
+    credit: Credit,
+    /// When each gateway off duty last said that it is behind.
+    behind_at: BTreeMap<GatewayId, u64>,
+}
+
+impl Grant {
+    pub fn new(log_bytes_per_s: usize) -> Grant {
+        let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, MAX_BYTES);
+        let terms = Terms { tolerance: TOLERANCE, step_bytes: STEP_BYTES, idle_bytes, max_bytes: MAX_BYTES };
+        Grant { credit: Credit::new(terms), behind_at: BTreeMap::new() }
+    }
+
+    /// A fragment that was signed at `signed_at` is saved. `unsaved_bytes` include it.
+    pub fn saved(&mut self, ctx: &Context, slot: Slot, signed_at: u64, unsaved_bytes: usize) {
+        self.credit.saved(ctx.now, slot, signed_at, unsaved_bytes);
+    }
+
+    pub fn hear_behind(&mut self, ctx: &Context, duty: &Duty, from: GatewayId) {
+        if !duty.involves(from) {
+            self.behind_at.insert(from, ctx.now);
+        }
+    }
+
+    /// Whether more than two thirds of the gateways off duty are behind. A few slow or lying ones hold nobody up.
+    fn outruns_relay(&self, ctx: &Context, slot: Slot) -> bool {
+        let behind = self.behind_at.values().filter(|at| ctx.since(**at) < 3 * REPORT_EVERY).count();
+        let off_duty = || Some(ctx.schedule.epoch(slot).ok()?.members.len() - ctx.duty(slot)?.witnesses.len() - 1);
+        behind > MAX_LIARS && off_duty().is_some_and(|off_duty| 3 * behind > 2 * off_duty)
+    }
+
+    /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
+    pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: u64) -> usize {
+        if self.outruns_relay(ctx, slot) { STEP_BYTES } else { self.credit.bytes_after(longest_wait) }
+    }
+}
