@@ -133,7 +133,9 @@ impl Credit {
     fn drain_queue(&mut self) {
         let is_full = self.last_round.most_in_flight > self.bytes / 4 * 3;
         if is_full && self.trip() > self.base_trip + self.terms.tolerance / 2 {
-            self.bytes = scale(self.bytes, self.base_trip, self.trip()).max(self.terms.step_bytes);
+            // By half at most, since a takeover's long trips were no queue.
+            let without_queue = scale(self.bytes, self.base_trip, self.trip());
+            self.bytes = without_queue.max(self.bytes / 2).max(self.terms.step_bytes);
             self.draining_rounds = 3;
         }
     }

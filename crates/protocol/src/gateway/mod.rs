@@ -38,7 +38,7 @@ use self::{
     roster::Roster,
     round::{
         Rounds,
-        grant::{self, Grant},
+        grant::{Arrears, Grant},
         leader::Leader,
     },
     seen::Seen,
@@ -48,9 +48,9 @@ use self::{
     witness::Witness,
 };
 use crate::{
-    Config, Delivery, Event, Input, Message,
+    Config, Event, Input, Message,
     chain::{Chain, Change},
-    context::{Context, Every, MS},
+    context::{Context, MS},
     node::{BEHIND, Base},
     pace::Fading,
 };
@@ -84,8 +84,7 @@ pub(crate) struct Gateway {
     candidate: Candidate,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
-    /// When to tell the leader again that the log arrives late.
-    complaint: Every,
+    arrears: Arrears,
     outbox: Outbox,
     max_backlog_bytes: u64,
     backlog_bytes: u64,
@@ -126,7 +125,7 @@ impl Gateway {
             witness: Witness::new(witnessed),
             candidate: Candidate::default(),
             logged: Fading::default(),
-            complaint: Every::default(),
+            arrears: Arrears::default(),
             outbox: Outbox::new(ctx.random(), config.direct_bytes),
             max_backlog_bytes: config.max_backlog_bytes,
             backlog_bytes: 0,
@@ -279,7 +278,7 @@ impl Gateway {
             let epoch = base.ctx.schedule.epoch(base.chain.running());
             self.hears_quorum = epoch.is_ok_and(|epoch| self.roster.alive(base.ctx.now).count() >= epoch.quorum());
         }
-        self.report_lag(base);
+        self.arrears.report(&mut base.ctx, &base.chain, self.outbox.credit.base_trip());
         let growing_for = base.ctx.since(self.stalled_at);
         let passed_over = self.outbox.watch_leader(&mut base.ctx, &base.chain, &self.roster.audience, growing_for);
         self.stirred |= passed_over != std::mem::replace(&mut self.passed_over, passed_over);
@@ -350,15 +349,6 @@ impl Gateway {
         let working = self.working_on(base);
         self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
         self.tick_due_at = self.next_tick(base).max(base.ctx.now);
-    }
-
-    /// Tells the leader that the log is arriving late. One that is further behind is not waited for.
-    fn report_lag(&mut self, Base { ctx, chain, repair, .. }: &mut Base) {
-        let is_late = (grant::LATE + 2 * self.outbox.credit.base_trip()..BEHIND).contains(&repair.lag(ctx));
-        if is_late && self.chase.is_none() && self.complaint.due(ctx.now, grant::REPORT_EVERY) {
-            let slot = chain.running();
-            ctx.send(ctx.leader(slot), Delivery::Fleeting, Message::Behind { slot });
-        }
     }
 
     /// Judges whether it is strong enough to lead.

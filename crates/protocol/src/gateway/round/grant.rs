@@ -4,13 +4,16 @@
 //! the relay, and need it to lead and witness next, so they grant by not falling behind. What is not granted waits in the
 //! intake, where heavy gateways meet it as delay and narrow their own windows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_rules::{Duty, GatewayId, MAX_LIARS, Slot};
+use tidewater_rules::{Duty, GatewayId, MAX_LIARS, Position, Slot};
 
 use crate::{
-    context::{Context, MS},
+    Delivery, Message,
+    chain::Chain,
+    context::{Context, Every, MS},
     gateway::credit::{Credit, Terms},
+    node::BEHIND,
 };
 
 /// Wider than a gateway's, so that gateways hold back first and the leader only if they do not.
@@ -20,8 +23,8 @@ const MAX_BYTES: usize = 6 << 20;
 /// A slot begins with what the log takes in a tenth of a second, and with this at least.
 const LEAST_FIRST_BYTES: usize = 1 << 20;
 /// A gateway says that it is behind once it has lacked a saved fragment for this much longer than two trips.
-pub(in crate::gateway) const LATE: u64 = 250 * MS;
-pub(in crate::gateway) const REPORT_EVERY: u64 = 40 * MS;
+const LATE: u64 = 200 * MS;
+const REPORT_EVERY: u64 = 40 * MS;
 
 pub(in crate::gateway) struct Grant {
     credit: Credit,
@@ -49,7 +52,7 @@ impl Grant {
 
     /// Whether more than two thirds of the gateways off duty are behind. A few slow or lying ones hold nobody up.
     fn outruns_relay(&self, ctx: &Context, slot: Slot) -> bool {
-        let behind = self.behind_at.values().filter(|at| ctx.since(**at) < 3 * REPORT_EVERY).count();
+        let behind = self.behind_at.values().filter(|at| ctx.since(**at) < 4 * REPORT_EVERY).count();
         let off_duty = || Some(ctx.schedule.epoch(slot).ok()?.members.len() - ctx.duty(slot)?.witnesses.len() - 1);
         behind > MAX_LIARS && off_duty().is_some_and(|off_duty| 3 * behind > 2 * off_duty)
     }
@@ -57,5 +60,30 @@ impl Grant {
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: u64) -> usize {
         if self.outruns_relay(ctx, slot) { STEP_BYTES } else { self.credit.bytes_after(longest_wait) }
+    }
+}
+
+/// A gateway's side: how long the log has been owed to it.
+#[derive(Default)]
+pub(in crate::gateway) struct Arrears {
+    /// Saved positions that it does not hold yet, each with the time at which it knew of it.
+    owed: VecDeque<(Position, u64)>,
+    check: Every,
+}
+
+impl Arrears {
+    /// Tells the leader if the log is arriving late. A gateway that is much further behind is not waited for.
+    pub fn report(&mut self, ctx: &mut Context, chain: &Chain, trip: u64) {
+        if !self.check.due(ctx.now, REPORT_EVERY) {
+            return;
+        }
+        if self.owed.len() as u64 <= 2 * BEHIND / REPORT_EVERY {
+            self.owed.push_back((chain.best.position(), ctx.now));
+        }
+        self.owed.retain(|(position, _)| *position > chain.held.position());
+        if self.owed.front().is_some_and(|(_, since)| (LATE + 2 * trip..BEHIND).contains(&ctx.since(*since))) {
+            let slot = chain.running();
+            ctx.send(ctx.leader(slot), Delivery::Fleeting, Message::Behind { slot });
+        }
     }
 }
