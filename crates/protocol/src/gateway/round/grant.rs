@@ -20,6 +20,8 @@ use crate::{
 const TOLERANCE: u64 = 100 * MS;
 const STEP_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 6 << 20;
+/// The window while the relay catches up. The intake gives it to the lightest gateways first.
+const CATCH_UP_BYTES: usize = 128 << 10;
 /// A slot begins with what the log takes in a tenth of a second, and with this at least.
 const LEAST_FIRST_BYTES: usize = 1 << 20;
 /// A gateway says that it is behind once it has lacked a saved fragment for this much longer than two trips.
@@ -59,7 +61,7 @@ impl Grant {
 
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: u64) -> usize {
-        if self.outruns_relay(ctx, slot) { STEP_BYTES } else { self.credit.bytes_after(longest_wait) }
+        if self.outruns_relay(ctx, slot) { CATCH_UP_BYTES } else { self.credit.bytes_after(longest_wait) }
     }
 }
 

@@ -11,7 +11,7 @@ fn a_leader_slows_down_only_while_most_gateways_off_duty_are_behind() {
     duty.witnesses.iter().chain(&off_duty[..35]).for_each(|id| grant.hear_behind(ctx, &duty, *id));
     assert_eq!(grant.bytes(ctx, 1, 0), 1 << 20);
     grant.hear_behind(ctx, &duty, off_duty[35]);
-    assert_eq!(grant.bytes(ctx, 1, 0), 32 << 10);
+    assert_eq!(grant.bytes(ctx, 1, 0), 128 << 10);
     ctx.now += 200 * MS;
     assert_eq!(grant.bytes(ctx, 1, 0), 1 << 20);
 }
