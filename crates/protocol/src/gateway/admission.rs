@@ -81,7 +81,7 @@ impl Gateway {
     }
 
     /// See [`crate::Machine::screen`].
-    pub fn screen(&self, base: &Base, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
+    pub fn screen(&mut self, base: &Base, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)> {
         let (conditions, mut ahead, mut refused) = (self.conditions(base), Usage::default(), Vec::new());
         for (place, transaction) in transactions.iter().enumerate() {
             if self.outbox.holds(&transaction.id()) {
@@ -144,7 +144,7 @@ impl Gateway {
 
     /// For a transaction that is not in flight, if `ahead` joins its client's queue before it.
     fn judge(
-        &self,
+        &mut self,
         base: &Base,
         conditions: &Conditions,
         client: Client,
@@ -153,7 +153,9 @@ impl Gateway {
     ) -> Verdict {
         let (expiry, clients) = (transaction.fields().expiry(), &self.outbox.clients);
         let nearly_full = self.backlog_bytes > self.max_backlog_bytes - self.max_backlog_bytes / BACKLOG_PARTS;
-        Verdict::Refuse(match (self.judge_by_log(base, transaction), conditions.closed) {
+        self.refused.age(base.ctx.now);
+        let is_repeat = self.refused.contains(&transaction.id());
+        let refusal = match (self.judge_by_log(base, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
@@ -162,7 +164,12 @@ impl Gateway {
             _ if !clients.has_room_for(base.ctx.now, client, transaction, ahead, conditions.service) => {
                 Refusal::Overloaded
             }
+            _ if is_repeat && !clients.has_spare_credit(client, ahead, conditions.service) => Refusal::Overloaded,
             _ => return Verdict::Take,
-        })
+        };
+        if refusal == Refusal::Overloaded {
+            self.refused.insert(base.ctx.now, &transaction.id());
+        }
+        Verdict::Refuse(refusal)
     }
 }

@@ -164,6 +164,12 @@ impl Clients {
         service.stalled_at == now || (sojourn <= max_sojourn && is_short)
     }
 
+    /// Whether `client` can send more and still leave new transactions a quarter of the credit.
+    pub fn has_spare_credit(&self, client: Client, ahead: &Usage, service: Service) -> bool {
+        self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
+            && self.in_flight_bytes + ahead.total.bytes < service.windows.all_bytes / 4 * 3
+    }
+
     fn in_flight_of(&self, client: Client) -> usize {
         self.accounts.get(&client).map_or(0, |account| account.in_flight_bytes)
     }

@@ -11,6 +11,7 @@ mod outbox;
 mod pacemaker;
 mod pulse;
 mod receive;
+mod refused;
 mod rejoin;
 mod roll_call;
 mod roster;
@@ -34,6 +35,7 @@ use self::{
     outbox::Outbox,
     pacemaker::Pacemaker,
     pulse::Pulse,
+    refused::Refused,
     rejoin::{Chase, Rejoin},
     roster::Roster,
     round::{
@@ -85,6 +87,7 @@ pub(crate) struct Gateway {
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
     arrears: Arrears,
+    refused: Refused,
     outbox: Outbox,
     max_backlog_bytes: u64,
     backlog_bytes: u64,
@@ -126,6 +129,7 @@ impl Gateway {
             candidate: Candidate::default(),
             logged: Fading::default(),
             arrears: Arrears::default(),
+            refused: Refused::default(),
             outbox: Outbox::new(ctx.random(), config.direct_bytes),
             max_backlog_bytes: config.max_backlog_bytes,
             backlog_bytes: 0,

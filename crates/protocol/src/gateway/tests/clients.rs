@@ -118,3 +118,15 @@ fn a_stall_leaves_little_for_the_next_leader_to_be_sent_at_once() {
     assert_eq!(rig.gateway.outbox.clients.waiting(), 2_000);
     assert!(rig.gateway.outbox.clients.in_flight_bytes() < 128 << 10);
 }
+
+#[test]
+fn what_was_refused_gets_only_spare_credit() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(300, 1_000);
+    all[..2].iter().for_each(|transaction| rig.gateway.refused.insert(rig.base.ctx.now, &transaction.id()));
+    rig.base.chain.progress_at = rig.base.ctx.now;
+    for transaction in [0].into_iter().chain(2..200).chain([1, 200]).map(|n| all[n].clone()) {
+        rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 0, client: CLIENT, transaction }]);
+    }
+    assert_eq!([0, 1, 200].map(|n| rig.gateway.outbox.holds(&all[n].id())), [true, false, true]);
+}
