@@ -132,10 +132,10 @@ impl Credit {
     /// slot. So all whose windows are full let it run empty at the same moment, which is the handoff.
     fn drain_queue(&mut self) {
         let is_full = self.last_round.most_in_flight > self.bytes / 4 * 3;
-        if is_full && self.trip() > self.base_trip + self.terms.tolerance / 2 {
-            // By half at most, since a takeover's long trips were no queue.
-            let without_queue = scale(self.bytes, self.base_trip, self.trip());
-            self.bytes = without_queue.max(self.bytes / 2).max(self.terms.step_bytes);
+        // A much longer trip has waited for a takeover, not in a queue.
+        let queued = self.base_trip + self.terms.tolerance / 2..3 * self.tolerated_trip();
+        if is_full && queued.contains(&self.trip()) {
+            self.bytes = scale(self.bytes, self.base_trip, self.trip()).max(self.terms.step_bytes);
             self.draining_rounds = 3;
         }
     }
