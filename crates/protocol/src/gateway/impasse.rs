@@ -52,6 +52,9 @@ fn unresolved(Base { ctx, chain, .. }: &Base, roster: &Roster, voter: &Voter, to
     // With no record of its own, it must take the next slot for armed too.
     let forgotten = (running..voter.votes.covers_from).take(2);
     let armed: BTreeSet<Slot> = voter.votes.armed.iter().copied().chain(forgotten).chain([running]).collect();
-    let suspects: BTreeSet<Slot> = last_forgotten(ctx, roster, top).chain(armed.iter().copied()).collect();
+    // Those who remember can be a quorum of one set and not of the set before it.
+    let epoch_ends = ctx.schedule.epochs().map(|epoch| epoch.end_slot - 1).filter(|last| *last <= top);
+    let suspects: BTreeSet<Slot> =
+        last_forgotten(ctx, roster, top).chain(epoch_ends).chain(armed.iter().copied()).collect();
     suspects.range(lowest..).rev().find_map(|&slot| roster.lacks(ctx, slot, armed.contains(&slot), Slot::MAX))
 }

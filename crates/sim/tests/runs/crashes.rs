@@ -212,6 +212,12 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// The gateways with disks are a quorum only from the slot at which a wiped one has left the set.
+#[test]
+fn the_status_names_the_last_slot_of_a_set_that_has_no_quorum_of_disks() {
+    each_seed(1, |_| Plan::of(2_007_536, Mix::Losses));
+}
+
 /// In the named seeds, the gateways' statuses once named different slots.
 #[test]
 fn a_sign_off_restarts_the_chain_after_random_losses() {
