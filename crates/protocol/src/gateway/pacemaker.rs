@@ -99,7 +99,7 @@ impl Pacemaker {
             self.detector.expect_closing(&base.ctx);
         }
         self.announce(base, roster, voter, wishes, &health);
-        self.vote(base, roster, voter);
+        self.vote(base, roster, voter, wishes.wish);
     }
 
     /// Tells the operator of its own turns that the log has just passed over or cut short.
@@ -197,14 +197,17 @@ impl Pacemaker {
     }
 
     /// Gives the binding votes that a quorum's wishes allow.
-    fn vote(&mut self, base: &mut Base, roster: &Roster, voter: &mut Voter) {
+    fn vote(&mut self, base: &mut Base, roster: &Roster, voter: &mut Voter, own_wish: Slot) {
         let remains = impasse::remains(base, roster, voter);
         let Base { ctx, accuser, .. } = base;
         if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish.min(presence.give_up)) {
             voter.seal(ctx, slot);
             self.detector.begin_attempt(ctx, slot);
         }
+        // Its wish for a later slot may be part of a quorum already. To arm the declined one too could leave both without.
+        let has_passed_over = |slot: Slot| own_wish > slot && roster.leader_declines(ctx, slot);
         if let Some(slot) = self.agreed(ctx, roster, |presence| presence.wish)
+            && !has_passed_over(slot)
             && ctx.leader(slot).is_some_and(|leader| !accuser.is_convicted(leader))
             && roster.can_run(ctx, slot, self.fresh_since(ctx), remains)
         {

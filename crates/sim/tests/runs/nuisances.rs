@@ -52,3 +52,10 @@ fn false_appeals_depose_no_leader() {
         assert!(counts == [3, 0] && count(&outcomes, "false appeal") >= 18, "{outcomes:?}");
     }
 }
+
+/// The running leader and the next declined within 2 ms, and the votes once split between two slots.
+#[test]
+fn two_declines_at_once_depose_no_leader() {
+    let outcomes = each_seed(1, |_| Plan::of(2_003_139, tidewater_sim::Mix::Liars));
+    assert_eq!((count(&outcomes, "runs with nuisances alone"), count(&outcomes, "takeover")), (1, 0));
+}

@@ -83,6 +83,18 @@ fn a_leader_that_keeps_changing_its_mind_changes_no_wish() {
     assert_eq!(rig.wish_when_declined(2_200, &[]), 2);
 }
 
+/// The others have heard of the first decline only. Their wishes for slot 2 are about to change too.
+#[test]
+fn a_gateway_does_not_arm_a_declined_slot_that_its_own_wish_has_passed() {
+    for (declined, bound) in [(&[1][..], 2), (&[1, 2], 0)] {
+        let mut rig = Rig::starting();
+        rig.wish_when_declined(2_100, declined);
+        let declining: Vec<_> = declined.iter().filter_map(|slot| rig.base.ctx.leader(*slot)).collect();
+        rig.live(2_100..2_200, |id, said| Presence { declines: declining.contains(&id), wish: 2, ..said }, |_| true);
+        assert_eq!(rig.gateway.pacemaker.said().bound, bound, "{declined:?} are declined");
+    }
+}
+
 #[test]
 fn nobody_can_decline_for_another() {
     let mut rig = Rig::starting();
