@@ -9,8 +9,8 @@ use crate::{Given, given::Key};
 struct Held {
     given: Arc<Given>,
     bytes: usize,
-    /// The final log has gone past it, and does not show its fragment.
-    suspect: bool,
+    /// The gateway's final log has gone past it, and does not show its fragment.
+    passed_over: bool,
 }
 
 /// When it is full the oldest records go, those of signed promises first. A liar can sign any number of those, and
@@ -21,11 +21,13 @@ pub struct Book {
     bytes: usize,
     max_bytes: usize,
     evicted: u64,
+    /// The slot in which the ledger's settled log ends.
+    settled_slot: Slot,
 }
 
 impl Book {
     pub fn new(max_bytes: usize) -> Book {
-        Book { saved: BTreeMap::new(), signed: BTreeMap::new(), bytes: 0, max_bytes, evicted: 0 }
+        Book { saved: BTreeMap::new(), signed: BTreeMap::new(), bytes: 0, max_bytes, evicted: 0, settled_slot: 0 }
     }
 
     fn shelf(&mut self, given: &Given) -> &mut BTreeMap<Key, Held> {
@@ -40,7 +42,7 @@ impl Book {
         }
         let bytes = given.size();
         self.bytes += bytes;
-        self.shelf(&given).insert(key.clone(), Held { given: given.clone(), bytes, suspect: false });
+        self.shelf(&given).insert(key.clone(), Held { given: given.clone(), bytes, passed_over: false });
         while self.bytes > self.max_bytes
             && let Some((_, oldest)) = self.signed.pop_first().or_else(|| self.saved.pop_first())
         {
@@ -59,22 +61,32 @@ impl Book {
     pub fn review(&mut self, tip: Position, is_final: impl Fn(&Header) -> bool) {
         for shelf in [&mut self.saved, &mut self.signed] {
             shelf.retain(|key, held| {
-                if !held.suspect && key.fragment.position <= tip {
+                if !held.passed_over && key.fragment.position <= tip {
                     if is_final(&held.given.header) {
                         self.bytes -= held.bytes;
                         return false;
                     }
-                    held.suspect = true;
+                    held.passed_over = true;
                 }
                 true
             });
         }
     }
 
+    /// Makes suspects of the records below `slot`, which the settled log has reached. A claim window runs by that log, so
+    /// a gateway whose own final log trails must not wait for it.
+    pub fn note_settled(&mut self, slot: Slot) {
+        self.settled_slot = slot;
+    }
+
+    fn is_suspect(&self, held: &Held) -> bool {
+        held.passed_over || held.given.slot() < self.settled_slot
+    }
+
     /// Saved ones first, since a claim for a saved promise covers the signed promise before it.
     pub fn suspects(&self) -> Vec<Arc<Given>> {
         let held = self.saved.values().chain(self.signed.values());
-        held.filter(|held| held.suspect).map(|held| held.given.clone()).collect()
+        held.filter(|held| self.is_suspect(held)).map(|held| held.given.clone()).collect()
     }
 
     pub fn release(&mut self, given: &Given) {
@@ -95,6 +107,6 @@ impl Book {
     }
 
     pub fn has_suspect_in(&self, slot: Slot) -> bool {
-        self.in_slot(slot).any(|held| held.suspect)
+        self.in_slot(slot).any(|held| self.is_suspect(held))
     }
 }

@@ -142,7 +142,9 @@ fn claim(mut ledger: Remote, book: &Mutex<Book>, settler: &Settler) {
     let mut last_round = None;
     loop {
         thread::sleep(LOOK_EVERY);
-        let round = (settler.status().height, book.lock().suspects());
+        let status = settler.status();
+        book.lock().note_settled(status.settled_slot);
+        let round = (status.height, book.lock().suspects());
         if last_round.as_ref() == Some(&round) {
             continue;
         }

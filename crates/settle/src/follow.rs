@@ -62,6 +62,7 @@ impl Tasks<'_> {
         {
             let mut status = self.shared.status.lock();
             (status.height, status.settled) = (block.height, block.settled);
+            status.settled_slot = block.tip.position.slot;
         }
         self.rejoin(block.tip.position).await
     }

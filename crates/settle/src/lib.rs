@@ -73,6 +73,9 @@ pub struct Status {
     pub height: u64,
     /// The length of the settled log, by that block.
     pub settled: u64,
+    /// The slot in which it ends.
+    #[serde(skip)]
+    pub settled_slot: Slot,
     /// It is reading the settled log from the ledger.
     pub behind: bool,
     pub posted_batches: u64,
