@@ -91,7 +91,7 @@ fn a_gateway_does_not_arm_a_declined_slot_that_its_own_wish_has_passed() {
         rig.wish_when_declined(2_100, declined);
         let declining: Vec<_> = declined.iter().filter_map(|slot| rig.base.ctx.leader(*slot)).collect();
         rig.live(2_100..2_200, |id, said| Presence { declines: declining.contains(&id), wish: 2, ..said }, |_| true);
-        assert_eq!(rig.gateway.pacemaker.said().bound, bound, "{declined:?} are declined");
+        assert_eq!(rig.gateway.voter().unwrap().bound(), bound, "{declined:?} are declined");
     }
 }
 
