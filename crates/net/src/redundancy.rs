@@ -128,8 +128,7 @@ impl Loss {
     /// Where whole sends may be lost, a link with long sends has few bursts for its datagrams, which shows nothing.
     pub fn estimate(own: Tally, node: Tally, expects_runs: bool) -> Self {
         let expected = own.datagrams * node.bursts / node.datagrams.max(1.0);
-        let has_few_sends = expects_runs && own.datagrams < PRIOR_WEIGHT * 2.0;
-        let excess = if has_few_sends { own.bursts - expected } else { (own.bursts - expected).abs() };
+        let excess = if expects_runs { own.bursts - expected } else { (own.bursts - expected).abs() };
         let differs = excess > 3.0 * expected.sqrt() + 2.0;
         // One or two bursts are an accident, such as a full socket buffer, and say nothing about the next message.
         if own.bursts < 2.5 && (differs || node.bursts < 2.5) {
@@ -146,17 +145,15 @@ impl Loss {
     }
 
     /// Plans a block that is not urgent. It goes at once, since each send wakes the receiver. But where heavy loss comes
-    /// in runs, one of which could take all of it, it goes in several sends of which any two will do.
+    /// in runs, one of which could take all of it, it goes in four sends of which any two will do.
     pub fn plan_unhurried(self, class: Class, needed: usize) -> Plan {
         let shards = self.shards(class, needed);
         if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_independent {
             return Plan::at_once(needed, shards);
         }
-        // `Bulk` carries the relay's first legs, where one failure makes many gateways ask at once.
-        let sends = if class == Class::Bulk { 7 } else { 5 };
         let half = needed.div_ceil(2);
         let widening = self.spread(Class::Urgent, 1, false).widening;
-        Plan { first_send: half, later_send: half, widening, ..Plan::at_once(needed, sends * half) }
+        Plan { first_send: half, later_send: half, widening, ..Plan::at_once(needed, 4 * half) }
     }
 
     /// Spreads a block over sends, each of which would do by itself. Where a run of losses
@@ -166,7 +163,8 @@ impl Loss {
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
         let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
         let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
-        let shards = if needed == 1 { wanted } else { self.shards(class, needed) };
+        let outlasting = if self.is_independent { 0 } else { wanted * needed };
+        let shards = if needed == 1 { wanted } else { self.shards(class, needed).max(outlasting) };
         let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
         if self.is_independent {
             let first_send = self.shards(Class::Gossip, needed).max(needed + 1);
