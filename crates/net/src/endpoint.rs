@@ -66,7 +66,7 @@ impl Shared {
     /// eight pieces about two.
     pub fn datagram_bytes(&self, now: Micros, message_bytes: usize) -> usize {
         let smaller = (message_bytes / LOSSY_SHARDS + 2 * SHARD_OVERHEAD_BYTES).max(PLAIN_DATAGRAM_BYTES);
-        let is_lossy = || Loss::estimate(Tally::default(), self.prior_loss.lock().aged(now), false).rate > HEAVY_RATE;
+        let is_lossy = || Loss::estimate(Tally::default(), self.prior_loss.lock().aged(now)).rate > HEAVY_RATE;
         if smaller < self.config.datagram_bytes && is_lossy() { smaller } else { self.config.datagram_bytes }
     }
 }

@@ -208,12 +208,13 @@ impl Path {
 
     pub fn loss(&mut self, now: Micros, shared: &Shared) -> Loss {
         if now >= self.estimate_at {
+            let prior = *shared.prior_loss.lock();
             let own = self.own.aged(now);
-            let prior = shared.prior_loss.lock().aged(now);
-            if self.priority && own.lost >= RUNS_PROVEN_BY_LOSSES && !Loss::estimate(own, prior, false).is_independent {
+            self.loss = Loss::estimate(own, prior.aged(now));
+            if self.priority && !self.loss.is_independent && own.lost >= RUNS_PROVEN_BY_LOSSES {
                 shared.runs_until.store(now + RUNS_REMEMBERED_FOR, Relaxed);
             }
-            self.loss = Loss::estimate(own, prior, now < shared.runs_until.load(Relaxed));
+            self.loss.is_independent &= now >= shared.runs_until.load(Relaxed);
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss

@@ -124,12 +124,9 @@ impl Plan {
 
 impl Loss {
     /// A link's own counts, pooled with the node's unless they show that this link is different.
-    ///
-    /// Where whole sends may be lost, a link with long sends has few bursts for its datagrams, which shows nothing.
-    pub fn estimate(own: Tally, node: Tally, expects_runs: bool) -> Self {
+    pub fn estimate(own: Tally, node: Tally) -> Self {
         let expected = own.datagrams * node.bursts / node.datagrams.max(1.0);
-        let excess = if expects_runs { own.bursts - expected } else { (own.bursts - expected).abs() };
-        let differs = excess > 3.0 * expected.sqrt() + 2.0;
+        let differs = (own.bursts - expected).abs() > 3.0 * expected.sqrt() + 2.0;
         // One or two bursts are an accident, such as a full socket buffer, and say nothing about the next message.
         if own.bursts < 2.5 && (differs || node.bursts < 2.5) {
             return Self::default();
@@ -140,7 +137,7 @@ impl Loss {
         let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
         let stay = stay + (stay.max(0.0) * (1.0 - stay) / all.lost).sqrt();
         let send_stay = 1.0 - all.bursts / all.lost_sends;
-        let is_independent = !expects_runs && stay < rate + INDEPENDENT_WITHIN;
+        let is_independent = stay < rate + INDEPENDENT_WITHIN;
         Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_independent }
     }
 
@@ -163,8 +160,7 @@ impl Loss {
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
         let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
         let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
-        let outlasting = if self.is_independent { 0 } else { wanted * needed };
-        let shards = if needed == 1 { wanted } else { self.shards(class, needed).max(outlasting) };
+        let shards = if needed == 1 { wanted } else { self.shards(class, needed) };
         let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
         if self.is_independent {
             let first_send = self.shards(Class::Gossip, needed).max(needed + 1);
