@@ -54,10 +54,15 @@ fn the_next_witnesses_get_copies_once_the_running_leader_is_leaving() {
         let next = (2..100).find(|slot| !rig.base.ctx.leads(*slot)).unwrap();
         rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, rig.transactions(1, 1_000).remove(0));
         rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), Some(next), leaving);
-        let copied = |sent| if let Message::Forward { slot, copied, .. } = sent { Some((slot, copied)) } else { None };
-        let mut sent: Vec<_> = rig.sent().filter_map(copied).collect();
-        sent.dedup();
-        assert_eq!(sent, [(1, true), (next, leaving)]);
+        let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
+        let sent = sends(&mut rig).into_iter().chain(to_itself.into_iter().map(|message| (vec![rig.me], message)));
+        let mut receivers = [0, 0];
+        for (to, message) in sent {
+            let Message::Forward { slot, copied, .. } = message else { panic!("{message:?}") };
+            assert_eq!(copied, slot == 1 || leaving);
+            receivers[usize::from(slot == next)] += to.len();
+        }
+        assert_eq!(receivers, [11, if leaving { 11 } else { 1 }]);
     }
 }
 
