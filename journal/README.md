@@ -29,7 +29,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [links](links.md) | What overloads the leader's link? | The bypass by address is gone |
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
 | [overload](overload.md) | Why did the first version collapse under load? | |
-| [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | |
+| [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md) |
 | [runtime](runtime.md) | Which threads does a message pass through? | |
 | [signatures](signatures.md) | Who checks which signatures, and with what code? | |
 
@@ -38,8 +38,9 @@ The last column names the later entry that has superseded all or part of one. En
 | Entry | Question | Superseded |
 | --- | --- | --- |
 | [transport](transport.md) | Plain UDP under Noise, or QUIC? | |
-| [redundancy](redundancy.md) | How much redundancy does a lossy link need? | |
-| [jitter](jitter.md) | How is jitter told from a queue? | |
+| [redundancy](redundancy.md) | How much redundancy does a lossy link need? | In part: [one-budget](one-budget.md) |
+| [one-budget](one-budget.md) | How is redundancy kept from filling the line? | |
+| [jitter](jitter.md) | How is jitter told from a queue? | In part: [one-budget](one-budget.md) |
 | [strangers](strangers.md) | What can a stranger take from the transport? | |
 | [relay](relay.md) | How does the log reach 10,000 followers? | Its figures: [follower-cost](follower-cost.md) |
 | [follower-cost](follower-cost.md) | What do followers cost themselves and the gateways? | |
