@@ -28,8 +28,9 @@ The last column names the later entry that has superseded all or part of one. En
 | [bodies](bodies.md) | Do transactions reach the witnesses through the leader, or around it? | The choice: [links](links.md) |
 | [links](links.md) | What overloads the leader's link? | The bypass by address is gone |
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
-| [overload](overload.md) | Why did the first version collapse under load? | |
-| [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md) |
+| [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
+| [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md), [credit](credit.md) |
+| [credit](credit.md) | How are lines, the leader and a gateway shared, and a censor replaced? | |
 | [runtime](runtime.md) | Which threads does a message pass through? | |
 | [signatures](signatures.md) | Who checks which signatures, and with what code? | |
 
