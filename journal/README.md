@@ -25,8 +25,9 @@ The last column names the later entry that has superseded all or part of one. En
 | Entry | Question | Superseded |
 | --- | --- | --- |
 | [receipts](receipts.md) | How do receipts reach the user? | |
-| [bodies](bodies.md) | Do transactions reach the witnesses through the leader, or around it? | The choice: [links](links.md) |
-| [links](links.md) | What overloads the leader's link? | The bypass by address is gone |
+| [bodies](bodies.md) | Do transactions reach the witnesses through the leader, or around it? | The choice: [outlines-and-batching](outlines-and-batching.md) |
+| [links](links.md) | What overloads the leader's link? | The bypass: [outlines-and-batching](outlines-and-batching.md) |
+| [outlines-and-batching](outlines-and-batching.md) | How many messages can a leader or witness afford? | |
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
 | [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
 | [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md), [credit](credit.md) |
@@ -84,6 +85,7 @@ The last column names the later entry that has superseded all or part of one. En
 | --- | --- | --- |
 | [whole-node-simulator](whole-node-simulator.md) | How does a scenario run in virtual time, and how near does that come to real machines? | |
 | [simulation](simulation.md) | How are liars simulated, and the checks themselves checked? | Late seals: [takeover-by-counting](takeover-by-counting.md) |
+| [checking-the-counting-rule](checking-the-counting-rule.md) | What did the simulator find in the takeover by counting? | |
 | [audit](audit.md) | What does a second, independent checker find? | |
 | [review](review.md) | What did reading the safety code against its libraries find? | |
 | [handoff-faults](handoff-faults.md) | Which test covers each fault that other sequencers have met? | |

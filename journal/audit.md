@@ -301,7 +301,7 @@ in three scenarios all are.
 Faults that had been sized for seven witnesses no longer reached their limits among ten. Three slow disks leave seven fast ones, so `slow-then-cut` made no takeover fail,
 and four empty disks leave six seals, so `blank-and-restarted` needed no sign-off. Eight scenarios were scaled up, and nine are new.
 
-Two series ran, each run on a virtual machine of eight cores, for 65 core-hours in all. Beside the audit's scenarios each had the lab's `crashes`, `liars`, `failover`, `zone-loss`
+Two series ran, each run on a virtual machine of eight cores. Beside the audit's scenarios each had the lab's `crashes`, `liars`, `failover`, `zone-loss`
 and `many-down` with seeds 2701 to 2703, and `witnesses-die`. Those ran in virtual time at full rate, and on real processes at 2,000 transactions a second for `crashes`,
 1,000 for `witnesses-die`, 500 for `liars` and 300 for the rest.
 

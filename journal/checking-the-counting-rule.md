@@ -55,6 +55,7 @@ Both of the last failures follow a sign-off, and neither is mended in the protoc
 
 - In `losses` 33292 three gateways sealed for slot 7 while the rest sealed for 6. Two of them were the only holders left of fragments with five copies.
   The leader of 6 waited its second, and opened without them. It could refuse to open while a live witness is bound to a later slot, but a liar must not be able to block a sign-off that way.
+  [The fix](takeover-by-counting.md) has those gateways seal for both slots.
 - In `losses` 33331 every disk of the set was wiped. The operators signed off slot 0, and the gateways then contradicted their old votes.
   The plans with small sets now leave three disks.
 
