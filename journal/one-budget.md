@@ -87,7 +87,9 @@ Wrong guesses on the way:
 | | Before | After |
 | --- | --- | --- |
 | `bursty` | half not saved, on machines | all saved, p99 113 (`b8cea87`) |
-| `narrow-lines` | 11% not saved; slow for 36 s | all saved; slow for 3.5 s (`81c1177`) |
+| `narrow-lines` | 11% not saved; slow for 36 s | all saved; slow for 3.5 s (`81c1177`), and 7.3 s on a fresh seed (`00487e9`) |
+| `late-proof`: p50, p99; followers' lag p99 | 99, 870; 844 | 158, 311; 1,311 |
+| `followers`, with 150 and no faults: p99; lag p99 | 39; 157 | 51; 157 |
 | `peak`, 20% of whole sends lost | 69% not saved | all saved, but p99 4,700 |
 | `bursty` in spells of 4 ms | not run | all saved, but p99 4,400 |
 
