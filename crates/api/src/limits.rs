@@ -38,7 +38,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             connections: 16_384,
-            // Over three seconds of 150,000 transactions a second, which outlasts a takeover with its grace period.
+            // Over three seconds of 150,000 transactions a second, which outlasts a slow takeover.
             in_flight: 500_000,
             in_flight_bytes: 128 << 20,
             buffer_bytes: 128 << 20,

@@ -157,7 +157,7 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
     let unsettled = FinalOpening { backing: Backing::None, ..takeover.clone() };
     assert!([altered, unsettled].iter().all(|takeover| !convicts(lost, &loss, takeover)));
 
-    // The other holders lie outright. Before the grace period ends, the takeover does not count the backup's seal.
+    // The other holders lie outright. On an old chain, only a late takeover counts the backup's seal.
     for (late_below, backup_convicted) in [(2, true), (0, false)] {
         let world = World::new();
         let (loss, takeover, _) = lose(&world, |seal, _| {

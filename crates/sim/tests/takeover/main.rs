@@ -15,7 +15,7 @@ use tidewater_rules::{
 };
 use tidewater_sim::Credulous;
 
-/// The brief's promise: what this many honest nodes have stored is never lost.
+/// The first promise: what this many honest nodes have stored is never lost.
 const COPIES: usize = 5;
 /// How many witnesses of a slot may lie.
 const LIARS: usize = 2;

@@ -136,7 +136,7 @@ async fn a_slot_with_too_few_witnesses_waits_for_a_sign_off() {
         }
         None
     };
-    let reason = eventually("the wait has outlasted the grace period", waiting).await;
+    let reason = eventually("the chain has stood for 5 s and says why", waiting).await;
     assert!(reason.contains(&format!("slot {}", running.slot)), "{reason}");
 
     for node in &left {
