@@ -38,7 +38,7 @@ const MAX_TICKETS: usize = 64;
 /// A longer trip counts as this in the average, so that one stall does not linger there.
 const MAX_TRIP: u64 = 500 * MS;
 /// An unused window carries a surge of 70 Mbit/s at the usual trip, which with its copies nearly fills a gigabit line.
-const TERMS: Terms = Terms { tolerance: 250 * MS, step_bytes: 32 << 10, idle_bytes: 1 << 20, max_bytes: WINDOW_BYTES };
+const TERMS: Terms = Terms { tolerance: 25 * MS, step_bytes: 32 << 10, idle_bytes: 256 << 10, max_bytes: WINDOW_BYTES };
 
 enum State {
     Waiting { ticket: Option<Ticket>, repeats: Vec<Ticket> },
