@@ -224,13 +224,7 @@ impl Driver {
 
     /// A peer's small urgent messages all go through one worker, and so seldom pass each other.
     fn worker_of(&self, class: Class, key: &PublicKey) -> usize {
-        if class.is_urgent() {
-            1 + usize::from(key.0[0]) % (self.workers.len() - 1).div_ceil(2)
-        } else if self.workers.len() > 4 {
-            3
-        } else {
-            BACKGROUND
-        }
+        if class.is_urgent() { 1 + usize::from(key.0[0]) % (self.workers.len() - 1).div_ceil(2) } else { BACKGROUND }
     }
 
     /// Splits a job among the workers' `shares`.

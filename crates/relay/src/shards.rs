@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// How long after a bundle's first shard a node asks for the rest, and how long between tries.
-const ASK_AFTER: u64 = 150 * MS;
+const ASK_AFTER: u64 = 40 * MS;
 const MAX_ASKS: usize = 4;
 /// Where every machine is overloaded, most shards are late, and fetching them again would keep it so. A follower may
 /// ask this often at once, which bridges the loss of two parents, and then once in so many bundles.
