@@ -197,7 +197,7 @@ impl Site for Simulation {
     fn settled_from(&self, index: u64) -> Result<SettledRun> {
         let promise = self.world().replicas.ledger.settled_promise(index);
         ensure!(promise.is_some(), "the ledger lacks a settled entry");
-        Ok(Box::new(move |wanted| promise.clone().filter(|_| wanted == index)))
+        Ok(Box::new(move |wanted| promise.as_ref().filter(|_| wanted == index).cloned()))
     }
 
     fn read_ledger(&self, mut positions: Range<Position>, thorough: bool) -> Result<Vec<Stretch>> {
