@@ -27,10 +27,23 @@ How often the running slot is hit when random gateways of 64 die at once, by the
 | 10, 7, 6 | 0.4%, 11%, 43% | 0.02%, 2.3%, 18% |
 | 11, 7, 7 | 0.03%, 3.7%, 26% | 0.03%, 3.7%, 26% |
 
+What each rule costs, in `simulate` on gigabit lines. `0710909` chose the rule by a switch, and `a14c31e` took that out. Cells are
+p50 / p99 in ms for seeds 5101 and 5102, and no run had a violation or a stall.
+
+| Rule | Calm | 20% loss | `zone-loss`: p99 (gap) |
+| --- | --- | --- | --- |
+| 7, 5, 5 | 30.1 / 38.8, 30.6 / 39.0 | 34.9 / 57.6, 35.2 / 57.1 | 51.3 (27), 53.5 (30) |
+| 10, 7, 6 | 30.2 / 38.9, 30.7 / 39.2 | 35.2 / 56.7, 35.3 / 56.4 | 51.8 (24), 54.8 (51) |
+| 11, 7, 7 | 29.8 / 38.8, 30.3 / 38.4 | 34.2 / 55.7, 34.6 / 55.4 | 50.2 (12), 57.9 (18) |
+
+In virtual time the three are within 2 ms of each other, when no zone is down. [On real machines](against-the-release.md) they are not: each
+witness is one more copy for the busiest gateway to send.
+
 ## What we chose
 
 10-7-6 for sets of 11 or more on new chains, and 7-5-5 elsewhere (`b2a30eb`). Existing chains cannot have more witnesses,
-because their clients draw the schedule and count receipts by themselves.
+because their clients draw the schedule and count receipts by themselves. 11-7-7 saves through one more failure, but must wait more often
+and costs another copy.
 
 ## Old openings
 
@@ -48,8 +61,9 @@ which no honest node signs.
 
 - The ledger searched 64 seeds for an epoch whose first duties do not clash with the last ones before it. With ten witnesses
   one seed in fifty does that, not one in ten, and 5 of 1,600 pairs clashed. New chains try eight seeds for each member.
-- After a sign-off, a slot used to be tried with three signers among its witnesses. It needs R now, or its own failure would call for
-  a second sign-off.
+- After a sign-off, a slot used to be tried with three signers among its witnesses. We raised that to R, so that its own failure would not call for
+  a second sign-off. With 14 signers of 24, the first such slot was then 11 to 16 s away. Since `2bd939f` those who have not signed report
+  the floor that they hold, and count as witnesses.
 - A contested takeover used to wait out the grace period for all witnesses. It now waits 150 ms, and only for gateways that it hears.
   [Checking the rule](checking-the-counting-rule.md) showed that to be too short under loss, and it became 500 ms.
 - After a sign-off, the only holders that were left could seal for slot 7 at the instant when the rest sealed for 6, and leader 6 opened without
