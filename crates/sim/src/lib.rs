@@ -57,6 +57,9 @@ const RARE_PATHS: &[&str] = &[
     "copy lacking",
 ];
 
+/// The rare paths that need a disk to be rolled back.
+const ROLLBACK_PATHS: [&str; 2] = ["takeover with an old disk's seal", "stale disk"];
+
 /// The same for a campaign with liars, beside those above.
 const LIARS_PATHS: &[&str] = &[
     "dawdle",
@@ -164,7 +167,10 @@ impl Campaign {
 
     pub fn paths_never_run(&self, mix: Mix) -> Vec<&'static str> {
         let liars = LIARS_PATHS.iter().filter(|_| mix == Mix::Liars);
-        RARE_PATHS.iter().chain(liars).copied().filter(|path| !self.counts.contains_key(path)).collect()
+        // The plans with losses only wipe disks.
+        let is_possible = |path: &&str| mix != Mix::Losses || !ROLLBACK_PATHS.contains(path);
+        let owed = RARE_PATHS.iter().chain(liars).copied().filter(is_possible);
+        owed.filter(|path| !self.counts.contains_key(path)).collect()
     }
 }
 
