@@ -361,6 +361,7 @@ impl Gateway {
         if ctx.now >= self.tick_due_at && self.voter().is_some() && self.rounds.leader().is_none() {
             self.strain.timer_fired(ctx.now - self.tick_due_at);
         }
+        self.strain.work(ctx.now);
         if ticked && self.pacemaker.is_before_choice(ctx, &self.roster) {
             let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
             self.strain.judge(ctx, self.roster.usual_lateness(ctx.now), log_bytes_per_s);

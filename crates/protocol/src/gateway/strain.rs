@@ -9,10 +9,12 @@ use crate::{
     context::{Context, MS},
 };
 
-/// A timer that is later than this was held up by the machine, not by the gateway's own work.
+/// A timer that is later than this, beyond the wait for one turn of work, was held up by the machine.
 const LEAST_STALL: u64 = 2 * MS;
 /// A longer stall counts as this, so that a single one is soon forgotten.
 const MOST_STALL: u64 = 8 * MS;
+/// Turns of work that begin further apart than this are taken to have had a rest between them.
+const LONGEST_TURN: u64 = 4 * MS;
 /// The lateness is an average over about this many timers, which is half a second or more.
 const TIMERS: u64 = 16;
 /// A gateway stutters from this lateness on, if that is four times the median gateway's. It has recovered at a quarter of it.
@@ -27,12 +29,25 @@ pub(super) struct Strain {
     /// The rate of its uplink, if it has met or been told a limit.
     pub line_bytes_per_s: Option<u64>,
     lateness: u64,
+    worked_at: u64,
+    /// The shortest time from one turn of work to the next since the last timer, if it has been busy.
+    shortest_turn: Option<u64>,
     reason: Option<&'static str>,
 }
 
 impl Strain {
-    /// A timer fired so much after its time, while this gateway was not leading.
+    /// A turn of work begins.
+    pub fn work(&mut self, now: u64) {
+        let turn = now.saturating_sub(std::mem::replace(&mut self.worked_at, now));
+        if (1..=self.shortest_turn.unwrap_or(LONGEST_TURN)).contains(&turn) {
+            self.shortest_turn = Some(turn);
+        }
+    }
+
+    /// A timer fired so much after its time, while this gateway was not leading. A busy gateway's timer waits for the turn
+    /// that is under way, and the shortest turn is the one least likely to hold a stall.
     pub fn timer_fired(&mut self, late: u64) {
+        let late = late.saturating_sub(self.shortest_turn.take().unwrap_or(0));
         let stall = if late < LEAST_STALL { 0 } else { late.min(MOST_STALL) };
         self.lateness = (self.lateness * (TIMERS - 1) + stall) / TIMERS;
     }

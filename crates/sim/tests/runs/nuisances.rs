@@ -59,3 +59,12 @@ fn two_declines_at_once_depose_no_leader() {
     let outcomes = each_seed(1, |_| Plan::of(2_003_139, tidewater_sim::Mix::Liars));
     assert_eq!((count(&outcomes, "runs with nuisances alone"), count(&outcomes, "takeover")), (1, 0));
 }
+
+/// A gateway that is about to lead works turn after turn, so each of its timers waits for one.
+#[test]
+fn a_busy_leader_keeps_its_slot() {
+    for seed in [3_020_255, 3_062_759, 3_065_571] {
+        let outcomes = each_seed(1, |_| Plan::of(seed, tidewater_sim::Mix::Liars));
+        assert_eq!(count(&outcomes, "runs with nuisances alone"), 1);
+    }
+}

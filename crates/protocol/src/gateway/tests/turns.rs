@@ -122,6 +122,26 @@ fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
 }
 
 #[test]
+fn a_wait_for_its_own_turn_of_work_is_no_stall() {
+    let ctx = &mut Rig::starting().base.ctx;
+    // The times from each turn to the next, of which the last finds the timer late.
+    for (turns_ms, late_ms, declines) in
+        [([3, 3, 3, 3], 2, false), ([3, 3, 3, 9], 8, true), ([20, 20, 20, 20], 3, true)]
+    {
+        let (mut strain, mut now) = (Strain::default(), 0);
+        for (index, turn_ms) in turns_ms.repeat(40).into_iter().enumerate() {
+            now += turn_ms * MS;
+            if index % 4 == 3 {
+                strain.timer_fired(late_ms * MS);
+            }
+            strain.work(now);
+        }
+        strain.judge(ctx, 0, 0);
+        assert_eq!(strain.reason().is_some(), declines, "{turns_ms:?}");
+    }
+}
+
+#[test]
 fn no_load_makes_an_ample_line_thin() {
     let ctx = &mut Rig::starting().base.ctx;
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
