@@ -55,8 +55,10 @@ impl Clock {
         let is_nearer = |lead: i64, than: i64| lead.abs_diff(by_the_log) < than.abs_diff(by_the_log);
         // Each reading is late by its trip, so a clock that always followed the others' would fall behind with them. And
         // one that followed them away from the log would swing to and fro, where its own reading decides the median.
-        let stands = |own: &i64| own.abs_diff(agreed) < JUMP_MS / 4 || is_nearer(*own, agreed);
-        let chain = self.lead_ms.filter(stands).unwrap_or(agreed);
+        let stands = |own: i64| own.abs_diff(agreed) < JUMP_MS / 4 || is_nearer(own, agreed);
+        // After a start its own wall clock stands in, since most of the others may have started on wrong ones.
+        let own = self.lead_ms.unwrap_or(Reading::lead(ctx, ctx.unix_ms));
+        let chain = if stands(own) { own } else { agreed };
         let has_jumped = wall.abs_diff(chain) > JUMP_MS && is_nearer(chain, wall);
         self.jumped_at = has_jumped.then(|| self.jumped_at.unwrap_or(ctx.now));
         let holds = self.jumped_at.is_some_and(|at| ctx.since(at) < LASTING);

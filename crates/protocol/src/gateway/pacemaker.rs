@@ -139,7 +139,7 @@ impl Pacemaker {
             base,
             roster,
             voter,
-            due: ctx.schedule.genesis().slot_at(roster.clock_ms(ctx) + lead_ms),
+            due: roster.due(ctx, self.running, lead_ms),
             failed: self.failed,
             is_declined: self.declined,
             attempted: self.detector.attempted(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Epoch, GatewayId, MAX_LIARS, Position, Slot, walk::Unresolved};
+use tidewater_rules::{Epoch, GatewayId, MAX_LIARS, Position, SLOT_MS, Slot, walk::Unresolved};
 
 use super::clock::{Clock, Reading};
 use crate::{
@@ -198,6 +198,20 @@ impl Roster {
     pub fn set_clock(&mut self, ctx: &Context, running: Slot) {
         let alive = self.peers.values().filter(|peer| ctx.since(peer.heard_at) <= ALIVE_FOR);
         self.clock.set(ctx, &alive.map(|peer| peer.clocks).collect::<Vec<_>>(), running);
+    }
+
+    /// The slot whose time has come, or will within `lead_ms`.
+    ///
+    /// A gateway that started while the clocks were wrong can be far ahead of a quorum. Its wish would be of no use, but
+    /// would raise the horizon of every later restart, so it goes by the time that a quorum has reached.
+    pub fn due(&self, ctx: &Context, running: Slot, lead_ms: u64) -> Slot {
+        let slot_at = |unix_ms: u64| ctx.schedule.genesis().slot_at(unix_ms + lead_ms);
+        let own_ms = self.clock_ms(ctx);
+        let leaps_from = ctx.schedule.epoch(running).ok().filter(|_| slot_at(own_ms) > running + 1);
+        let reached_ms =
+            leaps_from.and_then(|epoch| self.ranked(ctx, epoch, |said| said.chain_ms).get(epoch.quorum() - 1).copied());
+        let is_far_behind = |unix_ms: &u64| own_ms.saturating_sub(*unix_ms) > ALIVE_FOR / MS + SLOT_MS;
+        reached_ms.filter(is_far_behind).map_or(slot_at(own_ms), |unix_ms| slot_at(unix_ms).max(running + 1))
     }
 
     /// How long it is until `slot` ends by the clock.

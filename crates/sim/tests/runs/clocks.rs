@@ -1,6 +1,6 @@
 //! Wrong clocks cost little, and only while they are wrong. A run demands that saving resumes within 10 s of the last fault.
 
-use tidewater_sim::{Action::*, Plan, Target::*};
+use tidewater_sim::{Action::*, Mix, Plan, Target::*};
 
 use crate::{count, each_seed, short};
 
@@ -46,4 +46,10 @@ fn gateways_that_start_while_all_clocks_are_wrong_do_not_take_the_others_along()
         let plan = short(seed, 9).with(2_500, Gateways(4 + seed as usize % 3), PowerLoss, Some(2_550));
         plan.with(5_000, All, ClockJump(3_600), Some(1_200))
     });
+}
+
+#[test]
+fn gateways_that_start_on_wrong_clocks_do_not_raise_the_horizon_of_later_restarts() {
+    let seeds = [3_048_721, 3_050_090, 3_059_904];
+    each_seed(3, |run| Plan::of(seeds[run as usize], Mix::Crashes));
 }

@@ -39,12 +39,24 @@ fn a_gateway_that_starts_while_most_clocks_are_wrong_takes_the_chains_time() {
 
 #[test]
 fn gateways_that_all_started_on_wrong_clocks_follow_the_right_time_at_once() {
+    let (mut rig, mut clock) = (Rig::voting(), Clock::default());
+    let ctx = &mut rig.base.ctx;
+    for wall_ms in [3_600_000, 1_000] {
+        ctx.unix_ms = wall_ms;
+        clock.set(ctx, &[Reading::new(ctx, wall_ms, 3_600_000); 5], 0);
+        assert_eq!(clock.unix_ms(ctx), wall_ms);
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_among_wrong_clocks_keeps_its_own_until_the_log_agrees_with_them() {
     let (rig, mut clock) = (Rig::voting(), Clock::default());
     let ctx = &rig.base.ctx;
-    clock.set(ctx, &[Reading::new(ctx, 3_600_000, 3_600_000); 5], 0);
-    assert_eq!(clock.unix_ms(ctx), 3_600_000);
-    clock.set(ctx, &[Reading::new(ctx, 1_000, 3_600_000); 5], 0);
-    assert_eq!(clock.unix_ms(ctx), 1_000);
+    let others = [Reading::new(ctx, 3_600_000, 3_600_000); 5];
+    for (running, expected_ms) in [(0, 1_000), (1_800, 3_600_000)] {
+        clock.set(ctx, &others, running);
+        assert_eq!(clock.unix_ms(ctx), expected_ms);
+    }
 }
 
 /// Its own reading is a presence behind. Swinging with it would change its wish at each presence, and so never end.
