@@ -24,6 +24,10 @@ pub(super) struct RollCall {
     /// Since when that many have taken part in the present round, and since when a quorum has.
     round_since: Option<u64>,
     quorum_since: Option<u64>,
+    /// The highest slot that enough to block a quorum have given up for in this alert.
+    tried: Slot,
+    /// When they last moved on to a later slot, which has every live gateway speak again.
+    retried_at: u64,
 }
 
 impl RollCall {
@@ -33,6 +37,11 @@ impl RollCall {
         let alert = reach(&giving_up, blocking(epoch));
         if alert != self.alert_since.is_some() {
             *self = RollCall { alert_since: alert.then_some(ctx.now), ..RollCall::default() };
+        }
+        if let Some(&slot) = giving_up.get(blocking(epoch) - 1).filter(|slot| alert && **slot > self.tried)
+            && std::mem::replace(&mut self.tried, slot) > running
+        {
+            self.retried_at = ctx.now;
         }
         let spoken = if alert { giving_up } else { roster.ranked(ctx, epoch, |presence| presence.wish) };
         self.round_since = reach(&spoken, blocking(epoch)).then(|| self.round_since.unwrap_or(ctx.now));
@@ -53,7 +62,14 @@ impl RollCall {
     }
 
     /// A gateway that has been heard from since this time is surely up. `patience` is the failure detector's.
+    ///
+    /// Each attempt at a takeover needs fresh word: a slot that is armed after its witnesses have died cannot be passed.
     pub fn fresh_since(&self, ctx: &Context, patience: u64) -> u64 {
+        self.answered_since(ctx, patience).max(self.retried_at.saturating_sub(SPREAD))
+    }
+
+    /// A gateway that has been heard from since this time has answered the roll call.
+    fn answered_since(&self, ctx: &Context, patience: u64) -> u64 {
         let window = (2 * self.presence_period(ctx) + patience).min(ALIVE_FOR);
         let round = self.round_since.map_or(0, |since| since.saturating_sub(SPREAD + self.slack()));
         ctx.now.saturating_sub(window).max(round)
@@ -63,7 +79,7 @@ impl RollCall {
     pub fn dead_before(&self, ctx: &Context, patience: u64, lag: u64) -> u64 {
         let time = LAST_CALL + patience / 12 + self.slack() + lag;
         if self.quorum_since.is_some_and(|since| ctx.since(since) > time) {
-            self.fresh_since(ctx, patience)
+            self.answered_since(ctx, patience)
         } else {
             ctx.now.saturating_sub(ALIVE_FOR)
         }
