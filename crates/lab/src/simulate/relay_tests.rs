@@ -141,7 +141,8 @@ fn gateways_keep_up_while_25_of_64_die() {
             "followers=0",
             "warmup_s=2",
             rate,
-            "fault=[{ at_s = 0, target = 'gateways', count = 25, action = 'kill' }]",
+            // Just after the handoff, since the slot before it loses seven of its witnesses.
+            "fault=[{ at_s = 0, offset_ms = 100, target = 'gateways', count = 25, action = 'kill' }]",
         ];
         let played = play_with(&settings, |simulation| {
             for at_us in simulation.layout.scenario.measured().step_by(5_000) {
