@@ -237,7 +237,10 @@ impl Budget {
         let floor_bytes_per_s = kept.unwrap_or((FLOOR_SHARE * carried_bytes_per_s).max(LEAST_BYTES_PER_S));
         let bytes_per_s = carried_bytes_per_s.max(floor_bytes_per_s);
         let full_periods = self.measured.as_ref().map_or(0, |old| old.full_periods).saturating_add(1);
-        self.measured = Some(Measurement { bytes_per_s, floor_bytes_per_s, at: now, full_periods });
+        // Two periods give a rough figure, so it is averaged with the earlier ones, unless the line has slowed down.
+        let earlier = self.measured.as_ref().filter(|_| !falls_behind).map_or(bytes_per_s, |old| old.bytes_per_s);
+        let mean = earlier.midpoint(bytes_per_s);
+        self.measured = Some(Measurement { bytes_per_s: mean, floor_bytes_per_s, at: now, full_periods });
         self.set_rate(bytes_per_s * (1.0 - (queueing as f64 / DRAIN_WITHIN as f64).min(MAX_DRAIN_SHARE)));
         self.raises = 0;
     }
