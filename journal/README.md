@@ -98,6 +98,7 @@ The last column names the later entry that has superseded all or part of one. En
 | --- | --- | --- |
 | [load-and-checking](load-and-checking.md) | How does the lab measure waits without causing them? | |
 | [floor-and-blame](floor-and-blame.md) | How much of a wait is the machines', and which node is at fault? | |
+| [against-the-release](against-the-release.md) | Did rebuilding the saving path make it faster on real machines? | |
 | [baseline](baseline.md) | How fast was the first version? | |
 | [tails](tails.md) | What are the slowest waits made of, on one machine? | |
 | [many-machines](many-machines.md) | What did runs on up to 997 machines show? | Figures for 64 gateways: [floor-and-blame](floor-and-blame.md) |

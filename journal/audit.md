@@ -353,6 +353,17 @@ median wait of 1.4 s and saved only 89%, with long waits before its first fault.
 | `988ebb5` | 7603 to 7606 | 2 scenarios, four times each | 251,928 | 72 | 403 | 0 |
 | `2ece3c8` | 8101 | 32 scenarios | 5,657,618 | 957 | 1,023 | 8: 7 the audit's, and a port |
 | `f36c7ef` | 8102 | 35 scenarios | 5,592,309 | 1,001 | 980 | 0 |
+| `53e1962`'s code | 8103 | 35 scenarios | 5,473,752 | 1,006 | 1,076 | 1,039, in `throttled-flood` |
+| `cf29bb9` | 8103 | 35 scenarios | 5,553,156 | 1,018 | 843 | 59, in `throttled-flood` |
+
+Both failures of seed 8103 are `no_censorship`, and are open. We traced one transaction of each. The first was refused as `overloaded`, and its sender read that
+8 s later; it read other gateways' promises 10 to 20 s late too. The second was sent 100 ms before slot 29 closed early, and was ordered in slot 30. Yet the audit
+counted two whole turns between, since it dates a turn by the first promise that it reads. Both point to senders that fall behind, but the check would need
+another clock for turns to prove it.
+
+Beside the first of those series, the lab's `many-down` with seed 2702 stopped without need. A takeover was under way when the 25 died, so they had just answered its
+roll call, and the survivors armed slot 16 with five live witnesses. Since `79ee011` each attempt needs fresh word. Witnesses that die within about 20 ms of their slot
+being armed still stop the chain, as they did in 2 of 32 timed runs.
 
 The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
 ordered again after a later one of its connection. `b81531f` fixed it.

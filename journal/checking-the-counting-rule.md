@@ -59,6 +59,15 @@ Both of the last failures follow a sign-off, and neither is mended in the protoc
 - In `losses` 33331 every disk of the set was wiped. The operators signed off slot 0, and the gateways then contradicted their old votes.
   The plans with small sets now leave three disks.
 
+Then came 100,000 runs each of `crashes` and `liars` and 10,000 of `losses`, from seed 3000000. On the code of `53e1962` ten failed, all by a wait and none by a loss:
+
+- Five were slow handoffs. With turns of 3 ms a tick of 10 ms is always 2 ms late, so a busy leader took its machine for stuttering and closed early. `1fb33d7` leaves one turn
+  out of the lateness. In 1,268 such plans, runs with a needless decline fell from 114 to none.
+- Five did not resume. In the three that we traced, gateways restarted while most clocks were 120 s ahead, and wished for a slot 60 ahead. A wish is durable, so it raised the horizon of every later restart.
+  Since `a9004e1` a gateway far ahead of a quorum wishes by the quorum's time. A whole quorum that starts on wrong clocks can still do it.
+
+On `cf29bb9` all 210,000 passed. 24,000 seeds had shown neither fault, so that size of campaign is too small for a release.
+
 250 seeds took 54 s of CPU with crashes and 65 s with liars, against 50 and 59 s on 7de8819, side by side on a busy machine.
 
 ## The model check

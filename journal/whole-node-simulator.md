@@ -151,6 +151,9 @@ This has the first of those changes: smaller outlines, and a transport with fram
 `fleet` has not been run to its end. With 2 s measured and no faults, at about `0e287d4`, it saved everything at 32.9 / 48.1, with a lag p99 of 166
 and a wire ratio of 2.35. Real machines had a ratio of 2.3.
 
+A whole run at `754833b` reached second 61 of 120 in 22 minutes and 55 GB. A second's longest wait was mostly 80 to 100 ms, and 248 after the leader's death. Then the lab's own claimant
+hung on the equivocator's slot: it copied every promise that it had read for each new one. `98b1457` stops the copying, and the run has not been repeated.
+
 ## What went with `relay-sim`
 
 Its checks now run on whole nodes, in `lab/src/simulate/relay_tests.rs`, with two new faults for followers that drop or spoil shards.
