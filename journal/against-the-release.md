@@ -7,7 +7,7 @@ shorter. Under loss the median is worse, and on one shared machine everything is
 
 ## 64 separate machines
 
-Four cores each, 1,200-byte packets, 20 s of `peak` with a leader killed at 8.9 s, and ledger blocks of 3 s. The machines were not chosen, and in every run one of them
+Four cores each, 1,200-byte packets, 20 s of `peak` with a leader killed at 8.9 s, and ledger blocks of 3 s. The machines were not chosen, and in every run of the new code one of them
 lost 44 to 58% of its time to other guests. Runs alternated. "New" is the code of `53e1962`, and the release is `7de8819`. Cells are p50 / p99 in ms.
 
 | Network | Seed | New | Its floor's p99 | Release |

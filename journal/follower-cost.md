@@ -37,7 +37,7 @@ The middle four are shortened to 14 or 22 s, which makes the restart of 100 foll
 | b8357fb, while a soak test took 7 of the cores | 0.028, saturated | 5,030 / 7,881 | 3,181 |
 | a35e642, the whole scenario | 0.022 | 90 / 319 | 122 |
 
-[The latest run](../docs/performance.md) had a p99 of 514, so the target of 250 is still missed. The tail is the restarted followers.
+The latest run then had a p99 of 514, so the target of 250 is still missed. The tail is the restarted followers.
 
 So the cost halved, where severalfold was the aim, and a machine that is short of cores still breaks `proof_late`. A proof
 has its own thread, but there that thread waits among 1,500 runnable ones. The gateways went on saving (p99 223 ms).
