@@ -65,7 +65,8 @@ Alternating runs of 8 s on 32 otherwise idle threads without IFMA, seed 41.
 
 `peak` already filled that machine, and has lost its shortcut for loopback and gained three witnesses. `lan` has seven witnesses as before, and its tail is **not explained**.
 On a second machine, `cf29bb9` gave a p99 of 103 once and 27 twice. The wide window gave 14, 27 and 29, the last two side by side with those, so the window is not shown to be the cause.
-The bad run was one gateway's alone: its waits rose to 295 ms and fell back over four seconds. That shape would fit a budget that took a stall of the processor for a full line. We did not check.
+The bad run was one gateway's alone: its waits rose to 295 ms and fell back over four seconds. We guessed that its budget had taken a stall of the processor for a full line. But in three more runs on a busy
+machine, with p99s of 27 to 52 and a longest wait of 179, no budget tightened once. The next step is a run with wrapped nodes, whose waits the lab can trace.
 
 ## In virtual time
 
