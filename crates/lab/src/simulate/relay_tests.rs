@@ -133,15 +133,16 @@ fn gateways_lag(played: &Played) -> Histogram {
 
 #[test]
 fn gateways_keep_up_while_25_of_64_die() {
-    for rate in ["rate=[[0, 150]]", "rate=[[0, 2000]]"] {
+    // These seeds need no takeover. With one, the wait for the adopted tail would count as lag.
+    let runs = ["seed=1", "seed=7"].map(|seed| [(seed, "rate=[[0, 150]]"), (seed, "rate=[[0, 2000]]")]);
+    for (seed, rate) in runs.into_iter().flatten() {
         let settings = [
-            // With many seeds the dead include most witnesses of the running slot, and the chain rightly waits.
-            "seed=2",
+            seed,
             "gateways=64",
             "followers=0",
             "warmup_s=2",
             rate,
-            // Just after the handoff, since the slot before it loses seven of its witnesses.
+            // Just after the handoff, so that only one slot's witnesses matter.
             "fault=[{ at_s = 0, offset_ms = 100, target = 'gateways', count = 25, action = 'kill' }]",
         ];
         let played = play_with(&settings, |simulation| {
@@ -151,6 +152,7 @@ fn gateways_keep_up_while_25_of_64_die() {
                 }
             }
         });
+        assert_eq!(played.report.takeovers, 0, "{seed} no longer spares the leader and its witnesses");
         let (missed, lag_ms) = (played.missed_percent(Role::Gateway), gateways_lag(&played).quantile_ms(0.99).unwrap());
         assert!(missed < 0.1 && lag_ms <= 90.0, "{missed}% were missed, and the lag is {lag_ms} ms");
     }
