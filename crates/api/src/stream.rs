@@ -194,7 +194,9 @@ impl Stream {
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => (0, Flow::Reading),
             Err(error) => (0, Flow::Broken(error.kind())),
         };
-        self.peer.connection.touch();
+        if length > 0 {
+            self.peer.connection.touch();
+        }
         let (quota, input) = (&self.peer.quota, &mut *self.input.lock().unwrap());
         let (server, mut tags, mut parsed, mut refused) = (&self.peer.server, Vec::new(), Vec::new(), Vec::new());
         input.feed(&buffer[..length], |Submission { tag, transaction }| {
