@@ -131,18 +131,15 @@ fn gateways_lag(played: &Played) -> Histogram {
     lags.while_running(&played.findings.history).behind(&Growth::new(growth.collect(), 0))
 }
 
-#[test]
-fn gateways_keep_up_while_25_of_64_die() {
-    // These seeds need no takeover. With one, the wait for the adopted tail would count as lag.
-    let runs = ["seed=1", "seed=7"].map(|seed| [(seed, "rate=[[0, 150]]"), (seed, "rate=[[0, 2000]]")]);
-    for (seed, rate) in runs.into_iter().flatten() {
+/// The seed decides who dies. With many, the dead include most witnesses of a slot, and the chain rightly waits.
+fn kill_25_of_64_gateways(seed: &str, takeovers: u64, max_lag_ms: f64) {
+    for rate in ["rate=[[0, 150]]", "rate=[[0, 2000]]"] {
         let settings = [
             seed,
             "gateways=64",
             "followers=0",
             "warmup_s=2",
             rate,
-            // Just after the handoff, so that only one slot's witnesses matter.
             "fault=[{ at_s = 0, offset_ms = 100, target = 'gateways', count = 25, action = 'kill' }]",
         ];
         let played = play_with(&settings, |simulation| {
@@ -152,8 +149,19 @@ fn gateways_keep_up_while_25_of_64_die() {
                 }
             }
         });
-        assert_eq!(played.report.takeovers, 0, "{seed} no longer spares the leader and its witnesses");
+        assert_eq!(played.report.takeovers, takeovers, "{seed} now draws other gateways");
         let (missed, lag_ms) = (played.missed_percent(Role::Gateway), gateways_lag(&played).quantile_ms(0.99).unwrap());
-        assert!(missed < 0.1 && lag_ms <= 90.0, "{missed}% were missed, and the lag is {lag_ms} ms");
+        assert!(missed < 0.1 && lag_ms <= max_lag_ms, "{missed}% were missed, and the lag is {lag_ms} ms");
     }
+}
+
+#[test]
+fn gateways_keep_up_while_25_of_64_die() {
+    kill_25_of_64_gateways("seed=1", 0, 90.0);
+    kill_25_of_64_gateways("seed=7", 0, 90.0);
+}
+
+#[test]
+fn gateways_catch_up_when_the_25_that_die_force_a_takeover() {
+    kill_25_of_64_gateways("seed=2", 1, 170.0);
 }
