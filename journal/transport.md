@@ -8,7 +8,7 @@ Treat gaps under 25% as ties. CPU is both ends, the emulation and the load gener
 
 ## The two options
 
-The QUIC benchmark is in commit 6741565 (`crates/netem/examples/quic.rs`). It has a fixed congestion window, and only counts
+The QUIC benchmark is in commit 6741565 (`testing/netem/examples/quic.rs`). It has a fixed congestion window, and only counts
 shards without coding them, which favours it. Ours is `--example links`.
 
 | Load | Noise: p50 / p99 ms | CPU µs | QUIC: p50 / p99 ms | CPU µs |
