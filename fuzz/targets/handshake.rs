@@ -4,7 +4,7 @@
 #![no_main]
 #![allow(dead_code)]
 
-#[path = "../../crates/net/src/code.rs"]
+#[path = "../../crates/erasure/src/lib.rs"]
 mod code;
 #[path = "../../crates/net/src/handshake.rs"]
 mod handshake;

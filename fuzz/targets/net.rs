@@ -6,7 +6,7 @@
 
 #[path = "../../crates/net/src/assembly.rs"]
 mod assembly;
-#[path = "../../crates/net/src/code.rs"]
+#[path = "../../crates/erasure/src/lib.rs"]
 mod code;
 #[path = "../../crates/net/src/inbound.rs"]
 mod inbound;

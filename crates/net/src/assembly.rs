@@ -18,26 +18,6 @@ struct Block {
     bytes: Vec<u8>,
 }
 
-impl Block {
-    /// Turns enough shards into the block's data.
-    fn decode(&mut self, shard_bytes: usize) {
-        if self.indices.iter().enumerate().all(|(place, index)| place == usize::from(*index)) {
-            return;
-        }
-        let (mut data, mut present, mut parity) = (vec![0; self.bytes.len()], 0, Vec::new());
-        for (&index, shard) in self.indices.iter().zip(self.bytes.chunks(shard_bytes)) {
-            if usize::from(index) < self.indices.len() {
-                data[usize::from(index) * shard_bytes..][..shard_bytes].copy_from_slice(shard);
-                present |= 1 << index;
-            } else {
-                parity.push((index, shard.to_vec()));
-            }
-        }
-        code::rebuild(&mut data, present, &mut parity);
-        self.bytes = data;
-    }
-}
-
 pub struct Assembly {
     pub shape: Shape,
     blocks: BTreeMap<u16, Block>,
@@ -76,7 +56,7 @@ impl Assembly {
         block.bytes.extend_from_slice(shard.data);
         block.indices.push(shard.header.index);
         if block.indices.len() == data_shards {
-            block.decode(size);
+            block.bytes = code::decode(&block.indices, std::mem::take(&mut block.bytes));
             self.complete_blocks += 1;
         }
         data_shards - block.indices.len()

@@ -149,6 +149,11 @@ impl Budget {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
     }
 
+    /// Whether the lowest tier could send now.
+    pub fn is_free(&self, now: Micros) -> bool {
+        self.idle_at <= (now + Tier::CatchUp.allowed_backlog(0)) as f64
+    }
+
     fn micros_for(&self, bytes: usize) -> f64 {
         bytes as f64 * SECOND as f64 / self.bytes_per_s
     }

@@ -217,6 +217,13 @@ impl Endpoint {
         }
     }
 
+    pub fn send_plain(&self, now: Micros, to: &PublicKey, contents: &[u8], each_bytes: usize, out: &mut Output) {
+        if let Some(slot) = self.by_key(to) {
+            let shared = &self.shared;
+            self.update(now, &slot, out, |entry, out| entry.peer.send_plain(now, shared, contents, each_bytes, out));
+        }
+    }
+
     pub fn receive(&self, now: Micros, from: SocketAddr, mut batch: &mut [u8], segment: usize, out: &mut Output) {
         let segment = segment.max(1);
         self.shared.counters.bytes_received.add(batch.len());

@@ -11,7 +11,6 @@
 mod arrivals;
 mod assembly;
 mod budget;
-mod code;
 mod config;
 mod driver;
 mod endpoint;
@@ -46,6 +45,8 @@ pub use message::{Class, MAX_MESSAGE_BYTES};
 pub use network::Network;
 pub use socket::{Socket, UdpSocket};
 pub use stats::{LinkStats, Stats};
+use tidewater_erasure as code;
+pub use wire::PLAIN_OVERHEAD_BYTES;
 
 /// A span of time, or the time since the network started.
 type Micros = u64;

@@ -88,6 +88,19 @@ impl Network {
         }
     }
 
+    /// Sends `contents` at once, on this thread, in plain datagrams that hold `each_bytes` of it. They are sealed and paid
+    /// for, but never copied, acknowledged or queued, so coding and repair are the caller's. Those that arrive together
+    /// are handed over as one message, end to end. `each_bytes` must leave room for
+    /// [`PLAIN_OVERHEAD_BYTES`](crate::PLAIN_OVERHEAD_BYTES), and a peer that has no session gets nothing.
+    pub fn send_plain(&self, to: &PublicKey, contents: &[u8], each_bytes: usize) {
+        self.driver.inline(|out| self.driver.endpoint.send_plain(self.driver.now(), to, contents, each_bytes, out));
+    }
+
+    /// Whether the line has room for what has the lowest priority.
+    pub fn is_line_free(&self) -> bool {
+        self.driver.endpoint.shared.budget.lock().is_free(self.driver.now())
+    }
+
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.
     pub fn line_bytes_per_s(&self) -> Option<u64> {
         self.driver.endpoint.shared.budget.lock().line_bytes_per_s()

@@ -24,6 +24,8 @@ pub struct Output {
     /// For [`Endpoint::greet`](crate::endpoint::Endpoint::greet), on another thread.
     pub hellos: Vec<Hello>,
     pub delivered: Vec<(PublicKey, Bytes)>,
+    /// The contents of the plain datagrams in the batch that is being received.
+    pub plain: Vec<u8>,
     /// A timer was set that is earlier than the driver expects.
     pub wake: bool,
 }

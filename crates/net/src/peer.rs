@@ -124,6 +124,14 @@ impl Peer {
         self.connect(now, shared, out);
     }
 
+    /// Plain datagrams do not wait for a session.
+    pub fn send_plain(&mut self, now: Micros, shared: &Shared, contents: &[u8], each_bytes: usize, out: &mut Output) {
+        if let Some(at) = self.usable(now) {
+            self.sessions[at].send_plain(&mut Step { now, shared, path: &mut self.path, out }, contents, each_bytes);
+        }
+        self.connect(now, shared, out);
+    }
+
     /// A small message goes straight to its session, and leaves with the next send.
     fn accept(&mut self, now: Micros, shared: &Shared, message: &Arc<Outgoing>, out: &mut Output) {
         let (class, small) = (message.class, message.shape.message_bytes <= SMALL_BYTES);

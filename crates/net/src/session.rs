@@ -1,5 +1,7 @@
 //! One set of keys with one process of a peer: sealing, sending, repair and probes.
 
+mod plain;
+
 use std::{collections::VecDeque, net::SocketAddr};
 
 use aws_lc_rs::aead::{Aad, Nonce};
@@ -327,6 +329,7 @@ impl Session {
         for shard in &body.shards {
             self.on_shard(step, shard);
         }
+        step.out.plain.extend_from_slice(body.plain);
         if let Some(report) = &body.report {
             self.on_report(step, report);
         }
@@ -345,6 +348,7 @@ impl Session {
     }
 
     pub fn after_receiving(&mut self, step: &mut Step) {
+        self.deliver_plain(step);
         self.reporter.set_holes(step.now, self.inbound[..2].iter().any(Inbound::has_holes));
         self.send_if_due(step);
     }

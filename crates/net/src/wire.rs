@@ -21,6 +21,8 @@ const WHOLE_HEADER_BYTES: usize = 9;
 const SHARD_HEADER_BYTES: usize = 18;
 /// Everything in a datagram of one shard but the shard.
 pub const SHARD_OVERHEAD_BYTES: usize = DATAGRAM_OVERHEAD_BYTES + SHARD_HEADER_BYTES;
+/// Everything in a plain datagram but its contents.
+pub const PLAIN_OVERHEAD_BYTES: usize = DATAGRAM_OVERHEAD_BYTES + 1;
 /// What UDP and IPv4 add to each datagram on a line.
 pub const UDP_IP_HEADER_BYTES: usize = 28;
 /// How far a block's number may be ahead of the oldest block that its sender still holds.
@@ -35,6 +37,7 @@ const ASK: u8 = 1;
 /// The first byte of a frame. Those of a whole message and of a shard have the class in their low bits.
 const PADDING: u8 = 0;
 const REPORT: u8 = 1;
+pub const PLAIN: u8 = 2;
 const WHOLE: u8 = 4;
 const SHARD: u8 = 8;
 const CLASS_MASK: u8 = 0b11;
@@ -241,6 +244,8 @@ pub struct Body<'a> {
     pub stamp: Stamp,
     pub report: Option<Report>,
     pub shards: Vec<Shard<'a>>,
+    /// The contents of a plain frame, which takes the rest of the body.
+    pub plain: &'a [u8],
 }
 
 impl<'a> Body<'a> {
@@ -253,10 +258,11 @@ impl<'a> Body<'a> {
     pub fn decode(mut input: &'a [u8]) -> Option<Self> {
         let ask = input.try_get_u8().ok().filter(|flags| flags & !ASK == 0)? == ASK;
         let stamp = Stamp(input.try_get_uint_le(3).ok()? as u32);
-        let mut body = Self { ask, stamp, report: None, shards: Vec::new() };
+        let mut body = Self { ask, stamp, report: None, shards: Vec::new(), plain: &[] };
         while let Ok(first) = input.try_get_u8() {
             match first {
                 PADDING => break,
+                PLAIN if !input.is_empty() => body.plain = std::mem::take(&mut input),
                 REPORT if body.report.is_none() => body.report = Some(Report::decode(&mut input)?),
                 _ if matches!(first & !CLASS_MASK, WHOLE | SHARD) => {
                     body.shards.push(Shard::decode(first, &mut input)?)

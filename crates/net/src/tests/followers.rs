@@ -21,6 +21,21 @@ fn followers(loss: f64) -> World {
 }
 
 #[test]
+fn plain_datagrams_are_sent_once_and_never_answered() {
+    let mut world = followers(0.2);
+    world.run(SECOND);
+    world.nodes[1].inbox.clear();
+    let (follower, before) = (world.key(1), world.datagrams);
+    let contents = Vec::from_iter((0..200).flat_map(|number| [number; 1_000]));
+    world.step(0, |endpoint, now, out| endpoint.send_plain(now, &follower, &contents, 1_000, out));
+    world.run(SECOND);
+    assert_eq!(world.datagrams - before, 200);
+    let arrived = &world.nodes[1].inbox;
+    assert!((140..180).contains(&arrived.len()), "{}", arrived.len());
+    assert!(arrived.iter().all(|(_, _, datagram)| datagram[..] == [datagram[0]; 1_000]));
+}
+
+#[test]
 fn a_follower_that_answers_late_keeps_its_redundancy() {
     let mut world = followers(0.2);
     world.delay = 300 * MS;

@@ -12,6 +12,10 @@ fn encode(body: &Body) -> Vec<u8> {
     Body::encode_header(&mut out, body.ask, body.stamp);
     out.extend(body.report.iter().flat_map(Report::encode));
     body.shards.iter().for_each(|shard| shard.header.encode(shard.shape, shard.data, &mut out));
+    if !body.plain.is_empty() {
+        out.push(crate::wire::PLAIN);
+        out.extend_from_slice(body.plain);
+    }
     out
 }
 
@@ -26,7 +30,7 @@ fn sample() -> Vec<u8> {
         Shard { header: whole, shape: Shape::new(2, 2).unwrap(), data: b"hi" },
         Shard { header: part, shape: Shape::new(400, 224).unwrap(), data: &[0xaa; 224] },
     ];
-    encode(&Body { ask: true, stamp: Stamp::at(0x80), report: Some(report), shards })
+    encode(&Body { ask: true, stamp: Stamp::at(0x80), report: Some(report), shards, plain: &[] })
 }
 
 #[test]

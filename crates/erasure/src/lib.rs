@@ -22,6 +22,25 @@ pub fn encode(data: &[u8], index: u8, parity: &mut [u8]) {
     }
 }
 
+/// A block's data, from as many of its shards as it has data shards. They lie end to end, and their `indices` differ.
+pub fn decode(indices: &[u8], shards: Vec<u8>) -> Vec<u8> {
+    if indices.iter().enumerate().all(|(place, index)| place == usize::from(*index)) {
+        return shards;
+    }
+    let size = shards.len() / indices.len();
+    let (mut data, mut present, mut parity) = (vec![0; shards.len()], 0, Vec::new());
+    for (&index, shard) in indices.iter().zip(shards.chunks(size)) {
+        if usize::from(index) < indices.len() {
+            data[usize::from(index) * size..][..size].copy_from_slice(shard);
+            present |= 1 << index;
+        } else {
+            parity.push((index, shard.to_vec()));
+        }
+    }
+    rebuild(&mut data, present, &mut parity);
+    data
+}
+
 /// Fills in the shards of `data` whose bits in `present` are clear, and which must hold zeros. `parity` holds one
 /// shard for each of them, with distinct indices.
 pub fn rebuild(data: &mut [u8], present: u64, parity: &mut [(u8, Vec<u8>)]) {
