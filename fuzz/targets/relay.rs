@@ -19,7 +19,7 @@ fn relay(key: &SecretKey) -> Relay {
 /// What a leader sends for a small and a large bundle, and the start of each other kind of message.
 static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let (mut leader, me) = (relay(&TAPE.config.key), TAPE.schedule.id_of(&TAPE.config.key.public()));
-    let slot = (1..).find(|slot| TAPE.schedule.duty(*slot).ok().map(|duty| duty.leader) == me).unwrap();
+    let slot = Slot(1).onwards().find(|slot| TAPE.schedule.duty(*slot).ok().map(|duty| duty.leader) == me).unwrap();
     leader.set_slot(slot);
     leader.set_alive(&Vec::from_iter(0..8));
     [100, 4_000].into_iter().for_each(|size| leader.publish(at(0), slot, vec![1; size].into(), &[]).unwrap());

@@ -10,7 +10,7 @@ use crate::server::Server;
 
 const MAX_SLOTS: u64 = 256;
 /// How far ahead the next duty is looked for: in any epoch, a member's turn to lead comes sooner.
-const DUTY_HORIZON: Slot = 1024;
+const DUTY_HORIZON: u64 = 1024;
 const SIGN_OFF_AGE_MS: u64 = 60_000;
 
 fn name(schedule: &Schedule, id: GatewayId) -> String {
@@ -18,7 +18,7 @@ fn name(schedule: &Schedule, id: GatewayId) -> String {
 }
 
 fn next_duty(schedule: &Schedule, id: GatewayId, from: Slot, unix_ms: u64) -> Option<NextDuty> {
-    (from.max(1)..from.saturating_add(DUTY_HORIZON)).find_map(|slot| {
+    from.max(Slot(1)).until(from.saturating_add(DUTY_HORIZON)).find_map(|slot| {
         let duty = schedule.duty(slot).ok().filter(|duty| duty.involves(id))?;
         let in_ms = if slot == from { 0 } else { schedule.genesis().slot_start_ms(slot).saturating_sub(unix_ms) };
         Some(NextDuty { slot, role: if duty.leader == id { "leader" } else { "witness" }.into(), in_ms })
@@ -94,7 +94,7 @@ impl Server {
     pub async fn signed_epoch(&self, slot: Slot) -> Result<Option<Arc<SignedEpoch>>, RpcError> {
         let schedule = self.backend.schedule();
         let genesis = schedule.genesis();
-        if slot < genesis.lookahead_slots + genesis.epoch_slots {
+        if slot.0 < genesis.lookahead_slots + genesis.epoch_slots {
             return Ok(None);
         }
         match self.backend.signed_epoch(slot) {
@@ -119,7 +119,7 @@ impl Server {
             return Err(RpcError::new(Cause::InvalidParams, format!("count must be at most {MAX_SLOTS}")));
         }
         let (mut schedule, mut duties) = (self.backend.schedule(), Vec::new());
-        for slot in first..first.saturating_add(count).min(schedule.end_slot()) {
+        for slot in first.until(first.saturating_add(count).min(schedule.end_slot())) {
             self.learn_slot(&mut schedule, slot).await?;
             duties.extend(SlotDuty::of(&schedule, slot));
         }
@@ -143,7 +143,7 @@ impl Server {
             let why = format!("by this node's clock, no slot after {furthest} can have begun");
             return Err(RpcError::new(Cause::InvalidParams, why));
         }
-        tracing::warn!(slot = command.slot, "the operator has signed a slot off");
+        tracing::warn!(slot = command.slot.0, "the operator has signed a slot off");
         self.backend.sign_off(command.slot);
         Ok(true)
     }

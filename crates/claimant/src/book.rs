@@ -27,7 +27,7 @@ pub struct Book {
 
 impl Book {
     pub fn new(max_bytes: usize) -> Book {
-        Book { saved: BTreeMap::new(), signed: BTreeMap::new(), bytes: 0, max_bytes, evicted: 0, settled_slot: 0 }
+        Book { saved: BTreeMap::new(), signed: BTreeMap::new(), bytes: 0, max_bytes, evicted: 0, settled_slot: Slot(0) }
     }
 
     fn shelf(&mut self, given: &Given) -> &mut BTreeMap<Key, Held> {

@@ -11,7 +11,7 @@ use tidewater_rules::{
 use crate::{Given, given::Key};
 
 /// A loss for which nobody pays is kept for a day, in case a proof turns up.
-const KEPT_SLOTS: Slot = 24 * 60 * 60 * 1_000 / SLOT_MS;
+const KEPT_SLOTS: u64 = 24 * 60 * 60 * 1_000 / SLOT_MS;
 /// A claim takes over 256 bytes, so this also keeps a request within the ledger's count of claims.
 const REQUEST_BYTES: usize = 1 << 20;
 /// The most epochs that are fetched for one check.

@@ -13,7 +13,7 @@ use crate::{Client, Error, unix_ms};
 /// How long a reading is used.
 const READING_AGE: Duration = Duration::from_secs(4);
 /// Opinions this near agree. An expiry leaves twice as much room on either side.
-const TOLERANCE_SLOTS: Slot = 5;
+const TOLERANCE_SLOTS: u64 = 5;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
@@ -22,7 +22,7 @@ pub(crate) struct Reading {
 }
 
 fn agree(one: Slot, other: Slot) -> bool {
-    one.abs_diff(other) <= TOLERANCE_SLOTS
+    one.0.abs_diff(other.0) <= TOLERANCE_SLOTS
 }
 
 impl Client {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_rules::{Level, Promise, Refusal, SecretKey, Slot, Transaction};
+use tidewater_rules::{Level, Promise, Refusal, SecretKey, Transaction};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// How far ahead of the chain an expiry is set. Of the 30 slots allowed, 10 are left for gateways that trail.
-const EXPIRY_SLOTS: Slot = 20;
+const EXPIRY_SLOTS: u64 = 20;
 /// The least pause between two rounds of the nodes.
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long one wait for a higher level lasts, before the next node is asked.

@@ -7,7 +7,7 @@ mod world;
 use std::time::Instant;
 
 use tidewater_inbox::{Command, Loss, Request, check_batch};
-use tidewater_rules::{Hash, Offence, Segment, Transaction, Verify, VoteKind, encode};
+use tidewater_rules::{Hash, Offence, Segment, Slot, Transaction, Verify, VoteKind, encode};
 use world::{REPORTER, World, key};
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
@@ -25,7 +25,7 @@ fn main() {
 /// Twelve seconds at 40,000 transactions a second, in fragments of 100.
 fn batches() {
     let mut world = World::new(64);
-    let sign = |n| Transaction::sign(&world.chain, &key(100), n, 20, &[0; 82]).unwrap();
+    let sign = |n| Transaction::sign(&world.chain, &key(100), n, Slot(20), &[0; 82]).unwrap();
     let entries = Vec::from_iter((0..100).map(sign));
     for _ in 0..6 {
         world.idle(1);
@@ -46,7 +46,7 @@ fn claims() {
     let opening = world.extend(&[]);
     let entries = |sender| Vec::from_iter((0..4_000).map(|n| world.transaction(sender, n)));
     let (won, lost) = (entries(100), entries(101));
-    let (winner, loser) = (world.extend(&won), world.fragment(1, opening.header(), &lost));
+    let (winner, loser) = (world.extend(&won), world.fragment(Slot(1), opening.header(), &lost));
     world.report(&Offence::ConflictingHeaders(*winner.header(), *loser.header()), REPORTER).unwrap();
     world.run(3);
     let claims = world.claims(&loser, &world.backing(VoteKind::Receipt, &loser), &winner);

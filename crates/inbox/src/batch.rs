@@ -17,9 +17,9 @@ use crate::{
 /// The largest batch, by [`Segment::size`].
 const MAX_BATCH_BYTES: u64 = 512 * 1024 * 1024;
 /// How many slots a poster's clock may run ahead of the ledger's.
-const EARLY_SLOTS: Slot = 1;
+const EARLY_SLOTS: u64 = 1;
 /// How many slots after its own a small batch may arrive.
-const LATE_SLOTS: Slot = 2;
+const LATE_SLOTS: u64 = 2;
 /// A batch gets one more slot for each so many bytes: an upload at 32 Mbit/s is in time.
 const BYTES_PER_LATE_SLOT: u64 = 8_000_000;
 

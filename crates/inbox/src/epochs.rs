@@ -7,9 +7,9 @@ use tidewater_rules::{
 use crate::{Gateway, Standing, registry::Registry};
 
 /// Epochs are kept for at least this long after they have settled, so that proofs about them can be checked: an hour.
-const EVIDENCE_SLOTS: Slot = 1_800;
+const EVIDENCE_SLOTS: u64 = 1_800;
 /// While nothing settles, epochs double in length after this many, so that they do not pile up.
-const BACKLOG_SHARE: Slot = 16;
+const BACKLOG_SHARE: u64 = 16;
 const MAX_DOUBLINGS: u64 = 32;
 /// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart with seven witnesses, and
 /// one in fifty with ten.
@@ -26,14 +26,14 @@ pub(crate) enum Backlog {
 }
 
 impl Backlog {
-    fn epoch_slots(self, schedule: &Schedule, now: Slot, settled: Slot) -> Slot {
+    fn epoch_slots(self, schedule: &Schedule, now: Slot, settled: Slot) -> u64 {
         let usual = schedule.genesis().epoch_slots;
         match self {
             Backlog::InEpochs => {
                 let unsettled = schedule.epochs().filter(|epoch| epoch.end_slot > settled && epoch.end_slot <= now);
                 usual << (unsettled.count() as u64 / BACKLOG_SHARE).min(MAX_DOUBLINGS)
             }
-            Backlog::InSlots => usual.max(now.saturating_sub(settled) / BACKLOG_SHARE),
+            Backlog::InSlots => usual.max(now.since(settled) / BACKLOG_SHARE),
         }
     }
 }
@@ -96,8 +96,9 @@ fn best_seed(schedule: &Schedule, registry: &Registry, epoch: &Epoch) -> Hash {
     let flaws = |seed: Hash| {
         let draw = Draw::new(schedule.genesis(), Epoch { seed, ..epoch.clone() });
         let (start, spacing) = (epoch.first_slot, draw.spacing());
-        let pairs = (start..epoch.end_slot.min(start + spacing))
-            .flat_map(|later| (later.saturating_sub(spacing)..start).map(move |earlier| (earlier, later)));
+        let pairs = start
+            .until(epoch.end_slot.min(start + spacing))
+            .flat_map(|later| later.saturating_sub(spacing).until(start).map(move |earlier| (earlier, later)));
         let duties = pairs.filter_map(|(earlier, later)| Some((schedule.duty(earlier).ok()?, draw.duty(later))));
         let clashes =
             duties.filter(|(earlier, later)| earlier.involves(later.leader) || later.involves(earlier.leader));

@@ -6,7 +6,7 @@ use tidewater_rules::Slot;
 use crate::{payment::late_blocks, penalties::Sealing};
 
 /// A proof can cite a floor from somewhat before the slot that it is about: an hour.
-const MARGIN_SLOTS: Slot = 1_800;
+const MARGIN_SLOTS: u64 = 1_800;
 
 /// Where the settled log ended at the start of each of the last two days.
 ///

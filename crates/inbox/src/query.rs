@@ -53,9 +53,9 @@ impl Key {
             Key::Totals => (0, [0; 32], 0),
             Key::Gateway(id) => (1, [0; 32], id.into()),
             Key::Slashing(id) => (2, [0; 32], id.into()),
-            Key::Charge(slot) => (3, [0; 32], slot),
+            Key::Charge(slot) => (3, [0; 32], slot.0),
             Key::Account(key) => (4, key.0, 0),
-            Key::Claim(id, slot) => (5, id.0, slot),
+            Key::Claim(id, slot) => (5, id.0, slot.0),
         }
     }
 }
@@ -106,10 +106,11 @@ impl Query {
     pub const GATEWAYS: Query = Query { first: Key::Gateway(0), last: Key::Gateway(GatewayId::MAX) };
     pub const SLASHINGS: Query = Query { first: Key::Slashing(0), last: Key::Slashing(GatewayId::MAX) };
     /// The slashings and the charges. No slot comes near the last key, which is the largest that JSON holds exactly.
-    pub const PENALTIES: Query = Query { first: Key::Slashing(0), last: Key::Charge((1 << 53) - 1) };
+    pub const PENALTIES: Query = Query { first: Key::Slashing(0), last: Key::Charge(Slot((1 << 53) - 1)) };
     pub const ACCOUNTS: Query =
         Query { first: Key::Account(PublicKey([0; 32])), last: Key::Account(PublicKey([255; 32])) };
-    pub const CLAIMS: Query = Query { first: Key::Claim(Hash::ZERO, 0), last: Key::Claim(Hash([255; 32]), Slot::MAX) };
+    pub const CLAIMS: Query =
+        Query { first: Key::Claim(Hash::ZERO, Slot(0)), last: Key::Claim(Hash([255; 32]), Slot::MAX) };
 
     pub fn account(key: PublicKey) -> Query {
         Query { first: Key::Account(key), last: Key::Account(key) }

@@ -13,7 +13,7 @@ const MAX_REGISTERED: usize = 4 * MAX_GATEWAYS;
 /// An absent gateway has missed at least this many turns as leader in a row.
 const ABSENT_TURNS: u32 = 3;
 /// A longer run of empty slots means that the whole chain stood still, which says nothing about their leaders.
-const MAX_SKIPPED_SLOTS: Slot = 32;
+const MAX_SKIPPED_SLOTS: u64 = 32;
 /// A stake stays locked for this many claim windows after its last duty has settled, so that proofs can arrive.
 const LOCKED_WINDOWS: u64 = 10;
 
@@ -50,7 +50,7 @@ pub struct Gateway {
 impl Gateway {
     fn new(member: Member, stake: u64) -> Gateway {
         let (standing, first_slot, unlock_height) = (Standing::Active, None, None);
-        let (end_slot, quiet_slots, missed_turns) = (0, 0, 0);
+        let (end_slot, quiet_slots, missed_turns) = (Slot(0), 0, 0);
         Gateway { member, stake, standing, first_slot, end_slot, unlock_height, seen: false, quiet_slots, missed_turns }
     }
 
@@ -75,7 +75,7 @@ impl Registry {
         let end_slot = genesis.first_epoch().end_slot;
         let founder = |member: &Member| {
             let gateway = Gateway::new(member.clone(), genesis.stake);
-            (member.id, Gateway { first_slot: Some(0), end_slot, seen: true, ..gateway })
+            (member.id, Gateway { first_slot: Some(Slot(0)), end_slot, seen: true, ..gateway })
         };
         let next_id = genesis.gateways.last().map_or(0, |member| u64::from(member.id) + 1);
         Registry { gateways: genesis.gateways.iter().map(founder).collect(), next_id }
@@ -137,7 +137,7 @@ impl Registry {
     /// still leads its slots.
     pub fn observe(&mut self, schedule: &Schedule, mut last: Slot, batch: &BatchSummary) {
         for &slot in &batch.opened[batch.opened.partition_point(|slot| *slot <= last)..] {
-            let skipped = if slot - last <= MAX_SKIPPED_SLOTS { last + 1..slot } else { 0..0 };
+            let skipped = if slot - last <= MAX_SKIPPED_SLOTS { (last + 1).until(slot) } else { slot.until(slot) };
             for duty in skipped.filter_map(|skipped| schedule.duty(skipped).ok()) {
                 self.gateways.entry(duty.leader).and_modify(|gateway| gateway.missed_turns += 1);
             }

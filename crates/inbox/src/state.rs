@@ -239,7 +239,7 @@ impl State {
     /// The first slot that a proof or claim may be about. It can lie before the epochs of [`State::schedule`], and
     /// whoever checks requests then adds the older ones that they need.
     pub fn oldest_evidence_slot(&self) -> Slot {
-        let kept = self.schedule.epochs().next().map_or(0, |epoch| epoch.first_slot);
+        let kept = self.schedule.epochs().next().map_or(Slot(0), |epoch| epoch.first_slot);
         if late_blocks(self.genesis()).is_some() { kept.min(self.horizon.oldest_slot()) } else { kept }
     }
 
@@ -341,7 +341,7 @@ fn read_head<R: io::Read>(reader: &mut R) -> io::Result<Schedule> {
     }
     let (genesis, epochs): (Genesis, Vec<Epoch>) = BorshDeserialize::deserialize_reader(reader)?;
     genesis.validate()?;
-    let (mut schedule, oldest) = (Schedule::new(genesis), epochs.first().map_or(0, |epoch| epoch.first_slot));
+    let (mut schedule, oldest) = (Schedule::new(genesis), epochs.first().map_or(Slot(0), |epoch| epoch.first_slot));
     for epoch in epochs {
         epoch.validate()?;
         schedule.insert(epoch);

@@ -111,7 +111,7 @@ impl Client {
         let cursor = Cursor::At(tidewater_rules::Position { slot, sequence: 0 });
         let Some(next) = self.block_for(cursor).await? else { return Ok(None) };
         let block = self.block(next.value.height - 1).await?;
-        let Some(block) = block.filter(|block| (1..slot).contains(&block.value.tip.position.slot)) else {
+        let Some(block) = block.filter(|block| (Slot(1)..slot).contains(&block.value.tip.position.slot)) else {
             return Ok(None);
         };
         let page = self.read(Cursor::At(block.value.tip.position)).await?;

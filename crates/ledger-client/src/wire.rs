@@ -51,7 +51,7 @@ impl Cursor {
         match self {
             Cursor::Index(index) => index < length,
             // Slot 0 has no fragment that could be read.
-            Cursor::At(position) => position <= tip && tip.slot > 0,
+            Cursor::At(position) => position <= tip && tip.slot > Slot(0),
         }
     }
 }
@@ -161,7 +161,7 @@ mod tests {
 
     #[test]
     fn the_encoding_is_pinned() {
-        let read = Request::Read(Cursor::after(Position { slot: 2, sequence: 4 }));
+        let read = Request::Read(Cursor::after(Position { slot: Slot(2), sequence: 4 }));
         assert_eq!(encode(&read), [7, 1, 2, 0, 0, 0, 0, 0, 0, 0, 5, 0, 0, 0]);
         assert_eq!((encode(&Request::End), encode(&Response::Missing)), (vec![15], vec![10]));
     }

@@ -114,7 +114,7 @@ impl Archive {
             Key::Leaves(height) => numbered("leaves", height),
             Key::Epoch(number) => numbered("epochs", number),
             Key::Piece(PieceId { first: Position { slot, sequence }, digest }) => {
-                self.piece_folder(slot / SLOTS_PER_FOLDER).join(format!("{slot}-{sequence}-{digest}"))
+                self.piece_folder(slot.0 / SLOTS_PER_FOLDER).join(format!("{slot}-{sequence}-{digest}"))
             }
             Key::Whole => self.dir.join("whole"),
         }
@@ -191,7 +191,7 @@ impl Archive {
             let mut parts = name.split('-');
             Some(Position { slot: parts.next()?.parse().ok()?, sequence: parts.next()?.parse().ok()? })
         };
-        for folder in (before.slot / SLOTS_PER_FOLDER..=tip.slot / SLOTS_PER_FOLDER).map(|n| self.piece_folder(n)) {
+        for folder in (before.slot.0 / SLOTS_PER_FOLDER..=tip.slot.0 / SLOTS_PER_FOLDER).map(|n| self.piece_folder(n)) {
             for name in self.disk.list(&folder).unwrap_or_default() {
                 let path = folder.join(&name);
                 if position(&name).is_some_and(|first| before < first && first <= tip) && !kept.contains(&path) {

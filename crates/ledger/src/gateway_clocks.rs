@@ -40,7 +40,7 @@ impl GatewayClocks {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_rules::{Hash, Member, SecretKey};
+    use tidewater_rules::{Hash, Member, SecretKey, Slot};
 
     use super::*;
 
@@ -48,8 +48,13 @@ mod tests {
     fn it_takes_a_fresh_quorum_and_neither_liars_nor_replays_move_it() {
         let (key, text) = (|id: u32| SecretKey::from_seed([id as u8; 32]).public(), String::new);
         let member = |id| Member { id, name: text(), key: key(id), zone: text(), address: text(), api: text() };
-        let epoch =
-            Epoch { number: 0, first_slot: 0, end_slot: 1, seed: Hash::ZERO, members: (0..8).map(member).collect() };
+        let epoch = Epoch {
+            number: 0,
+            first_slot: Slot(0),
+            end_slot: Slot(1),
+            seed: Hash::ZERO,
+            members: (0..8).map(member).collect(),
+        };
         let (mut clocks, now) = (GatewayClocks::default(), Instant::now());
         for (id, wall_ms) in [(0, u64::MAX), (1, u64::MAX), (2, 5_000), (3, 5_000), (4, 5_000), (99, 0)] {
             clocks.hear(now, key(id), wall_ms);

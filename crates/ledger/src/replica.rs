@@ -184,7 +184,7 @@ impl Replica {
 
     /// The last slot that the ledger has seen extend the log, and the schedule that it keeps.
     pub fn slot(&self) -> (Slot, Schedule) {
-        let settled = self.shared.head().map_or(0, |head| head.block().tip.position.slot);
+        let settled = self.shared.head().map_or(Slot(0), |head| head.block().tip.position.slot);
         let inbox = &self.shared.views.state.borrow().inbox;
         (inbox.tip().slot.max(settled), inbox.schedule().clone())
     }

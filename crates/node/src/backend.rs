@@ -70,7 +70,7 @@ impl Backend for NodeBackend {
     }
 
     fn sign_off(&self, slot: Slot) {
-        tracing::warn!(slot, "the operator has signed off the missing witnesses");
+        tracing::warn!(slot = slot.0, "the operator has signed off the missing witnesses");
         self.core.shared.give(Input::SignOff(slot));
     }
 

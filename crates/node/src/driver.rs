@@ -115,7 +115,7 @@ impl Driver {
             Err(tidewater_store::Error::NotAhead) => return Ok(()),
             outcome => outcome?,
         };
-        tracing::info!(slot, index, "far behind, so going on from a settled checkpoint");
+        tracing::info!(slot = slot.0, index, "far behind, so going on from a settled checkpoint");
         self.machine = self.builder.build(&self.shared, recovered)?;
         self.sync_base = self.last_sync + 1;
         Ok(())
@@ -176,23 +176,23 @@ impl Driver {
     fn announce(&self, event: Event) {
         match event {
             Event::Handoff { slot, leader, takeover: false, skipped, .. } => {
-                tracing::debug!(slot, leader, skipped, "handoff");
+                tracing::debug!(slot = slot.0, leader, skipped, "handoff");
             }
             Event::Handoff { slot, leader, skipped, adopted, .. } => {
-                tracing::info!(slot, leader, skipped, adopted, "takeover");
+                tracing::info!(slot = slot.0, leader, skipped, adopted, "takeover");
             }
             Event::Opened { slot, takeover, signed_off, adopted } => {
-                tracing::info!(slot, takeover, signed_off, adopted, "leading");
+                tracing::info!(slot = slot.0, takeover, signed_off, adopted, "leading");
             }
-            Event::GaveUp { slot, reason } => tracing::info!(slot, reason, "gave up on the running slot"),
+            Event::GaveUp { slot, reason } => tracing::info!(slot = slot.0, reason, "gave up on the running slot"),
             Event::Declining { reason } => tracing::warn!(reason, "declining to lead"),
             Event::Recovered => tracing::info!("willing to lead again"),
-            Event::LostTurn { slot, reason, .. } => tracing::warn!(slot, reason, "lost a turn"),
-            Event::Sealed { slot } => tracing::info!(slot, "sealed the earlier slots"),
+            Event::LostTurn { slot, reason, .. } => tracing::warn!(slot = slot.0, reason, "lost a turn"),
+            Event::Sealed { slot } => tracing::info!(slot = slot.0, "sealed the earlier slots"),
             Event::Rejected { position, reason } => {
-                tracing::warn!(slot = position.slot, sequence = position.sequence, reason, "refused a fragment");
+                tracing::warn!(slot = position.slot.0, sequence = position.sequence, reason, "refused a fragment");
             }
-            Event::Rejoined { from, blank, stale } => tracing::info!(from, blank, stale, "voting again"),
+            Event::Rejoined { from, blank, stale } => tracing::info!(from = from.0, blank, stale, "voting again"),
             Event::Rewound { index } => tracing::warn!(index, "a lying leader's saved entries were replaced"),
             Event::Diverged { position } => self.shared.fail(crate::exit::Diverged(position).into()),
             Event::Stage { .. } => {}

@@ -198,7 +198,7 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
     let (status, schedule) = (shared.status(), shared.schedule());
     let (lengths, genesis, now_ms) = (log.lengths(), schedule.genesis(), shared.clocks.now().unix_ms);
     sheet.gauge("ready", "1 if caught up and, on a gateway, taking transactions", status.ready);
-    sheet.gauge("slot", "The slot now extending the log", status.slot);
+    sheet.gauge("slot", "The slot now extending the log", status.slot.0);
     sheet.gauge("saved_entries", "Length of the saved log", lengths.saved);
     sheet.gauge("final_entries", "Length of the final log", lengths.finalized);
     sheet.gauge("settled_entries", "Length of the settled log", lengths.settled);

@@ -76,7 +76,7 @@ impl Relayer {
                 self.shared.runtime.note(Work::Publish, segment.size());
                 self.relay.set_alive(&alive);
                 if let Err(error) = self.relay.publish(now, slot, encode(&segment).into(), &holders) {
-                    tracing::warn!(slot, %error, "cannot relay");
+                    tracing::warn!(slot = slot.0, %error, "cannot relay");
                 }
             }
             Job::Schedule(schedule) => self.relay.set_schedule(schedule),

@@ -75,14 +75,14 @@ pub fn class(delivery: Delivery) -> Class {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tidewater_rules::{Certificate, ChainId, Hash, Position, Segment};
+    use tidewater_rules::{Certificate, ChainId, Hash, Position, Segment, Slot};
 
     use super::*;
 
     fn samples() -> Vec<Bytes> {
         let certificate = Certificate::genesis(&ChainId::new(Hash::ZERO));
         let messages = [
-            Message::Armed { slot: 7 },
+            Message::Armed { slot: Slot(7) },
             Message::Fetch { after: Position::default(), tip: Some(Hash::ZERO) },
             Message::Headers(vec![certificate.header; 200]),
             Message::Log(Segment { fragments: Vec::new(), certificates: vec![certificate.into()] }),

@@ -102,7 +102,7 @@ impl Accuser {
     }
 
     /// `sample` is a few random nodes; `gateways` all get each proof at once.
-    pub fn poll(&mut self, ctx: &mut Context, final_slot: u64, sample: &[PublicKey], gateways: &[GatewayId]) {
+    pub fn poll(&mut self, ctx: &mut Context, final_slot: Slot, sample: &[PublicKey], gateways: &[GatewayId]) {
         for offence in std::mem::take(&mut self.unsent) {
             let mut to = [&ctx.keys(gateways.iter().copied()), sample].concat();
             to.sort_unstable();

@@ -50,7 +50,7 @@ impl Context {
             outputs,
             loopback,
             line_is_thin: false,
-            synced_wish: 0,
+            synced_wish: Slot(0),
             deferred,
             syncs: 0,
             random: seed,

@@ -66,7 +66,7 @@ impl Node {
             Message::Log(segment) => {
                 // A leader can sign any number of fragments for a slot that nobody has armed.
                 let certified = segment.certificates.iter().map(|certificate| certificate.header.slot);
-                let expected = self.gateway.as_ref().map_or(0, Gateway::highest_slot);
+                let expected = self.gateway.as_ref().map_or(Slot(0), Gateway::highest_slot);
                 let by_the_clock = ctx.schedule.genesis().slot_at(ctx.unix_ms);
                 let last_slot = certified.chain([chain.running(), expected]).fold(by_the_clock, Slot::max);
                 let fragments = || segment.fragments.iter().filter(|fragment| fragment.header().slot <= last_slot);
@@ -159,7 +159,7 @@ impl Machine for Node {
         let Base { ctx, chain, repair, .. } = &self.base;
         let idle = now.micros.saturating_sub(chain.progress_at);
         let clock = self.gateway.as_ref().map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx));
-        let current = chain.running() > 0 && chain.held.header.slot + 1 >= ctx.schedule.genesis().slot_at(clock);
+        let current = chain.running() > Slot(0) && chain.held.header.slot + 1 >= ctx.schedule.genesis().slot_at(clock);
         let mut status = Status {
             ready: current && idle < BEHIND && repair.lag(ctx) < BEHIND,
             id: ctx.me,

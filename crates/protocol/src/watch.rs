@@ -103,7 +103,7 @@ impl Watch {
     }
 
     pub fn certificate(&mut self, certificate: &Arc<Certificate>) -> Vec<Offence> {
-        if certificate.header.slot == 0 {
+        if certificate.header.slot == Slot(0) {
             return Vec::new();
         }
         self.front = self.front.max(certificate.position());

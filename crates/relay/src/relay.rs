@@ -24,8 +24,8 @@ const REVIEW: u64 = 100 * MS;
 /// How long a peer that has sent junk is ignored.
 const BAN: u64 = 30_000 * MS;
 /// Bundles are taken from this many slots behind and ahead of the present one.
-const SLOTS_BEHIND: Slot = 4;
-const SLOTS_AHEAD: Slot = 8;
+const SLOTS_BEHIND: u64 = 4;
+const SLOTS_AHEAD: u64 = 8;
 
 /// The peer sent something that no honest node would.
 pub(crate) struct Junk;

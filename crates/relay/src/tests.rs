@@ -13,7 +13,7 @@ use crate::{
     wire::{Contact, Message},
 };
 
-const SLOT: Slot = 20;
+const SLOT: Slot = Slot(20);
 const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 9);
 
 /// Keys 0 to 7 are the gateways'.
@@ -78,7 +78,7 @@ impl Bench {
     }
 
     fn within(n: u32, schedule: Schedule) -> Bench {
-        let now = Now { micros: 1, unix_ms: SLOT * SLOT_MS };
+        let now = Now { micros: 1, unix_ms: SLOT.0 * SLOT_MS };
         Bench { relay: Relay::new(Config::new(key(n), 7), schedule, now), now }
     }
 
@@ -481,7 +481,7 @@ fn hearsay_moves_no_gateway_and_strangers_cause_no_dialling() {
 #[test]
 fn the_wire_format_is_pinned() {
     assert_eq!(Message::Subscribe { stripe: 3 }.encode(&[]), [0x52, 2, 4, 3][..]);
-    let shard = &cut(0, 1, &Bytes::from_static(b"tide"))[0];
+    let shard = &cut(0, Slot(1), &Bytes::from_static(b"tide"))[0];
     let leaf = blake3::hash(b"tide");
     let head = [&[0x52, 2, 0][..], &1u64.to_le_bytes(), &[4, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0], leaf.as_bytes()];
     assert_eq!((&shard[..56], &shard[56 + 64..]), (&head.concat()[..], &b"\0tide"[..]));

@@ -3,7 +3,7 @@
 
 use std::{hint::black_box, time::Instant};
 
-use tidewater_rules::{Batch, ChainId, Entries, Hash, SecretKey, Transaction, merkle};
+use tidewater_rules::{Batch, ChainId, Entries, Hash, SecretKey, Slot, Transaction, merkle};
 
 fn best<T>(transactions: usize, run: impl Fn() -> T) -> f64 {
     let time = |_| {
@@ -29,7 +29,7 @@ fn main() {
     };
     println!("{:>12}{:>10}{:>10}{:>10}{:>10}", "transactions", "ids", "root", "one path", "collect");
     for size in [1, 4, 8, 16, 40, 80, 512] {
-        let sign = |nonce| Transaction::sign(&chain, &key, nonce as u64, 1, &payload()).unwrap();
+        let sign = |nonce| Transaction::sign(&chain, &key, nonce as u64, Slot(1), &payload()).unwrap();
         let entries = Entries::from_iter(&(0..size).map(sign).collect::<Vec<_>>());
         let tree = merkle::Tree::new(entries.ids());
         let (root, path) = (tree.root(), tree.path(0..1));

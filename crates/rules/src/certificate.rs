@@ -108,7 +108,7 @@ impl Certificate {
 impl Verify for Certificate {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         let slot = self.header.slot;
-        if slot == 0 {
+        if slot == Slot(0) {
             return require(*self == Certificate::genesis(schedule.chain()), "the genesis is another chain's");
         }
         self.header.collect(schedule, batch)?;

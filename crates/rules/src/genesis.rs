@@ -123,15 +123,21 @@ impl Genesis {
     /// The epoch that needs no word from the ledger.
     pub fn first_epoch(&self) -> Epoch {
         let end_slot = self.lookahead_slots + self.epoch_slots;
-        Epoch { number: 0, first_slot: 0, end_slot, seed: self.chain().hash, members: self.gateways.clone() }
+        Epoch {
+            number: 0,
+            first_slot: Slot(0),
+            end_slot: Slot(end_slot),
+            seed: self.chain().hash,
+            members: self.gateways.clone(),
+        }
     }
 
     pub fn slot_at(&self, unix_ms: u64) -> Slot {
-        unix_ms.saturating_sub(self.time_ms) / SLOT_MS
+        Slot(unix_ms.saturating_sub(self.time_ms) / SLOT_MS)
     }
 
     pub fn slot_start_ms(&self, slot: Slot) -> u64 {
-        self.time_ms.saturating_add(slot.saturating_mul(SLOT_MS))
+        self.time_ms.saturating_add(slot.0.saturating_mul(SLOT_MS))
     }
 
     /// How many replicas must sign a statement of the ledger.

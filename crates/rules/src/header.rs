@@ -57,7 +57,16 @@ impl Header {
     /// Slot 0: a closing that is settled from the start.
     pub fn genesis(chain: &ChainId) -> Header {
         let (parent, entries_root) = (chain.hash, Hash::ZERO);
-        Header { slot: 0, sequence: 0, first_index: 0, count: 0, parent, entries_root, closing: true, opening: None }
+        Header {
+            slot: Slot(0),
+            sequence: 0,
+            first_index: 0,
+            count: 0,
+            parent,
+            entries_root,
+            closing: true,
+            opening: None,
+        }
     }
 
     pub fn position(&self) -> Position {
@@ -121,7 +130,7 @@ impl std::ops::Deref for SignedHeader {
 
 impl Verify for SignedHeader {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
-        require(self.slot > 0, "nobody signs in slot 0")?;
+        require(self.slot > Slot(0), "nobody signs in slot 0")?;
         require(self.opening.is_some() == (self.sequence == 0), "exactly the first fragment of a slot has an opening")?;
         require(self.first_index.checked_add(self.count.into()).is_some(), "the log indexes overflow")?;
         let leader = schedule.key(schedule.duty(self.slot)?.leader)?;

@@ -25,6 +25,7 @@ mod record;
 mod refusal;
 mod schedule;
 mod seal;
+mod slot;
 mod transaction;
 pub mod walk;
 
@@ -45,8 +46,9 @@ pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};
 pub use record::{Record, Recovered, Votes};
 pub use refusal::Refusal;
-pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, Slot, quorum};
+pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};
 pub use seal::{MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
+pub use slot::Slot;
 pub use transaction::{
     Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS, first_valid_slot,
 };
@@ -54,7 +56,7 @@ pub use transaction::{
 /// Length of a slot.
 pub const SLOT_MS: u64 = 2_000;
 /// After a failure, a slot may start this many slots before its time.
-pub const MAX_EARLY_SLOTS: Slot = 16;
+pub const MAX_EARLY_SLOTS: u64 = 16;
 /// The promises hold while at most this many gateways lie in a slot, besides its leader.
 pub const MAX_LIARS: usize = 2;
 /// The smallest gateway set: a leader and its witnesses.

@@ -9,11 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, Duty, Genesis, Hash, Invalid, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey, WitnessRule, Witnesses,
+    ChainId, Duty, Genesis, Hash, Invalid, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey, Slot, WitnessRule, Witnesses,
     error::require,
 };
 
-pub type Slot = u64;
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
 pub type GatewayId = u32;
 
@@ -101,12 +100,12 @@ impl Draw {
             1 => (1, 0),
             _ => (ROUNDS, (members.saturating_sub(rule.witnesses + 1) / 4).min(MAX_SPACING)),
         };
-        let turns = epoch.end_slot.saturating_sub(epoch.first_slot).min((rounds * members) as u64);
+        let turns = epoch.end_slot.since(epoch.first_slot).min((rounds * members) as u64);
         Draw { epoch, rule, leaders: OnceLock::new(), duties: vec![OnceLock::new(); turns as usize], spacing }
     }
 
-    pub fn spacing(&self) -> Slot {
-        self.spacing as Slot
+    pub fn spacing(&self) -> u64 {
+        self.spacing as u64
     }
 
     /// The duty of one of the epoch's slots.
@@ -201,7 +200,7 @@ impl Schedule {
 
     /// One past the last slot known.
     pub fn end_slot(&self) -> Slot {
-        self.epochs.last_key_value().map_or(0, |(_, known)| known.epoch.end_slot)
+        self.epochs.last_key_value().map_or(Slot(0), |(_, known)| known.epoch.end_slot)
     }
 
     pub fn epochs(&self) -> impl DoubleEndedIterator<Item = &Epoch> {

@@ -12,9 +12,9 @@ use crate::{Batch, ChainId, Hash, Invalid, PublicKey, Purpose, Refusal, SecretKe
 
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 /// How far ahead of the current slot a gateway lets an expiry lie: 60 s.
-pub const MAX_EXPIRY_SLOTS: Slot = 30;
+pub const MAX_EXPIRY_SLOTS: u64 = 30;
 /// How far ahead of a fragment's slot an expiry may lie. The two extra slots cover a chain that trails the clock.
-pub const VALIDITY_SLOTS: Slot = MAX_EXPIRY_SLOTS + 2;
+pub const VALIDITY_SLOTS: u64 = MAX_EXPIRY_SLOTS + 2;
 
 const VERSION: u8 = 1;
 const HEAD_BYTES: usize = 61;
@@ -67,7 +67,7 @@ impl<'a> TransactionRef<'a> {
 
     /// The last slot in which it may be ordered.
     pub fn expiry(&self) -> Slot {
-        u64::from_le_bytes(self.field(49))
+        Slot(u64::from_le_bytes(self.field(49)))
     }
 
     pub fn payload(&self) -> &'a [u8] {
@@ -106,7 +106,7 @@ impl Transaction {
         bytes.extend_from_slice(chain.tag());
         bytes.extend_from_slice(&key.public().0);
         bytes.extend_from_slice(&nonce.to_le_bytes());
-        bytes.extend_from_slice(&expiry.to_le_bytes());
+        bytes.extend_from_slice(&expiry.0.to_le_bytes());
         bytes.extend_from_slice(&length.to_le_bytes());
         bytes.extend_from_slice(payload);
         let signature = key.sign(Purpose::Transaction, chain, &bytes);

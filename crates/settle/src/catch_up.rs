@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ledger_client::{Cursor, Error};
-use tidewater_rules::{Position, Segment, Slot};
+use tidewater_rules::{Position, Segment};
 use tokio::time::{Instant, sleep};
 
 use crate::{Tasks, Update, scatter};
@@ -12,7 +12,7 @@ use crate::{Tasks, Update, scatter};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Followers are many and replicas few. So one that is within this many slots leaves the work to its peers, for as long
 /// as its log grows.
-const NEAR_SLOTS: Slot = 4;
+const NEAR_SLOTS: u64 = 4;
 
 impl Tasks<'_> {
     fn has(&self, position: Position) -> bool {

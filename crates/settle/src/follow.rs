@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use crate::{Tasks, Update, epochs, scatter};
 
 /// A node that skips ahead starts at least this far below the settled tip.
-const START_SLOTS: Slot = VALIDITY_SLOTS + 2;
+const START_SLOTS: u64 = VALIDITY_SLOTS + 2;
 
 #[derive(Default)]
 struct Progress {
@@ -49,7 +49,7 @@ impl Tasks<'_> {
         let start = self.start(block.tip.position.slot).await?;
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;
         if let Some(start) = start {
-            tracing::info!(slot = start.position().slot, "far behind the ledger, so skipping ahead");
+            tracing::info!(slot = start.position().slot.0, "far behind the ledger, so skipping ahead");
             progress.settled = start.position();
             progress.slashed.clear();
             self.send(Update::StartFrom(start.clone())).await;

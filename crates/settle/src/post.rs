@@ -36,7 +36,7 @@ impl Tasks<'_> {
             } else if let Err(error) = self.post_during(slot).await {
                 self.shared.status.lock().failed_posts += 1;
                 if warned.replace(slot) != Some(slot) {
-                    tracing::warn!(%error, slot, "a batch could not be posted");
+                    tracing::warn!(%error, slot = slot.0, "a batch could not be posted");
                 }
                 sleep(RETRY).await;
             }

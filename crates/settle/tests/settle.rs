@@ -111,7 +111,7 @@ async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger
         cluster.chain.schedule.insert(epoch.value.clone());
     }
     for slot in (5..=120).step_by(5) {
-        let batch = cluster.chain.small(slot);
+        let batch = cluster.chain.small(Slot(slot));
         cluster.chain.post(&cluster.client, &batch).await;
         cluster.settled().await;
     }
@@ -121,14 +121,14 @@ async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger
     settles(&cluster, &hasty).await;
     assert_eq!((patient.log.first_index(), patient.seen.lock().starts.len()), (0, 0));
     let starts = hasty.seen.lock().starts.clone();
-    assert!(matches!(starts[..], [start] if (80..=120 - VALIDITY_SLOTS - 2).contains(&start)), "{starts:?}");
+    assert!(matches!(starts[..], [start] if (80..=120 - VALIDITY_SLOTS - 2).contains(&start.0)), "{starts:?}");
 
     cluster.stop(0).await;
     let dir = cluster.dir.path().join("node-21");
     let restarted = settler(&cluster, 21, &dir, Settings::default());
-    assert_eq!(restarted.schedule().duty(125), cluster.chain.schedule.duty(125));
-    restarted.signed_epoch(125).unwrap().verify(&cluster.chain.schedule).unwrap();
-    assert!(restarted.signed_epoch(10_000).is_none());
+    assert_eq!(restarted.schedule().duty(Slot(125)), cluster.chain.schedule.duty(Slot(125)));
+    restarted.signed_epoch(Slot(125)).unwrap().verify(&cluster.chain.schedule).unwrap();
+    assert!(restarted.signed_epoch(Slot(10_000)).is_none());
 
     let whole = std::fs::read(dir.join("epochs")).unwrap();
     for at in (0..whole.len()).step_by(13) {
@@ -145,7 +145,7 @@ async fn a_proof_outlasts_a_stopped_ledger_and_reaches_every_node() {
     let mut cluster = Cluster::running(1).await;
     let (reporter, bystander) = (node(&cluster, 0, Settings::default()), node(&cluster, 20, Settings::default()));
     cluster.stop(0).await;
-    let offence = cluster.chain.offence(1);
+    let offence = cluster.chain.offence(Slot(1));
     reporter.settler.report(offence.clone());
     // Longer than a gateway waits before its first attempt.
     tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
@@ -154,12 +154,12 @@ async fn a_proof_outlasts_a_stopped_ledger_and_reaches_every_node() {
     assert_eq!(bystander.seen.lock().offences, [offence]);
     let (_, page) = cluster.client.query(Query::GATEWAYS).await.unwrap().unwrap();
     let slashed = page.gateways.iter().filter(|gateway| gateway.standing == Standing::Slashed);
-    let liar = cluster.chain.schedule.duty(1).unwrap().leader;
+    let liar = cluster.chain.schedule.duty(Slot(1)).unwrap().leader;
     assert_eq!(slashed.map(|gateway| gateway.member.id).collect::<Vec<_>>(), [liar]);
 }
 
 /// Starts every gateway against replicas whose clocks are all `skew_ms` ahead, and has one batch settle.
-async fn settles_beside_a_ledger_that_is_ahead_by(skew_ms: i64, age: Slot) -> (Cluster, Vec<Node>) {
+async fn settles_beside_a_ledger_that_is_ahead_by(skew_ms: i64, age: u64) -> (Cluster, Vec<Node>) {
     let cluster = Cluster::plan(3, age, |_| {});
     cluster.nodes.iter().for_each(|replica| replica.skew_ms.store(skew_ms, Relaxed));
     let gateways: Vec<Node> = (0..GATEWAYS).map(|n| node(&cluster, n, Settings::default())).collect();

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tidewater_rules::{Certificate, Fragment, Hash, Header, Level, Position, Segment};
+use tidewater_rules::{Certificate, Fragment, Hash, Header, Level, Position, Segment, Slot};
 use tokio::sync::watch;
 
 use crate::{
@@ -186,7 +186,7 @@ fn covered(
 ) -> Result<Segment, Fault> {
     let (mut fragments, mut meter, mut count) = (Vec::new(), Meter::default(), 0);
     // The certificates so far, each with the slot that it is limited to.
-    let mut certificates: Vec<(Address, Option<u64>)> = Vec::new();
+    let mut certificates: Vec<(Address, Option<Slot>)> = Vec::new();
     let mut uncovered_slot = None;
     for number in numbers {
         let row = cursor.row(number)?;

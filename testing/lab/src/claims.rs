@@ -66,7 +66,7 @@ impl<'a> Claimant<'a> {
         {
             let offence = std::sync::Arc::new(Offence::ConflictingHeaders(*rival, header));
             let gateways: Vec<_> = self.layout.gateways().collect();
-            for gateway in gateways.iter().cycle().skip(header.slot as usize).take(HANDED_TO) {
+            for gateway in gateways.iter().cycle().skip(header.slot.0 as usize).take(HANDED_TO) {
                 self.site.hand_in(gateway, offence.clone());
             }
         }

@@ -6,7 +6,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use anyhow::Result;
 use tidewater_client::Verifier;
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Request};
-use tidewater_rules::{Block, Header, Offence, Position, Promise, Schedule};
+use tidewater_rules::{Block, Header, Offence, Position, Promise, Schedule, Slot};
 
 use crate::{
     chain::Sighting,
@@ -46,7 +46,7 @@ pub trait Site: Sync {
     /// What these nodes, and the ledger's replicas if `ask_ledger`, say within `time`.
     fn look(&self, nodes: &[&Node], ask_ledger: bool, time: Duration) -> Sighting;
     /// For each gateway that answers and is not well: its name, its slot, and what it waits for if it says.
-    fn troubles(&self) -> Vec<(String, u64, Option<String>)>;
+    fn troubles(&self) -> Vec<(String, Slot, Option<String>)>;
     fn notes(&self, node: &Node) -> Vec<Note>;
     /// Sends a transaction, and tries until it is saved or given up.
     fn send_one(&self, offer: Offer) -> Vec<load::Outcome>;

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tidewater_protocol::{Message, Origin};
 use tidewater_rules::{
     ArmVote, Certificate, Fragment, FragmentId, Hash, Header, MAX_FRAGMENT_BYTES, MAX_PAYLOAD_BYTES, Offence, Position,
-    PublicKey, SecretKey, Segment, SignedHeader, Transaction, Vote, VoteKind, encode,
+    PublicKey, SecretKey, Segment, SignedHeader, Slot, Transaction, Vote, VoteKind, encode,
 };
 
 use crate::{
@@ -89,7 +89,7 @@ fn stranger() -> SecretKey {
     SecretKey::from_seed([7; 32])
 }
 
-pub fn forged_transaction(stage: &Stage, nonce: u64, expiry: u64, payload: usize) -> Option<Transaction> {
+pub fn forged_transaction(stage: &Stage, nonce: u64, expiry: Slot, payload: usize) -> Option<Transaction> {
     let signed = Transaction::sign(stage.chain(), &stage.key, nonce, expiry, &vec![0; payload]).ok()?;
     let mut bytes = signed.bytes().to_vec();
     bytes[signed.bytes().len() - 64] ^= 1;
@@ -124,7 +124,7 @@ fn forged(stage: &mut Stage) -> Message {
         },
         1 => Message::Propose { fragment, origins: Vec::new() },
         2 => Message::Vote(Vote::sign(stage.chain(), &stranger(), victim, VoteKind::Receipt, id)),
-        3 => Message::Arm(ArmVote::sign(stage.chain(), &stranger(), victim, slot + 1, 0)),
+        3 => Message::Arm(ArmVote::sign(stage.chain(), &stranger(), victim, slot + 1, Slot(0))),
         4 => Message::Offence(Arc::new(Offence::ConflictingHeaders(
             header,
             SignedHeader { header: Header { closing: true, ..header.header }, ..header },

@@ -232,7 +232,7 @@ fn close_early(stage: &mut Stage, honest: &Fragment, next: Duty) {
 fn kept_in_the_dark(stage: &mut Stage, slot: Slot) -> Vec<PublicKey> {
     let Some(duty) = stage.duty(slot) else { return Vec::new() };
     let mut witnesses = duty.witnesses.to_vec();
-    let mut leaders = (slot + 1..slot + 8).filter_map(|next| stage.duty(next)).map(|duty| duty.leader);
+    let mut leaders = (slot + 1).until(slot + 8).filter_map(|next| stage.duty(next)).map(|duty| duty.leader);
     let successor = leaders.find(|leader| stage.alive.contains(leader));
     stage.rng.shuffle(&mut witnesses);
     witnesses.sort_by_key(|id| (!stage.alive.contains(id), Some(*id) == successor));

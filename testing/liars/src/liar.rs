@@ -31,7 +31,7 @@ impl Liar {
             lies: Default::default(),
             rng: Rng::with_seed(config.seed),
             now: Now { micros: 0, unix_ms: 0 },
-            running: 0,
+            running: Slot(0),
             alive: Vec::new(),
             followers: Default::default(),
             outputs: Vec::new(),

@@ -24,7 +24,7 @@ const CLOSING_EVERY: u64 = MS;
 /// Its own stream to the leader replaces the piece, so that is repeated.
 const PIECE_EVERY: u64 = 100 * MS;
 /// It never comes to lead so far a slot while it lies, and so never signs a second branch of it.
-pub const FAR_SLOTS: Slot = 4 * MAX_EARLY_SLOTS;
+pub const FAR_SLOTS: u64 = 4 * MAX_EARLY_SLOTS;
 
 #[derive(Default)]
 pub struct Nuisance {
@@ -100,7 +100,7 @@ impl Nuisance {
 
 /// The fragments for its last slot in the schedule, or none if that is not far.
 fn far_chain(stage: &Stage) -> Vec<Arc<Fragment>> {
-    let far = stage.running + FAR_SLOTS..stage.schedule.end_slot();
+    let far = (stage.running + FAR_SLOTS).until(stage.schedule.end_slot());
     let Some(slot) = far.rev().find(|slot| stage.leads(*slot)) else { return Vec::new() };
     let mut parent = Header { slot, closing: false, ..Header::genesis(stage.chain()) };
     let sign = |number| {

@@ -32,8 +32,8 @@ pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
 
 /// Leaves half of the numbers alone, so that a message gets past the first check.
 fn twist(stage: &mut Stage, number: &mut u64) {
-    let end = stage.schedule.end_slot();
-    let near = [number.wrapping_add(1), number.wrapping_sub(1), stage.running + stage.rng.u64(..20), end - 1, end];
+    let end = stage.schedule.end_slot().0;
+    let near = [number.wrapping_add(1), number.wrapping_sub(1), stage.running.0 + stage.rng.u64(..20), end - 1, end];
     let choices = [near, [0, 1, u64::MAX, u64::MAX - 1, 1 << 63]];
     if stage.rng.bool() {
         *number = choices.as_flattened()[stage.rng.usize(..10)];
@@ -51,14 +51,14 @@ fn twist_short(stage: &mut Stage, number: &mut u32) {
 }
 
 fn twist_position(stage: &mut Stage, position: &mut Position) {
-    twist(stage, &mut position.slot);
+    twist(stage, &mut position.slot.0);
     twist_short(stage, &mut position.sequence);
 }
 
 /// A header like `model` in a slot of its own, whether that is running, past or to come.
 fn own_header(stage: &mut Stage, model: &Header) -> SignedHeader {
     let first = model.slot.saturating_sub(stage.rng.u64(..3));
-    let slot = (first..stage.schedule.end_slot()).find(|slot| stage.leads(*slot)).unwrap_or(first);
+    let slot = first.until(stage.schedule.end_slot()).find(|slot| stage.leads(*slot)).unwrap_or(first);
     let mut header = Header { slot, closing: stage.rng.u32(..4) == 0, ..*model };
     twist_short(stage, &mut header.sequence);
     twist(stage, &mut header.first_index);
@@ -72,7 +72,7 @@ fn own_fragment(stage: &mut Stage, model: &Arc<Fragment>) -> Arc<Fragment> {
 
 fn twisted(stage: &mut Stage, mut message: Message) -> Message {
     match &mut message {
-        Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [slot, stream, from, to]),
+        Message::Forward { slot, stream, from, to, .. } => twist_all(stage, [&mut slot.0, stream, from, to]),
         Message::Outline(outline) => {
             let outline = Arc::make_mut(outline);
             outline.shares.extend_from_within(..stage.rng.usize(..=outline.shares.len()));
@@ -85,19 +85,21 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
             }
         }
         Message::Lacking { position, .. } => twist_position(stage, position),
-        Message::Gap { slot, from, to } => twist_all(stage, [slot, from, to]),
+        Message::Gap { slot, from, to } => twist_all(stage, [&mut slot.0, from, to]),
         Message::Tail { tip } => twist_position(stage, &mut tip.position),
-        Message::Appeal { slot, .. } | Message::Behind { slot } => twist(stage, slot),
-        Message::Armed { slot } | Message::Working { slot } | Message::Restarted { nonce: slot } => twist(stage, slot),
+        Message::Appeal { slot, .. } | Message::Behind { slot } => twist(stage, &mut slot.0),
+        Message::Armed { slot } | Message::Working { slot } => twist(stage, &mut slot.0),
+        Message::Restarted { nonce } => twist(stage, nonce),
         Message::Horizon { wished, .. } if stage.rng.bool() => *wished = stage.schedule.end_slot() - 1,
-        Message::Horizon { wished, seen, .. } => twist_all(stage, [wished, seen]),
+        Message::Horizon { wished, seen, .. } => twist_all(stage, [&mut wished.0, &mut seen.0]),
         Message::Fetch { after, .. } => twist_position(stage, after),
         Message::Presence(said) => {
             said.serial = said.serial.saturating_add(1);
             said.declines = said.serial.is_multiple_of(2);
-            let slots = [&mut said.fit_from, &mut said.wish, &mut said.give_up, &mut said.bound, &mut said.unix_ms];
+            let slots =
+                [&mut said.fit_from.0, &mut said.wish.0, &mut said.give_up.0, &mut said.bound.0, &mut said.unix_ms];
             twist_all(stage, slots);
-            twist_all(stage, [&mut said.covers_from, &mut said.arms_from]);
+            twist_all(stage, [&mut said.covers_from.0, &mut said.arms_from.0]);
             twist_position(stage, &mut said.held);
         }
         Message::Placed { header, first, taken, receipts, .. } => {
@@ -132,17 +134,17 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
             *vote = Vote::sign(stage.chain(), &stage.key, vote.signer, vote.kind, vote.fragment);
         }
         Message::Arm(vote) => {
-            twist_all(stage, [&mut vote.slot, &mut vote.previous]);
+            twist_all(stage, [&mut vote.slot.0, &mut vote.previous.0]);
             *vote = ArmVote::sign(stage.chain(), &stage.key, vote.signer, vote.slot, vote.previous);
         }
         Message::Seal(signed) => {
             let mut seal = signed.seal.clone();
             let bounds = [&mut seal.covers_from, &mut seal.restarted_below, &mut seal.late_below];
-            twist_all(stage, bounds);
-            twist(stage, &mut seal.signed_off_below);
+            twist_all(stage, bounds.map(|slot| &mut slot.0));
+            twist(stage, &mut seal.signed_off_below.0);
             match stage.rng.u32(..4) {
-                0 => twist(stage, &mut seal.slot),
-                1 => seal.armed = (seal.floor.header.slot..seal.slot).collect(),
+                0 => twist(stage, &mut seal.slot.0),
+                1 => seal.armed = seal.floor.header.slot.until(seal.slot).collect(),
                 2 => {
                     // A chain that nobody holds.
                     let model = Header { sequence: 0, opening: Some(seal.floor.header.parent), ..*seal.floor.header };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tidewater_protocol::{Message, Output};
-use tidewater_rules::{Certificate, FragmentId, Seal, Vote, VoteKind};
+use tidewater_rules::{Certificate, FragmentId, Seal, Slot, Vote, VoteKind};
 
 use crate::{Lie, Signed, nuisance::FAR_SLOTS, stage::Stage};
 
@@ -64,8 +64,8 @@ impl Witness {
                 let denial = Seal {
                     slot: honest.slot,
                     signer: honest.signer,
-                    covers_from: 0,
-                    restarted_below: 0,
+                    covers_from: Slot(0),
+                    restarted_below: Slot(0),
                     late_below: honest.slot,
                     signed_off_below: honest.slot,
                     floor: floor(),
@@ -77,7 +77,9 @@ impl Witness {
                 stage.report(Lie::Lie, honest.slot, vec![Signed::Seal(denial.clone())]);
                 Message::Seal(denial)
             }
-            Message::Horizon { nonce, .. } => Message::Horizon { nonce, wished: 0, seen: 0, floor: floor() },
+            Message::Horizon { nonce, .. } => {
+                Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), floor: floor() }
+            }
             Message::Log(_) if !stage.leads(stage.running) => return None,
             other => other,
         };

@@ -122,7 +122,7 @@ impl World<'_> {
                 let place = log.partition_point(|fragment| fragment.id().position < header.position());
                 log.get(place).is_some_and(|fragment| fragment.header().header == *header)
             });
-            claiming.book.note_settled(self.ledger.state.block().map_or(0, |block| block.tip.position.slot));
+            claiming.book.note_settled(self.ledger.state.block().map_or(Slot(0), |block| block.tip.position.slot));
             let mut line = Line { ledger: &mut self.ledger, host, unix_ms, outcomes: Vec::new() };
             let suspects = claiming.book.suspects();
             // Only a ledger with no block yet has no answer here.

@@ -11,7 +11,7 @@ use tidewater_rules::{Backing, Hash, Level, Promise, SLOT_MS, SignedHeader, Slot
 use crate::{claimants::Claimants, world::World};
 
 /// A lie about a slot to come opens its claim window only then. A run waits this many slots beyond its faults for that.
-const WAIT_SLOTS: Slot = 8;
+const WAIT_SLOTS: u64 = 8;
 
 #[derive(Default)]
 pub struct Claims {
@@ -123,8 +123,8 @@ impl World<'_> {
 
     /// What a user still waits for: to learn of a loss, for its gateway's claim, or for a first window's payment.
     pub fn owed(&self) -> Option<String> {
-        let (state, last_slot) = (&self.ledger.state, self.plan.heal_ms / SLOT_MS + WAIT_SLOTS);
-        let settled = state.block().map_or(0, |block| block.tip.position.slot);
+        let (state, last_slot) = (&self.ledger.state, Slot(self.plan.heal_ms / SLOT_MS) + WAIT_SLOTS);
+        let settled = state.block().map_or(Slot(0), |block| block.tip.position.slot);
         let is_open = |s: &Slashing| s.slot >= settled || (!s.closed && s.saved_claims + s.signed_claims > 0);
         let is_unpaid = state.slashings().any(|slashing| slashing.slot <= last_slot && is_open(slashing))
             || state.charges().any(|charge| !charge.closed);

@@ -103,7 +103,7 @@ impl World<'_> {
             return;
         }
         for fault in &self.plan.faults_at_resize {
-            let at_ms = (slot - 1) * SLOT_MS + fault.at_ms;
+            let at_ms = (slot - 1).0 * SLOT_MS + fault.at_ms;
             if at_ms * 1_000 > self.time && at_ms < self.plan.heal_ms {
                 let for_ms = fault.for_ms.map(|for_ms| for_ms.min(self.plan.heal_ms - at_ms));
                 self.expect(Fault { at_ms, for_ms, ..*fault });

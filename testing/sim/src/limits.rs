@@ -79,7 +79,7 @@ impl World<'_> {
     /// show that it was not armed or include enough of its witnesses.
     fn can_take_over(&self, last: Slot, speaks: impl Fn(&Host, Slot) -> bool) -> bool {
         let (schedule, running) = (&self.ledger.schedule, self.oracle.highest_saved.slot);
-        (running..=last.min(schedule.end_slot() - 1)).all(|slot| {
+        running.through(last.min(schedule.end_slot() - 1)).all(|slot| {
             let (Ok(epoch), Ok(duty)) = (schedule.epoch(slot), schedule.duty(slot)) else { return false };
             let is_speaker = |index: &usize| speaks(&self.hosts[*index], slot);
             let speakers = || epoch.members.iter().map(|member| self.host_of(member.id)).filter(is_speaker);
@@ -103,7 +103,7 @@ impl World<'_> {
             })
         };
         let now = schedule.genesis().slot_at(self.unix_ms());
-        let next = (now.max(self.oracle.highest_saved.slot) + 1..now + MAX_EARLY_SLOTS).find(can_run);
+        let next = (now.max(self.oracle.highest_saved.slot) + 1).until(now + MAX_EARLY_SLOTS).find(can_run);
         let speaks = |host: &Host, slot| is_sound(host) && host.can_speak_for(slot);
         self.ledger.outages == 0 && next.is_some_and(|next| self.can_take_over(next, speaks))
     }
@@ -136,7 +136,7 @@ impl World<'_> {
     pub fn rival_could_win(&self, id: &FragmentId, holders: &Holders) -> bool {
         let (schedule, slot) = (&self.ledger.schedule, id.position.slot);
         let (Ok(duty), Some(next)) = (schedule.duty(slot), self.opening_after(slot)) else { return false };
-        let leaders = (slot + 1..=next.header().slot).filter_map(|slot| Some(schedule.duty(slot).ok()?.leader));
+        let leaders = (slot + 1).through(next.header().slot).filter_map(|slot| Some(schedule.duty(slot).ok()?.leader));
         let is_sound = |id| self.hosts[self.host_of(id)].is_sound_in(holders.first_at..self.witnessed_at(&next.id()));
         self.leader_is_suspect(id) && !duty.witnesses.into_iter().chain(leaders).all(is_sound)
     }

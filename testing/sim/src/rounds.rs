@@ -28,7 +28,11 @@ impl World<'_> {
             let repeat = self.rng.choice(&self.recent).filter(|_| self.rng.u32(..10) == 0).cloned();
             let transaction = repeat.unwrap_or_else(|| {
                 let is_brief = self.rng.u32(..10) == 0;
-                let expiry = if is_brief { self.rng.u64(slot.saturating_sub(1)..slot + 2) } else { slot + LONG_EXPIRY };
+                let expiry = if is_brief {
+                    Slot(self.rng.u64(slot.0.saturating_sub(1)..slot.0 + 2))
+                } else {
+                    slot + LONG_EXPIRY
+                };
                 self.transaction(ticket, expiry)
             });
             self.recent.truncate(40);
@@ -114,7 +118,7 @@ impl World<'_> {
         if let Some(changed) = self.ledger.seal(Hash::tagged("entropy", &self.rng.u64(..)), unix_ms) {
             self.oracle.add("set change", changed.into());
         }
-        (published..self.ledger.schedule.end_slot()).for_each(|slot| self.meet_resize(slot));
+        published.until(self.ledger.schedule.end_slot()).for_each(|slot| self.meet_resize(slot));
         for index in 0..self.hosts.len() {
             let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);
             if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
@@ -132,7 +136,7 @@ impl World<'_> {
             return;
         }
         let running = self.oracle.highest_saved.slot;
-        for slot in running..=self.oracle.handoffs.highest_wish.clamp(running, running + 20) + 2 {
+        for slot in running.through(self.oracle.handoffs.highest_wish.clamp(running, running + 20) + 2) {
             self.trace(format_args!("slot {slot}: {:?}", self.ledger.schedule.duty(slot)));
         }
         for (index, host) in self.hosts.iter().enumerate() {

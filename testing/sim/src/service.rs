@@ -21,7 +21,7 @@ const FINAL_WITHIN: u64 = 2 * SECOND;
 /// An idle leader signs 80. One that has stopped batching signs thousands.
 const MAX_EMPTY_FRAGMENTS: usize = 400;
 /// Gateways find each other and agree on the time during the first slot.
-const FIRST_JUDGED_SLOT: Slot = 2;
+const FIRST_JUDGED_SLOT: Slot = Slot(2);
 
 /// Moves that break no rule, and must cost honest leaders and their users nothing.
 pub const NUISANCES: [Action; 6] = [
@@ -66,7 +66,7 @@ impl World<'_> {
             let (ended, begun) = (last.position.slot, first.position.slot);
             let saved_at = |id: &FragmentId| self.oracle.receipts.saved_at(id).unwrap_or(0);
             let gap = saved_at(&first).saturating_sub(saved_at(&last));
-            if let Some(skipped) = (ended + 1..begun).find(|slot| self.is_judged(*slot)) {
+            if let Some(skipped) = (ended + 1).until(begun).find(|slot| self.is_judged(*slot)) {
                 found.push(format!("the honest leader of slot {skipped} was skipped"));
             } else if self.is_judged(ended) && matches!(opening.basis, Basis::Takeover { .. }) {
                 found.push(format!("the honest leader of slot {ended} was deposed"));
@@ -91,7 +91,7 @@ impl World<'_> {
             let (Some(Answer::Saved(..)), Some(fragment)) = (&submission.answer, fragment_of.get(&id)) else {
                 continue;
             };
-            let slots = [submission.at / MS / SLOT_MS, fragment.position.slot];
+            let slots = [Slot(submission.at / MS / SLOT_MS), fragment.position.slot];
             // A repeat may be answered from the log.
             if sent[&id] > 1 || self.hosts[submission.connection.0].lied || !slots.iter().all(|s| self.is_judged(*s)) {
                 continue;
@@ -112,7 +112,7 @@ impl World<'_> {
 
     fn late_checkpoints(&self) -> Vec<String> {
         let times: Vec<u64> = self.oracle.finalized_at.iter().copied().chain([self.time]).collect();
-        let is_late = |pair: &&[u64]| pair[1] - pair[0] > FINAL_WITHIN && self.is_judged(pair[1] / MS / SLOT_MS);
+        let is_late = |pair: &&[u64]| pair[1] - pair[0] > FINAL_WITHIN && self.is_judged(Slot(pair[1] / MS / SLOT_MS));
         let describe = |pair: &[u64]| format!("nothing became final from {} to {} ms", pair[0] / MS, pair[1] / MS);
         times.windows(2).filter(is_late).map(describe).collect()
     }

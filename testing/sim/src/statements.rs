@@ -48,6 +48,6 @@ impl Statements {
             }
             _ => return None,
         };
-        self.seals.range((statement.slot() + 1, 0)..).find_map(|(_, seal)| denial(seal, statement))
+        self.seals.range((statement.slot() + 1, Slot(0))..).find_map(|(_, seal)| denial(seal, statement))
     }
 }

@@ -6,7 +6,7 @@ use futures_util::{SinkExt, StreamExt};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tidewater_client::{unix_ms, wire::SignOff};
-use tidewater_rules::{Refusal, Transaction};
+use tidewater_rules::{Refusal, Slot, Transaction};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -60,9 +60,10 @@ async fn bad_input_gets_an_error_that_names_its_cause() {
     let node = Node::start(&world);
     let mut forged = world.transactions(1, 1)[0].bytes().to_vec();
     forged[61] ^= 1;
-    let sign_off = |key, unix_ms| call("tw_signOff", json!(SignOff::sign(&world.chain, &key, 3, unix_ms))).to_string();
-    let far_ahead = SignOff::sign(&world.chain, &gateway_key(0), u64::MAX, unix_ms());
-    let mut unsigned = *world.fragment(&world.tip(), 1, &[]).header();
+    let sign_off =
+        |key, unix_ms| call("tw_signOff", json!(SignOff::sign(&world.chain, &key, Slot(3), unix_ms))).to_string();
+    let far_ahead = SignOff::sign(&world.chain, &gateway_key(0), Slot::MAX, unix_ms());
+    let mut unsigned = *world.fragment(&world.tip(), Slot(1), &[]).header();
     unsigned.header.count = 1;
     let cases = [
         ("{".into(), "parse_error"),
@@ -86,8 +87,8 @@ async fn bad_input_gets_an_error_that_names_its_cause() {
         assert_eq!(post(&node, body.as_bytes()).await["error"]["data"]["cause"], cause, "{body:.200}");
     }
     assert_eq!((*node.backend.signed_off.lock().unwrap(), world.log.lengths().saved), (None, 0));
-    node.rpc().sign_off(&world.chain, &gateway_key(0), 3).await.unwrap();
-    assert_eq!(*node.backend.signed_off.lock().unwrap(), Some(3));
+    node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await.unwrap();
+    assert_eq!(*node.backend.signed_off.lock().unwrap(), Some(Slot(3)));
 
     let node = node.acting(Conduct::Refusing(Refusal::Overloaded));
     let refusal = post(&node, submit(&world.transactions(1, 1)[0]).to_string().as_bytes()).await;

@@ -89,8 +89,8 @@ async fn a_sign_off_convicts_nobody_and_is_paid_for_in_either_window() {
     let mut beside_a_liar = Holder::new();
     beside_a_liar.claim().await;
     let liar = absent[3].signer;
-    let arm = |slot| ArmVote::sign(&late.world.chain, &gateway_key(liar), liar, slot, 0);
-    let lie = Evidence::Offence(Arc::new(Offence::ConflictingArms { armed: arm(1), denial: arm(2) }));
+    let arm = |slot| ArmVote::sign(&late.world.chain, &gateway_key(liar), liar, slot, Slot(0));
+    let lie = Evidence::Offence(Arc::new(Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) }));
     assert!(beside_a_liar.node.rpc().report(lie).await.unwrap().is_some());
     for blocks in [1, 2] {
         beside_a_liar.pass_blocks(blocks);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_client::{Error, Fate, Preconfirmation, Verifier};
-use tidewater_rules::{Backing, Level, Promise, Refusal};
+use tidewater_rules::{Backing, Level, Promise, Refusal, Slot};
 
 use crate::{
     node::{Conduct, Node, client},
@@ -53,10 +53,10 @@ async fn one_wrong_clock_does_not_choose_the_expiry() {
     // This machine's clock is years from the chain's, so only the nodes can agree.
     for wrong_slot in [115, 80, 5_000] {
         for (node, slot) in nodes.iter().zip([wrong_slot, 100, 100]) {
-            *node.backend.clock_ms.lock().unwrap() = Some(genesis().slot_start_ms(slot));
+            *node.backend.clock_ms.lock().unwrap() = Some(genesis().slot_start_ms(Slot(slot)));
         }
         let transaction = client(&nodes.each_ref()).sign(&user(), 1, b"").await.unwrap();
-        assert_eq!(transaction.fields().expiry(), 120, "with a clock at slot {wrong_slot}");
+        assert_eq!(transaction.fields().expiry(), Slot(120), "with a clock at slot {wrong_slot}");
     }
 }
 
@@ -84,7 +84,7 @@ async fn a_promise_shown_to_one_client_alone_convicts_and_is_paid() {
     let world = World::new();
     let (node, victim) = (Node::start(&world), world.transactions(1, 0));
     let (first, _) = world.save(&world.transactions(1, 0));
-    let hidden = world.fragment(first.header(), 1, &victim);
+    let hidden = world.fragment(first.header(), Slot(1), &victim);
     let lost =
         Promise { id: victim[0].id(), index: 1, fragment: *hidden.header(), path: Vec::new(), backing: Backing::None };
     let (kept, client) = (world.transactions(1, 0), client(&[&node]));
@@ -95,7 +95,7 @@ async fn a_promise_shown_to_one_client_alone_convicts_and_is_paid() {
     assert_eq!(client.claim(&kept_promise, &kept[0]).await.unwrap(), Fate::Settled);
 
     let before = client.balance(user().public()).await.unwrap().1;
-    let gateway = world.schedule().duty(1).unwrap().leader;
+    let gateway = world.schedule().duty(Slot(1)).unwrap().leader;
     let block_after_the_claim = async {
         while world.claims() == 0 {
             tokio::time::sleep(SHORT).await;
@@ -104,7 +104,7 @@ async fn a_promise_shown_to_one_client_alone_convicts_and_is_paid() {
     };
     let fate = tokio::join!(client.claim(&lost, &victim[0]), block_after_the_claim).0.unwrap();
     assert_eq!(fate, Fate::Claimed { gateway, closes_height: None });
-    world.save_in(5, &[]);
+    world.save_in(Slot(5), &[]);
     (0..3).for_each(|_| drop(world.settle()));
     let amount = client.payment(&lost).await.unwrap();
     assert!(amount > 0);

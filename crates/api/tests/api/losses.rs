@@ -14,7 +14,7 @@ use crate::{
 type Lost = (LostPromise, FinalOpening, Transaction);
 
 pub fn lose(world: &World, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
-    lose_in(world, 1, change)
+    lose_in(world, Slot(1), change)
 }
 
 /// After a first fragment in slot 1, `slot` saves a transaction. The next slot takes over below that, on seals that `change`
@@ -24,15 +24,18 @@ pub fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) 
     let dropped = world.fragment(first.header(), slot, &victim);
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
     let seal = |signer| {
-        let plain =
-            Seal { late_below: slot + 1, armed: (1..=slot).collect(), ..Seal::blank(slot + 1, signer, floor.clone()) };
+        let plain = Seal {
+            late_below: slot + 1,
+            armed: Slot(1).through(slot).collect(),
+            ..Seal::blank(slot + 1, signer, floor.clone())
+        };
         let held_it = certificate.votes().any(|vote| vote.signer == signer);
         let held = held_it.then(|| Report { ancestors: Vec::new(), tip: *dropped.header() });
         Some(Arc::new(change(plain, held)?.sign(&world.chain, &gateway_key(signer))))
     };
     let schedule = world.schedule();
-    let seals = schedule.epoch(1).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
-    let arm = |id| ArmVote::sign(&world.chain, &gateway_key(id), id, slot + 1, 0);
+    let seals = schedule.epoch(Slot(1)).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
+    let arm = |id| ArmVote::sign(&world.chain, &gateway_key(id), id, slot + 1, Slot(0));
     let opening = Opening { votes: (0..8).map(arm).collect(), basis: Basis::Takeover { floor, seals } };
     let (leader, others) = (gateway_key(schedule.duty(slot + 1).unwrap().leader), world.transactions(1, 0));
     let opens = Some((slot + 1, opening.clone()));
@@ -47,11 +50,11 @@ pub fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) 
 }
 
 pub fn wiped_and_signed_off(seal: Seal, held: Option<Report>) -> Option<Seal> {
-    Some(Seal { covers_from: if held.is_some() { 2 } else { 0 }, signed_off_below: 2, ..seal })
+    Some(Seal { covers_from: if held.is_some() { Slot(2) } else { Slot(0) }, signed_off_below: Slot(2), ..seal })
 }
 
 pub fn on_backups(seal: Seal, held: Option<Report>) -> Option<Seal> {
-    Some(Seal { restarted_below: if held.is_some() { 2 } else { 0 }, ..seal })
+    Some(Seal { restarted_below: if held.is_some() { Slot(2) } else { Slot(0) }, ..seal })
 }
 
 #[tokio::test]
@@ -69,7 +72,7 @@ async fn one_claim_convicts_the_witnesses_that_lost_a_saved_promise_and_is_paid(
             world.settle();
         };
         tokio::join!(client.claim(&saved, &transaction), block_after_the_claim).0.unwrap();
-        world.save_in(5, &[]);
+        world.save_in(Slot(5), &[]);
         (0..3).for_each(|_| drop(world.settle()));
         let amount = client.payment(&saved).await.unwrap();
         assert_eq!(amount, world.schedule().genesis().stake / 100);
@@ -88,9 +91,9 @@ async fn a_claim_convicts_restarted_gateways_whose_seals_made_an_armed_slot_pass
     for (slot, denying, convicted) in [(2, 8, 4), (2, 7, 0), (1, 8, 0)] {
         let world = World::new();
         let node = Node::start(&world);
-        let (loss, _, transaction) = lose_in(&world, slot, |seal, held| {
+        let (loss, _, transaction) = lose_in(&world, Slot(slot), |seal, held| {
             let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
-            Some(Seal { restarted_below: slot + 1, armed, reports: Vec::from_iter(held), ..seal })
+            Some(Seal { restarted_below: Slot(slot + 1), armed, reports: Vec::from_iter(held), ..seal })
         });
         let claim = serde_json::json!({ "promise": loss.saved, "transaction": Hex(transaction.bytes().clone()) });
         let refusal = node.rpc().call::<bool>("tw_claim", claim).await.unwrap_err().to_string();
@@ -109,7 +112,7 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
         let (loss, takeover) = (Box::new(loss.clone()), Box::new(takeover.clone()));
         Offence::SignedOff { witness, loss, takeover }.verify(&schedule).is_ok()
     };
-    let witnesses = schedule.duty(1).unwrap().witnesses;
+    let witnesses = schedule.duty(Slot(1)).unwrap().witnesses;
     assert_eq!(
         Vec::from_iter(witnesses.iter().map(|id| convicts(*id, &loss, &takeover))),
         [true, true, true, true, true, false, false]
@@ -118,7 +121,7 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
     let only_signed = LostPromise { saved: Promise { backing: Backing::None, ..loss.saved.clone() }, ..loss.clone() };
     assert!([kept, only_signed].iter().all(|loss| !convicts(witnesses[0], loss, &takeover)));
     let mut altered = takeover.clone();
-    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(8), 8, 2, 1));
+    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(8), 8, Slot(2), Slot(1)));
     let unsettled = FinalOpening { backing: Backing::None, ..takeover.clone() };
     assert!([altered, unsettled].iter().all(|takeover| !convicts(witnesses[0], &loss, takeover)));
 
@@ -132,7 +135,7 @@ async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
 async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_saved_promise() {
     let world = World::new();
     let ((loss, takeover, _), schedule) = (lose(&world, on_backups), world.schedule());
-    let witness = schedule.duty(1).unwrap().witnesses[0];
+    let witness = schedule.duty(Slot(1)).unwrap().witnesses[0];
     let vote = |fragment| Vote::sign(&world.chain, &gateway_key(witness), witness, VoteKind::Receipt, fragment);
     let convicts = |fragment, loss: &LostPromise, takeover: &FinalOpening| {
         let (loss, takeover) = (Box::new(loss.clone()), Box::new(takeover.clone()));
@@ -153,7 +156,7 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
     ];
     assert!(no_loss.iter().all(|loss| !convicts(lost, loss, &takeover)));
     let mut altered = takeover.clone();
-    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(8), 8, 2, 1));
+    altered.opening.votes.push(ArmVote::sign(&world.chain, &gateway_key(8), 8, Slot(2), Slot(1)));
     let unsettled = FinalOpening { backing: Backing::None, ..takeover.clone() };
     assert!([altered, unsettled].iter().all(|takeover| !convicts(lost, &loss, takeover)));
 
@@ -161,7 +164,11 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
     for (late_below, backup_convicted) in [(2, true), (0, false)] {
         let world = World::new();
         let (loss, takeover, _) = lose(&world, |seal, _| {
-            Some(Seal { late_below, restarted_below: if seal.signer == witness { 2 } else { 0 }, ..seal })
+            Some(Seal {
+                late_below: Slot(late_below),
+                restarted_below: if seal.signer == witness { Slot(2) } else { Slot(0) },
+                ..seal
+            })
         });
         let proofs = loss.proofs(&schedule, &takeover, &[]).unwrap();
         assert_eq!(proofs.iter().any(|proof| proof.offender(&schedule) == Ok(witness)), backup_convicted);
@@ -171,7 +178,7 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
     // The leader signed a rival, which the other two witnesses report.
     let world = World::new();
     let (loss, takeover, _) = lose(&world, |seal, held| {
-        let rival = Report { ancestors: Vec::new(), tip: *world.fragment(&seal.floor.header, 1, &[]).header() };
+        let rival = Report { ancestors: Vec::new(), tip: *world.fragment(&seal.floor.header, Slot(1), &[]).header() };
         on_backups(Seal { reports: Vec::from_iter(held.is_none().then_some(rival)), ..seal }, held)
     });
     assert_eq!(loss.proofs(&schedule, &takeover, &[]), Ok(Vec::new()));

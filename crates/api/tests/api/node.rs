@@ -125,7 +125,7 @@ impl Backend for StandIn {
 
     /// The first four gateways have armed every slot.
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
-        (0..4).map(|id| ArmVote::sign(&self.world.chain, &gateway_key(id), id, slot, 0)).collect()
+        (0..4).map(|id| ArmVote::sign(&self.world.chain, &gateway_key(id), id, slot, Slot(0))).collect()
     }
 
     fn sign_off(&self, slot: Slot) {

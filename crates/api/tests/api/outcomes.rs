@@ -19,7 +19,7 @@ use crate::{
 
 const SHORT: Duration = Duration::from_millis(300);
 /// The first slot in which a transaction with this expiry is valid is 8.
-const EXPIRY: Slot = 40;
+const EXPIRY: Slot = Slot(40);
 const EXPIRED: Conduct = Conduct::Refusing(Refusal::Expired);
 
 fn payment(world: &World, nonce: u64, expiry: Slot) -> Transaction {
@@ -28,7 +28,7 @@ fn payment(world: &World, nonce: u64, expiry: Slot) -> Transaction {
 
 /// Runs the chain up to `end`, with `entries` of each slot in it, and settles all.
 fn run_to(world: &World, end: Slot, entries: impl Fn(Slot) -> Vec<Transaction>) {
-    for slot in world.tip().slot + 1..=end {
+    for slot in (world.tip().slot + 1).through(end) {
         world.save_in(slot, &entries(slot));
         world.settle();
     }
@@ -81,7 +81,7 @@ async fn a_gateway_that_lacks_the_stretch_cannot_tell_and_the_client_settles_it_
     let world = World::new();
     let [first, last, unsent] = [1, 2, 3].map(|nonce| payment(&world, nonce, EXPIRY));
     run_to(&world, EXPIRY + 3, |slot| match slot {
-        8 => vec![first.clone(), payment(&world, 100, slot)],
+        Slot(8) => vec![first.clone(), payment(&world, 100, slot)],
         EXPIRY => vec![payment(&world, 100, slot), last.clone()],
         _ => vec![payment(&world, 100, slot)],
     });
@@ -107,9 +107,9 @@ async fn a_gateway_that_lacks_the_stretch_cannot_tell_and_the_client_settles_it_
 async fn a_node_says_never_only_past_the_expiry_and_with_every_slot_in_hand() {
     let world = World::new();
     let (unsent, filler) = (payment(&world, 1, EXPIRY), |slot| vec![payment(&world, 100, slot)]);
-    run_to(&world, 7, filler);
+    run_to(&world, Slot(7), filler);
     let holds_all = Latecomer::start(&world);
-    run_to(&world, 8, filler);
+    run_to(&world, Slot(8), filler);
     let lacks_one = Latecomer::start(&world);
     let findings = async || {
         [&holds_all, &lacks_one].iter().for_each(|latecomer| latecomer.catch_up(&world));
@@ -120,14 +120,15 @@ async fn a_node_says_never_only_past_the_expiry_and_with_every_slot_in_hand() {
     run_to(&world, EXPIRY + 1, |_| Vec::new());
     assert!(matches!(findings().await, [Finding::NeverOrdered, Finding::Unknown { .. }]));
     assert!(matches!(offer(&holds_all.node.rpc(), &unsent, 5_000).await, Err(Error::Refused(Refusal::Expired))));
-    let by_id: Value = holds_all.node.rpc().call("tw_outcome", json!([payment(&world, 2, 1).id()])).await.unwrap();
+    let by_id: Value =
+        holds_all.node.rpc().call("tw_outcome", json!([payment(&world, 2, Slot(1)).id()])).await.unwrap();
     assert_eq!(by_id["outcome"], "unknown", "an id does not say where to look");
 }
 
 #[tokio::test]
 async fn the_client_waits_for_finality_or_expiry_and_believes_no_early_refusal() {
     let world = World::new();
-    let [saved, unsent] = [1, 2].map(|nonce| payment(&world, nonce, 3));
+    let [saved, unsent] = [1, 2].map(|nonce| payment(&world, nonce, Slot(3)));
     world.save(std::slice::from_ref(&saved));
     let node = Node::start(&world).acting(EXPIRED);
     let hasty = client(&[&node]).with_timeout(SHORT);
@@ -139,7 +140,7 @@ async fn the_client_waits_for_finality_or_expiry_and_believes_no_early_refusal()
     let patient = client(&[&node]);
     let chain_goes_on = async {
         tokio::time::sleep(SHORT).await;
-        run_to(&world, 4, |_| Vec::new());
+        run_to(&world, Slot(4), |_| Vec::new());
     };
     let (found, absent, ()) = tokio::join!(ordered_at(&patient, &saved), ordered_at(&patient, &unsent), chain_goes_on);
     assert_eq!((found, absent), (Some(0), None));
@@ -170,7 +171,7 @@ async fn a_gateway_stands_by_its_own_answer_until_the_final_log_has_passed_it() 
 async fn a_gateway_shows_the_stage_of_what_it_has_taken_and_when_each_was_reached() {
     let world = World::new();
     let node = Node::start(&world).acting(Conduct::Refusing(Refusal::Overloaded));
-    let (rpc, transaction) = (node.rpc(), payment(&world, 1, 30));
+    let (rpc, transaction) = (node.rpc(), payment(&world, 1, Slot(30)));
     let stages = |progress: &Progress| Vec::from_iter(progress.stages.iter().map(|time| time.stage));
     offer(&rpc, &transaction, 5_000).await.unwrap_err();
     assert!(
@@ -205,7 +206,7 @@ async fn a_gateway_shows_the_stage_of_what_it_has_taken_and_when_each_was_reache
 #[tokio::test]
 async fn hex_is_read_in_either_case_with_or_without_a_prefix() {
     let world = World::new();
-    let (node, transaction) = (Node::start(&world), payment(&world, 1, 30));
+    let (node, transaction) = (Node::start(&world), payment(&world, 1, Slot(30)));
     let spell = |digits: String| [format!("0x{digits}"), digits.to_uppercase(), digits];
     for (bytes, id) in spell(hex::encode(transaction.bytes())).into_iter().zip(spell(transaction.id().to_string())) {
         let promise: Promise = node.rpc().call("tw_submit", [bytes]).await.unwrap();

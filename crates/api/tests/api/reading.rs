@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use tidewater_api::Limits;
 use tidewater_client::{Client, Subscription, Update};
-use tidewater_rules::{Hash, Level, Record, Transaction, VoteKind};
+use tidewater_rules::{Hash, Level, Record, Slot, Transaction, VoteKind};
 
 use tokio::time::timeout;
 
@@ -57,11 +57,11 @@ async fn ranges_are_whole_at_every_level_from_every_index() {
     (0..3).for_each(|_| drop(world.save(&world.transactions(4, 120_000))));
     world.settle();
     world.save(&world.transactions(2, 0));
-    world.save_in(9, &[]);
+    world.save_in(Slot(9), &[]);
     world.save(&world.transactions(2, 0));
     world.finalize();
     world.save(&world.transactions(1, 0));
-    world.save_in(10, &world.transactions(2, 0));
+    world.save_in(Slot(10), &world.transactions(2, 0));
     world.save(&[]);
     let (node, log) = (Node::start(&world), stored(&world));
     let client = client(&[&node]);
@@ -109,7 +109,7 @@ async fn a_subscription_that_starts_ahead_of_the_log_waits_for_its_index() {
     drop(doomed);
     stay_silent().await;
     world.fork(parent.header(), &world.transactions(6, 0));
-    world.save_in(2, &world.transactions(1, 0));
+    world.save_in(Slot(2), &world.transactions(1, 0));
     world.settle();
     for subscription in &mut subscriptions {
         assert!(catch_up(subscription, 7, &mut Vec::new(), &world).await.is_empty());
@@ -187,12 +187,12 @@ async fn a_node_on_the_losing_branch_cannot_rewind_a_subscriber() {
     let world = World::new();
     let (writer, stale_log, _folder) = open_store(&world.chain);
     let (first, _) = world.save(&world.transactions(1, 0));
-    let loser = world.fragment(first.header(), 1, &world.transactions(2, 0));
+    let loser = world.fragment(first.header(), Slot(1), &world.transactions(2, 0));
     let receipts = world.certify(VoteKind::Receipt, loser.header());
     [Record::Fragment(first), Record::Fragment(loser), Record::Certificate(receipts)]
         .into_iter()
         .for_each(|r| writer.append(r));
-    world.save_in(2, &world.transactions(1, 0));
+    world.save_in(Slot(2), &world.transactions(1, 0));
     let [doomed, stale, good] =
         [world.log.clone(), stale_log, world.log.clone()].map(|log| Node::with(&world, log, Limits::default()));
     let (mut subscription, mut seen) = (client(&[&doomed, &stale, &good]).subscribe(0, Level::Saved), Vec::new());

@@ -9,7 +9,7 @@ use tidewater_client::{
     Verifier,
     stream::{self, Answer, Placed, SubmissionDecoder, decode_answer, encode_answer, encode_submission},
 };
-use tidewater_rules::{Hash, Level, Refusal, Transaction};
+use tidewater_rules::{Hash, Level, Refusal, Slot, Transaction};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -83,9 +83,9 @@ async fn a_flood_keeps_its_order_around_bad_frames() {
 
     assert_eq!(outcomes(&exchange(&node, false, &frames[..300]).await, &frames[..300]), expected[..300], "repeats");
     let node = node.acting(Conduct::Refusing(Refusal::Expired));
-    world.save_in(2, &[]);
+    world.save_in(Slot(2), &[]);
     world.finalize();
-    let unsent = Transaction::sign(&world.chain, &user(), 0, 1, b"").unwrap();
+    let unsent = Transaction::sign(&world.chain, &user(), 0, Slot(1), b"").unwrap();
     let late = [frames[5].clone(), unsent.bytes().to_vec()];
     assert_eq!(outcomes(&exchange(&node, false, &late).await, &late), [Ok(5), Err(Refusal::Expired)]);
 }

@@ -56,7 +56,7 @@ fn history() -> Arc<World> {
     [4, 0, 2].iter().for_each(|count| drop(world.save(&world.transactions(*count, 1))));
     world.finalize();
     world.save(&world.transactions(3, 0));
-    world.save_in(9, &world.transactions(2, 4));
+    world.save_in(Slot(9), &world.transactions(2, 4));
     world
 }
 
@@ -97,12 +97,12 @@ fn basics() {
             "headers": ([Header::genesis(&chain), opening, a].map(header)),
             "pairs": pairs.map(pair),
             "signed": { "header": a, "signed_bytes": hex::encode(signed_bytes), "key": leader.public(), "signature": signature },
-            "sign_off": { "seed": hex::encode([9; 32]), "params": SignOff::sign(&chain, &SecretKey::from_seed([9; 32]), 7, 1_700_000_050_000) },
+            "sign_off": { "seed": hex::encode([9; 32]), "params": SignOff::sign(&chain, &SecretKey::from_seed([9; 32]), Slot(7), 1_700_000_050_000) },
         }),
     );
     let schedule = world.schedule();
-    let (epoch, quorum) = (world.signed_epoch(8).unwrap(), schedule.epoch(0).unwrap().quorum());
-    let duties: Vec<Value> = (0..epoch.value.end_slot).map(|slot| duty(&schedule, slot)).collect();
+    let (epoch, quorum) = (world.signed_epoch(Slot(8)).unwrap(), schedule.epoch(Slot(0)).unwrap().quorum());
+    let duties: Vec<Value> = Slot(0).until(epoch.value.end_slot).map(|slot| duty(&schedule, slot)).collect();
     pin(
         "schedule.json",
         json!({ "epoch": epoch, "epoch_hash": epoch.value.hash(), "quorum": quorum, "duties": duties }),
@@ -116,13 +116,13 @@ fn transactions() {
         Transaction::sign(&chain, &SecretKey::from_seed([seed; 32]), nonce, expiry, payload).unwrap()
     };
     let valid = |(seed, nonce, expiry, payload): (u8, u64, u64, &[u8])| {
-        let signed = sign(seed, nonce, expiry, payload);
+        let signed = sign(seed, nonce, Slot(expiry), payload);
         json!({
             "seed": hex::encode([seed; 32]), "sender": signed.fields().sender(), "nonce": nonce.to_string(), "expiry": expiry,
             "payload": hex::encode(payload), "bytes": hex::encode(signed.bytes()), "id": signed.id(),
         })
     };
-    let good = sign(1, 7, 20, b"hello").bytes().to_vec();
+    let good = sign(1, 7, Slot(20), b"hello").bytes().to_vec();
     let refused = |(bytes, refusal): (Vec<u8>, Refusal)| {
         let verdict = Transaction::parse(bytes.clone().into()).and_then(|t| Transaction::check_each(&chain, &[t])[0]);
         assert_eq!(verdict, Err(refusal));
@@ -163,7 +163,7 @@ fn promises() {
         pack(Promise { backing: Backing::Certificate { links: Vec::new(), certificate }, ..saved.clone() })
     };
     let votes = |kind, signers: &[GatewayId]| world.sign_votes(kind, &saved.fragment, signers.to_vec());
-    let Duty { leader, witnesses: w, .. } = *world.schedule().duty(8).unwrap();
+    let Duty { leader, witnesses: w, .. } = *world.schedule().duty(Slot(8)).unwrap();
     let edited = |promise: &Promise, pointer: &str, value: Value| {
         changed(&pack(promise.clone()), |json| *json.pointer_mut(pointer).unwrap() = value)
     };
@@ -224,7 +224,7 @@ fn pages() {
         let fragments = stored.iter().take_while(|f| f.header().first_index < end).map(part).collect();
         Page { fragments, backing: world.log.promise(end - 1, level).unwrap().backing }
     };
-    let (epoch, verifier) = (world.signed_epoch(8).unwrap(), Verifier::new(genesis()));
+    let (epoch, verifier) = (world.signed_epoch(Slot(8)).unwrap(), Verifier::new(genesis()));
     verifier.add_epoch(epoch.clone()).unwrap();
     let saved = page(12, 21, Level::Saved);
     let valid = [
@@ -300,7 +300,7 @@ async fn ledger() {
         winner: world.promise(2).await.unwrap(),
     };
     world.apply(Request::Claims(vec![claim])).unwrap();
-    world.save_in(3, &world.transactions(1, 1));
+    world.save_in(Slot(3), &world.transactions(1, 1));
     judge(&world.log.promise(3, Level::Saved).unwrap(), "pending").await;
     world.settle();
     judge(&lost, "claimed").await;
@@ -331,10 +331,10 @@ async fn ledger() {
 fn contradictions() -> Vec<(&'static str, Offence, bool)> {
     let world = World::new();
     let (first, floor) = world.save(&world.transactions(1, 0));
-    let child = |parent: &Header| *world.fragment(parent, 1, &world.transactions(1, 0)).header();
+    let child = |parent: &Header| *world.fragment(parent, Slot(1), &world.transactions(1, 0)).header();
     let (one, rival) = (child(first.header()), child(first.header()));
     let (above_one, above_rival) = (child(&one), child(&rival));
-    let signer = world.schedule().duty(1).unwrap().witnesses[0];
+    let signer = world.schedule().duty(Slot(1)).unwrap().witnesses[0];
     let (chain, key) = (&world.chain, gateway_key(signer));
     let vote = |kind, header: &SignedHeader| Vote::sign(chain, &key, signer, kind, header.id());
     let arm = |slot, previous| ArmVote::sign(chain, &key, signer, slot, previous);
@@ -343,9 +343,9 @@ fn contradictions() -> Vec<(&'static str, Offence, bool)> {
         high: vote(VoteKind::Receipt, high),
         fork: Box::new(Fork { low: None, links }),
     };
-    let arms = |previous| Offence::ConflictingArms { armed: arm(2, 1), denial: arm(3, previous) };
+    let arms = |previous| Offence::ConflictingArms { armed: arm(Slot(2), Slot(1)), denial: arm(Slot(3), previous) };
     let denial = |denied, restarted_below| {
-        let seal = Seal { restarted_below, ..Seal::blank(3, signer, floor.clone()) }.sign(chain, &key);
+        let seal = Seal { restarted_below, ..Seal::blank(Slot(3), signer, floor.clone()) }.sign(chain, &key);
         Offence::FalseSeal { seal: Arc::new(seal), denied, loss: None }
     };
     let receipt = |header| Statement::Vote(vote(VoteKind::Receipt, header));
@@ -355,19 +355,19 @@ fn contradictions() -> Vec<(&'static str, Offence, bool)> {
         ("two receipts at one position", receipts(&rival, Vec::new()), true),
         ("receipts on two branches", receipts(&above_rival, vec![above_rival.header]), true),
         ("receipts on one branch", receipts(&above_one, vec![above_one.header]), false),
-        ("an arming vote that a later one denies", arms(1), true),
-        ("an arming vote that a later one names", arms(2), false),
-        ("a denied receipt", denial(receipt(&one), 0), true),
-        ("a denied checkpoint vote", denial(Statement::Vote(vote(VoteKind::Checkpoint, &one)), 0), true),
-        ("a denied arming vote", denial(Statement::Arm(arm(2, 1)), 0), true),
-        ("a receipt that the floor reaches", denial(receipt(first.header()), 0), false),
-        ("a receipt from before a restart", denial(receipt(&one), 2), false),
+        ("an arming vote that a later one denies", arms(Slot(1)), true),
+        ("an arming vote that a later one names", arms(Slot(2)), false),
+        ("a denied receipt", denial(receipt(&one), Slot(0)), true),
+        ("a denied checkpoint vote", denial(Statement::Vote(vote(VoteKind::Checkpoint, &one)), Slot(0)), true),
+        ("a denied arming vote", denial(Statement::Arm(arm(Slot(2), Slot(1))), Slot(0)), true),
+        ("a receipt that the floor reaches", denial(receipt(first.header()), Slot(0)), false),
+        ("a receipt from before a restart", denial(receipt(&one), Slot(2)), false),
     ]
 }
 
 /// The same for those that need a saved promise to have been lost.
 fn losses() -> Vec<(&'static str, Offence, bool)> {
-    let (chain, witnesses) = (genesis().chain(), Schedule::new(genesis()).duty(1).unwrap().witnesses);
+    let (chain, witnesses) = (genesis().chain(), Schedule::new(genesis()).duty(Slot(1)).unwrap().witnesses);
     let signed_off = |witness| {
         let (loss, takeover, _) = lose(&World::new(), wiped_and_signed_off);
         Offence::SignedOff { witness, loss: loss.into(), takeover: takeover.into() }
@@ -378,14 +378,18 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
         Offence::LostBySeal { denied, loss: loss.into(), takeover: takeover.into() }
     };
     let uncounted = |seal: Seal, _| {
-        Some(Seal { late_below: 0, restarted_below: if seal.signer == witnesses[0] { 2 } else { 0 }, ..seal })
+        Some(Seal {
+            late_below: Slot(0),
+            restarted_below: if seal.signer == witnesses[0] { Slot(2) } else { Slot(0) },
+            ..seal
+        })
     };
     let hidden_slot = |denying: GatewayId| {
-        let (loss, takeover, _) = lose_in(&World::new(), 2, |seal, _| {
+        let (loss, takeover, _) = lose_in(&World::new(), Slot(2), |seal, _| {
             let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
-            Some(Seal { restarted_below: 3, armed, ..seal })
+            Some(Seal { restarted_below: Slot(3), armed, ..seal })
         });
-        let denied = Statement::Arm(ArmVote::sign(&chain, &gateway_key(0), 0, 2, 1));
+        let denied = Statement::Arm(ArmVote::sign(&chain, &gateway_key(0), 0, Slot(2), Slot(1)));
         Offence::LostBySeal { denied, loss: loss.into(), takeover: takeover.into() }
     };
     vec![

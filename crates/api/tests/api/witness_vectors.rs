@@ -29,9 +29,9 @@ fn genesis_of(version: u32, size: u32) -> Genesis {
 fn draw() {
     let case = |(version, size): (u32, u32)| {
         let genesis = Genesis { lookahead_slots: 600, ..genesis_of(version, size) };
-        let (schedule, size) = (Schedule::new(genesis.clone()), Slot::from(size));
+        let (schedule, size) = (Schedule::new(genesis.clone()), u64::from(size));
         let slots = (0..size + 2).chain(16 * size - 1..16 * size + 2);
-        json!({ "genesis": genesis, "duties": slots.map(|slot| duty(&schedule, slot)).collect::<Vec<_>>() })
+        json!({ "genesis": genesis, "duties": slots.map(|slot| duty(&schedule, Slot(slot))).collect::<Vec<_>>() })
     };
     let sets = [(2, 9), (2, 15), (2, 30), (3, 8), (3, 10), (3, 11), (3, 14), (3, 15), (3, 30)];
     pin("draw.json", json!({ "sets": sets.map(case) }));
@@ -111,9 +111,13 @@ impl Chain {
 #[test]
 fn receipts() {
     let chains = [
-        Chain::new(2, &[11]).expect(7, 7, 5),
-        Chain::new(3, &[10, 11, 8]).expect(7, 7, 5).expect(8, 10, 7).expect(11, 10, 7).expect(12, 7, 5),
-        Chain::new(3, &[16]).expect(1, 10, 7),
+        Chain::new(2, &[11]).expect(Slot(7), 7, 5),
+        Chain::new(3, &[10, 11, 8]).expect(Slot(7), 7, 5).expect(Slot(8), 10, 7).expect(Slot(11), 10, 7).expect(
+            Slot(12),
+            7,
+            5,
+        ),
+        Chain::new(3, &[16]).expect(Slot(1), 10, 7),
     ];
     pin("receipts.json", json!({ "chains": chains.map(Chain::into_json) }));
 }

@@ -105,7 +105,7 @@ impl World {
     pub fn transactions(&self, count: u64, size: usize) -> Vec<Transaction> {
         let (mut inner, user) = (self.inner.lock().unwrap(), user());
         inner.nonce += count;
-        let sign = |nonce| Transaction::sign(&self.chain, &user, nonce, 30, &vec![nonce as u8; size]).unwrap();
+        let sign = |nonce| Transaction::sign(&self.chain, &user, nonce, Slot(30), &vec![nonce as u8; size]).unwrap();
         (inner.nonce - count..inner.nonce).map(sign).collect()
     }
 
@@ -151,7 +151,7 @@ impl World {
     }
 
     pub fn save(&self, transactions: &[Transaction]) -> (Arc<Fragment>, Arc<Certificate>) {
-        self.save_in(self.tip().slot.max(1), transactions)
+        self.save_in(self.tip().slot.max(Slot(1)), transactions)
     }
 
     /// The leader signs a rival child of `parent`, and a takeover adopts it.
@@ -202,9 +202,9 @@ impl World {
 
     /// Moves on to a slot of a signed epoch.
     pub fn leave_genesis_epoch(&self) {
-        self.save_in(6, &[]);
+        self.save_in(Slot(6), &[]);
         self.settle();
-        self.save_in(8, &[]);
+        self.save_in(Slot(8), &[]);
     }
 
     pub fn apply(&self, request: Request) -> Result<Outcome, tidewater_inbox::Rejection> {

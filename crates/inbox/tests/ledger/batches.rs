@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use tidewater_inbox::{BatchCheck, Command, Outcome, Posting, Rejection, check_batch};
-use tidewater_rules::{Fragment, Hash, Invalid, LedgerStatement, Segment, SignedHeader, VoteKind, merkle};
+use tidewater_rules::{Fragment, Hash, Invalid, LedgerStatement, Segment, SignedHeader, Slot, VoteKind, merkle};
 
 use crate::world::{World, key};
 
@@ -40,8 +40,8 @@ fn overlapping_batches_settle_each_fragment_once() {
 fn a_rival_of_a_settled_fragment_never_settles_even_with_a_checkpoint() {
     let (mut world, log) = unposted();
     world.post(&log[..2]).unwrap();
-    let rival = world.fragment(1, log[0].header(), &[]);
-    let child = world.fragment(2, rival.header(), &[]);
+    let rival = world.fragment(Slot(1), log[0].header(), &[]);
+    let child = world.fragment(Slot(2), rival.header(), &[]);
     assert_eq!(world.post(&[log[0].clone(), rival, child]), Err(Rejection::Disconnected { tip: log[1].id() }));
 }
 
@@ -49,14 +49,17 @@ fn a_rival_of_a_settled_fragment_never_settles_even_with_a_checkpoint() {
 fn only_the_leader_of_the_current_slot_may_post() {
     let (mut world, log) = unposted();
     let posting = world.posting(&log[5]);
-    let by_another = Posting::sign(&world.chain, &key(world.leader(4)), 3, posting.checkpoint.clone());
+    let by_another = Posting::sign(&world.chain, &key(world.leader(Slot(4))), Slot(3), posting.checkpoint.clone());
     assert_eq!(check_batch(world.schedule(), &by_another, &segment(&log)), Err(Invalid::Signature.into()));
 
     let summary = check_batch(world.schedule(), &posting, &segment(&log)).unwrap();
     for now in 0..8 {
-        world.now = now;
+        world.now = Slot(now);
         let outcome = world.clone().apply(Command::Batch(summary.clone())).map(drop);
-        assert_eq!(outcome, if (2..=5).contains(&now) { Ok(()) } else { Err(Rejection::OutOfTurn { signed: 3, now }) });
+        assert_eq!(
+            outcome,
+            if (2..=5).contains(&now) { Ok(()) } else { Err(Rejection::OutOfTurn { signed: Slot(3), now: Slot(now) }) }
+        );
         assert_eq!(world.state.wants(&posting, world.time_ms()), outcome);
     }
     let slow_upload = tidewater_inbox::BatchSummary { bytes: 100_000_000, ..summary };
@@ -99,9 +102,9 @@ fn blocks_and_batches_go_on_after_a_clock_that_jumped_is_corrected() {
     assert_eq!(world.apply(Command::Seal { entropy: Hash::ZERO }), Err(Rejection::NotDue));
     world.now += 1_800;
     world.idle(1);
-    world.now = 5;
+    world.now = Slot(5);
     let height = world.state.height();
     world.run(5);
-    assert_eq!((world.state.height(), world.state.block().unwrap().tip.position.slot), (height + 3, 9));
+    assert_eq!((world.state.height(), world.state.block().unwrap().tip.position.slot), (height + 3, Slot(9)));
     assert!(world.blocks.is_sorted_by(|a, b| a.block.time_ms < b.block.time_ms));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_inbox::{Action, Charge, Claim, Fate, Outcome, Rejection, Standing};
 use tidewater_rules::{
-    ArmVote, Basis, FinalOpening, Fragment, GatewayId, LostPromise, Offence, Opening, Seal, VoteKind,
+    ArmVote, Basis, FinalOpening, Fragment, GatewayId, LostPromise, Offence, Opening, Seal, Slot, VoteKind,
 };
 
 use crate::{
@@ -31,7 +31,7 @@ impl SignOff {
     fn in_world(mut world: World, victims: u32) -> SignOff {
         world.run(1);
         let (slot, kept) = (world.now, world.log[world.log.len() - 1].clone());
-        let entries = |first: u32| Vec::from_iter((0..victims).map(|n| world.transaction(first + n, slot)));
+        let entries = |first: u32| Vec::from_iter((0..victims).map(|n| world.transaction(first + n, slot.0)));
         let lost = world.fragment(slot, kept.header(), &entries(VICTIMS));
         let absent = Vec::from_iter(world.certificate(VoteKind::Receipt, &lost).votes().map(|vote| vote.signer));
         let floor = world.certificate(VoteKind::Checkpoint, &kept);
@@ -67,8 +67,8 @@ impl SignOff {
     }
 
     fn convict(&mut self, liar: GatewayId) {
-        let arm = |slot| ArmVote::sign(&self.world.chain, &key(liar), liar, slot, 0);
-        let proof = Offence::ConflictingArms { armed: arm(1), denial: arm(2) };
+        let arm = |slot| ArmVote::sign(&self.world.chain, &key(liar), liar, slot, Slot(0));
+        let proof = Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) };
         assert_eq!(self.world.report(&proof, liar), Ok(Outcome::Slashed(liar)));
     }
 
@@ -99,7 +99,7 @@ fn the_absent_witnesses_share_what_the_victims_are_due_and_nothing_is_burnt() {
     let mut case = SignOff::new(3, 14);
     assert_eq!(case.fate(0), Fate::Lost);
     assert_eq!(case.world.claim(&case.claims[..1]), [Err(Rejection::NobodySlashed)]);
-    assert_eq!(case.report(case.absent[3]), Ok(Outcome::Charged(1)));
+    assert_eq!(case.report(case.absent[3]), Ok(Outcome::Charged(Slot(1))));
     assert_eq!(case.report(case.absent[4]), Err(Rejection::Slashed));
     case.world.run(4);
     let (gateway, closes_height) = (case.absent[0], case.charge().closes_height);

@@ -5,8 +5,8 @@ use tidewater_rules::{ArmVote, Duty, Genesis, Offence, Schedule, Slot};
 
 use crate::world::{REPORTER, World, key};
 
-fn duties(schedule: &Schedule, slots: Slot) -> Vec<Duty> {
-    (0..slots).map(|slot| *schedule.duty(slot).unwrap()).collect()
+fn duties(schedule: &Schedule, slots: u64) -> Vec<Duty> {
+    (0..slots).map(|slot| *schedule.duty(Slot(slot)).unwrap()).collect()
 }
 
 /// The pairs of slots at most four apart in which the leader of one has a duty in the other.
@@ -77,7 +77,7 @@ fn a_short_schedule_never_ends_on_a_slashed_leader() {
     for _ in 0..6 {
         let (liar, slot) = (last_leader(&world), world.now);
         let vote = |slot, previous| ArmVote::sign(&world.chain, &key(liar), liar, slot, previous);
-        let proof = Offence::ConflictingArms { armed: vote(slot, 0), denial: vote(slot + 1, 0) };
+        let proof = Offence::ConflictingArms { armed: vote(slot, Slot(0)), denial: vote(slot + 1, Slot(0)) };
         assert_eq!(world.report(&proof, REPORTER), Ok(Outcome::Slashed(liar)));
         slashed.push(liar);
         for _ in 0..10 {

@@ -1,5 +1,7 @@
 //! The day that holders have after a slashing's first window.
 
+use tidewater_rules::Slot;
+
 use tidewater_inbox::{Fate, Outcome, Rejection, Request};
 
 use crate::{
@@ -62,7 +64,7 @@ fn evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it() {
     };
     lie.world.idle_until(DAY_BLOCKS - 10);
     settle_and_wait_until(&mut lie, end - 1);
-    assert!(lie.world.schedule().epoch(1).is_err() && lie.world.state.oldest_evidence_slot() == 0);
+    assert!(lie.world.schedule().epoch(Slot(1)).is_err() && lie.world.state.oldest_evidence_slot() == Slot(0));
     assert_eq!(lie.world.apply(late), verdict(Ok(lie.liar)));
 
     settle_and_wait_until(&mut lie, 2 * DAY_BLOCKS - 1);
@@ -71,6 +73,6 @@ fn evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it() {
     lie.world.idle(2);
     let state = &lie.world.state;
     assert_eq!((state.slashings().count(), state.claims().count(), state.gateways().count()), (0, 0, 8));
-    assert_eq!(lie.world.apply(paid), verdict(Err(Rejection::UnknownSlot(1))));
+    assert_eq!(lie.world.apply(paid), verdict(Err(Rejection::UnknownSlot(Slot(1)))));
     assert_eq!([0, 1].map(|victim| lie.paid_to(victim)), [STAKE / 100; 2]);
 }

@@ -1,5 +1,5 @@
 use tidewater_inbox::{Action, Command, Outcome, Rejection, Request, Standing};
-use tidewater_rules::{Epoch, GatewayId, Hash, Invalid, PublicKey};
+use tidewater_rules::{Epoch, GatewayId, Hash, Invalid, PublicKey, Slot};
 
 use crate::world::{STAKE, TREASURY, World, key, public, registration};
 
@@ -62,7 +62,7 @@ fn a_seal_that_the_first_release_stored_gives_the_epochs_that_it_gave_then() {
     world.now += MONTH_SLOTS;
     let stored: Command = borsh::from_slice(&[0; 33]).unwrap();
     world.apply(stored).unwrap();
-    assert_eq!(world.schedule().end_slot(), world.now + world.now / 16);
+    assert_eq!(world.schedule().end_slot(), world.now + world.now.0 / 16);
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn the_seed_depends_on_the_ledgers_entropy_and_on_nothing_that_gateways_do() {
             world.run(5);
             join(&mut world, 8);
         }
-        world.now = 16;
+        world.now = Slot(16);
         let Ok(Outcome::Sealed(sealed)) = world.apply(Command::Seal { entropy: Hash([entropy; 32]) }) else { panic!() };
         sealed.epochs[0].seed
     };
@@ -165,7 +165,7 @@ fn a_new_address_appears_in_the_next_epoch() {
     world.order(2, Action::ChangeAddress { address: "[::1]:9".into(), api: "https://new.invalid".into() }).unwrap();
     world.run(16);
     assert_eq!(world.schedule().member(2).unwrap().address, "[::1]:9");
-    assert_eq!(world.schedule().epoch(1).unwrap().member(2).unwrap().address, "2.invalid:1");
+    assert_eq!(world.schedule().epoch(Slot(1)).unwrap().member(2).unwrap().address, "2.invalid:1");
 }
 
 #[test]

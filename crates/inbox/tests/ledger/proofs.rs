@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_rules::{
-    ArmVote, Fork, Fragment, GatewayId, Header, LostPromise, Offence, Report, Seal, Statement, Verify,
+    ArmVote, Fork, Fragment, GatewayId, Header, LostPromise, Offence, Report, Seal, Slot, Statement, Verify,
     VoteKind::{self, Checkpoint, Receipt},
 };
 
@@ -25,7 +25,7 @@ impl Case {
         let main = Vec::from_iter((0..6).map(|n| world.extend(&[world.transaction(100, n)])));
         let mut rival = main[..2].to_vec();
         for n in 2..6 {
-            rival.push(world.fragment(2, rival[n - 1].header(), &[world.transaction(101, n as u64)]));
+            rival.push(world.fragment(Slot(2), rival[n - 1].header(), &[world.transaction(101, n as u64)]));
         }
         Case { witness: world.certificate(Receipt, &main[0]).signatures[0].0, world, main, rival }
     }
@@ -42,7 +42,7 @@ impl Case {
     }
 
     fn arm(&self, slot: u64, previous: u64) -> ArmVote {
-        ArmVote::sign(&self.world.chain, &key(self.witness), self.witness, slot, previous)
+        ArmVote::sign(&self.world.chain, &key(self.witness), self.witness, Slot(slot), Slot(previous))
     }
 
     /// The seal of a witness that armed slots 2 and 4, holds `held`, and knows `main[1]` to be saved.
@@ -50,7 +50,7 @@ impl Case {
         let report = |(tip, rest): (&Arc<Fragment>, _)| Report { ancestors: headers(rest), tip: *tip.header() };
         let reports = held.split_last().map(report).into_iter().collect();
         let floor = self.world.certificate(Receipt, &self.main[1]);
-        Seal { armed: vec![2, 4], reports, ..Seal::blank(5, self.witness, floor) }
+        Seal { armed: vec![Slot(2), Slot(4)], reports, ..Seal::blank(Slot(5), self.witness, floor) }
     }
 
     fn denies(&self, seal: &Seal, denied: Statement, loss: Option<LostPromise>) -> bool {
@@ -132,18 +132,22 @@ fn a_seal_says_nothing_outside_its_slots_or_about_other_signers() {
     let case = Case::new();
     let seal = || Seal { armed: Vec::new(), ..case.seal(&[]) };
     let earlier_floor = case.world.certificate(Receipt, &case.world.log[0]);
-    let later = case.world.fragment(3, case.main[1].header(), &[]);
+    let later = case.world.fragment(Slot(3), case.main[1].header(), &[]);
     let innocent = [
-        Seal { covers_from: 3, ..seal() },
-        Seal { restarted_below: 3, ..seal() },
-        Seal { slot: 2, floor: earlier_floor, ..seal() },
+        Seal { covers_from: Slot(3), ..seal() },
+        Seal { restarted_below: Slot(3), ..seal() },
+        Seal { slot: Slot(2), floor: earlier_floor, ..seal() },
         Seal { floor: case.world.certificate(Receipt, &later), ..seal() },
         Seal { signer: (case.witness + 1) % 8, ..seal() },
     ];
     for denied in
         [case.vote(Receipt, &case.main[4]), case.vote(Checkpoint, &case.main[4]), Statement::Arm(case.arm(2, 1))]
     {
-        assert!(case.denies(&Seal { covers_from: 2, restarted_below: 2, signed_off_below: 5, ..seal() }, denied, None));
+        assert!(case.denies(
+            &Seal { covers_from: Slot(2), restarted_below: Slot(2), signed_off_below: Slot(5), ..seal() },
+            denied,
+            None
+        ));
         assert!(innocent.iter().all(|seal| !case.denies(seal, denied, None)));
     }
 }
@@ -152,7 +156,7 @@ fn a_seal_says_nothing_outside_its_slots_or_about_other_signers() {
 fn a_restarted_seal_does_not_convict_without_the_takeover_that_relied_on_it() {
     let case = Case::new();
     let seal = Seal { armed: Vec::new(), ..case.seal(&case.main[2..3]) };
-    let restarted = Seal { restarted_below: 5, ..seal.clone() };
+    let restarted = Seal { restarted_below: Slot(5), ..seal.clone() };
     let backed = |kind, fragment: &Fragment| promise(fragment, 0, case.world.backing(kind, fragment));
     let loss = LostPromise { saved: backed(Receipt, &case.main[3]), winner: backed(Checkpoint, &case.rival[3]) };
     for denied in [case.vote(Receipt, &case.main[3]), Statement::Arm(case.arm(2, 1))] {

@@ -1,5 +1,5 @@
 use tidewater_inbox::{Action, Answer, Command, Item, MAX_ANSWER_ITEMS, Order, Query, State};
-use tidewater_rules::{Hash, PublicKey};
+use tidewater_rules::{Hash, PublicKey, Slot};
 
 use crate::{
     membership::join,
@@ -64,5 +64,5 @@ fn a_replica_restored_from_a_snapshot_seals_the_same_blocks() {
         assert_eq!(worlds[0].blocks, worlds[1].blocks);
         assert_eq!(borsh::to_vec(&worlds[0].state).unwrap(), borsh::to_vec(&worlds[1].state).unwrap());
     }
-    assert!(worlds[1].schedule().epoch(1).is_err(), "old epochs are forgotten");
+    assert!(worlds[1].schedule().epoch(Slot(1)).is_err(), "old epochs are forgotten");
 }

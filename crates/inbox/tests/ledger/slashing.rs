@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use tidewater_inbox::{Action, Claim, Fate, Outcome, Rejection, Request, Slashing};
-use tidewater_rules::{ArmVote, Backing, Fragment, GatewayId, Offence, Transaction, VoteKind};
+use tidewater_rules::{ArmVote, Backing, Fragment, GatewayId, Offence, Slot, Transaction, VoteKind};
 
 use crate::{
     membership::{join, newest_set},
@@ -31,9 +31,9 @@ impl Lie {
         let opening = world.extend(&[]);
         let winner = world.extend(&Vec::from_iter((0..settling).map(|n| world.transaction(100, n))));
         let lost = Vec::from_iter((0..victims).map(|n| world.transaction(VICTIMS + n, 0)));
-        let loser = world.fragment(1, opening.header(), &lost);
+        let loser = world.fragment(Slot(1), opening.header(), &lost);
         let proof = Offence::ConflictingHeaders(*winner.header(), *loser.header());
-        Lie { liar: world.leader(1), world, winner, loser, proof }
+        Lie { liar: world.leader(Slot(1)), world, winner, loser, proof }
     }
 
     /// Slashes the liar and settles its slot.
@@ -94,7 +94,11 @@ fn a_gateway_is_punished_once_whatever_is_replayed() {
     let mut lie = Lie::new(1, 1).exposed();
     let swapped = Offence::ConflictingHeaders(*lie.loser.header(), *lie.winner.header());
     let arm = |slot, previous| ArmVote::sign(&lie.world.chain, &key(lie.liar), lie.liar, slot, previous);
-    for proof in [lie.proof.clone(), swapped, Offence::ConflictingArms { armed: arm(2, 1), denial: arm(3, 1) }] {
+    for proof in [
+        lie.proof.clone(),
+        swapped,
+        Offence::ConflictingArms { armed: arm(Slot(2), Slot(1)), denial: arm(Slot(3), Slot(1)) },
+    ] {
         assert_eq!(lie.world.report(&proof, REPORTER), Err(Rejection::Slashed));
     }
     assert_eq!(lie.world.state.proof(lie.liar).map(|proof| &**proof), Some(&lie.proof));
@@ -124,7 +128,7 @@ fn flood(version: u32, left_for_signed: u64) {
     let mut claims = vec![lie.claims(true).remove(0), lie.claims(false).remove(1)];
     for round in 0..3 {
         let own = Vec::from_iter((0..2_000).map(|n| lie.world.transaction(lie.liar, round * 2_000 + n)));
-        let flood = lie.world.fragment(1, lie.world.log[0].header(), &own);
+        let flood = lie.world.fragment(Slot(1), lie.world.log[0].header(), &own);
         claims.extend(lie.world.claims(&flood, &Backing::None, &lie.winner));
     }
     assert_eq!(
@@ -168,8 +172,8 @@ fn leaving_at_once_is_no_escape() {
 fn slashed_gateways_leave_the_schedule_as_far_as_its_size_allows() {
     let mut lie = Lie::new(1, 1).exposed();
     let second = (lie.liar + 1) % 9;
-    let arm = |slot| ArmVote::sign(&lie.world.chain, &key(second), second, slot, 0);
-    lie.world.report(&Offence::ConflictingArms { armed: arm(1), denial: arm(2) }, REPORTER).unwrap();
+    let arm = |slot| ArmVote::sign(&lie.world.chain, &key(second), second, slot, Slot(0));
+    lie.world.report(&Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) }, REPORTER).unwrap();
     let liars = |lie: &Lie| newest_set(&lie.world).iter().filter(|id| [lie.liar, second].contains(id)).count();
     lie.world.run(16);
     assert_eq!((newest_set(&lie.world).len(), liars(&lie)), (8, 1));
@@ -189,8 +193,8 @@ fn old_votes_do_not_convict_a_key_under_its_new_id() {
         world.run(1);
     }
     for id in [8, 9] {
-        let arm = |slot| ArmVote::sign(&world.chain, &key(8), id, slot, 0);
-        let proof = Offence::ConflictingArms { armed: arm(1), denial: arm(2) };
+        let arm = |slot| ArmVote::sign(&world.chain, &key(8), id, slot, Slot(0));
+        let proof = Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) };
         assert_eq!(world.report(&proof, REPORTER), Err(Rejection::NotRegistered));
     }
 }
@@ -239,7 +243,8 @@ fn false_claims_are_refused_one_by_one() {
     let kept = lie.world.claims(&lie.winner, &Backing::None, &lie.winner).remove(0);
     let mut unsigned = good.transaction.clone();
     unsigned[20] ^= 1;
-    let invented = lie.world.fragment(1, lie.world.log[0].header(), &[Transaction::parse(unsigned.into()).unwrap()]);
+    let invented =
+        lie.world.fragment(Slot(1), lie.world.log[0].header(), &[Transaction::parse(unsigned.into()).unwrap()]);
     let mut forged = good.clone();
     forged.promise.fragment.signature = lie.winner.header().signature;
     let claims = [

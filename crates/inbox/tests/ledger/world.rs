@@ -73,7 +73,7 @@ impl World {
         genesis.balances = vec![(public(TREASURY), 100 * STAKE)];
         genesis.validate().unwrap();
         let (log, blocks, down) = Default::default();
-        World { chain: genesis.chain(), state: State::new(genesis), now: 0, log, blocks, down }
+        World { chain: genesis.chain(), state: State::new(genesis), now: Slot(0), log, blocks, down }
     }
 
     pub fn schedule(&self) -> &Schedule {
@@ -177,7 +177,7 @@ impl World {
         for _ in 0..slots {
             self.now += 1;
             if let Ok(Outcome::Sealed(sealed)) =
-                self.apply(Command::Seal { entropy: Hash::of(&self.now.to_le_bytes()) })
+                self.apply(Command::Seal { entropy: Hash::of(&self.now.0.to_le_bytes()) })
             {
                 self.blocks.push(*sealed);
             }

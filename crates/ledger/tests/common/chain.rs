@@ -36,7 +36,7 @@ impl Chain {
     }
 
     pub fn entries(&self, count: usize, payload: usize) -> Entries {
-        let sign = |n| Transaction::sign(self.schedule.chain(), &key(99), n, 0, &vec![n as u8; payload]).unwrap();
+        let sign = |n| Transaction::sign(self.schedule.chain(), &key(99), n, Slot(0), &vec![n as u8; payload]).unwrap();
         (self.tip.end_index()..).take(count).map(sign).collect::<Vec<_>>().iter().collect()
     }
 

@@ -2,7 +2,7 @@
 
 use tidewater_inbox::{Claim, Outcome, Rejection, Request};
 use tidewater_ledger_client::Error;
-use tidewater_rules::{Backing, Fragment, Hash, Header, Promise};
+use tidewater_rules::{Backing, Fragment, Hash, Header, Promise, Slot};
 
 use crate::common::*;
 
@@ -17,8 +17,9 @@ async fn verdicts(version: u32) -> [Result<Outcome, Error>; 2] {
     }
     // The first epoch after a stall covers it, so only the genesis epoch is old enough to be forgotten.
     let chain = &mut cluster.chain;
-    let parent = Header { slot: 1, parent: Hash::ZERO, ..chain.tip };
-    let lost = Fragment::sign(chain.schedule.chain(), &chain.leader(1), &parent, None, chain.entries(1, 7), false);
+    let parent = Header { slot: Slot(1), parent: Hash::ZERO, ..chain.tip };
+    let lost =
+        Fragment::sign(chain.schedule.chain(), &chain.leader(Slot(1)), &parent, None, chain.entries(1, 7), false);
     let batch = chain.small(gap.end_slot - 1);
     chain.post(&client, &batch).await;
     cluster.settled().await;
@@ -27,7 +28,7 @@ async fn verdicts(version: u32) -> [Result<Outcome, Error>; 2] {
     let promise =
         Promise { id: transaction.id(), index: 0, fragment: *lost.header(), path: Vec::new(), backing: Backing::None };
     let claim = Claim { promise, transaction: transaction.bytes().to_vec(), winner: client.promise(0).await.unwrap() };
-    let report = Request::Report { offence: cluster.chain.offence(1), reporter: key(0).public() };
+    let report = Request::Report { offence: cluster.chain.offence(Slot(1)), reporter: key(0).public() };
     [client.submit(&report).await, client.submit(&Request::Claims(vec![claim])).await]
 }
 
@@ -37,6 +38,6 @@ async fn a_new_chain_takes_a_proof_and_a_claim_hours_after_their_slot_and_an_old
     assert_eq!(claimed.unwrap(), Outcome::Claims(vec![Ok(liar)]));
 
     let [reported, claimed] = verdicts(2).await;
-    assert!(matches!(reported, Err(Error::Rejected(Rejection::UnknownSlot(1)))), "{reported:?}");
-    assert_eq!(claimed.unwrap(), Outcome::Claims(vec![Err(Rejection::UnknownSlot(1))]));
+    assert!(matches!(reported, Err(Error::Rejected(Rejection::UnknownSlot(Slot(1))))), "{reported:?}");
+    assert_eq!(claimed.unwrap(), Outcome::Claims(vec![Err(Rejection::UnknownSlot(Slot(1)))]));
 }

@@ -11,7 +11,7 @@ use tidewater_ledger_client::{
     link::{Link, MAX_REQUEST, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
-use tidewater_rules::{Level, Position, Verify, encode};
+use tidewater_rules::{Level, Position, Slot, Verify, encode};
 
 use crate::common::*;
 
@@ -40,7 +40,7 @@ async fn a_reader_rebuilds_the_log_and_proves_any_entry() {
     let page = client.read(Cursor::At(large.fragments[0].id().position)).await.unwrap().unwrap();
     assert!(page.segment.fragments.len() < large.fragments.len() && page.checkpoint().is_none());
     assert!(client.read(Cursor::Index(length)).await.unwrap().is_none());
-    assert!(client.read(Cursor::after(Position { slot: u64::MAX, sequence: u32::MAX })).await.unwrap().is_none());
+    assert!(client.read(Cursor::after(Position { slot: Slot::MAX, sequence: u32::MAX })).await.unwrap().is_none());
     assert!(client.block(0).await.unwrap().is_none() && client.block(u64::MAX).await.unwrap().is_none());
 }
 
@@ -69,15 +69,15 @@ async fn epochs_orders_and_proofs_are_served_signed() {
     let cluster = Cluster::plan(1, 12, edit).started().await;
     let client = &cluster.client;
     let third = cluster.epoch(3).await;
-    for slot in third.value.first_slot..third.value.end_slot {
+    for slot in third.value.first_slot.until(third.value.end_slot) {
         assert_eq!(client.epoch_at(slot).await.unwrap().as_ref(), Some(&third));
     }
-    assert_eq!((client.epoch_at(0).await, client.epoch_at(u64::MAX).await), (Ok(None), Ok(None)));
+    assert_eq!((client.epoch_at(Slot(0)).await, client.epoch_at(Slot::MAX).await), (Ok(None), Ok(None)));
 
     let transfer = Action::Transfer { to: key(21).public(), amount: cluster.genesis.stake };
     assert_eq!(client.order(&key(20), transfer).await, Ok(Outcome::Done { gateway: None }));
     assert_eq!(client.order(&key(22), Action::Leave).await, Err(Rejection::NoAccount.into()));
-    let (offence, liar) = (cluster.chain.offence(1), cluster.chain.schedule.duty(1).unwrap().leader);
+    let (offence, liar) = (cluster.chain.offence(Slot(1)), cluster.chain.schedule.duty(Slot(1)).unwrap().leader);
     let report = tidewater_inbox::Request::Report { offence: offence.clone(), reporter: key(20).public() };
     assert_eq!(client.submit(&report).await, Ok(Outcome::Slashed(liar)));
     assert_eq!(client.submit(&report).await, Err(Rejection::Slashed.into()));
@@ -100,7 +100,10 @@ async fn bad_batches_are_refused_and_leave_nothing_behind() {
     };
     let signed = |key, slot| Posting::sign(chain.schedule.chain(), &key, slot, first.certificates[0].clone());
     assert!(matches!(refusal(signed(key(30), chain.now()), &first.fragments).await, Rejection::Invalid(_)));
-    assert!(matches!(refusal(signed(chain.leader(99), 99), &first.fragments).await, Rejection::OutOfTurn { .. }));
+    assert!(matches!(
+        refusal(signed(chain.leader(Slot(99)), Slot(99)), &first.fragments).await,
+        Rejection::OutOfTurn { .. }
+    ));
     assert!(matches!(refusal(chain.posting(&first), &first.fragments[..2]).await, Rejection::Invalid(_)));
     assert!(matches!(refusal(chain.posting(&first), &[]).await, Rejection::Invalid(_)));
     assert!(matches!(refusal(chain.posting(&second), &second.fragments[1..]).await, Rejection::Disconnected { .. }));
@@ -138,7 +141,8 @@ async fn junk_gets_a_refusal_and_harms_nobody() {
     assert!(matches!(stranger, Err(Error::Unavailable(why)) if why.contains("another chain")));
 
     let mut rng = StdRng::seed_from_u64(1);
-    let report = tidewater_inbox::Request::Report { offence: cluster.chain.offence(1), reporter: key(0).public() };
+    let report =
+        tidewater_inbox::Request::Report { offence: cluster.chain.offence(Slot(1)), reporter: key(0).public() };
     for _ in 0..300 {
         let mut body = encode(&report);
         let at = rng.random_range(0..body.len() - 32);

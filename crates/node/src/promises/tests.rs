@@ -12,7 +12,7 @@ use super::Promises;
 /// Two promises out of five entries, from the fragment of `slot` at `sequence`.
 fn given(slot: Slot, sequence: u32, saved: bool) -> Given {
     let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
-    let sent = Vec::from_iter((0..5).map(|nonce| Transaction::sign(&chain, &key, nonce, 9, b"pay").unwrap()));
+    let sent = Vec::from_iter((0..5).map(|nonce| Transaction::sign(&chain, &key, nonce, Slot(9), b"pay").unwrap()));
     let parent = Header { slot, sequence: sequence - 1, closing: false, ..Header::genesis(&chain) };
     let fragment = Fragment::sign(&chain, &key, &parent, None, sent.iter().collect(), false);
     let header = *fragment.header();
@@ -29,14 +29,14 @@ fn held(book: &Book, slot: Slot) -> Vec<Given> {
 fn a_new_process_finds_the_records_before_a_torn_one_and_those_appended_later() {
     let dir = tempfile::tempdir().unwrap();
     let open = || Promises::open(Arc::new(OsDisk), dir.path());
-    open().hold([given(7, 1, true), given(7, 2, true)]).unwrap();
+    open().hold([given(Slot(7), 1, true), given(Slot(7), 2, true)]).unwrap();
     let path = dir.path().join("promises/7");
     let whole = fs::read(&path).unwrap();
     for torn in [whole[..whole.len() - 9].to_vec(), [&whole[..whole.len() / 2], &[0; 4096]].concat()] {
         fs::write(&path, torn).unwrap();
         fs::write(path.with_added_extension("tmp"), b"half").unwrap();
-        open().hold([given(7, 3, false)]).unwrap();
-        assert_eq!(held(&open().book.lock(), 7), [given(7, 1, true), given(7, 3, false)]);
+        open().hold([given(Slot(7), 3, false)]).unwrap();
+        assert_eq!(held(&open().book.lock(), Slot(7)), [given(Slot(7), 1, true), given(Slot(7), 3, false)]);
     }
 }
 
@@ -45,31 +45,31 @@ fn final_promises_leave_no_file_and_a_lost_one_outlives_a_power_cut() {
     let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
     disk.set_volatile(true);
     let mut promises = Promises::open(disk.clone(), dir.path());
-    promises.hold([given(6, 1, true), given(7, 1, true), given(7, 2, true)]).unwrap();
-    promises.book.lock().review(Position { slot: 8, sequence: 0 }, |header| header.sequence == 1);
+    promises.hold([given(Slot(6), 1, true), given(Slot(7), 1, true), given(Slot(7), 2, true)]).unwrap();
+    promises.book.lock().review(Position { slot: Slot(8), sequence: 0 }, |header| header.sequence == 1);
     promises.tidy().unwrap();
     assert!(!dir.path().join("promises/6").exists());
     disk.cut_power(1).unwrap();
     let promises = Promises::open(Arc::new(OsDisk), dir.path());
-    assert_eq!(held(&promises.book.lock(), 7), [given(7, 2, true)]);
+    assert_eq!(held(&promises.book.lock(), Slot(7)), [given(Slot(7), 2, true)]);
 }
 
 #[test]
 fn a_flood_of_signed_promises_stays_within_the_book_and_pushes_out_no_saved_one() {
     let mut book = Book::new(20_000);
-    assert!(book.hold(Arc::new(given(7, 1, true))) && !book.hold(Arc::new(given(7, 1, true))));
-    (1..500).for_each(|sequence| _ = book.hold(Arc::new(given(8, sequence, false))));
-    let kept = held(&book, 8);
+    assert!(book.hold(Arc::new(given(Slot(7), 1, true))) && !book.hold(Arc::new(given(Slot(7), 1, true))));
+    (1..500).for_each(|sequence| _ = book.hold(Arc::new(given(Slot(8), sequence, false))));
+    let kept = held(&book, Slot(8));
     assert!((1..40).contains(&kept.len()) && kept.len() as u64 + book.take_evicted() == 499);
-    assert_eq!((held(&book, 7), kept.last()), (vec![given(7, 1, true)], Some(&given(8, 499, false))));
+    assert_eq!((held(&book, Slot(7)), kept.last()), (vec![given(Slot(7), 1, true)], Some(&given(Slot(8), 499, false))));
 }
 
 #[test]
 fn a_gateway_that_starts_on_a_full_disk_still_has_its_promises() {
     let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
-    Promises::open(Arc::new(OsDisk), dir.path()).hold([given(7, 1, true)]).unwrap();
+    Promises::open(Arc::new(OsDisk), dir.path()).hold([given(Slot(7), 1, true)]).unwrap();
     disk.set_full(true);
     let mut promises = Promises::open(disk, dir.path());
-    assert!(promises.hold([given(7, 2, true)]).is_err());
-    assert_eq!(held(&promises.book.lock(), 7), [given(7, 1, true), given(7, 2, true)]);
+    assert!(promises.hold([given(Slot(7), 2, true)]).is_err());
+    assert_eq!(held(&promises.book.lock(), Slot(7)), [given(Slot(7), 1, true), given(Slot(7), 2, true)]);
 }

@@ -66,7 +66,7 @@ impl Credit {
         Credit {
             terms,
             bytes: terms.idle_bytes,
-            slot: 0,
+            slot: Slot(0),
             base_trip: FIRST_TRIP,
             is_base_stale: true,
             round: Round::new(0),
@@ -168,9 +168,9 @@ mod tests {
 
     impl Path {
         fn new(holders: usize) -> Path {
-            let mut path = Path { now: 0, slot: 0, holders: (0..holders).map(|_| Credit::new(TERMS)).collect() };
+            let mut path = Path { now: 0, slot: Slot(0), holders: (0..holders).map(|_| Credit::new(TERMS)).collect() };
             for _round in 0..2 {
-                path.holders.iter_mut().for_each(|holder| holder.saved(path.now + 20 * MS, 1, path.now, 0));
+                path.holders.iter_mut().for_each(|holder| holder.saved(path.now + 20 * MS, Slot(1), path.now, 0));
                 path.now += 20 * MS;
             }
             path
@@ -225,7 +225,7 @@ mod tests {
     #[test]
     fn an_unused_window_does_not_grow_and_closes_while_nothing_is_saved() {
         let mut credit = Credit::new(TERMS);
-        (1..100).for_each(|round| credit.saved(round * 25 * MS, 1, (round - 1) * 25 * MS, 1_000));
+        (1..100).for_each(|round| credit.saved(round * 25 * MS, Slot(1), (round - 1) * 25 * MS, 1_000));
         assert_eq!([0, 50, 200, 5_000].map(|ms| credit.bytes_after(ms * MS) >> 10), [256, 256, 64, 16]);
     }
 }

@@ -48,9 +48,9 @@ pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Op
 /// The highest slot up to `top` that no takeover can get past with the gateways that are up.
 fn unresolved(Base { ctx, chain, .. }: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<Unresolved> {
     let running = chain.running();
-    let lowest = running + Slot::from(chain.best.header.closing);
+    let lowest = running + u64::from(chain.best.header.closing);
     // With no record of its own, it must take the next slot for armed too.
-    let forgotten = (running..voter.votes.covers_from).take(2);
+    let forgotten = running.until(voter.votes.covers_from).take(2);
     let armed: BTreeSet<Slot> = voter.votes.armed.iter().copied().chain(forgotten).chain([running]).collect();
     // Those who remember can be a quorum of one set and not of the set before it.
     let epoch_ends = ctx.schedule.epochs().map(|epoch| epoch.end_slot - 1).filter(|last| *last <= top);

@@ -117,7 +117,7 @@ impl Gateway {
         witnessed: Vec<FragmentId>,
     ) -> Self {
         let mut gateway = Gateway {
-            standing: Standing::Rejoining { rejoin: Rejoin::new(ctx.random()), votes, signed_off_below: 0 },
+            standing: Standing::Rejoining { rejoin: Rejoin::new(ctx.random()), votes, signed_off_below: Slot(0) },
             roster: Roster::default(),
             pacemaker: Pacemaker::default(),
             pulse: Pulse::default(),
@@ -154,7 +154,7 @@ impl Gateway {
 
     /// The highest slot that it expects fragments of.
     pub fn highest_slot(&self) -> Slot {
-        self.rounds.highest().max(self.voter().map_or(0, |voter| voter.votes.wished))
+        self.rounds.highest().max(self.voter().map_or(Slot(0), |voter| voter.votes.wished))
     }
 
     pub fn audience(&self) -> &[GatewayId] {

@@ -127,7 +127,7 @@ impl Outbox {
             direct_bytes,
             wants_signed: false,
             queue: VecDeque::new(),
-            running: 0,
+            running: Slot(0),
             front: 0,
             first_waiting: 0,
             newest_saved: 0,
@@ -405,7 +405,7 @@ mod tests {
     #[test]
     fn items_are_freed_a_few_at_a_time_and_none_after_one_that_is_still_needed() {
         let transaction =
-            Transaction::sign(&ChainId::new(Hash::ZERO), &SecretKey::from_seed([1; 32]), 0, 1, b"").unwrap();
+            Transaction::sign(&ChainId::new(Hash::ZERO), &SecretKey::from_seed([1; 32]), 0, Slot(1), b"").unwrap();
         let item = |n| Item {
             transaction: transaction.clone(),
             state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },

@@ -105,7 +105,7 @@ impl Pacemaker {
     /// Tells the operator of its own turns that the log has just passed over or cut short.
     fn report_lost_turns(&self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
         let Base { ctx, chain, accuser, .. } = base;
-        for slot in self.running.max(voter.fit_from)..chain.running() {
+        for slot in self.running.max(voter.fit_from).until(chain.running()) {
             let was_cut_short = slot > self.running || roster.left_ms(ctx, slot) > ARMING_LEAD_MS;
             let was_taken_over = voter.votes.sealed > slot && !(slot == self.running && self.closed);
             let reason = match health.declines {

@@ -41,7 +41,7 @@ impl Gateway {
 
     fn receive_in_round(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
         let Base { ctx, chain, .. } = base;
-        let armed = self.voter().map_or(0, Voter::bound);
+        let armed = self.voter().map_or(Slot(0), Voter::bound);
         let Some(round) = self.rounds.get_mut(slot) else { return };
         let from_leader = from == round.duty.leader;
         let is_open = slot >= chain.running();

@@ -27,7 +27,7 @@ pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
 pub(super) fn credible(ctx: &Context, mut wishes: Vec<Slot>) -> Slot {
     wishes.sort_unstable();
     let by_the_clock = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
-    wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(0).max(by_the_clock)
+    wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(Slot(0)).max(by_the_clock)
 }
 
 pub(super) struct Rejoin {

@@ -61,7 +61,7 @@ impl Roster {
             return false;
         }
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
-        let highest_wish = old.map_or(0, |old| old.highest_wish).max(presence.wish);
+        let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
         let clocks = Reading::new(ctx, presence.unix_ms, presence.chain_ms);
         let lag = self.clock_ms(ctx).saturating_sub(presence.chain_ms).min(MAX_LAG_MS) * MS;
         self.peers.insert(from, Peer { presence, heard_at: ctx.now, clocks, lag, highest_wish, restarted: false });
@@ -74,12 +74,14 @@ impl Roster {
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {
-        self.peers.get(&gateway).map_or(0, |peer| peer.highest_wish)
+        self.peers.get(&gateway).map_or(Slot(0), |peer| peer.highest_wish)
     }
 
     /// The last slot in which a gateway may have signed. A restart can tell it of wishes that were never announced.
     pub fn reach(&self, gateway: GatewayId) -> Slot {
-        self.peers.get(&gateway).map_or(0, |peer| peer.highest_wish.max(peer.presence.covers_from.saturating_sub(1)))
+        self.peers
+            .get(&gateway)
+            .map_or(Slot(0), |peer| peer.highest_wish.max(peer.presence.covers_from.saturating_sub(1)))
     }
 
     pub fn heard_since(&self, since: u64) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
@@ -91,7 +93,7 @@ impl Roster {
     }
 
     /// The live members' values of a field, highest first.
-    pub fn ranked(&self, ctx: &Context, epoch: &Epoch, field: impl Fn(&Presence) -> Slot) -> Vec<Slot> {
+    pub fn ranked<T: Ord>(&self, ctx: &Context, epoch: &Epoch, field: impl Fn(&Presence) -> T) -> Vec<T> {
         let (mut members, mut values) = (epoch.members.iter().peekable(), Vec::with_capacity(epoch.members.len()));
         // Both are in order of id.
         for (id, presence) in self.alive(ctx.now) {

@@ -19,7 +19,7 @@ use crate::{
 /// A witness hears from a live leader at least every 35 ms.
 const SILENCE: u64 = 48 * MS;
 /// How far ahead it looks for a slot that can run.
-const LOOK_AHEAD: Slot = 16;
+const LOOK_AHEAD: u64 = 16;
 /// A tip is asked for during this long, and a higher one replaces it only after a trip's time.
 const ASK_FOR: u64 = 100 * MS;
 const SWITCH_AFTER: u64 = 25 * MS;
@@ -58,7 +58,7 @@ impl Standby {
             return;
         }
         let (first, since) = (wish.max(tip.position.slot + 1), ctx.now.saturating_sub(ALIVE_FOR));
-        let Some(next) = (first..first + LOOK_AHEAD).find(|slot| roster.can_run(ctx, *slot, since, None)) else {
+        let Some(next) = first.until(first + LOOK_AHEAD).find(|slot| roster.can_run(ctx, *slot, since, None)) else {
             return;
         };
         if self.told.replace((next, tip)) != Some((next, tip)) {

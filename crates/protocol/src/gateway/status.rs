@@ -16,7 +16,9 @@ impl Gateway {
             Standing::Voting(voter) => {
                 (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
             }
-            Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref().map_or(0, |v| v.wished), rejoin.wishes()),
+            Standing::Rejoining { rejoin, votes, .. } => {
+                (votes.as_ref().map_or(Slot(0), |v| v.wished), rejoin.wishes())
+            }
         };
         // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
         let credible = rejoin::credible(ctx, wishes.clone());

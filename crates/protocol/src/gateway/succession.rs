@@ -1,7 +1,5 @@
 //! Chooses the slot that a gateway wishes to run next. It only reads, and has no timer of its own.
 
-use std::ops::RangeInclusive;
-
 use tidewater_rules::{MAX_EARLY_SLOTS, Position, Slot};
 
 use super::{impasse, roll_call::blocking, roster::Roster, voter::Voter};
@@ -9,9 +7,9 @@ use crate::node::Base;
 
 /// A slot may start this many slots early after a clean handoff. Its leader then keeps the log for that much longer, and a
 /// transaction must expire later than that to be ordered.
-const CLEAN_EARLY_SLOTS: Slot = 6;
+const CLEAN_EARLY_SLOTS: u64 = 6;
 /// A gateway that has only just started cannot tell the dead from those that are starting too.
-const STARTING_EARLY_SLOTS: Slot = 2;
+const STARTING_EARLY_SLOTS: u64 = 2;
 
 /// What a gateway asks of the others.
 #[derive(Clone, Copy, Default)]
@@ -56,11 +54,12 @@ impl Succession<'_> {
         }
         // Nothing below a slot that a blocking set is bound to can gather a quorum any more.
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking(epoch) - 1).copied();
-        let committed = bound.max(joined.unwrap_or(0));
+        let committed = bound.max(joined.unwrap_or(Slot(0)));
         let first = committed.max(running + 1).max(self.passed + 1);
-        let slots = first.max(due)..=self.last_slot().max(committed);
+        let last = self.last_slot().max(committed);
+        let slots = first.max(due).through(last);
         let remains = impasse::remains(self.base, roster, voter);
-        let needs_signers = self.is_signed_off() && roster.has_signers(ctx, running, *slots.end());
+        let needs_signers = self.is_signed_off() && roster.has_signers(ctx, running, last);
         let is_blocked = failed && self.is_blocked(needs_signers, remains);
         let can_follow = |slot: &Slot| {
             // Operators who sign at nearly the same time can leave the signers bound to different slots.
@@ -78,12 +77,12 @@ impl Succession<'_> {
         }
         // With no slot to turn to, the running leader carries on if it can. Otherwise the gateway seals, and waits.
         // It follows a quorum that has signed off, since a coming set may have none without it.
-        let next = committed.max(running + 1).max(if is_blocked { given_up } else { 0 });
+        let next = committed.max(running + 1).max(if is_blocked { given_up } else { Slot(0) });
         Some(if failed && next < ctx.schedule.end_slot() { Wishes { wish: next, give_up: next } } else { content })
     }
 
     /// The near slots whose leaders have not declined. It is too late for that once votes are `committed` to a slot.
-    fn willing(&self, slots: RangeInclusive<Slot>, committed: Slot) -> impl Iterator<Item = Slot> {
+    fn willing(&self, slots: impl Iterator<Item = Slot>, committed: Slot) -> impl Iterator<Item = Slot> {
         let near = slots.take_while(|slot| *slot <= self.due + CLEAN_EARLY_SLOTS);
         near.filter(move |slot| *slot == committed || !self.roster.leader_declines(&self.base.ctx, *slot))
     }
@@ -98,7 +97,7 @@ impl Succession<'_> {
         };
         // Only clocks that were wrong can have taken the chain further ahead than that. It must still get past a failure.
         let is_ahead = self.failed && running >= self.due + MAX_EARLY_SLOTS;
-        early + if is_ahead { running } else { self.due }
+        (if is_ahead { running } else { self.due }) + early
     }
 
     fn is_signed_off(&self) -> bool {
@@ -136,7 +135,7 @@ impl Succession<'_> {
     fn is_overshot(&self, target: Slot) -> bool {
         let (Base { ctx, chain, .. }, votes) = (self.base, &self.voter.votes);
         // The first slot that a takeover needs a quorum to speak for.
-        let unresolved = (chain.running() + Slot::from(chain.best.header.closing)).max(votes.signed_off_below);
+        let unresolved = (chain.running() + u64::from(chain.best.header.closing)).max(votes.signed_off_below);
         let mut armed = votes.armed.iter().copied().chain([chain.running()]).filter(|armed| *armed >= unresolved);
         armed.any(|slot| self.roster.is_overshot(ctx, slot, true, target))
             || self.roster.is_overshot(ctx, unresolved, false, target)

@@ -52,7 +52,7 @@ impl Rig {
             |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
         let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..gateways).map(member).collect()));
-        let duty = *schedule.duty(1).unwrap();
+        let duty = *schedule.duty(Slot(1)).unwrap();
         let (me, chain) = (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0));
         let mut ctx = Context::new(key(me), schedule, 0, Now { micros: 1_000 * MS, unix_ms: 1_000 });
         let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX, direct_bytes: None };
@@ -67,20 +67,21 @@ impl Rig {
     }
 
     fn into_voting(mut self) -> Rig {
-        let voter = Voter::new(&mut self.base.ctx, self.me, Some(Votes::default()), 0, 0);
+        let voter = Voter::new(&mut self.base.ctx, self.me, Some(Votes::default()), Slot(0), Slot(0));
         (self.gateway.standing, self.gateway.hears_quorum) = (Standing::Voting(Box::new(voter)), true);
-        self.gateway.rounds.begin(&self.base.ctx, 1);
+        self.gateway.rounds.begin(&self.base.ctx, Slot(1));
         self
     }
 
     fn transactions(&self, count: u64, bytes: usize) -> Vec<Transaction> {
-        let sign = |nonce| Transaction::sign(self.base.ctx.schedule.chain(), &key(50), nonce, 9, &vec![0; bytes]);
+        let sign = |nonce| Transaction::sign(self.base.ctx.schedule.chain(), &key(50), nonce, Slot(9), &vec![0; bytes]);
         (0..count).map(|nonce| sign(nonce).unwrap()).collect()
     }
 
     /// The next fragment of slot 1, and receipts for it. A gateway takes its input as verified.
     fn saved(&self, parent: &Header, entries: &[Transaction]) -> (Arc<Fragment>, Arc<Certificate>) {
-        let opening = (parent.slot == 0).then(|| (1, Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
+        let opening =
+            (parent.slot == Slot(0)).then(|| (Slot(1), Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
         let (chain, entries) = (self.base.ctx.schedule.chain(), entries.iter().collect());
         let fragment = Fragment::sign(chain, &key(self.leader), parent, opening, entries, false);
         let signatures = vec![(0, Signature([0; 64]))];
@@ -131,11 +132,11 @@ fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
     }
     for _probe in 0..2 {
         for _ in 0..2 {
-            rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None, false);
+            rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
             rig.base.ctx.now += 1_000 * MS;
         }
         rig.base.ctx.outputs.clear();
-        (0..100).for_each(|_| rig.hear(rig.leader, Message::Gap { slot: 1, from: 0, to: u64::MAX }));
+        (0..100).for_each(|_| rig.hear(rig.leader, Message::Gap { slot: Slot(1), from: 0, to: u64::MAX }));
         let size = |message| if let Message::Forward { entries, .. } = message { entries.bytes().len() } else { 0 };
         let resent: usize = rig.sent().map(size).sum();
         assert!((1_000_000..3 * WINDOW_BYTES).contains(&resent), "{resent} bytes");
@@ -164,7 +165,7 @@ fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
         let nonce =
             rig.sent().find_map(|sent| if let Message::Restarted { nonce } = sent { Some(nonce) } else { None });
         let (me, floor) = (rig.me, rig.base.chain.best.clone());
-        for (peer, wish) in (0..8).filter(|id| *id != me).zip([Slot::MAX, 100, 3]) {
+        for (peer, wish) in (0..8).filter(|id| *id != me).zip([Slot::MAX, Slot(100), Slot(3)]) {
             rig.hear(peer, Message::Presence(Presence { serial: 1, wish, ..Presence::default() }));
             let nonce = nonce.unwrap_or(0);
             rig.hear(peer, Message::Horizon { nonce, wished: wish, seen: wish, floor: floor.clone() });
@@ -231,7 +232,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
     let copy = |last: usize| {
         let entries = [&all[1], &all[2], &all[last]].into_iter().collect();
         Message::Forward {
-            slot: 1,
+            slot: Slot(1),
             stream: 0,
             from: 0,
             to: 3,
@@ -277,7 +278,7 @@ fn an_outline_is_filled_only_from_copies_that_match_its_header() {
 fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     let mut rig = Rig::voting();
     let schedule = rig.base.ctx.schedule.clone();
-    let later = (60..150).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap();
+    let later = Slot(60).until(Slot(150)).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap();
     let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
     let outline = |slot, shares| {
         let leader = schedule.duty(slot).unwrap().leader;
@@ -291,7 +292,7 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     let passes = |shares| tidewater_rules::Verify::verify(&outline(later, shares).1, &schedule).is_ok();
     assert!(passes(256) && !passes(257));
 
-    for slot in [1].into_iter().chain([later; 200]) {
+    for slot in [Slot(1)].into_iter().chain([later; 200]) {
         let (leader, message) = outline(slot, 64);
         rig.hear(leader, message);
     }
@@ -299,7 +300,7 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     rig.gateway.fill_outlines(&mut rig.base);
     let about = |sent| if let Message::Lacking { position, .. } = sent { Some(position.slot) } else { None };
     let complaints: Vec<Slot> = rig.sent().filter_map(about).collect();
-    assert_eq!(complaints, [1]);
+    assert_eq!(complaints, [Slot(1)]);
     assert_eq!(rig.gateway.rounds.deadline(), u64::MAX);
 }
 
@@ -308,13 +309,13 @@ fn the_arming_votes_of_a_saved_slot_that_the_final_log_passes_over_are_kept() {
     let mut rig = Rig::voting();
     let Base { ctx, chain, .. } = &mut rig.base;
     let (genesis, id) = (chain.held.header.header, *ctx.schedule.chain());
-    let arm = |slot| tidewater_rules::ArmVote::sign(&id, &key(0), 0, slot, 0);
-    for (slot, kind) in [(1, VoteKind::Receipt), (2, VoteKind::Checkpoint)] {
+    let arm = |slot| tidewater_rules::ArmVote::sign(&id, &key(0), 0, slot, Slot(0));
+    for (slot, kind) in [(Slot(1), VoteKind::Receipt), (Slot(2), VoteKind::Checkpoint)] {
         let opening = Some((slot, Opening { votes: vec![arm(slot)], basis: Basis::Closing(genesis) }));
         let fragment = Fragment::sign(&id, &key(rig.leader), &genesis, opening, [].iter().collect(), false);
         let certificate = Certificate { kind, header: *fragment.header(), signatures: Vec::new() };
         chain.insert(ctx, Arc::new(fragment), false);
         chain.certify(ctx, Arc::new(certificate));
     }
-    assert_eq!([1, 2].map(|slot| chain.dropped_arms(slot)), [vec![arm(1)], Vec::new()]);
+    assert_eq!([Slot(1), Slot(2)].map(|slot| chain.dropped_arms(slot)), [vec![arm(Slot(1))], Vec::new()]);
 }

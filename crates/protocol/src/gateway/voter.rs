@@ -64,7 +64,7 @@ impl Voter {
             votes,
             fit_from: horizon + 1,
             arm_vote: None,
-            agreed: 0,
+            agreed: Slot(0),
             repeat_arm: Every::default(),
             repeat_seal: Every::default(),
         };
@@ -79,7 +79,7 @@ impl Voter {
 
     /// The highest slot that it has armed or sealed.
     pub fn bound(&self) -> Slot {
-        self.votes.armed.last().copied().unwrap_or(0).max(self.votes.sealed)
+        self.votes.armed.last().copied().unwrap_or(Slot(0)).max(self.votes.sealed)
     }
 
     /// Whether it may still give receipts and checkpoint votes in `slot`, or lead it.
@@ -102,7 +102,7 @@ impl Voter {
     }
 
     pub fn arm(&mut self, ctx: &mut Context, slot: Slot) {
-        let previous = self.votes.armed.last().copied().unwrap_or(0).max(self.fit_from - 1);
+        let previous = self.votes.armed.last().copied().unwrap_or(Slot(0)).max(self.fit_from - 1);
         if slot > previous && self.may_sign_in(slot) {
             self.votes.armed.push(slot);
             self.store(ctx);

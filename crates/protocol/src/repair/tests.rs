@@ -1,7 +1,7 @@
 //! A follower that is far behind, and a peer that has the log.
 
 use tidewater_rules::{
-    Basis, Certificate, Genesis, Member, Opening, Replica, Schedule, SecretKey, Signature, Transaction, VoteKind,
+    Basis, Certificate, Genesis, Member, Opening, Replica, Schedule, SecretKey, Signature, Slot, Transaction, VoteKind,
 };
 
 use super::*;
@@ -36,10 +36,11 @@ impl Follower {
     fn holding(fragments: usize) -> Follower {
         let mut holder = Follower::new(100);
         let Follower { ctx, chain, .. } = &mut holder;
-        let entries = [Transaction::sign(ctx.schedule.chain(), &key(50), 0, 9, &vec![0; 128 << 10]).unwrap()];
+        let entries = [Transaction::sign(ctx.schedule.chain(), &key(50), 0, Slot(9), &vec![0; 128 << 10]).unwrap()];
         for _ in 0..fragments {
             let parent = chain.held.header.header;
-            let opening = (parent.slot == 0).then(|| (1, Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+            let opening = (parent.slot == Slot(0))
+                .then(|| (Slot(1), Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
             let fragment =
                 Fragment::sign(ctx.schedule.chain(), &key(0), &parent, opening, entries.iter().collect(), false);
             let (header, signatures) = (*fragment.header(), vec![(0, Signature([0; 64]))]);
@@ -163,12 +164,12 @@ fn a_follower_that_cannot_close_a_gap_keeps_a_bounded_amount_above_it() {
 fn a_follower_tries_each_peer_in_turn_stays_with_one_that_helps_and_spares_gateways_on_duty() {
     let (mut ctx, mut sources) = (Follower::new(101).ctx, Sources::default());
     (ctx.schedule, ctx.unix_ms) = (schedule(16), 3_000);
-    let (slot, duty) = (1, ctx.duty(1).unwrap());
+    let (slot, duty) = (1, ctx.duty(Slot(1)).unwrap());
     let sample = Vec::from_iter((110..116).chain([duty.leader]).map(|n| key(n).public()));
     let asked = Vec::from_iter((1..=8).map(|tries| sources.choose(&mut ctx, &sample, tries).unwrap()));
     assert!(sample[..6].iter().all(|follower| asked.contains(follower)), "{asked:?}");
     let gateways = Vec::from_iter(asked.iter().filter_map(|key| ctx.schedule.id_of(key)));
-    assert!(gateways.len() == 2 && gateways.iter().all(|id| !is_on_duty(&ctx, slot, *id)));
+    assert!(gateways.len() == 2 && gateways.iter().all(|id| !is_on_duty(&ctx, Slot(slot), *id)));
 
     sources.helped(&ctx, sample[3], true);
     assert_eq!(sources.choose(&mut ctx, &sample, 4), Some(sample[3]));
@@ -231,7 +232,7 @@ fn followers_that_all_lack_one_long_tail_get_it_from_one_gateway_and_each_other(
 }
 
 /// An opening of `slot` on the `n`th fragment of the log, as its leader can sign at any time.
-fn stray(follower: &Follower, n: usize, slot: u64) -> Segment {
+fn stray(follower: &Follower, n: usize, slot: Slot) -> Segment {
     let parent = follower.chain.log_after(Position::default()).nth(n).unwrap().header().header;
     let opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
     let fragment = Fragment::sign(follower.ctx.schedule.chain(), &key(1), &parent, opening, Default::default(), false);
@@ -242,10 +243,10 @@ fn stray(follower: &Follower, n: usize, slot: u64) -> Segment {
 fn a_follower_passes_on_only_a_tail_that_leads_from_its_log_toward_a_saved_fragment() {
     for (parent, slot, passed_on) in [(2, 2, true), (1, 2, false), (2, 100, false)] {
         let mut follower = Follower::holding(3);
-        let header = *stray(&follower, 2, 3).fragments[0].header();
+        let header = *stray(&follower, 2, Slot(3)).fragments[0].header();
         let saved = Certificate { header, ..(*follower.chain.held).clone() };
         follower.chain.certify(&mut follower.ctx, Arc::new(saved));
-        follower.take(key(110).public(), &stray(&follower, parent, slot));
+        follower.take(key(110).public(), &stray(&follower, parent, Slot(slot)));
         follower.repair.serve(&mut follower.ctx, &follower.chain, key(111).public(), Position::default(), None);
         let [(_, Message::Log(answer))] = &follower.sent()[..] else { panic!("one answer") };
         assert_eq!(answer.fragments.len(), 3 + usize::from(passed_on), "slot {slot} on fragment {parent}");
@@ -255,7 +256,7 @@ fn a_follower_passes_on_only_a_tail_that_leads_from_its_log_toward_a_saved_fragm
 #[test]
 fn a_fragment_of_a_slot_to_come_misdirects_one_request_at_most() {
     let (mut follower, mut asked) = (Follower::holding(3), Vec::new());
-    follower.take(key(110).public(), &stray(&follower, 2, 100));
+    follower.take(key(110).public(), &stray(&follower, 2, Slot(100)));
     while asked.len() < 3 {
         follower.ctx.now += 10 * MS;
         follower.repair.poll(&mut follower.ctx, &follower.chain, |_| vec![key(111).public()]);

@@ -35,7 +35,7 @@ fn saved(header: &SignedHeader) -> Arc<Certificate> {
 fn seal(held: &[SignedHeader]) -> Arc<SignedSeal> {
     let (tip, ancestors) = held.split_last().unwrap();
     let reports = vec![Report { ancestors: ancestors.iter().map(|signed| signed.header).collect(), tip: *tip }];
-    let seal = Seal { armed: vec![5], reports, ..Seal::blank(9, 1, saved(&held[0])) };
+    let seal = Seal { armed: vec![Slot(5)], reports, ..Seal::blank(Slot(9), 1, saved(&held[0])) };
     Arc::new(SignedSeal { seal, signature: UNSIGNED })
 }
 
@@ -51,14 +51,14 @@ fn kinds(offences: impl IntoIterator<Item = Offence>) -> Vec<&'static str> {
 
 #[test]
 fn an_honest_history_in_any_order_gives_no_proof() {
-    let headers = chain(5, 41, 0, 0);
+    let headers = chain(Slot(5), 41, 0, 0);
     for stride in 1..41 {
         let mut watch = Watch::default();
         for n in (0..2 * 41).map(|n| n * stride % 41) {
             let mut found = Vec::from_iter(watch.vote(&vote(VoteKind::Receipt, &headers[n])));
             found.extend(watch.header(&headers[(n + 7) % 41]));
             found.extend(watch.vote(&vote(VoteKind::Checkpoint, &headers[n.min(30)])));
-            found.extend(watch.arm(&[arm(5, 4), arm(9, 5), arm(9, 7)][n % 3]));
+            found.extend(watch.arm(&[arm(Slot(5), Slot(4)), arm(Slot(9), Slot(5)), arm(Slot(9), Slot(7))][n % 3]));
             found.extend(if n % 5 == 0 { watch.seal(&seal(&headers[30..])) } else { Vec::new() });
             assert_eq!(found, []);
         }
@@ -68,8 +68,8 @@ fn an_honest_history_in_any_order_gives_no_proof() {
 #[test]
 fn one_exchange_of_samples_exposes_any_fork_even_after_the_log_has_moved_on() {
     for (main_length, rival_length) in [(30, 21), (30, 25), (30, 30), (22, 30)] {
-        let mut one = watching(&[chain(5, main_length, 20, 1), chain(6, 50, 0, 0)].concat());
-        let mut other = watching(&chain(5, rival_length, 20, 2));
+        let mut one = watching(&[chain(Slot(5), main_length, 20, 1), chain(Slot(6), 50, 0, 0)].concat());
+        let mut other = watching(&chain(Slot(5), rival_length, 20, 2));
         for random in [0, 1, u64::MAX] {
             assert!(one.sample(random).len() <= 5);
         }
@@ -82,9 +82,9 @@ fn one_exchange_of_samples_exposes_any_fork_even_after_the_log_has_moved_on() {
 
 #[test]
 fn a_lone_stray_stays_in_every_sample_while_the_log_grows() {
-    let (mut watch, stray) = (Watch::default(), chain(5, 30, 20, 2)[20]);
+    let (mut watch, stray) = (Watch::default(), chain(Slot(5), 30, 20, 2)[20]);
     watch.header(&stray);
-    for (random, header) in (0..).zip(chain(6, 200, 0, 0)) {
+    for (random, header) in (0..).zip(chain(Slot(6), 200, 0, 0)) {
         watch.certificate(&saved(&header));
         assert!(watch.sample(random).contains(&stray));
     }
@@ -92,7 +92,7 @@ fn a_lone_stray_stays_in_every_sample_while_the_log_grows() {
 
 #[test]
 fn receipts_on_two_branches_are_found_at_any_two_positions() {
-    let (main, rival) = (chain(5, 10, 3, 1), chain(5, 10, 3, 2));
+    let (main, rival) = (chain(Slot(5), 10, 3, 1), chain(Slot(5), 10, 3, 2));
     for (first, second) in [(5, 5), (4, 8), (8, 4)] {
         let receipts = [vote(VoteKind::Receipt, &main[first]), vote(VoteKind::Receipt, &rival[second])];
         let learn = |watch: &mut Watch| main.iter().chain(&rival).for_each(|header| drop(watch.header(header)));
@@ -110,12 +110,12 @@ fn receipts_on_two_branches_are_found_at_any_two_positions() {
 
 #[test]
 fn a_false_seal_is_found_whichever_half_comes_first() {
-    let headers = chain(5, 10, 0, 0);
+    let headers = chain(Slot(5), 10, 0, 0);
     let false_seal = seal(&headers[2..5]);
     let cases = [
         (Statement::Vote(vote(VoteKind::Receipt, &headers[5])), "denied_receipt"),
         (Statement::Vote(vote(VoteKind::Checkpoint, &headers[3])), "denied_checkpoint"),
-        (Statement::Arm(arm(7, 5)), "denied_arm"),
+        (Statement::Arm(arm(Slot(7), Slot(5))), "denied_arm"),
     ];
     for (statement, kind) in cases {
         let tell = |watch: &mut Watch| match &statement {
@@ -130,7 +130,10 @@ fn a_false_seal_is_found_whichever_half_comes_first() {
 
 #[test]
 fn conflicting_arming_votes_are_found_in_either_order() {
-    for votes in [[arm(6, 5), arm(8, 6), arm(8, 5)], [arm(8, 5), arm(8, 6), arm(6, 5)]] {
+    for votes in [
+        [arm(Slot(6), Slot(5)), arm(Slot(8), Slot(6)), arm(Slot(8), Slot(5))],
+        [arm(Slot(8), Slot(5)), arm(Slot(8), Slot(6)), arm(Slot(6), Slot(5))],
+    ] {
         let mut watch = Watch::default();
         assert_eq!(kinds(votes.iter().filter_map(|vote| watch.arm(vote))), ["conflicting_arms"]);
     }
@@ -138,19 +141,19 @@ fn conflicting_arming_votes_are_found_in_either_order() {
 
 #[test]
 fn a_flood_neither_grows_the_watch_nor_flushes_out_a_lie() {
-    let mut watch = watching(&chain(5, 10, 9, 1));
-    for junk in [chain(4, 15_000, 0, 0), chain(7, 15_000, 0, 0)].concat() {
+    let mut watch = watching(&chain(Slot(5), 10, 9, 1));
+    for junk in [chain(Slot(4), 15_000, 0, 0), chain(Slot(7), 15_000, 0, 0)].concat() {
         watch.header(&junk);
         watch.vote(&vote(VoteKind::Receipt, &junk));
-        watch.arm(&arm(10 + u64::from(junk.sequence), 9));
+        watch.arm(&arm(Slot(10) + u64::from(junk.sequence), Slot(9)));
     }
     let dossier = &watch.dossiers[&1];
     assert!(watch.headers.len() <= 3 * HEADERS && watch.loose_ends.len() <= LOOSE_ENDS);
     assert!(dossier.receipts.len() <= 3 * RECEIPTS_EACH && dossier.arms.len() <= 3 * VOTES_EACH);
-    let rival = saved(&chain(5, 10, 9, 2)[9]);
+    let rival = saved(&chain(Slot(5), 10, 9, 2)[9]);
     assert_eq!(kinds(watch.certificate(&rival))[..2], ["conflicting_headers", "conflicting_receipts"]);
 
-    watch.forget_before(20_000);
+    watch.forget_before(Slot(20_000));
     assert_eq!(watch.certificate(&rival), []);
     assert!(watch.headers.is_empty() && watch.dossiers.is_empty() && watch.sample(1).is_empty());
 }

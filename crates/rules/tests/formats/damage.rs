@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fastrand::Rng;
 use tidewater_rules::{
     ArmVote, Backing, Basis, Certificate, Entries, Fragment, Genesis, Header, Member, Offence, Opening, Promise,
-    Record, Replica, Report, Schedule, Seal, SecretKey, Segment, SignedHeader, Transaction, Verify, Vote, VoteKind,
-    Votes, encode,
+    Record, Replica, Report, Schedule, Seal, SecretKey, Segment, SignedHeader, Slot, Transaction, Verify, Vote,
+    VoteKind, Votes, encode,
 };
 
 const ROUNDS: u64 = 4_000;
@@ -34,13 +34,13 @@ fn sample() -> Sample {
     };
     let ledger = vec![Replica { name: "l".into(), key: key(99).public(), address: "a".into() }];
     let schedule = Schedule::new(Genesis::new("sample", 0, ledger, (0..8).map(member).collect()));
-    let (chain, duty) = (schedule.chain(), *schedule.duty(1).unwrap());
-    let sign = |nonce| Transaction::sign(chain, &key(50), nonce, 9, &[7; 20][..nonce as usize * 5]).unwrap();
+    let (chain, duty) = (schedule.chain(), *schedule.duty(Slot(1)).unwrap());
+    let sign = |nonce| Transaction::sign(chain, &key(50), nonce, Slot(9), &[7; 20][..nonce as usize * 5]).unwrap();
     let transactions: Vec<_> = (0..5).map(sign).collect();
     let floor = Arc::new(Certificate::genesis(chain));
-    let votes = (0..6).map(|id| ArmVote::sign(chain, &key(id), id, 1, 0)).collect();
-    let seals = (0..2).map(|id| Arc::new(seal(&schedule, 1, id).sign(chain, &key(id)))).collect();
-    let opening = Some((1, Opening { votes, basis: Basis::Takeover { floor: floor.clone(), seals } }));
+    let votes = (0..6).map(|id| ArmVote::sign(chain, &key(id), id, Slot(1), Slot(0))).collect();
+    let seals = (0..2).map(|id| Arc::new(seal(&schedule, Slot(1), id).sign(chain, &key(id)))).collect();
+    let opening = Some((Slot(1), Opening { votes, basis: Basis::Takeover { floor: floor.clone(), seals } }));
     let first =
         Fragment::sign(chain, &key(duty.leader), &floor.header, opening, transactions[..3].iter().collect(), false);
     let second =
@@ -52,7 +52,7 @@ fn sample() -> Sample {
     Sample { schedule, transactions, segment: Segment { fragments: vec![first.into(), second.into()], certificates } }
 }
 
-fn seal(schedule: &Schedule, slot: u64, signer: u32) -> Seal {
+fn seal(schedule: &Schedule, slot: Slot, signer: u32) -> Seal {
     Seal::blank(slot, signer, Arc::new(Certificate::genesis(schedule.chain())))
 }
 
@@ -113,8 +113,12 @@ fn seals_and_proofs() {
     let Sample { schedule, segment, .. } = sample();
     let (chain, tip) = (schedule.chain(), *segment.fragments[1].header());
     let reports = vec![Report { ancestors: vec![segment.fragments[0].header().header], tip }];
-    no_damage_verifies(&schedule, &Seal { armed: vec![1], reports, ..seal(&schedule, 2, 3) }.sign(chain, &key(3)));
-    let rival = SignedHeader::sign(chain, &key(schedule.duty(1).unwrap().leader), Header { closing: false, ..*tip });
+    no_damage_verifies(
+        &schedule,
+        &Seal { armed: vec![Slot(1)], reports, ..seal(&schedule, Slot(2), 3) }.sign(chain, &key(3)),
+    );
+    let rival =
+        SignedHeader::sign(chain, &key(schedule.duty(Slot(1)).unwrap().leader), Header { closing: false, ..*tip });
     no_damage_verifies(&schedule, &Offence::ConflictingHeaders(tip, rival));
 }
 
@@ -126,7 +130,7 @@ fn openings() {
             schedule.chain(),
             &key(0),
             &Header::genesis(schedule.chain()),
-            Some((1, opening)),
+            Some((Slot(1), opening)),
             Entries::default(),
             false,
         );
@@ -137,7 +141,7 @@ fn openings() {
 #[test]
 fn records() {
     let Segment { fragments, certificates } = sample().segment;
-    let votes = Record::Votes(Votes { wished: 4, armed: vec![2, 3], ..Votes::default() });
+    let votes = Record::Votes(Votes { wished: Slot(4), armed: vec![Slot(2), Slot(3)], ..Votes::default() });
     let log = [Record::Fragment(fragments[0].clone()), Record::Certificate(certificates[0].clone())];
     for record in log.into_iter().chain([votes, Record::Witnessed(fragments[1].id())]) {
         decode_damaged(&record, drop);
@@ -159,7 +163,7 @@ fn transactions() {
 #[test]
 fn a_header_whose_indexes_overflow_is_refused() {
     let Sample { schedule, segment, .. } = sample();
-    let (leader, header) = (key(schedule.duty(1).unwrap().leader), segment.fragments[1].header().header);
+    let (leader, header) = (key(schedule.duty(Slot(1)).unwrap().leader), segment.fragments[1].header().header);
     let verdict =
         |first_index| SignedHeader::sign(schedule.chain(), &leader, Header { first_index, ..header }).verify(&schedule);
     assert!(verdict(u64::MAX - 2).is_ok() && verdict(u64::MAX - 1).is_err());

@@ -9,7 +9,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 use tidewater_faultdisk::{corrupt, data_files, flip_bit, tear};
-use tidewater_rules::{Hash, Level, Record, Recovered, VoteKind, Votes};
+use tidewater_rules::{Hash, Level, Record, Recovered, Slot, VoteKind, Votes};
 use tidewater_store::{Error, Notice, Options, OsDisk, ReadError, Store};
 
 use model::{Model, Step, certificate, fragment};
@@ -196,7 +196,7 @@ fn a_failing_disk_reports_no_sync_and_loses_nothing() {
 fn too_much_unsynced_is_fatal() {
     let (_dir, rig, model, mut rng) = filled(&Options { max_unsynced_bytes: 100_000, ..small() }, 0);
     rig.disk.set_full(true);
-    (0..10).for_each(|_| rig.writer.append(Record::Fragment(fragment(&mut rng, &model.origin, 1, 100))));
+    (0..10).for_each(|_| rig.writer.append(Record::Fragment(fragment(&mut rng, &model.origin, Slot(1), 100))));
     let notice = std::iter::repeat_with(|| rig.notice()).find(|notice| !matches!(notice, Notice::Stalled(_)));
     assert!(matches!(notice, Some(Notice::Fatal(_))));
 }
@@ -270,7 +270,7 @@ fn retention_drops_only_old_settled_data() {
 #[test]
 fn a_block_waits_for_its_checkpoint_and_a_foreign_one_is_refused() {
     let (_dir, rig, mut model, mut rng) = filled(&small(), 0);
-    let first = fragment(&mut rng, &model.origin, 1, 3000);
+    let first = fragment(&mut rng, &model.origin, Slot(1), 3000);
     let records = [Record::Fragment(first.clone()), Record::Certificate(certificate(VoteKind::Checkpoint, &first))];
     records.iter().for_each(|record| model.apply(Step::Record(record.clone())));
     rig.log.settle(model.block()).unwrap();
@@ -281,7 +281,7 @@ fn a_block_waits_for_its_checkpoint_and_a_foreign_one_is_refused() {
     }
     assert_eq!(*rig.log.block_for(2999).unwrap(), model.block());
 
-    let second = fragment(&mut rng, first.header(), 1, 1);
+    let second = fragment(&mut rng, first.header(), Slot(1), 1);
     rig.writer.append(Record::Fragment(second.clone()));
     rig.writer.append(Record::Certificate(certificate(VoteKind::Checkpoint, &second)));
     let mut foreign = model.block();
@@ -292,11 +292,11 @@ fn a_block_waits_for_its_checkpoint_and_a_foreign_one_is_refused() {
 #[test]
 fn every_id_and_row_is_found_in_an_index_of_many_pages() {
     let (dir, rig, mut model, mut rng) = filled(&Options::default(), 0);
-    let mut last = fragment(&mut rng, &model.origin, 1, 0);
+    let mut last = fragment(&mut rng, &model.origin, Slot(1), 0);
     for _ in 0..300 {
         rig.apply(&mut model, Step::Record(Record::Fragment(last.clone())));
         rig.apply(&mut model, Step::Record(Record::Certificate(certificate(VoteKind::Checkpoint, &last))));
-        last = fragment(&mut rng, last.header(), 1, 15);
+        last = fragment(&mut rng, last.header(), Slot(1), 15);
     }
     close(&dir, rig, &small());
     let (rig, _) = Rig::open(dir.path(), &small());

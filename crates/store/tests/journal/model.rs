@@ -8,7 +8,7 @@ use std::{
 use rand::{RngExt, rngs::StdRng};
 use tidewater_rules::{
     Basis, Block, Certificate, ChainId, Entries, Fragment, Hash, Header, Opening, Record, Recovered, Signature,
-    SignedBlock, SignedHeader, Transaction, VoteKind, Votes, encode, merkle,
+    SignedBlock, SignedHeader, Slot, Transaction, VoteKind, Votes, encode, merkle,
 };
 
 pub fn chain() -> ChainId {
@@ -24,7 +24,7 @@ pub enum Step {
 }
 
 /// The store checks no signatures, so these have none.
-pub fn fragment(rng: &mut StdRng, parent: &Header, slot: u64, count: usize) -> Arc<Fragment> {
+pub fn fragment(rng: &mut StdRng, parent: &Header, slot: Slot, count: usize) -> Arc<Fragment> {
     let transaction = |_| {
         let mut bytes = vec![0; 125];
         rng.fill(&mut bytes[..57]);
@@ -176,7 +176,7 @@ impl Model {
         let hashes: Vec<Hash> = self.log[self.settled..self.finalized].iter().map(|f| f.id().hash).collect();
         let tip = self.header(self.finalized);
         let value = Block {
-            height: tip.slot << 20 | u64::from(tip.sequence),
+            height: tip.slot.0 << 20 | u64::from(tip.sequence),
             time_ms: 0,
             parent: Hash::ZERO,
             tip: tip.id(),
@@ -206,7 +206,7 @@ impl Model {
             20..25 => unfinal.filter(unreceipted).map(|fragment| certify(VoteKind::Receipt, fragment)),
             25..32 => unfinal.map(|fragment| certify(VoteKind::Checkpoint, fragment)),
             32..35 => (self.settled < self.finalized).then(|| Step::Settle(self.block())),
-            35..38 => Some(Step::Record(Record::Votes(Votes { wished: rng.random(), ..Votes::default() }))),
+            35..38 => Some(Step::Record(Record::Votes(Votes { wished: Slot(rng.random()), ..Votes::default() }))),
             38..48 => {
                 let is_new = |f: &&Arc<Fragment>| {
                     !self

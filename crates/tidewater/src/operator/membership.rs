@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Gateway, Outcome, Query};
 use tidewater_ledger_client::Client;
-use tidewater_rules::{PublicKey, naming::zone_among};
+use tidewater_rules::{PublicKey, Slot, naming::zone_among};
 
 use super::NodeArgs;
 
@@ -73,7 +73,7 @@ pub async fn transfer(TransferArgs { genesis, key, to, amount }: TransferArgs) -
 }
 
 /// The registry's entry for a key in the latest block, and the last slot settled by then.
-pub async fn registered(ledger: &Client, key: PublicKey) -> Result<Option<(Gateway, u64)>> {
+pub async fn registered(ledger: &Client, key: PublicKey) -> Result<Option<(Gateway, Slot)>> {
     let Some((block, page)) = ledger.query(Query::GATEWAYS).await? else { return Ok(None) };
     let gateway = page.gateways.into_iter().rfind(|gateway| gateway.member.key == key);
     Ok(gateway.map(|gateway| (gateway, block.value.tip.position.slot)))

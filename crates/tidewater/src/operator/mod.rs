@@ -113,7 +113,7 @@ async fn init(path: &Path) -> Result<()> {
         if has_run
             && let Some((gateway, settled)) = membership::registered(&ledger, keys::load(&config.key)?.public()).await?
         {
-            let untouched = settled == 0 || gateway.first_slot.is_none_or(|first| first > settled);
+            let untouched = settled == Slot(0) || gateway.first_slot.is_none_or(|first| first > settled);
             ensure!(untouched, "the chain has run with this gateway in its set; run it without init and it recovers");
         }
     }

@@ -63,7 +63,7 @@ async fn nodes_come_back_from_empty_disks() {
     let slot = status["slot"].as_u64().unwrap();
     let gateway = Rpc::new(&bench.node("gateway-3").api).unwrap();
     let duties: Value = gateway.call("tw_schedule", json!({ "slot": slot, "count": 1 })).await.unwrap();
-    assert!(slot >= promises[1].fragment.slot && status["saved"] == 2, "{status}");
+    assert!(slot >= promises[1].fragment.slot.0 && status["saved"] == 2, "{status}");
     assert_eq!((&status["leader"], &status["witnesses"]), (&duties[0]["leader"], &duties[0]["witnesses"]));
 }
 

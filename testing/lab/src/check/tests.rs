@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tidewater_rules::{Fragment, Header, Refusal, Schedule, Segment, SignedHeader, Transaction, VoteKind};
+use tidewater_rules::{Fragment, Header, Refusal, Schedule, Segment, SignedHeader, Slot, Transaction, VoteKind};
 
 use super::{
     fixture::{certify, fragment, key, schedule},
@@ -28,7 +28,7 @@ struct Story {
 impl Story {
     fn new() -> Story {
         let schedule = schedule();
-        let sign = |nonce| Transaction::sign(schedule.chain(), &key(50), nonce, 20, b"pay").unwrap();
+        let sign = |nonce| Transaction::sign(schedule.chain(), &key(50), nonce, Slot(20), b"pay").unwrap();
         let transactions: Vec<Transaction> = (0..6).map(sign).collect();
         let sent = |(transaction, nonce): (&Transaction, u64)| {
             let offer = Offer {
@@ -53,7 +53,7 @@ impl Story {
         let sign = |(n, (slot, entries)): (usize, &(u64, &[usize]))| {
             let entries: Vec<_> = entries.iter().map(|n| self.transactions[*n].clone()).collect();
             let closing = fragments.get(n + 1).is_some_and(|next| next.0 != *slot);
-            let signed = fragment(&self.schedule, &parent, *slot, &entries, closing);
+            let signed = fragment(&self.schedule, &parent, Slot(*slot), &entries, closing);
             parent = signed.header().header;
             signed
         };
@@ -91,7 +91,7 @@ impl Story {
         self.judge(settled, &[]).0
     }
 
-    fn leader(&self, slot: u64) -> u32 {
+    fn leader(&self, slot: Slot) -> u32 {
         self.schedule.duty(slot).unwrap().leader
     }
 }
@@ -107,7 +107,7 @@ fn a_good_history_passes() {
 fn a_handoff_that_drops_a_saved_fragment_breaks_its_promise() {
     let mut story = Story::new();
     let settled = story.chain(&[(1, &[0, 1]), (1, &[2]), (2, &[3, 4, 5])]);
-    story.promise(&[fragment(&story.schedule, settled[1].header(), 1, &story.transactions[4..5], false)], 9000);
+    story.promise(&[fragment(&story.schedule, settled[1].header(), Slot(1), &story.transactions[4..5], false)], 9000);
     assert_eq!(story.verdict(&settled), [Kind::SavedPromiseBroken]);
 }
 
@@ -155,7 +155,7 @@ fn order_binds_honest_leaders_for_what_was_sent_once_on_one_connection() {
     let mut story = Story::new();
     let swapped = story.chain(&[(1, &[0, 2]), (2, &[1, 3])]);
     assert_eq!(story.verdict(&swapped), [Kind::OrderNotKept]);
-    assert_eq!(story.judge(&swapped, &[story.leader(1)]).0, []);
+    assert_eq!(story.judge(&swapped, &[story.leader(Slot(1))]).0, []);
     story.record.sent[1].sends = 2;
     assert_eq!(story.verdict(&swapped), []);
     story.record.sent[1] = Sent { sends: 1, connection: 1, ..story.record.sent[1] };
@@ -195,12 +195,21 @@ fn an_equivocator_must_be_proved_in_time_and_slashed_and_nobody_else() {
     let forged = SignedHeader { signature: good[1].header().signature, ..*rival[1].header() };
     assert_eq!(find_conflicts([sent(&good, 5), vec![(9, forged)]].concat(), &story.schedule), []);
     let conflicts = find_conflicts([sent(&rival, 9000), sent(&good, 5)].concat(), &story.schedule);
-    let liar = format!("gateway-{}", story.leader(1));
-    assert_eq!(conflicts, [Conflict { signer: liar.clone(), slot: 1, at_us: 9000 }]);
+    let liar = format!("gateway-{}", story.leader(Slot(1)));
+    assert_eq!(conflicts, [Conflict { signer: liar.clone(), slot: Slot(1), at_us: 9000 }]);
 
     let fired = |action, node: &str| {
         let nodes = vec![node.to_owned()];
-        Fired { fault: 0, round: 0, action, target: Target::Leader, nodes, slot: 1, at_us: 0, ended_us: Some(20_000) }
+        Fired {
+            fault: 0,
+            round: 0,
+            action,
+            target: Target::Leader,
+            nodes,
+            slot: Slot(1),
+            at_us: 0,
+            ended_us: Some(20_000),
+        }
     };
     let history = History(vec![fired(Action::Equivocate, &liar), fired(Action::Pause, "paused")]);
     let judge = |held_us: Option<u64>, slashed: &[&str]| {

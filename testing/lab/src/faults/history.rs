@@ -125,7 +125,7 @@ pub mod tests {
 
     pub fn fired(action: Action, nodes: &[&str], at_us: u64, ended_us: Option<u64>) -> Fired {
         let nodes = nodes.iter().map(|node| node.to_string()).collect();
-        Fired { fault: 0, round: 0, action, target: Target::All, nodes, slot: 0, at_us, ended_us }
+        Fired { fault: 0, round: 0, action, target: Target::All, nodes, slot: Slot(0), at_us, ended_us }
     }
 
     #[test]

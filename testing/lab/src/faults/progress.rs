@@ -37,7 +37,7 @@ fn shortage(history: &History, schedule: &Schedule, slot: Slot) -> Option<String
         ));
     }
     // The slot after the last may have been armed too.
-    for armed in slot..slot + 2 {
+    for armed in [slot, slot + 1] {
         let Ok(duty) = schedule.duty(armed) else { break };
         let witnesses = duty.witnesses.iter().filter(|id| up.contains(id)).count();
         if witnesses < duty.rule.seals {
@@ -61,9 +61,9 @@ mod tests {
         let excuse = |down: Vec<u32>| {
             let names: Vec<String> = down.iter().map(|id| format!("gateway-{id}")).collect();
             let killed = fired(Action::Kill, &names.iter().map(String::as_str).collect::<Vec<_>>(), 0, None);
-            too_few_nodes(&History(vec![killed]), &schedule, 9)
+            too_few_nodes(&History(vec![killed]), &schedule, Slot(9))
         };
-        let duty = schedule.duty(9).unwrap();
+        let duty = schedule.duty(Slot(9)).unwrap();
         assert_eq!(excuse([&[duty.leader], &duty.witnesses[..4]].concat()), None);
         assert!(excuse(duty.witnesses[..5].to_vec()).unwrap().contains("only 5 witnesses of slot 9"));
     }
@@ -72,15 +72,15 @@ mod tests {
     fn only_lasting_losses_excuse_a_wait() {
         let excuse = |action, nodes: &[&str], slot, ended_us| {
             let fired = Fired { slot, ..fired(action, nodes, 0, ended_us) };
-            too_few_nodes(&History(vec![fired]), &schedule(), 9).unwrap_or_default()
+            too_few_nodes(&History(vec![fired]), &schedule(), Slot(9)).unwrap_or_default()
         };
         let three = ["gateway-0", "gateway-1", "gateway-2"];
-        assert!(excuse(Action::Kill, &three, 9, None).contains("quorum is 6"));
-        assert_eq!(excuse(Action::Wipe, &three, 9, Some(1)), "");
-        assert!(excuse(Action::Pause, &["ledger-0"], 9, None).contains("ledger"));
-        assert_eq!(excuse(Action::Kill, &three[..2], 9, None), "");
-        assert_eq!(excuse(Action::Kill, &three, 9, Some(1)), "");
-        assert_eq!(excuse(Action::Wipe, &three, 2, Some(1)), "");
-        assert_eq!(excuse(Action::SlowDisk, &three, 9, None), "");
+        assert!(excuse(Action::Kill, &three, Slot(9), None).contains("quorum is 6"));
+        assert_eq!(excuse(Action::Wipe, &three, Slot(9), Some(1)), "");
+        assert!(excuse(Action::Pause, &["ledger-0"], Slot(9), None).contains("ledger"));
+        assert_eq!(excuse(Action::Kill, &three[..2], Slot(9), None), "");
+        assert_eq!(excuse(Action::Kill, &three, Slot(9), Some(1)), "");
+        assert_eq!(excuse(Action::Wipe, &three, Slot(2), Some(1)), "");
+        assert_eq!(excuse(Action::SlowDisk, &three, Slot(9), None), "");
     }
 }

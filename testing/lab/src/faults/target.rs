@@ -52,7 +52,7 @@ impl<'a> Scene<'a> {
 
     /// The slots from `first` on that have a leader and enough witnesses to run.
     fn able_slots(&self, first: Slot) -> impl Iterator<Item = Slot> {
-        let duties = (first..).map_while(|slot| Some((slot, self.schedule.duty(slot).ok()?)));
+        let duties = first.onwards().map_while(|slot| Some((slot, self.schedule.duty(slot).ok()?)));
         let able = duties.filter(|(_, duty)| {
             let leads = self.is_up(duty.leader) && !self.sighting.convicted.contains(&duty.leader);
             leads && duty.witnesses.iter().filter(|witness| self.is_up(**witness)).count() >= duty.rule.receipts

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::BytesMut;
 use tidewater_client::stream::{Answer, Run, SubmissionDecoder, encode_answer};
-use tidewater_rules::{Backing, Header, Refusal, Transaction, VoteKind};
+use tidewater_rules::{Backing, Header, Refusal, Slot, Transaction, VoteKind};
 
 use super::*;
 use crate::{
@@ -30,7 +30,7 @@ enum Manner {
 
 fn answer(manner: Manner, tag: u64, transaction: Transaction) -> Option<Answer> {
     let schedule = schedule();
-    let fragment = fragment(&schedule, &Header::genesis(schedule.chain()), 1, &[transaction], false);
+    let fragment = fragment(&schedule, &Header::genesis(schedule.chain()), Slot(1), &[transaction], false);
     let mut certificate = certify(&schedule, &fragment, VoteKind::Receipt);
     match manner {
         Manner::StaysSilent | Manner::HangsUp => return None,

@@ -14,7 +14,7 @@ use tidewater_rules::{ChainId, Genesis, Hash, MAX_EXPIRY_SLOTS, Scheme, SecretKe
 use crate::scenario::{Scenario, Step};
 
 /// Under the limit, since the chain's slot and the nodes' clocks may differ from the lab's clock.
-const EXPIRY_SLOTS: Slot = MAX_EXPIRY_SLOTS - 2;
+const EXPIRY_SLOTS: u64 = MAX_EXPIRY_SLOTS - 2;
 /// Arrivals are drawn in pieces of this length, each from its own seed.
 const PIECE_US: u64 = 50_000;
 /// The keys of this many of the busiest senders are derived once.
@@ -184,7 +184,7 @@ impl Signer {
     pub fn estimate(&self, offers: &[Offer]) -> Duration {
         let sample = &offers[..offers.len().min(GROUP * rayon::current_num_threads())];
         let (started, chain) = (Instant::now(), ChainId::new(Hash::ZERO));
-        sample.par_iter().for_each(|offer| drop(self.sign_one(&chain, offer, 0)));
+        sample.par_iter().for_each(|offer| drop(self.sign_one(&chain, offer, Slot(0))));
         started.elapsed().mul_f64(offers.len() as f64 / sample.len().max(1) as f64)
     }
 
@@ -219,7 +219,7 @@ impl Signer {
         let (chain, expiry) = match offer.flaw {
             Some(Flaw::WrongChain) => (ChainId::new(Hash::of(&chain.hash.0)), slot + EXPIRY_SLOTS),
             // Slot 0 is over before the chain starts, so this is in the past however far the chain trails the clock.
-            Some(Flaw::Expired) => (*chain, 0),
+            Some(Flaw::Expired) => (*chain, Slot(0)),
             _ => (*chain, slot + EXPIRY_SLOTS),
         };
         let transaction = Transaction::sign(&chain, &key, offer.nonce, expiry, &payload).expect("the size is valid");

@@ -254,7 +254,7 @@ impl Tally {
 
 /// When each handoff happened, as senders meet it: when the last transaction that the old slot saved was due.
 fn handoffs(record: &Record) -> Vec<u64> {
-    let mut last_due: BTreeMap<u64, u64> = BTreeMap::new();
+    let mut last_due: BTreeMap<Slot, u64> = BTreeMap::new();
     for promises in record.promises.iter().filter(|promises| promises.saved) {
         let offers = promises.entries.iter().map(|(sent, _)| record.sent[*sent as usize].offer);
         let dues = offers.filter(|offer| offer.is_timed()).map(|offer| offer.due_us);

@@ -49,7 +49,7 @@ pub fn turns(log: &Log, schedule: &Schedule, scenario: &Scenario, start_unix_us:
         };
         Some((slot, turn))
     };
-    (first..=log.headers.last().map_or(0, |last| last.slot)).filter_map(turn).collect()
+    first.through(log.headers.last().map_or(Slot(0), |last| last.slot)).filter_map(turn).collect()
 }
 
 impl Turn {
@@ -85,7 +85,7 @@ pub fn kept_percent(turns: &Turns, tally: &Tally, history: &History, scenario: &
 pub fn needless_takeovers(turns: &Turns, history: &History) -> usize {
     let is_needless = |slot: Slot| {
         let Some((last, old)) = turns.range(..slot).rfind(|(_, turn)| turn.ran) else { return false };
-        let from = if old.closed && last + 1 < slot { last + 1..slot } else { *last..last + 1 };
+        let from = if old.closed && *last + 1 < slot { *last + 1..slot } else { *last..*last + 1 };
         turns.range(from).all(|(_, turn)| turn.is_sound(history))
     };
     turns.iter().filter(|(slot, turn)| turn.takeover && is_needless(**slot)).count()
@@ -108,7 +108,7 @@ pub mod tests {
 
     /// Slots 2 to 7, of which five are in measured time. Gateway 13 leads slot 3, and so on.
     fn judge(change: impl Fn(&mut Turns, &mut Tally), hit: &[&str]) -> (Option<f64>, usize) {
-        let (mut turns, mut tally) = ((2..8).map(|n| (n, turn(10 + n, n * SLOT_US))).collect(), Tally::default());
+        let (mut turns, mut tally) = ((2..8).map(|n| (Slot(n), turn(10 + n, n * SLOT_US))).collect(), Tally::default());
         change(&mut turns, &mut tally);
         let history = History(vec![fired(Action::Pause, hit, 7_000_000, Some(7_500_000))]);
         (kept_percent(&turns, &tally, &history, &small("", &[]).unwrap()), needless_takeovers(&turns, &history))
@@ -117,8 +117,8 @@ pub mod tests {
     #[test]
     fn a_takeover_is_needless_unless_a_fault_explains_it() {
         let depose = |turns: &mut Turns, _: &mut Tally| {
-            turns.get_mut(&3).unwrap().closed = false;
-            turns.get_mut(&4).unwrap().takeover = true;
+            turns.get_mut(&Slot(3)).unwrap().closed = false;
+            turns.get_mut(&Slot(4)).unwrap().takeover = true;
         };
         assert_eq!(judge(|_, _| {}, &[]), (Some(100.0), 0));
         assert_eq!(judge(depose, &["gateway-1", "gateway-2"]), (Some(80.0), 1));
@@ -129,13 +129,14 @@ pub mod tests {
     #[test]
     fn a_turn_that_is_passed_over_or_closed_early_is_not_kept() {
         let pass_over = |turns: &mut Turns, _: &mut Tally| {
-            turns.insert(4, Turn { ran: false, closed: false, ..turns[&4].clone() });
-            turns.get_mut(&5).unwrap().takeover = true;
+            turns.insert(Slot(4), Turn { ran: false, closed: false, ..turns[&Slot(4)].clone() });
+            turns.get_mut(&Slot(5)).unwrap().takeover = true;
         };
         assert_eq!(judge(pass_over, &[]), (Some(80.0), 1));
         assert_eq!(judge(pass_over, &["gateway-14"]), (Some(100.0), 0));
-        let close_early =
-            |_: &mut Turns, tally: &mut Tally| tally.by_slot.entry(3).or_default().first_answer_us = Some(5_000_000);
+        let close_early = |_: &mut Turns, tally: &mut Tally| {
+            tally.by_slot.entry(Slot(3)).or_default().first_answer_us = Some(5_000_000)
+        };
         assert_eq!(judge(close_early, &[]), (Some(80.0), 0));
     }
 }

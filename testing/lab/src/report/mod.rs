@@ -66,7 +66,7 @@ pub struct FaultFired {
     pub action: Action,
     pub target: String,
     pub nodes: Vec<String>,
-    pub slot: u64,
+    pub slot: Slot,
 }
 
 #[derive(Debug, Serialize)]

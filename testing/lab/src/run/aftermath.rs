@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use tidewater_inbox::Query;
-use tidewater_rules::{Block, LedgerStatement, Level, Position, SLOT_MS, Verify};
+use tidewater_rules::{Block, LedgerStatement, Level, Position, SLOT_MS, Slot, Verify};
 
 use crate::{
     check::{Kind, Log, Noted, ProofHeld, View, check_record, find_conflicts, readers},
@@ -103,7 +103,8 @@ impl Judge<'_> {
                     || format!("after the traffic, no gateway saved a transaction in 10 s{}", self.diagnosis());
                 findings.violations.add(Kind::SavingNotResumed, evidence);
             }
-            let excuse = too_few_nodes(&history, &self.site.schedule(), highest.map_or(1, |position| position.slot));
+            let excuse =
+                too_few_nodes(&history, &self.site.schedule(), highest.map_or(Slot(1), |position| position.slot));
             let hopeless = excuse.is_some() && !resumed;
             outcomes.extend(probe);
             let settled = !hopeless && self.await_settlement(highest_saved(&outcomes), claimant);
@@ -130,7 +131,7 @@ impl Judge<'_> {
     fn diagnosis(&self) -> String {
         let mut troubles = self.site.troubles();
         troubles.sort_by_key(|(_, _, waiting_for)| waiting_for.is_none());
-        let describe = |(name, slot, waiting_for): (String, u64, Option<String>)| {
+        let describe = |(name, slot, waiting_for): (String, Slot, Option<String>)| {
             format!("; {name} in slot {slot}: {}", waiting_for.as_deref().unwrap_or("not ready"))
         };
         troubles.into_iter().take(4).map(describe).collect()
@@ -290,7 +291,7 @@ impl Judge<'_> {
             findings.warnings.extend(self.pending_membership(&history, &log));
         }
         // What happened while the nodes were starting is not the run's.
-        let first_slot = log.holding(0).map_or(0, |header| header.slot);
+        let first_slot = log.holding(0).map_or(Slot(0), |header| header.slot);
         findings.takeovers = log.takeovers.iter().filter(|slot| **slot > first_slot).count() as u64;
         findings.turns = turns(&log, &self.site.schedule(), &self.layout.scenario, self.clock.start_unix_us);
         findings.entries_checked = log.entries();

@@ -20,7 +20,7 @@ use rayon::prelude::*;
 pub use readers::GLANCE_US;
 use tidewater_client::unix_ms;
 use tidewater_node::{Role, cluster::Placement};
-use tidewater_rules::SLOT_MS;
+use tidewater_rules::{SLOT_MS, Slot};
 use tokio::{
     runtime::Runtime,
     signal::unix::{SignalKind, signal},
@@ -177,7 +177,7 @@ impl Run {
                 if let Some(trouble) = self.keepers.errors().into_iter().chain(self.keepers.deaths()).next() {
                     bail!("the cluster did not start: {trouble}");
                 }
-                if status.as_ref().is_ok_and(|status| status.ready && status.slot > 0) {
+                if status.as_ref().is_ok_and(|status| status.ready && status.slot > Slot(0)) {
                     break;
                 }
                 let state = status.map_or_else(|error| Some(error.to_string()), |status| status.waiting_for);

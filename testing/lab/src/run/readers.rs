@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, future::try_join_all, stream};
 use tidewater_client::{Rpc, Verifier, wire::At};
 use tidewater_ledger_client::{Client, Cursor};
-use tidewater_rules::{Header, Level, Position, Promise, Schedule};
+use tidewater_rules::{Header, Level, Position, Promise, Schedule, Slot};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use crate::{
@@ -29,13 +29,14 @@ fn shares(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> 
 pub fn read_ledger(chain: &Chain, Range { start, end }: Range<Position>, thorough: bool) -> Result<Vec<Stretch>> {
     let schedule = chain.verifier.schedule();
     let positions = |slots: Range<u64>| {
-        start.max(Position { slot: slots.start, sequence: 0 })..end.min(Position { slot: slots.end, sequence: 0 })
+        start.max(Position { slot: Slot(slots.start), sequence: 0 })
+            ..end.min(Position { slot: Slot(slots.end), sequence: 0 })
     };
     let read = |range| {
         let task = chain.runtime.spawn(read_range(chain.ledger.clone(), schedule.clone(), range, thorough));
         async { task.await? }
     };
-    let ranges = shares(start.slot..end.slot + 1).map(positions).filter(|range| !range.is_empty());
+    let ranges = shares(start.slot.0..end.slot.0 + 1).map(positions).filter(|range| !range.is_empty());
     Ok(chain.runtime.block_on(try_join_all(ranges.map(read)))?.into_iter().flatten().collect())
 }
 

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use tidewater_client::{Verifier, wire::Evidence};
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Request};
 use tidewater_ledger_client::Cursor;
-use tidewater_rules::{Block, Header, Offence, Position};
+use tidewater_rules::{Block, Header, Offence, Position, Slot};
 use tokio::time::timeout;
 
 use super::{Run, readers};
@@ -58,7 +58,7 @@ impl Site for Run {
         self.chain.look(nodes, if ask_ledger { self.layout.genesis.ledger.len() } else { 0 }, time)
     }
 
-    fn troubles(&self) -> Vec<(String, u64, Option<String>)> {
+    fn troubles(&self) -> Vec<(String, Slot, Option<String>)> {
         let ask = async |node: &Node| {
             let status = timeout(Duration::from_secs(1), node.rpc.status()).await.ok()?.ok()?;
             (!status.ready || status.waiting_for.is_some())

@@ -46,7 +46,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_client::Verifier;
 use tidewater_node::Role;
-use tidewater_rules::{SLOT_MS, Schedule};
+use tidewater_rules::{SLOT_MS, Schedule, Slot};
 use tidewater_sim::Checksum;
 
 pub use self::costs::load_costs;
@@ -209,7 +209,7 @@ fn until_ready(layout: &Layout, world: &mut World) -> Result<()> {
             if let Some(death) = world.deaths.first() {
                 bail!("the cluster did not start: {death}");
             }
-            if status.ready && status.slot > 0 {
+            if status.ready && status.slot > Slot(0) {
                 break;
             }
             let state = status.waiting_for.as_deref().unwrap_or("it does not say why");

@@ -1,7 +1,7 @@
 //! The floor of a simulated run: the lab's probes on idle machines, as they run before a real run's traffic.
 
 use tidewater_node::Role;
-use tidewater_rules::{SLOT_MS, Schedule};
+use tidewater_rules::{SLOT_MS, Schedule, Slot};
 use tidewater_sim::Agenda;
 
 use super::{
@@ -24,7 +24,7 @@ pub fn floor(layout: &Layout, schedule: &Schedule, traffic_by_gateway: &[u64]) -
     let mut prober = Prober::new(scenario, layout.with_role(Role::Gateway).map(|node| node.zone).collect());
     let (mut agenda, mut rng) = (Agenda::default(), seeded(scenario.seed, "simulated probes", 0));
     for (due_us, origin) in floor::timetable(scenario, traffic_by_gateway) {
-        if let Some(duty) = schedule.duty(1 + due_us / 1000 / SLOT_MS).ok().filter(|_| due_us < LEAD_US) {
+        if let Some(duty) = schedule.duty(Slot(1 + due_us / 1000 / SLOT_MS)).ok().filter(|_| due_us < LEAD_US) {
             agenda.add(due_us, Event::Start(Probe::new(due_us, origin, duty)));
         }
     }

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use tidewater_client::Verifier;
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Request};
 use tidewater_node::Core;
-use tidewater_rules::{Block, Header, Offence, Position, Segment};
+use tidewater_rules::{Block, Header, Offence, Position, Segment, Slot};
 
 use super::{MS, Nanos, Simulation, world::World};
 use crate::{
@@ -112,7 +112,7 @@ impl Site for Simulation {
         sighting
     }
 
-    fn troubles(&self) -> Vec<(String, u64, Option<String>)> {
+    fn troubles(&self) -> Vec<(String, Slot, Option<String>)> {
         let trouble = |node: &Node| {
             let status = self.inspect(node, Core::status)?;
             (!status.ready || status.waiting_for.is_some())

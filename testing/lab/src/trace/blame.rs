@@ -188,6 +188,8 @@ fn culprits(longest: &[(&SlowWait, Piece)], turns: &Turns) -> Vec<Culprit> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_rules::Slot;
+
     use super::*;
     use crate::{
         measure::{Saved, turns::tests::turn},
@@ -198,7 +200,7 @@ mod tests {
     /// gateway takes it, the fragment before is signed, its own is, the fifth witness has it, has synced it, and the end.
     fn breakdown(gateways: &[u16], steps_ms: [u64; 6]) -> Breakdown {
         let at_us = |step: usize| 100_000 + steps_ms[..=step].iter().sum::<u64>() * 1000;
-        let [first, second, fragment] = [0, 1, 2].map(|sequence| Position { slot: 1, sequence });
+        let [first, second, fragment] = [0, 1, 2].map(|sequence| Position { slot: Slot(1), sequence });
         let mut trace = Trace::default();
         let mut mark = |gateway: u16, fragment, moment, at_us| {
             trace.0.entry(format!("gateway-{gateway}")).or_default().push(Mark { fragment, moment, at_us });
@@ -214,7 +216,7 @@ mod tests {
         }
         let saved = Some(Saved { fragment, wait_us: at_us(5) - 100_000 });
         let wait = |gateway: &u16| SlowWait { due_us: 100_000, gateway: *gateway, retried: false, saved };
-        Breakdown::new(&gateways.iter().map(wait).collect::<Vec<_>>(), &trace, &[(1, turn(0, 0))].into())
+        Breakdown::new(&gateways.iter().map(wait).collect::<Vec<_>>(), &trace, &[(Slot(1), turn(0, 0))].into())
     }
 
     #[test]
@@ -230,7 +232,7 @@ mod tests {
     #[test]
     fn an_endless_wait_is_laid_to_the_leader_of_its_time() {
         let wait = SlowWait { due_us: 2_500_000, gateway: 9, retried: true, saved: None };
-        let turns = [1, 2, 3].map(|slot| (slot, turn(slot, (slot - 1) * 2_000_000))).into();
+        let turns = [1, 2, 3].map(|slot| (Slot(slot), turn(slot, (slot - 1) * 2_000_000))).into();
         let at_fault = Breakdown::new(&[wait], &Trace::default(), &turns).at_fault;
         assert_eq!(at_fault, [Culprit { node: "gateway-2".into(), stage: Stage::Unanswered, percent: 100.0 }]);
     }

@@ -2,7 +2,7 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use tidewater_liars::damage;
 use tidewater_protocol::{Input, Machine, Message, Node, Now, Output, check};
-use tidewater_rules::{Entries, Fragment, Header, Position, Recovered, Segment, encode};
+use tidewater_rules::{Entries, Fragment, Header, Position, Recovered, Segment, Slot, encode};
 use tidewater_sim::{Action::*, Lie as L, Plan, Tape, Target::*};
 
 use crate::{count, each_seed, short};
@@ -17,7 +17,7 @@ fn tapes() -> Vec<Tape> {
 #[test]
 fn a_gateway_survives_damaged_messages_that_are_correctly_signed() {
     tapes().par_iter().enumerate().for_each(|(host, tape)| {
-        assert!(tape.replay(|_, _| {}).slot >= 2);
+        assert!(tape.replay(|_, _| {}).slot >= Slot(2));
         let mut decoded = 0;
         for seed in 0..40 {
             let rng = &mut Rng::with_seed(seed * 8 + host as u64);
@@ -55,7 +55,7 @@ fn liars_cannot_talk_restarted_gateways_out_of_voting() {
 }
 
 /// Whether a gateway whose clock is in `clock_slot` keeps the first and the last of 40,000 empty fragments of slot 100.
-fn kept_of_a_flood(clock_slot: u64) -> [bool; 2] {
+fn kept_of_a_flood(clock_slot: Slot) -> [bool; 2] {
     let Tape { config, schedule, .. } = Tape::record(&Plan { heal_ms: 0, ..short(1, 8) }, 0);
     let now = Now { micros: 0, unix_ms: schedule.genesis().slot_start_ms(clock_slot) };
     let (chain, liar) = (schedule.chain(), schedule.key(1).unwrap());
@@ -67,7 +67,7 @@ fn kept_of_a_flood(clock_slot: u64) -> [bool; 2] {
     };
     let mut hashes = Vec::new();
     for sequence in (0..40_000).map(|n| 3 * n) {
-        let parent = Header { slot: 100, sequence, closing: false, ..Header::genesis(chain) };
+        let parent = Header { slot: Slot(100), sequence, closing: false, ..Header::genesis(chain) };
         let fragment = Fragment::sign(chain, &config.key, &parent, None, Entries::default(), false);
         hashes.push(fragment.id().hash);
         is_answered(Message::Log(Segment { fragments: vec![fragment.into()], certificates: Vec::new() }));
@@ -78,6 +78,6 @@ fn kept_of_a_flood(clock_slot: u64) -> [bool; 2] {
 
 #[test]
 fn a_flood_of_empty_fragments_is_not_kept_for_a_slot_to_come_and_only_in_part_for_one_that_is_due() {
-    assert_eq!(kept_of_a_flood(0), [false, false]);
-    assert_eq!(kept_of_a_flood(100), [false, true]);
+    assert_eq!(kept_of_a_flood(Slot(0)), [false, false]);
+    assert_eq!(kept_of_a_flood(Slot(100)), [false, true]);
 }

@@ -5,7 +5,7 @@
 //! whenever it could be.
 
 use rayon::prelude::*;
-use tidewater_rules::{Header, Seal, SignedHeader, walk::walk};
+use tidewater_rules::{Header, Seal, SignedHeader, Slot, walk::walk};
 
 use crate::{COPIES, Cluster, LIARS, child, reports};
 
@@ -80,7 +80,7 @@ impl Model {
         let mut headers = Vec::<SignedHeader>::new();
         for (number, parent) in PARENTS.into_iter().enumerate() {
             let parent = parent.map_or(cluster.genesis().header, |parent| headers[parent]);
-            headers.push(child(&parent, 1, number as u8));
+            headers.push(child(&parent, Slot(1), number as u8));
         }
         Model { cluster, headers }
     }
@@ -99,7 +99,12 @@ impl Model {
                 Restarted::All => 2,
             };
             let blank = cluster.seal(cluster.order[place]);
-            cluster.checked(Seal { floor: sealed.clone(), reports: reports(&above), restarted_below, ..blank })
+            cluster.checked(Seal {
+                floor: sealed.clone(),
+                reports: reports(&above),
+                restarted_below: Slot(restarted_below),
+                ..blank
+            })
         };
         let witnesses = cluster.duty.witnesses.len();
         Seals {
@@ -122,7 +127,7 @@ impl Model {
         }
         let said = heard.iter().zip(&seals.witnesses).map(|(tip, by_tip)| &by_tip[tip.map_or(0, |tip| tip + 1)]);
         let all: Vec<&Seal> = said.chain(&seals.others).collect();
-        let Ok(outcome) = walk(&self.cluster.schedule, 2, &seals.floor, &all) else {
+        let Ok(outcome) = walk(&self.cluster.schedule, Slot(2), &seals.floor, &all) else {
             assert!(heard.len() < rule.seals, "no progress: {case}");
             return 0;
         };

@@ -52,14 +52,14 @@ impl Cluster {
         let genesis = Genesis { version, lookahead_slots: 1, epoch_slots: 1, ..genesis };
         let second = tidewater_rules::Epoch {
             number: 1,
-            first_slot: 2,
-            end_slot: 4,
+            first_slot: Slot(2),
+            end_slot: Slot(4),
             seed: Hash::ZERO,
             members: later.map(member).collect(),
         };
         let mut schedule = Schedule::new(genesis).with_scheme(&Credulous);
         schedule.insert(second);
-        let duty = *schedule.duty(1).unwrap();
+        let duty = *schedule.duty(Slot(1)).unwrap();
         let rest = (0..gateways as GatewayId).filter(|id| !duty.involves(*id));
         let order = duty.witnesses.into_iter().chain([duty.leader]).chain(rest).collect();
         Cluster { schedule, duty, order }
@@ -83,7 +83,7 @@ impl Cluster {
 
     /// The seal for slot 2 of a gateway that armed slot 1 and knows nothing more.
     fn seal(&self, signer: GatewayId) -> Seal {
-        Seal { armed: vec![1], ..Seal::blank(2, signer, self.genesis()) }
+        Seal { armed: vec![Slot(1)], ..Seal::blank(Slot(2), signer, self.genesis()) }
     }
 
     /// The model uses only seals that a node would accept.

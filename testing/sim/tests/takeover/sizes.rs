@@ -19,7 +19,7 @@ impl Cluster {
         let telling = sealers.iter().filter(|id| duty.witnesses.contains(id));
         let telling: Vec<_> = telling.take(honest_holders.saturating_sub(unheard)).collect();
         let seal = |signer: &GatewayId| Seal {
-            armed: (1..slot).collect(),
+            armed: Slot(1).until(slot).collect(),
             reports: if telling.contains(&signer) { reports(&[fragment]) } else { Vec::new() },
             ..Seal::blank(slot, *signer, self.genesis())
         };
@@ -42,7 +42,7 @@ impl Cluster {
     /// quorum, and as large as can be.
     fn sealers_at_the_thresholds(&self) -> Vec<Vec<GatewayId>> {
         let (witnesses, others) = self.order.split_at(self.duty.witnesses.len());
-        let quorum = self.schedule.epoch(1).unwrap().quorum();
+        let quorum = self.schedule.epoch(Slot(1)).unwrap().quorum();
         let with = |heard: usize| {
             let rest = [quorum - 1, quorum, usize::MAX].map(|all| all.saturating_sub(heard).min(others.len()));
             rest.map(|rest| [&witnesses[..heard], &others[..rest]].concat())
@@ -56,14 +56,14 @@ fn in_a_set_of_any_size_a_quorum_with_enough_witnesses_finds_what_was_saved_and_
     let sizes = VERSIONS.into_iter().flat_map(|version| (MIN_GATEWAYS..=MAX_GATEWAYS).map(move |size| (version, size)));
     sizes.par_bridge().for_each(|(version, size)| {
         let cluster = Cluster::new(version, size);
-        let saved = child(&cluster.genesis().header, 1, 0);
+        let saved = child(&cluster.genesis().header, Slot(1), 0);
         let receipts = cluster.duty.rule.receipts;
         assert!(cluster.certificate(saved, receipts).verify(&cluster.schedule).is_ok());
         assert!(cluster.certificate(saved, receipts - 1).verify(&cluster.schedule).is_err());
         assert!(2 * receipts > cluster.duty.witnesses.len() + LIARS, "two branches can be saved among {size}");
         for sealers in cluster.sealers_at_the_thresholds() {
-            let expected = cluster.speak_for(1, &sealers).then_some(saved.id());
-            let parent = cluster.parent(2, &cluster.least_telling(2, &sealers, saved));
+            let expected = cluster.speak_for(Slot(1), &sealers).then_some(saved.id());
+            let parent = cluster.parent(Slot(2), &cluster.least_telling(Slot(2), &sealers, saved));
             assert_eq!(parent, expected, "version {version}, {size} gateways, seals of {sealers:?}");
         }
     });
@@ -73,15 +73,23 @@ fn in_a_set_of_any_size_a_quorum_with_enough_witnesses_finds_what_was_saved_and_
 #[test]
 fn no_mark_on_the_liars_seals_gets_an_opening_accepted_that_drops_what_was_saved() {
     for cluster in VERSIONS.into_iter().flat_map(|version| [8, 11, 22].map(|size| Cluster::new(version, size))) {
-        let (genesis, saved) = (cluster.genesis().header, child(&cluster.genesis().header, 1, 0));
+        let (genesis, saved) = (cluster.genesis().header, child(&cluster.genesis().header, Slot(1), 0));
         for (sealers, restarted_below) in cluster.sealers_at_the_thresholds().iter().flat_map(|s| [(s, 0), (s, 2)]) {
-            let mut seals = cluster.least_telling(2, sealers, saved);
-            seals.iter_mut().for_each(|seal| seal.restarted_below = restarted_below);
+            let mut seals = cluster.least_telling(Slot(2), sealers, saved);
+            seals.iter_mut().for_each(|seal| seal.restarted_below = Slot(restarted_below));
             for liar in seals.iter_mut().filter(|seal| seal.reports.is_empty()).take(LIARS) {
-                *liar = Seal { late_below: 2, signed_off_below: 2, ..Seal::blank(2, liar.signer, cluster.genesis()) };
+                *liar = Seal {
+                    late_below: Slot(2),
+                    signed_off_below: Slot(2),
+                    ..Seal::blank(Slot(2), liar.signer, cluster.genesis())
+                };
             }
-            assert!(!cluster.accepts(2, seals.clone(), &genesis), "{seals:?}");
-            assert_eq!(cluster.accepts(2, seals.clone(), &saved), cluster.speak_for(1, sealers), "{seals:?}");
+            assert!(!cluster.accepts(Slot(2), seals.clone(), &genesis), "{seals:?}");
+            assert_eq!(
+                cluster.accepts(Slot(2), seals.clone(), &saved),
+                cluster.speak_for(Slot(1), sealers),
+                "{seals:?}"
+            );
         }
     }
 }
@@ -94,7 +102,7 @@ fn each_set_of_sealers(cluster: &Cluster) -> Vec<Vec<GatewayId>> {
             let is_member = cluster.schedule.epoch(slot).unwrap().member(id).is_some();
             (is_member, cluster.schedule.duty(slot).unwrap().witnesses.contains(&id))
         };
-        alike.entry([1, 2].map(part)).or_default().push(id);
+        alike.entry([Slot(1), Slot(2)].map(part)).or_default().push(id);
     }
     alike.values().fold(vec![Vec::new()], |sets, ids| {
         let with_some = |set: &Vec<GatewayId>| Vec::from_iter((0..=ids.len()).map(|n| [set, &ids[..n]].concat()));
@@ -107,16 +115,16 @@ fn across_a_change_of_size_each_slot_is_judged_by_its_own_numbers() {
     let changes = [(10, 0..11), (11, 0..10), (11, 1..11), (10, 1..12), (8, 0..20), (20, 0..10), (20, 6..26)];
     changes.into_par_iter().for_each(|(size, later)| {
         let cluster = Cluster::changing(3, size, later.clone());
-        let first = child(&cluster.genesis().header, 1, 0);
-        let second = child(&first, 2, 0);
+        let first = child(&cluster.genesis().header, Slot(1), 0);
+        let second = child(&first, Slot(2), 0);
         for sealers in each_set_of_sealers(&cluster) {
             let case = format_args!("from {size} gateways to {later:?}, seals of {sealers:?}");
-            let [speak_for_first, speak_for_second] = [1, 2].map(|slot| cluster.speak_for(slot, &sealers));
+            let [speak_for_first, speak_for_second] = [Slot(1), Slot(2)].map(|slot| cluster.speak_for(slot, &sealers));
             let parent = |slot, saved| cluster.parent(slot, &cluster.least_telling(slot, &sealers, saved));
-            assert_eq!(parent(2, first), speak_for_first.then_some(first.id()), "at the boundary: {case}");
-            assert_eq!(parent(3, second), speak_for_second.then_some(second.id()), "after it: {case}");
+            assert_eq!(parent(Slot(2), first), speak_for_first.then_some(first.id()), "at the boundary: {case}");
+            assert_eq!(parent(Slot(3), second), speak_for_second.then_some(second.id()), "after it: {case}");
             let expected = (speak_for_first && speak_for_second).then_some(first.id());
-            assert_eq!(parent(3, first), expected, "past a slot that was armed and never ran: {case}");
+            assert_eq!(parent(Slot(3), first), expected, "past a slot that was armed and never ran: {case}");
         }
     });
 }

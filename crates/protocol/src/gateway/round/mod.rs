@@ -122,7 +122,7 @@ impl Rounds {
     }
 
     pub fn highest(&self) -> Slot {
-        self.live.last_key_value().map_or(0, |(slot, _)| *slot)
+        self.live.last_key_value().map_or(Slot(0), |(slot, _)| *slot)
     }
 
     /// The slot that this gateway has opened and not yet left.

@@ -8,7 +8,7 @@ fn forwarding() -> (Rig, Vec<Transaction>) {
     save(&mut rig, &[]);
     let all = rig.transactions(3, 0);
     all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction.clone()));
-    rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), None, false);
+    rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
     rig.base.ctx.outputs.clear();
     (rig, all)
 }
@@ -35,7 +35,7 @@ fn watch(rig: &mut Rig, ms: u64) -> (bool, usize) {
 #[test]
 fn a_leader_that_passes_over_transactions_is_appealed_against_and_given_up() {
     let (mut rig, all) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, 1, 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, Slot(1), 3);
     save(&mut rig, &all[2..]);
     assert_eq!(watch(&mut rig, 20), (false, 0));
     assert_eq!(watch(&mut rig, 100), (true, 2));
@@ -50,14 +50,14 @@ fn neither_a_user_nor_a_witness_can_make_a_slow_leader_look_like_a_censor() {
     save(&mut rig, &all[2..]);
     assert!(!watch(&mut rig, 5_000).0);
     let (mut rig, _) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, 1, 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, Slot(1), 3);
     assert!(!watch(&mut rig, 5_000).0);
 }
 
 #[test]
 fn a_lost_answer_is_looked_for_in_the_log_before_the_leader_is_blamed() {
     let (mut rig, all) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, 1, 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, Slot(1), 3);
     save(&mut rig, &all[2..]);
     let (_, unseen) = rig.saved(&rig.base.chain.held.header, &all[..2]);
     rig.base.chain.certify(&mut rig.base.ctx, unseen);
@@ -70,10 +70,10 @@ fn a_transaction_in_an_adopted_tail_is_not_taken_for_left_out() {
     let (mut rig, all) = forwarding();
     let (tail, receipts) = rig.saved(&rig.base.chain.held.header, &all[..2]);
     let Base { ctx, chain, .. } = &mut rig.base;
-    rig.gateway.outbox.follow_slot(2);
+    rig.gateway.outbox.follow_slot(Slot(2));
     ctx.now += 20 * MS;
-    rig.gateway.outbox.forward(ctx, Some(2), None, false);
-    let opening = Some((2, Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
+    rig.gateway.outbox.forward(ctx, Some(Slot(2)), None, false);
+    let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), tail.header(), opening, all[2..].iter().collect(), false);
     let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: rig.leader };
     rig.gateway.outbox.placed(ctx, &Message::placed(&first, &origin, receipts.signatures.clone(), Vec::new()).unwrap());
@@ -91,11 +91,11 @@ fn only_what_the_running_leader_must_order_is_adopted_and_only_for_that_leader()
     save(&mut rig, &all);
     let chain = *rig.base.ctx.schedule.chain();
     let expiring = |expiry| Transaction::sign(&chain, &key(51), 0, expiry, b"").unwrap();
-    let appealed = [expiring(0), expiring(1_000), all[0].clone(), expiring(9)];
-    rig.hear(rig.leader, Message::Appeal { slot: 1, entries: appealed.iter().collect() });
+    let appealed = [expiring(Slot(0)), expiring(Slot(1_000)), all[0].clone(), expiring(Slot(9))];
+    rig.hear(rig.leader, Message::Appeal { slot: Slot(1), entries: appealed.iter().collect() });
     assert_eq!(appealed.each_ref().map(|each| rig.gateway.outbox.holds(&each.id())), [false, false, false, true]);
-    rig.hear(rig.leader, Message::Appeal { slot: 1, entries: [&expiring(8)].into_iter().collect() });
+    rig.hear(rig.leader, Message::Appeal { slot: Slot(1), entries: [&expiring(Slot(8))].into_iter().collect() });
     assert_eq!(rig.gateway.outbox.clients.waiting(), 1, "a second appeal is heeded at once");
-    rig.gateway.outbox.follow_slot(2);
+    rig.gateway.outbox.follow_slot(Slot(2));
     assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
 }

@@ -7,7 +7,7 @@ const TRIP: u64 = 25 * MS;
 
 fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submission {
     let chain = tidewater_rules::ChainId::new(tidewater_rules::Hash::ZERO);
-    let transaction = Transaction::sign(&chain, &key(sender), 0, 9, &vec![0; payload_bytes]).unwrap();
+    let transaction = Transaction::sign(&chain, &key(sender), 0, Slot(9), &vec![0; payload_bytes]).unwrap();
     Submission { ticket: 0, client, transaction }
 }
 

@@ -43,7 +43,7 @@ fn gateways_that_all_started_on_wrong_clocks_follow_the_right_time_at_once() {
     let ctx = &mut rig.base.ctx;
     for wall_ms in [3_600_000, 1_000] {
         ctx.unix_ms = wall_ms;
-        clock.set(ctx, &[Reading::new(ctx, wall_ms, 3_600_000); 5], 0);
+        clock.set(ctx, &[Reading::new(ctx, wall_ms, 3_600_000); 5], Slot(0));
         assert_eq!(clock.unix_ms(ctx), wall_ms);
     }
 }
@@ -54,7 +54,7 @@ fn a_gateway_that_starts_among_wrong_clocks_keeps_its_own_until_the_log_agrees_w
     let ctx = &rig.base.ctx;
     let others = [Reading::new(ctx, 3_600_000, 3_600_000); 5];
     for (running, expected_ms) in [(0, 1_000), (1_800, 3_600_000)] {
-        clock.set(ctx, &others, running);
+        clock.set(ctx, &others, Slot(running));
         assert_eq!(clock.unix_ms(ctx), expected_ms);
     }
 }
@@ -66,7 +66,7 @@ fn a_gateway_keeps_the_chains_time_when_half_of_the_others_started_on_wrong_cloc
     let ctx = &rig.base.ctx;
     let [right, wrong] = [1_000, 3_600_000].map(|chain_ms| Reading::new(ctx, 3_600_000, chain_ms));
     for own in [right, wrong, right, wrong] {
-        clock.set(ctx, &[right, right, own, wrong, wrong], 0);
+        clock.set(ctx, &[right, right, own, wrong, wrong], Slot(0));
         assert_eq!(clock.unix_ms(ctx), 1_000);
     }
 }
@@ -76,11 +76,11 @@ fn a_gateway_keeps_the_chains_time_when_half_of_the_others_started_on_wrong_cloc
 fn a_chain_that_is_far_ahead_of_the_clock_still_gets_past_a_failure() {
     let mut rig = Rig::among(24).into_voting();
     let (ctx, genesis) = (&rig.base.ctx, rig.base.chain.held.header.header);
-    let opening = Some((70, Opening { votes: Vec::new(), basis: Basis::Closing(genesis) }));
+    let opening = Some((Slot(70), Opening { votes: Vec::new(), basis: Basis::Closing(genesis) }));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), &genesis, opening, Default::default(), false);
     let receipts = Certificate { kind: VoteKind::Receipt, header: *first.header(), signatures: Vec::new() };
-    let down = ctx.leader(71).unwrap();
+    let down = ctx.leader(Slot(71)).unwrap();
     rig.base.chain.insert(&mut rig.base.ctx, Arc::new(first), false);
     rig.base.chain.certify(&mut rig.base.ctx, Arc::new(receipts));
-    assert!(rig.wish_after(3_000..5_000, |id| (id != down).then_some(0)) > 71);
+    assert!(rig.wish_after(3_000..5_000, |id| (id != down).then_some(Slot(0))) > Slot(71));
 }

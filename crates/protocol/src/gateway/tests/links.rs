@@ -32,13 +32,13 @@ fn outline(rig: &Rig, slot: Slot, gateway: GatewayId, piece: &Transaction) -> (G
 fn all_pieces_go_around_the_leader() {
     for (n, (payload, expected)) in [(1_000, [true, true]), (10, [true, true])].into_iter().enumerate() {
         let mut rig = apart();
-        let duty = rig.base.ctx.duty(1).unwrap();
+        let duty = rig.base.ctx.duty(Slot(1)).unwrap();
         let bystander = (0..16).find(|id| !duty.involves(*id)).unwrap();
         for (me, copied) in [bystander, rig.me, rig.leader].into_iter().zip(expected.into_iter().chain([false])) {
             rig.base.ctx.me = Some(me);
             let mut outbox = Outbox::new(0, None);
             outbox.push(&rig.base.ctx, CLIENT, None, rig.transactions(1, payload).remove(0));
-            outbox.forward(&mut rig.base.ctx, Some(1), None, false);
+            outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
             let looped = rig.base.ctx.loopback.drain(..).count();
             let receivers: usize = sends(&mut rig).iter().map(|(to, _)| to.len()).sum();
             assert_eq!(receivers + looped, if copied { 11 } else { 1 }, "case {n} at gateway {me}");
@@ -51,15 +51,15 @@ fn all_pieces_go_around_the_leader() {
 fn the_next_witnesses_get_copies_once_the_running_leader_is_leaving() {
     for leaving in [false, true] {
         let mut rig = apart();
-        let next = (2..100).find(|slot| !rig.base.ctx.leads(*slot)).unwrap();
+        let next = Slot(2).until(Slot(100)).find(|slot| !rig.base.ctx.leads(*slot)).unwrap();
         rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, rig.transactions(1, 1_000).remove(0));
-        rig.gateway.outbox.forward(&mut rig.base.ctx, Some(1), Some(next), leaving);
+        rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), Some(next), leaving);
         let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
         let sent = sends(&mut rig).into_iter().chain(to_itself.into_iter().map(|message| (vec![rig.me], message)));
         let mut receivers = [0, 0];
         for (to, message) in sent {
             let Message::Forward { slot, copied, .. } = message else { panic!("{message:?}") };
-            assert_eq!(copied, slot == 1 || leaving);
+            assert_eq!(copied, slot == Slot(1) || leaving);
             receivers[usize::from(slot == next)] += to.len();
         }
         assert_eq!(receivers, [11, if leaving { 11 } else { 1 }]);
@@ -70,16 +70,16 @@ fn the_next_witnesses_get_copies_once_the_running_leader_is_leaving() {
 fn live_witnesses_pass_a_last_fragment_to_each_of_the_next_once() {
     for (dead, left_ms) in [(0, 120), (2, 120), (0, 121)] {
         let mut rig = apart();
-        let (duty, next) = (rig.base.ctx.duty(1).unwrap(), rig.base.ctx.duty(2).unwrap());
+        let (duty, next) = (rig.base.ctx.duty(Slot(1)).unwrap(), rig.base.ctx.duty(Slot(2)).unwrap());
         let (fragment, _) = rig.saved(&rig.base.chain.held.header, &[]);
         rig.base.chain.insert(&mut rig.base.ctx, fragment.clone(), false);
-        rig.base.ctx.unix_ms = rig.base.ctx.schedule.genesis().slot_start_ms(2) - left_ms;
+        rig.base.ctx.unix_ms = rig.base.ctx.schedule.genesis().slot_start_ms(Slot(2)) - left_ms;
         let alive = &duty.witnesses[dead..];
         alive.iter().for_each(|id| rig.hear(*id, Message::Presence(Presence { serial: 1, ..Presence::default() })));
         let mut reached = Vec::new();
         for me in alive {
             rig.base.ctx.me = Some(*me);
-            witness::pass_on(&mut rig.base, &rig.gateway.roster, &fragment.id(), 2);
+            witness::pass_on(&mut rig.base, &rig.gateway.roster, &fragment.id(), Slot(2));
             let to: Vec<GatewayId> = sends(&mut rig).into_iter().flat_map(|(to, _)| to).collect();
             assert!(to.len() <= 2);
             reached.extend(to);
@@ -106,24 +106,26 @@ fn a_past_leader_cannot_crowd_out_the_running_one() {
         rig.gateway.rounds.get_mut(slot).unwrap().copies.expect(&rig.base.ctx, outline);
     };
     // It fills the queue while its slot runs, and goes on afterwards.
-    (0..64).for_each(|_| expect(1, 1));
-    (0..10).for_each(|_| expect(2, 2));
-    (0..200).for_each(|_| expect(2, 1));
+    (0..64).for_each(|_| expect(Slot(1), Slot(1)));
+    (0..10).for_each(|_| expect(Slot(2), Slot(2)));
+    (0..200).for_each(|_| expect(Slot(2), Slot(1)));
     rig.base.ctx.now += 20 * MS;
     rig.base.ctx.me = Some(99);
     rig.gateway.fill_outlines(&mut rig.base);
-    let running = |sent: &Message| matches!(sent, Message::Lacking { position, .. } if position.slot == 2);
+    let running = |sent: &Message| matches!(sent, Message::Lacking { position, .. } if position.slot == Slot(2));
     assert_eq!(rig.sent().filter(running).count(), 10);
 }
 
 #[test]
 fn another_leader_cannot_use_up_the_running_one_s_pieces() {
     let mut rig = Rig::voting();
-    let (piece, later) =
-        (rig.transactions(1, 0).remove(0), (2..100).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap());
+    let (piece, later) = (
+        rig.transactions(1, 0).remove(0),
+        Slot(2).until(Slot(100)).find(|slot| rig.base.ctx.witnesses(*slot)).unwrap(),
+    );
     rig.gateway.rounds.begin(&rig.base.ctx, later);
-    rig.gateway.rounds.get_mut(1).unwrap().copies.add(3, (0, 1), [&piece].into_iter().collect());
-    for (slot, filled) in [(later, 0), (1, 1)] {
+    rig.gateway.rounds.get_mut(Slot(1)).unwrap().copies.add(3, (0, 1), [&piece].into_iter().collect());
+    for (slot, filled) in [(later, 0), (Slot(1), 1)] {
         let (leader, message) = outline(&rig, slot, 3, &piece);
         rig.hear(leader, message);
         assert_eq!(rig.gateway.fill_outlines(&mut rig.base).len(), filled);

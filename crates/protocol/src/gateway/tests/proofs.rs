@@ -12,7 +12,7 @@ fn an_equivocator_is_proved_though_a_takeover_has_skipped_far_ahead() {
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
     accuser.observe(ctx, &Message::Headers(vec![*first.header()]));
-    accuser.poll(ctx, 12, &[], &[]);
+    accuser.poll(ctx, Slot(12), &[], &[]);
     accuser.observe(ctx, &Message::Headers(vec![rival]));
     assert!(accuser.is_convicted(rig.leader));
 }
@@ -26,7 +26,8 @@ fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
     members.push(Member { id: 8, key: key(8).public(), ..members[0].clone() });
     ctx.schedule.insert(Epoch { number: last.number + 1, first_slot: joined, end_slot: joined + 4, members, ..last });
     for slot in [joined - 1, joined] {
-        let [armed, denial] = [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(8), 8, slot, 0));
+        let [armed, denial] =
+            [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(8), 8, slot, Slot(0)));
         accuser.observe(&mut ctx, &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
     }
     assert!(matches!(&ctx.outputs[..], [Output::Offence(kept)] if kept.slot() == joined));
@@ -42,7 +43,7 @@ fn a_proof_goes_to_a_node_that_only_calls() {
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
     accuser.observe(ctx, &Message::Headers(vec![*first.header(), rival]));
     accuser.called_by(caller);
-    accuser.poll(ctx, 0, &[key(78).public()], &[]);
+    accuser.poll(ctx, Slot(0), &[key(78).public()], &[]);
     let told =
         |sent: &Output| matches!(sent, Output::Send { to, message: Message::Offence(_), .. } if to.contains(&caller));
     assert!(ctx.outputs.iter().any(told));

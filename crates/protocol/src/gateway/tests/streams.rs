@@ -5,8 +5,8 @@ use super::*;
 /// Forwards to the leader of slot 2, and gives what that takes on top of the log of `leader`.
 fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
     gateway.base.ctx.now += 20 * MS;
-    gateway.gateway.outbox.forward(&mut gateway.base.ctx, None, Some(2), false);
-    let intake = &mut leader.gateway.rounds.begin(&leader.base.ctx, 2).unwrap().intake;
+    gateway.gateway.outbox.forward(&mut gateway.base.ctx, None, Some(Slot(2)), false);
+    let intake = &mut leader.gateway.rounds.begin(&leader.base.ctx, Slot(2)).unwrap().intake;
     let to_itself: Vec<Message> = gateway.base.ctx.loopback.drain(..).collect();
     for message in gateway.sent().chain(to_itself) {
         if let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message {
@@ -35,7 +35,7 @@ fn with_two_saved() -> (Rig, Header, Vec<Transaction>) {
     let mut rig = Rig::voting();
     let (genesis, all) = (rig.base.chain.held.header.header, rig.transactions(3, 0));
     all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction.clone()));
-    open(&mut rig, 1, &genesis, &all[..2]);
+    open(&mut rig, Slot(1), &genesis, &all[..2]);
     (rig, genesis, all)
 }
 
@@ -43,7 +43,7 @@ fn with_two_saved() -> (Rig, Header, Vec<Transaction>) {
 fn a_leader_whose_log_has_the_saved_ones_takes_the_rest_at_once() {
     for is_final in [false, true] {
         let ((mut gateway, genesis, all), mut leader) = (with_two_saved(), Rig::voting());
-        open(&mut leader, 1, &genesis, &all[..2]);
+        open(&mut leader, Slot(1), &genesis, &all[..2]);
         if is_final {
             let checkpoint = Certificate { kind: VoteKind::Checkpoint, ..(*leader.base.chain.held).clone() };
             leader.base.chain.certify(&mut leader.base.ctx, Arc::new(checkpoint));
@@ -58,12 +58,12 @@ fn a_leader_whose_log_has_the_saved_ones_takes_the_rest_at_once() {
 fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
     for kept in 0..2 {
         let ((mut gateway, genesis, all), mut leader) = (with_two_saved(), Rig::voting());
-        let rival = open(&mut leader, 1, &genesis, &all[..kept]);
+        let rival = open(&mut leader, Slot(1), &genesis, &all[..kept]);
         assert_eq!(taken(&mut gateway, &mut leader), []);
-        assert_eq!(leader.gateway.rounds.get(2).unwrap().intake.ready_bytes(), 0);
+        assert_eq!(leader.gateway.rounds.get(Slot(2)).unwrap().intake.ready_bytes(), 0);
 
-        open(&mut gateway, 1, &genesis, &all[..kept]);
-        open(&mut gateway, 2, &rival, &[]);
+        open(&mut gateway, Slot(1), &genesis, &all[..kept]);
+        open(&mut gateway, Slot(2), &rival, &[]);
         assert_eq!(taken(&mut gateway, &mut leader), all[kept..]);
     }
 }
@@ -78,7 +78,7 @@ fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
     let mut spoilt = false;
     for _ in 0..300 {
         gateway.base.ctx.now += 10 * MS;
-        gateway.gateway.outbox.forward(&mut gateway.base.ctx, Some(1), None, false);
+        gateway.gateway.outbox.forward(&mut gateway.base.ctx, Some(Slot(1)), None, false);
         for message in gateway.sent() {
             let Message::Forward { stream, from, to, entries, relies_on, copied, .. } = message else { continue };
             let is_first = !std::mem::replace(&mut spoilt, true);

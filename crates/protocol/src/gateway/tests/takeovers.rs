@@ -12,7 +12,15 @@ fn a_gateway_that_hears_a_quorum_names_the_slot_to_sign_off() {
         rig.base.ctx.now += 1;
         for peer in 0..8 {
             let covers_from = covers_from.get(peer as usize).copied().unwrap_or(0);
-            rig.hear(peer, Message::Presence(Presence { serial: 1, wish: 5, covers_from, ..Presence::default() }));
+            rig.hear(
+                peer,
+                Message::Presence(Presence {
+                    serial: 1,
+                    wish: Slot(5),
+                    covers_from: Slot(covers_from),
+                    ..Presence::default()
+                }),
+            );
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
@@ -37,11 +45,12 @@ fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_every_forgotte
         chain.certify(ctx, receipts.clone());
         repair.poll(ctx, chain, |_| Vec::new());
         ctx.now += waited + 1;
-        let blank = ctx.duty(1).unwrap().witnesses[1..][..blank_witnesses].to_vec();
+        let blank = ctx.duty(Slot(1)).unwrap().witnesses[1..][..blank_witnesses].to_vec();
         for peer in 0..16 {
             let held = if a_peer_holds_it && peer == 9 { receipts.position() } else { Default::default() };
-            let covers_from = if peer == rig.leader { 4 } else { 2 * Slot::from(blank.contains(&peer)) };
-            let presence = Presence { serial: 1, wish: 5, covers_from, held, ..Presence::default() };
+            let covers_from = if peer == rig.leader { 4 } else { 2 * u64::from(blank.contains(&peer)) };
+            let presence =
+                Presence { serial: 1, wish: Slot(5), covers_from: Slot(covers_from), held, ..Presence::default() };
             rig.hear(peer, Message::Presence(presence));
         }
         let mut status = Status::default();
@@ -54,10 +63,10 @@ fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_every_forgotte
 #[test]
 fn a_slot_that_was_signed_off_ahead_of_time_never_runs() {
     let mut rig = Rig::voting();
-    rig.gateway.handle(&mut rig.base, Input::SignOff(9));
+    rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(9)));
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-    [9, 10].into_iter().for_each(|slot| voter.arm(&mut rig.base.ctx, slot));
-    assert_eq!((voter.may_sign_in(9), &voter.votes.armed[..]), (false, &[10][..]));
+    [Slot(9), Slot(10)].into_iter().for_each(|slot| voter.arm(&mut rig.base.ctx, slot));
+    assert_eq!((voter.may_sign_in(Slot(9)), &voter.votes.armed[..]), (false, &[Slot(10)][..]));
 }
 
 #[test]
@@ -71,25 +80,29 @@ fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded(
         tip = headers[headers.len() - 1].header;
     }
     let report = Report { tip: headers.pop().unwrap(), ancestors: headers.iter().map(|h| h.header).collect() };
-    let witnesses = schedule.duty(1).unwrap().witnesses;
+    let witnesses = schedule.duty(Slot(1)).unwrap().witnesses;
     let seal = |signer| {
         let reports = Vec::from_iter(witnesses.contains(&signer).then(|| report.clone()));
-        let (armed, passed_on) = (vec![1], vec![report.clone()]);
-        let seal = Seal { armed, reports, passed_on, ..Seal::blank(2, signer, floor.clone()) };
+        let (armed, passed_on) = (vec![Slot(1)], vec![report.clone()]);
+        let seal = Seal { armed, reports, passed_on, ..Seal::blank(Slot(2), signer, floor.clone()) };
         Arc::new(SignedSeal { seal, signature: Signature([0; 64]) })
     };
     let seals: Vec<_> = (0..256).filter(|id| !witnesses[6..].contains(id)).map(seal).collect();
-    let votes: Vec<_> =
-        (0..256).map(|signer| ArmVote { slot: 2, previous: 1, signer, signature: Signature([0; 64]) }).collect();
+    let votes: Vec<_> = (0..256)
+        .map(|signer| ArmVote { slot: Slot(2), previous: Slot(1), signer, signature: Signature([0; 64]) })
+        .collect();
     let whole = Opening { votes: votes.clone(), basis: Basis::Takeover { floor: floor.clone(), seals: seals.clone() } };
     assert!(whole.size() > MAX_OPENING_BYTES);
-    assert_eq!(candidate::fitted(schedule, 2, votes, floor, seals, tip.id()).parent(2, schedule), Ok(tip.id()));
+    assert_eq!(
+        candidate::fitted(schedule, Slot(2), votes, floor, seals, tip.id()).parent(Slot(2), schedule),
+        Ok(tip.id())
+    );
 }
 
 #[test]
 fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
     let mut schedule = Rig::among(9).base.ctx.schedule;
-    let first = schedule.epoch(0).unwrap().clone();
+    let first = schedule.epoch(Slot(0)).unwrap().clone();
     let (first_slot, members) = (first.end_slot, first.members[1..].to_vec());
     schedule.insert(Epoch { number: 1, first_slot, end_slot: first_slot + 1, members, ..first });
     for (slot, known) in [(first_slot - 1, Some(0)), (first_slot, None)] {
@@ -103,7 +116,7 @@ fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
 fn a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows() {
     let mut rig = Rig::voting();
     let (tail, tail_receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 0));
-    let opening = Some((2, Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
+    let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
     let next =
         Fragment::sign(rig.base.ctx.schedule.chain(), &key(0), tail.header(), opening, Default::default(), false);
     let receipts = Arc::new(Certificate { header: *next.header(), ..Certificate::clone(&tail_receipts) });
@@ -114,13 +127,13 @@ fn a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows() {
         repair.poll(ctx, chain, |_| vec![key(50).public()]);
         ctx.now += BEHIND;
     }
-    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (0, Some(Refusal::Unavailable)));
+    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (Slot(0), Some(Refusal::Unavailable)));
     assert!(rig.sent().any(|sent| matches!(sent, Message::Fetch { .. })));
 
     let Base { ctx, chain, repair, .. } = &mut rig.base;
     chain.insert(ctx, tail, false);
     repair.poll(ctx, chain, |_| Vec::new());
-    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (2, None));
+    assert_eq!((rig.base.chain.held.header.slot, rig.gateway.closed(&rig.base)), (Slot(2), None));
 }
 
 #[test]
@@ -140,7 +153,7 @@ impl Rig {
     /// Among 24 gateways, when slot 1 has saved a fragment and stopped.
     pub fn stopped() -> Rig {
         let mut rig = Rig::among(24);
-        let voter = Voter::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), 0, 0);
+        let voter = Voter::new(&mut rig.base.ctx, rig.me, Some(Votes::default()), Slot(0), Slot(0));
         rig.gateway.standing = Standing::Voting(Box::new(voter));
         let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
         let Base { ctx, chain, .. } = &mut rig.base;
@@ -178,7 +191,7 @@ impl Rig {
 #[test]
 fn repeated_attempts_come_to_last_two_seconds_whatever_the_clock_says() {
     let mut rig = Rig::stopped();
-    let wishes: Vec<Slot> = (20..140).map(|n| rig.wish_after(n * 100..(n + 1) * 100, |_| Some(0))).collect();
+    let wishes: Vec<Slot> = (20..140).map(|n| rig.wish_after(n * 100..(n + 1) * 100, |_| Some(Slot(0)))).collect();
     let longest_ms = 100 * wishes.chunk_by(|a, b| a == b).map(<[Slot]>::len).max().unwrap() as u64;
     assert!(longest_ms >= 2_000, "{wishes:?}");
 }
@@ -190,10 +203,20 @@ fn a_slot_is_overshot_if_too_few_with_a_record_can_still_seal_for_it() {
         let mut rig = Rig::among(24);
         for id in 0..24 {
             let (covers_from, bound) = (if id < 6 { 2 } else { 0 }, if id >= 24 - ahead { 9 } else { 2 });
-            rig.hear(id, Message::Presence(Presence { covers_from, bound, ..Presence::default() }));
+            rig.hear(
+                id,
+                Message::Presence(Presence {
+                    covers_from: Slot(covers_from),
+                    bound: Slot(bound),
+                    ..Presence::default()
+                }),
+            );
         }
         let is_overshot = |lowest, slot| rig.gateway.roster.is_overshot(&rig.base.ctx, lowest, false, slot);
-        assert_eq!([is_overshot(1, 8), is_overshot(1, 9), is_overshot(2, 8)], [overshot, false, false]);
+        assert_eq!(
+            [is_overshot(Slot(1), Slot(8)), is_overshot(Slot(1), Slot(9)), is_overshot(Slot(2), Slot(8))],
+            [overshot, false, false]
+        );
     }
 }
 
@@ -202,14 +225,20 @@ fn a_slot_is_overshot_if_too_few_with_a_record_can_still_seal_for_it() {
 fn a_slot_is_overshot_if_too_few_witnesses_can_still_seal_for_it() {
     for (ahead, overshot) in [(4, false), (5, true)] {
         let mut rig = Rig::among(24);
-        let witnesses = rig.base.ctx.duty(1).unwrap().witnesses;
+        let witnesses = rig.base.ctx.duty(Slot(1)).unwrap().witnesses;
         for id in 0..24 {
             let arms_from = if witnesses[..6].contains(&id) { 2 } else { 0 };
             let bound = if witnesses[..ahead].contains(&id) { 9 } else { 2 };
-            rig.hear(id, Message::Presence(Presence { arms_from, bound, ..Presence::default() }));
+            rig.hear(
+                id,
+                Message::Presence(Presence { arms_from: Slot(arms_from), bound: Slot(bound), ..Presence::default() }),
+            );
         }
-        let is_overshot = |armed, target| rig.gateway.roster.is_overshot(&rig.base.ctx, 1, armed, target);
-        assert_eq!([is_overshot(true, 8), is_overshot(true, 9), is_overshot(false, 8)], [overshot, false, false]);
+        let is_overshot = |armed, target| rig.gateway.roster.is_overshot(&rig.base.ctx, Slot(1), armed, target);
+        assert_eq!(
+            [is_overshot(true, Slot(8)), is_overshot(true, Slot(9)), is_overshot(false, Slot(8))],
+            [overshot, false, false]
+        );
     }
 }
 
@@ -217,30 +246,30 @@ fn a_slot_is_overshot_if_too_few_witnesses_can_still_seal_for_it() {
 fn no_slots_are_used_up_while_the_chain_waits_for_witnesses_or_a_sign_off() {
     for signed_off in [false, true] {
         let mut rig = Rig::stopped();
-        let down = rig.base.ctx.duty(1).unwrap().witnesses[5..].to_vec();
-        assert_eq!(rig.wish_after(3_000..20_000, |id| (!down.contains(&id)).then_some(0)), 2);
+        let down = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[5..].to_vec();
+        assert_eq!(rig.wish_after(3_000..20_000, |id| (!down.contains(&id)).then_some(Slot(0))), Slot(2));
         if signed_off {
-            rig.gateway.handle(&mut rig.base, Input::SignOff(1));
+            rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(1)));
         }
         let up = |id| !down.contains(&id) || (!signed_off && id == down[0]);
         let runs = |slot: &Slot| {
             let duty = rig.base.ctx.duty(*slot).unwrap();
             up(duty.leader) && duty.witnesses.into_iter().filter(|id| up(*id)).count() >= duty.rule.receipts
         };
-        let first = (10..).find(runs).unwrap();
-        assert_eq!(rig.wish_after(20_000..20_100, |id| up(id).then_some(0)), first);
+        let first = Slot(10).onwards().find(runs).unwrap();
+        assert_eq!(rig.wish_after(20_000..20_100, |id| up(id).then_some(Slot(0))), first);
     }
 }
 
 #[test]
 fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum_and_names_its_slot() {
     let mut rig = Rig::bereft();
-    assert_eq!(rig.wish_after(3_000..20_000, |_| Some(0)), 2);
-    let said = Presence { serial: 20_000, wish: 12, give_up: 12, ..rig.gateway.pacemaker.said() };
+    assert_eq!(rig.wish_after(3_000..20_000, |_| Some(Slot(0))), Slot(2));
+    let said = Presence { serial: 20_000, wish: Slot(12), give_up: Slot(12), ..rig.gateway.pacemaker.said() };
     let me = rig.me;
     (0..24).filter(|peer| *peer != me).for_each(|peer| rig.hear(peer, Message::Presence(said)));
     rig.gateway.poll(&mut rig.base);
-    assert_eq!(rig.gateway.voter().map(|voter| voter.votes.wished), Some(12));
+    assert_eq!(rig.gateway.voter().map(|voter| voter.votes.wished), Some(Slot(12)));
     let mut status = Status::default();
     rig.gateway.describe(&rig.base, &mut status);
     assert!(status.waiting_for.is_some_and(|why| why.ends_with("sign-off of slot 12")));
@@ -248,18 +277,18 @@ fn a_gateway_that_waits_for_a_lost_fragment_tries_no_slot_but_follows_a_quorum_a
 
 #[test]
 fn those_who_have_not_signed_off_can_be_a_slots_witnesses_but_not_its_leader() {
-    let remains = Position { slot: 1, sequence: 5 };
+    let remains = Position { slot: Slot(1), sequence: 5 };
     for (leader, witnesses, sequence, runs) in
         [(false, 4, 5, true), (false, 4, 4, false), (false, 10, 5, true), (true, 0, 5, false)]
     {
         let mut rig = Rig::among(24);
-        let duty = rig.base.ctx.duty(9).unwrap();
+        let duty = rig.base.ctx.duty(Slot(9)).unwrap();
         for id in 0..24 {
             let unsigned = duty.witnesses[..witnesses].contains(&id) || (leader && id == duty.leader);
-            let (fit_from, held) = (if unsigned { Slot::MAX } else { 2 }, Position { sequence, ..remains });
+            let (fit_from, held) = (if unsigned { Slot::MAX } else { Slot(2) }, Position { sequence, ..remains });
             rig.hear(id, Message::Presence(Presence { fit_from, held, ..Presence::default() }));
         }
-        let can_run = |remains| rig.gateway.roster.can_run(&rig.base.ctx, 9, 0, remains);
+        let can_run = |remains| rig.gateway.roster.can_run(&rig.base.ctx, Slot(9), 0, remains);
         assert_eq!([can_run(Some(remains)), can_run(None)], [runs, false]);
     }
 }
@@ -267,9 +296,9 @@ fn those_who_have_not_signed_off_can_be_a_slots_witnesses_but_not_its_leader() {
 #[test]
 fn an_attempt_after_a_sign_off_outlasts_the_wait_for_the_last_seals() {
     let mut rig = Rig::bereft();
-    rig.gateway.handle(&mut rig.base, Input::SignOff(1));
+    rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(1)));
     let enough_ms = candidate::SIGN_OFF_WAIT / MS + 200;
-    assert_eq!(rig.wish_after(3_000..3_000 + enough_ms, |_| Some(2)), 2);
+    assert_eq!(rig.wish_after(3_000..3_000 + enough_ms, |_| Some(Slot(2))), Slot(2));
 }
 
 #[test]
@@ -297,7 +326,7 @@ fn a_restarted_gateway_refuses_users_until_it_has_caught_up_with_a_growing_log()
 #[test]
 fn a_witness_that_is_known_to_be_down_never_collects() {
     let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
-    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(1).unwrap());
+    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
     assert_eq!(routes.collector(&ctx, me, 20 * MS), me);
     routes.pass_over(|id| id == me);
     assert!((0..8).all(|gateway| routes.collector(&ctx, gateway, 20 * MS) != me));
@@ -306,14 +335,14 @@ fn a_witness_that_is_known_to_be_down_never_collects() {
 #[test]
 fn a_slot_can_be_armed_only_if_its_own_set_has_a_quorum_for_it() {
     let mut rig = Rig::among(12);
-    let first = rig.base.ctx.schedule.epoch(0).unwrap().clone();
+    let first = rig.base.ctx.schedule.epoch(Slot(0)).unwrap().clone();
     let (next, members) = (first.end_slot, first.members[..9].to_vec());
     rig.base.ctx.schedule.insert(Epoch { number: 1, first_slot: next, end_slot: next + 9, members, ..first });
     for peer in 0..12 {
-        let arms_from = if peer < 3 { next + 1 } else { 0 };
+        let arms_from = if peer < 3 { next + 1 } else { Slot(0) };
         rig.hear(peer, Message::Presence(Presence { serial: 1, arms_from, ..Presence::default() }));
     }
-    let armable = [next - 1, next, next + 1].map(|slot| rig.gateway.roster.can_arm(&rig.base.ctx, 1, slot));
+    let armable = [next - 1, next, next + 1].map(|slot| rig.gateway.roster.can_arm(&rig.base.ctx, Slot(1), slot));
     assert_eq!(armable, [true, false, true]);
 }
 
@@ -327,11 +356,15 @@ fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots
         let (ctx, audience) = (&mut rig.base.ctx, Vec::from_iter(0..14));
         let mut rejoin = Rejoin::new(7);
         for (place, peer) in (0..14).filter(|id| *id != rig.me).take(answering).enumerate() {
-            rejoin.answer(peer, 7, if place < ahead { 4 } else { 1 }, 0);
+            rejoin.answer(peer, 7, if place < ahead { Slot(4) } else { Slot(1) }, Slot(0));
         }
-        rejoin.poll(ctx, &audience, 0);
+        rejoin.poll(ctx, &audience, Slot(0));
         ctx.now += waited * MS;
-        assert_eq!(rejoin.poll(ctx, &audience, 0), expected, "{ahead} of {answering} ahead, after {waited} ms");
+        assert_eq!(
+            rejoin.poll(ctx, &audience, Slot(0)),
+            expected.map(Slot),
+            "{ahead} of {answering} ahead, after {waited} ms"
+        );
     }
 }
 
@@ -340,12 +373,12 @@ fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots
 fn a_gateway_that_has_sealed_for_a_later_slot_seals_for_the_others_choice_too() {
     let mut rig = Rig::stopped();
     let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
-    [7, 6].into_iter().for_each(|slot| voter.seal(&mut rig.base.ctx, slot));
+    [Slot(7), Slot(6)].into_iter().for_each(|slot| voter.seal(&mut rig.base.ctx, slot));
     voter.poll(&mut rig.base, &Default::default(), false);
     rig.base.ctx.synced(u64::MAX);
     let to_itself: Vec<Message> = rig.base.ctx.loopback.drain(..).collect();
     let slot_of = |sent| if let Message::Seal(seal) = sent { Some(seal.slot) } else { None };
     let mut sealed: Vec<Slot> = rig.sent().chain(to_itself).filter_map(slot_of).collect();
     sealed.sort_unstable();
-    assert_eq!(sealed, [6, 7]);
+    assert_eq!(sealed, [Slot(6), Slot(7)]);
 }

@@ -27,7 +27,7 @@ impl Rig {
             (0..24).for_each(|id| self.hear(id, Message::Presence(peer(id, said))));
             if is_leader_heard(unix_ms) {
                 self.base.chain.progress_at = self.base.ctx.now;
-                self.hear(self.leader, Message::Working { slot: 1 });
+                self.hear(self.leader, Message::Working { slot: Slot(1) });
             }
             self.gateway.poll(&mut self.base);
             self.base.ctx.synced(u64::MAX);
@@ -36,8 +36,8 @@ impl Rig {
         self.base.ctx.outputs.drain(..).filter_map(event).collect()
     }
 
-    fn wish_when_declined(&mut self, until_ms: u64, slots: &[Slot]) -> Slot {
-        let declining: Vec<_> = slots.iter().filter_map(|slot| self.base.ctx.leader(*slot)).collect();
+    fn wish_when_declined(&mut self, until_ms: u64, slots: &[u64]) -> Slot {
+        let declining: Vec<_> = slots.iter().filter_map(|slot| self.base.ctx.leader(Slot(*slot))).collect();
         let from_ms = self.base.ctx.unix_ms.max(START_MS);
         self.live(from_ms..until_ms, |id, said| Presence { declines: declining.contains(&id), ..said }, |_| true);
         self.gateway.pacemaker.said().wish
@@ -62,25 +62,25 @@ fn the_patience_with_silence_follows_the_silences_that_the_leader_has_ended() {
 
 #[test]
 fn a_leader_that_declines_is_passed_over_unless_all_the_near_ones_do() {
-    let all_near: Vec<Slot> = (2..=9).collect();
+    let all_near: Vec<u64> = (2..=9).collect();
     for (declined, wish) in [(&[][..], 2), (&[2], 3), (&[2, 3, 5], 4), (&all_near, 2)] {
-        assert_eq!(Rig::starting().wish_when_declined(3_700, declined), wish, "{declined:?} are declined");
+        assert_eq!(Rig::starting().wish_when_declined(3_700, declined), Slot(wish), "{declined:?} are declined");
     }
 }
 
 #[test]
 fn a_running_leader_that_declines_is_relieved_early_but_only_by_a_willing_one() {
-    let all_near: Vec<Slot> = (1..=9).collect();
+    let all_near: Vec<u64> = (1..=9).collect();
     for (declined, wish) in [(&[2][..], 0), (&[1], 2), (&[1, 2], 3), (&all_near, 0)] {
-        assert_eq!(Rig::starting().wish_when_declined(2_300, declined), wish, "{declined:?} are declined");
+        assert_eq!(Rig::starting().wish_when_declined(2_300, declined), Slot(wish), "{declined:?} are declined");
     }
 }
 
 #[test]
 fn a_leader_that_keeps_changing_its_mind_changes_no_wish() {
     let mut rig = Rig::starting();
-    assert_eq!(rig.wish_when_declined(2_100, &[1]), 2);
-    assert_eq!(rig.wish_when_declined(2_200, &[]), 2);
+    assert_eq!(rig.wish_when_declined(2_100, &[1]), Slot(2));
+    assert_eq!(rig.wish_when_declined(2_200, &[]), Slot(2));
 }
 
 /// The others have heard of the first decline only. Their wishes for slot 2 are about to change too.
@@ -89,19 +89,23 @@ fn a_gateway_does_not_arm_a_declined_slot_that_its_own_wish_has_passed() {
     for (declined, bound) in [(&[1][..], 2), (&[1, 2], 0)] {
         let mut rig = Rig::starting();
         rig.wish_when_declined(2_100, declined);
-        let declining: Vec<_> = declined.iter().filter_map(|slot| rig.base.ctx.leader(*slot)).collect();
-        rig.live(2_100..2_200, |id, said| Presence { declines: declining.contains(&id), wish: 2, ..said }, |_| true);
-        assert_eq!(rig.gateway.voter().unwrap().bound(), bound, "{declined:?} are declined");
+        let declining: Vec<_> = declined.iter().filter_map(|slot| rig.base.ctx.leader(Slot(*slot))).collect();
+        rig.live(
+            2_100..2_200,
+            |id, said| Presence { declines: declining.contains(&id), wish: Slot(2), ..said },
+            |_| true,
+        );
+        assert_eq!(rig.gateway.voter().unwrap().bound(), Slot(bound), "{declined:?} are declined");
     }
 }
 
 #[test]
 fn nobody_can_decline_for_another() {
     let mut rig = Rig::starting();
-    let next = rig.base.ctx.leader(2).unwrap();
+    let next = rig.base.ctx.leader(Slot(2)).unwrap();
     let weak = |id, said| Presence { declines: id != next, lateness_us: if id == next { 0 } else { 9_000 }, ..said };
     rig.live(START_MS..3_700, weak, |_| true);
-    assert_eq!(rig.gateway.pacemaker.said().wish, 2);
+    assert_eq!(rig.gateway.pacemaker.said().wish, Slot(2));
 }
 
 #[test]
@@ -155,9 +159,9 @@ fn no_load_makes_an_ample_line_thin() {
 #[test]
 fn a_weak_witness_collects_only_for_its_own_users() {
     let Rig { base: Base { ctx, .. }, me, .. } = Rig::voting();
-    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(1).unwrap());
+    let mut routes = round::collector::Routes::new(&ctx, ctx.duty(Slot(1)).unwrap());
     routes.weak = (0..8).collect();
-    let leader = ctx.leader(1).unwrap();
+    let leader = ctx.leader(Slot(1)).unwrap();
     assert_eq!([me, 99].map(|gateway| routes.collector(&ctx, gateway, 20 * MS)), [me, leader]);
 }
 

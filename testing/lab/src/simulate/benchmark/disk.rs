@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use rustix::time::ClockId;
-use tidewater_rules::{ChainId, Entries, Fragment, Hash, Header, Record, SecretKey, Transaction};
+use tidewater_rules::{ChainId, Entries, Fragment, Hash, Header, Record, SecretKey, Slot, Transaction};
 use tidewater_store::{Notice, Options, OsDisk, Owner, Store};
 
 use super::{Costs, Linear, Unit, median, processor_nanos};
@@ -28,7 +28,7 @@ fn syncs(dir: &Path, bytes: usize, rounds: usize) -> Result<(Vec<f64>, f64)> {
     let (writer, ..) = Store::open(dir.path(), &owner, Options::default(), Arc::new(OsDisk))?;
     let (notices, heard) = mpsc::channel();
     writer.on_notice(move |notice| _ = notices.send((notice, Instant::now())));
-    let transaction = Transaction::sign(&chain, &key, 0, 0, &[0; PAYLOAD_BYTES])?;
+    let transaction = Transaction::sign(&chain, &key, 0, Slot(0), &[0; PAYLOAD_BYTES])?;
     let entries: Entries = std::iter::repeat_n(&transaction, bytes / transaction.bytes().len()).collect();
     let others = || processor_nanos(ClockId::ProcessCPUTime) - processor_nanos(ClockId::ThreadCPUTime);
     let (before, mut parent, mut times) = (others(), Header::genesis(&chain), Vec::new());
