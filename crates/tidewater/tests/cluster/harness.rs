@@ -7,8 +7,12 @@ use std::{
 };
 
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 use tempfile::TempDir;
-use tidewater_client::{Client, Level, Promise, Rpc, keys, read_genesis, unix_ms, wire::Status};
+use tidewater_client::{
+    Client, Level, Promise, Rpc, keys, read_genesis, unix_ms,
+    wire::{SlotDuty, Status},
+};
 use tidewater_node::{
     Config, Role,
     cluster::{Cluster, NodeEntry, Plan, Ports, Shape},
@@ -128,6 +132,27 @@ pub async fn eventually<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>
 pub async fn ready(api: &str) -> Status {
     let rpc = Rpc::new(api).unwrap();
     eventually(&format!("{api} is ready"), async || rpc.status().await.ok().filter(|status| status.ready)).await
+}
+
+/// Waits until a gateway leads. Its patience is counted in the gateway's turns, since the draw can give it none for minutes.
+pub async fn until_it_leads(api: &str) {
+    /// A busy machine can cost it a few.
+    const TURNS: usize = 4;
+    /// The chance that a member of a set of nine has no turn in so many is 1 in 10^11.
+    const SLOTS: u64 = 200;
+    let (rpc, first) = (Rpc::new(api).unwrap(), ready(api).await);
+    let (mut slot, mut missed) = (first.slot, Vec::new());
+    while missed.len() < TURNS && slot < first.slot + SLOTS {
+        let now = eventually("a slot begins", async || Some(ready(api).await).filter(|now| now.slot > slot)).await;
+        if now.leader.as_ref() == Some(&first.name) {
+            return;
+        }
+        let passed = json!({ "slot": slot + 1, "count": now.slot - slot });
+        let duties: Vec<SlotDuty> = rpc.call("tw_schedule", passed).await.unwrap();
+        missed.extend(duties.into_iter().filter(|duty| duty.leader == first.name).map(|duty| duty.slot));
+        slot = now.slot;
+    }
+    panic!("{} has not led by slot {slot}, and its turns were {missed:?}", first.name);
 }
 
 /// The whole HTTP response to a GET, if the node answers.

@@ -75,8 +75,7 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     succeeds(dir, &format!("gateway update {}", configure(dir, "new", "gateway", ports[10])));
     let _newcomer = Process::start(&dir.join("new"), "run --config config.toml");
     shows("a block has the new address", &|entry| entry["member"]["api"] == api(10)).await;
-    let leads = async || (ready(&api(10)).await.leader? == "new").then_some(());
-    eventually("the newcomer leads", leads).await;
+    until_it_leads(&api(10)).await;
     assert_eq!(save(&client(&dir.join("genesis.json"), [api(10)]), "moved").await.index, 1);
 
     fails(

@@ -92,6 +92,5 @@ async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_t
     }
     assert!(bench.client(own).offences().await.unwrap().is_empty());
     eventually("the gateway has let go of the promise", async || (!file.exists()).then_some(())).await;
-    let leads = async || ready(&bench.node(own).api).await.leader.filter(|leader| leader == own);
-    eventually("the charged gateway leads again", leads).await;
+    until_it_leads(&bench.node(own).api).await;
 }
