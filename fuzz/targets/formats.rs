@@ -6,7 +6,7 @@ use tidewater_fuzz::{TAPE, edits};
 use tidewater_ledger_client::wire;
 use tidewater_protocol::Message;
 use tidewater_rules::{
-    Header, Offence, Opening, Promise, Record, Segment, SignedBlock, SignedEpoch, Transaction, Verify, encode,
+    Header, Offence, Opening, Promise, Record, Segment, SignedBlock, SignedEpoch, Slot, Transaction, Verify, encode,
 };
 
 fn decode<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         5 => verify::<SignedEpoch>(bytes),
         6 => {
             _ = decode::<Opening>(bytes).map(|opening| {
-                let first = Header { slot: 2, ..Header::genesis(TAPE.schedule.chain()) };
+                let first = Header { slot: Slot(2), ..Header::genesis(TAPE.schedule.chain()) };
                 opening.collect(&first, &TAPE.schedule, &mut Default::default())
             })
         }

@@ -4,12 +4,12 @@
 use std::sync::LazyLock;
 
 use tidewater_fuzz::{TAPE, edits};
-use tidewater_protocol::Now;
+use tidewater_protocol::{Moment, Now};
 use tidewater_relay::{CHANNEL, Config, Output, Relay};
-use tidewater_rules::SecretKey;
+use tidewater_rules::{SecretKey, Slot};
 
 fn at(micros: u64) -> Now {
-    Now { micros, unix_ms: TAPE.schedule.genesis().time_ms + micros / 1_000 }
+    Now { at: Moment::from_micros(micros), unix_ms: TAPE.schedule.genesis().time_ms + micros / 1_000 }
 }
 
 fn relay(key: &SecretKey) -> Relay {

@@ -4,7 +4,7 @@
 use std::{ffi::OsString, fs, sync::Arc, sync::LazyLock};
 
 use tidewater_fuzz::{TAPE, edits, segments};
-use tidewater_rules::{Level, Record, Votes, encode};
+use tidewater_rules::{Level, Record, Slot, Votes, encode};
 use tidewater_store::{Options, OsDisk, Store};
 
 fn options() -> Options {
@@ -25,7 +25,7 @@ static RECORDS: LazyLock<Vec<Record>> = LazyLock::new(|| {
         }
     }
     assert!(records.len() > 20);
-    records.into_iter().chain([Record::Votes(Votes { wished: 2, ..Votes::default() })]).collect()
+    records.into_iter().chain([Record::Votes(Votes { wished: Slot(2), ..Votes::default() })]).collect()
 });
 
 fn owner() -> tidewater_store::Owner {

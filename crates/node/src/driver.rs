@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tidewater_net::{Class, Entropy};
-use tidewater_protocol::{Config, Delivery, Event, Input, Machine, Node, Now, Output};
+use tidewater_protocol::{Config, Delivery, Event, Input, Machine, Node, Now, Output, Span};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
@@ -206,17 +206,17 @@ impl Turns for Driver {
 
     fn turn(&mut self, commands: Vec<Command>) -> u64 {
         let started = self.shared.clocks.now();
-        if self.shared.gateway && started.micros >= self.backlog_at {
-            self.backlog_at = started.micros + BACKLOG_MICROS;
+        if self.shared.gateway && started.at.micros() >= self.backlog_at {
+            self.backlog_at = started.at.micros() + BACKLOG_MICROS;
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
             self.machine.handle(started, Input::Line { bytes_per_s: self.shared.network().line_bytes_per_s() });
         }
         if !self.shared.gateway {
-            self.machine.handle(started, Input::ReadDelay(self.shared.read_delay.load(Relaxed)));
+            self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));
         }
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));
-            self.outlets.audience.gather_for(self.machine.gather_micros());
+            self.outlets.audience.gather_for(self.machine.gather_period().micros());
         }
         self.shared.runtime.note(Work::Turn, commands.len());
         commands.into_iter().for_each(|command| self.obey(started, command));
@@ -225,7 +225,7 @@ impl Turns for Driver {
         for output in self.send_messages(outputs) {
             self.carry_out(now, output);
         }
-        self.shared.metrics.turned(Duration::from_micros(self.shared.clocks.micros() - started.micros));
-        self.machine.deadline()
+        self.shared.metrics.turned(Duration::from_micros(self.shared.clocks.micros() - started.at.micros()));
+        self.machine.deadline().micros()
     }
 }

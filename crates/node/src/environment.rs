@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use tidewater_ledger_client::{Clock, Gate, system_clock};
 use tidewater_net::{Network, Socket};
-use tidewater_protocol::{self as protocol, Machine, Node, Now};
+use tidewater_protocol::{self as protocol, Machine, Moment, Node, Now};
 use tidewater_rules::Schedule;
 use tidewater_runtime::Runtime;
 use tidewater_store::{Disk, OsDisk};
@@ -61,6 +61,6 @@ impl Clocks {
     }
 
     pub fn now(&self) -> Now {
-        Now { micros: self.micros(), unix_ms: (self.wall)() }
+        Now { at: Moment::from_micros(self.micros()), unix_ms: (self.wall)() }
     }
 }

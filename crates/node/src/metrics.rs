@@ -143,8 +143,8 @@ impl Metrics {
 
     pub fn event(&self, event: &Event) {
         let name = match *event {
-            Event::Stage { stage, micros } => {
-                return self.stages.with_label_values(&[stage]).observe(micros as f64 / 1e6);
+            Event::Stage { stage, took } => {
+                return self.stages.with_label_values(&[stage]).observe(took.micros() as f64 / 1e6);
             }
             Event::Handoff { takeover, skipped, .. } => {
                 self.takeovers.inc_by(takeover.into());

@@ -54,7 +54,7 @@ impl Relayer {
     }
 
     fn refresh(&mut self, now: Now) {
-        self.refresh_at = now.micros + REFRESH_MICROS;
+        self.refresh_at = now.at.micros() + REFRESH_MICROS;
         self.shared.network().set_feeders(self.shared.peers.gateways().into_iter().chain(self.relay.parents()));
         let known = self.shared.protocol.inspect(|driver| (driver.machine().status(now), driver.machine().alive(now)));
         if let Some((status, alive)) = known {
@@ -127,7 +127,7 @@ impl Turns for Relayer {
 
     fn turn(&mut self, jobs: Vec<Job>) -> u64 {
         let now = self.shared.clocks.now();
-        if now.micros >= self.refresh_at {
+        if now.at.micros() >= self.refresh_at {
             self.refresh(now);
         }
         self.relay.set_read_delay(self.shared.read_delay.load(Relaxed));

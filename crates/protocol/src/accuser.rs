@@ -5,15 +5,15 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Schedule, Slot, Verify};
 
 use crate::{
-    Delivery, Message, Output,
-    context::{Context, Every, MS},
+    Delivery, Message, Moment, Output, Span,
+    context::{Context, Every},
     watch::Watch,
 };
 
 /// A follower does it less often: the relay shows it the saved branch anyway.
-const COMPARE_EVERY: [u64; 2] = [400 * MS, 100 * MS];
+const COMPARE_EVERY: [Span; 2] = [Span::from_ms(400), Span::from_ms(100)];
 /// For this long a proof also goes with each comparison, to reach nodes that the flood missed.
-const REPEAT_FOR: u64 = 10_000 * MS;
+const REPEAT_FOR: Span = Span::from_ms(10_000);
 /// And it goes to this many of the nodes that compare with this one, since some are in nobody's sample.
 const MAX_CALLERS: usize = 4;
 
@@ -21,7 +21,7 @@ const MAX_CALLERS: usize = 4;
 pub(crate) struct Accuser {
     watch: Watch,
     /// The first proof against each gateway, and when it came.
-    convicted: BTreeMap<GatewayId, (Arc<Offence>, u64)>,
+    convicted: BTreeMap<GatewayId, (Arc<Offence>, Moment)>,
     unsent: Vec<Arc<Offence>>,
     compare: Every,
     /// Nodes that have sent headers since the last comparison.

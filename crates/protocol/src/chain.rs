@@ -13,7 +13,7 @@ use tidewater_rules::{
     ArmVote, Basis, Certificate, Fragment, FragmentId, Hash, Header, Position, Record, Slot, VoteKind,
 };
 
-use crate::{Event, context::Context};
+use crate::{Event, Moment, context::Context};
 
 /// Fragments outside the log may take this much memory; beyond it, the slot with the most loses those that are not in the journal.
 const MAX_LOOSE_BYTES: usize = 384 << 20;
@@ -61,7 +61,7 @@ pub(crate) struct Chain {
     /// The highest certificate heard of.
     pub best: Arc<Certificate>,
     /// When `best` last rose.
-    pub progress_at: u64,
+    pub progress_at: Moment,
     pub changes: Vec<Change>,
     root: FragmentId,
     links: HashMap<Hash, Link>,
@@ -78,7 +78,7 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(checkpoint: Arc<Certificate>, now: u64) -> Chain {
+    pub fn new(checkpoint: Arc<Certificate>, now: Moment) -> Chain {
         Chain {
             root: checkpoint.header.id(),
             held: checkpoint.clone(),

@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
-use crate::{Delivery, Event, Message, Now, Output};
+use crate::{Delivery, Event, Message, Moment, Now, Output, Span};
 
-/// One millisecond on the clock of [`Now::micros`].
-pub(crate) const MS: u64 = 1_000;
+pub(crate) use crate::time::MS;
 
 /// Something that may leave the node only once the journal is on disk.
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
@@ -22,7 +21,7 @@ pub(crate) struct Context {
     /// Its number, if it runs as a gateway and an epoch has named it.
     pub me: Option<GatewayId>,
     pub schedule: Schedule,
-    pub now: u64,
+    pub now: Moment,
     pub unix_ms: u64,
     pub outputs: Vec<Output>,
     /// Messages to itself.
@@ -32,7 +31,7 @@ pub(crate) struct Context {
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Each with the number of the sync that releases it, and when it began to wait.
-    deferred: VecDeque<(u64, u64, Deferred)>,
+    deferred: VecDeque<(u64, Moment, Deferred)>,
     syncs: u64,
     random: u64,
 }
@@ -40,7 +39,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(key: SecretKey, schedule: Schedule, seed: u64, now: Now) -> Context {
         let (outputs, loopback, deferred) = Default::default();
-        let (now, unix_ms) = (now.micros, now.unix_ms);
+        let (now, unix_ms) = (now.at, now.unix_ms);
         Context {
             key,
             me: None,
@@ -58,11 +57,11 @@ impl Context {
     }
 
     pub fn set_time(&mut self, now: Now) {
-        (self.now, self.unix_ms) = (now.micros.max(self.now), now.unix_ms);
+        (self.now, self.unix_ms) = (now.at.max(self.now), now.unix_ms);
     }
 
-    pub fn since(&self, then: u64) -> u64 {
-        self.now.saturating_sub(then)
+    pub fn since(&self, then: Moment) -> Span {
+        self.now.since(then)
     }
 
     /// SplitMix64.
@@ -124,8 +123,8 @@ impl Context {
         self.outputs.push(Output::Event(event));
     }
 
-    pub fn stage(&mut self, stage: &'static str, began: u64) {
-        self.event(Event::Stage { stage, micros: self.since(began) });
+    pub fn stage(&mut self, stage: &'static str, began: Moment) {
+        self.event(Event::Stage { stage, took: self.since(began) });
     }
 
     /// Holds `deferred` until everything stored so far is on disk.
@@ -166,11 +165,11 @@ impl Context {
 
 /// Says when something periodic is due.
 #[derive(Default)]
-pub(crate) struct Every(Option<u64>);
+pub(crate) struct Every(Option<Moment>);
 
 impl Every {
     /// True at the first call, and then once `period` has passed since it was last true.
-    pub fn due(&mut self, now: u64, period: u64) -> bool {
+    pub fn due(&mut self, now: Moment, period: Span) -> bool {
         let due = self.0.is_none_or(|last| now >= last + period);
         if due {
             self.0 = Some(now);
@@ -178,7 +177,7 @@ impl Every {
         due
     }
 
-    pub fn next(&self, period: u64) -> u64 {
-        self.0.map_or(0, |last| last + period)
+    pub fn next(&self, period: Span) -> Moment {
+        self.0.map_or(Moment::START, |last| last + period)
     }
 }

@@ -8,7 +8,7 @@ use tidewater_rules::{
     SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
-use crate::{Checked, Message};
+use crate::{Checked, Message, Moment, Span};
 
 /// Names one submission. The driver chooses it.
 pub type Ticket = u64;
@@ -34,8 +34,8 @@ pub struct Submission {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
-    /// Microseconds on a clock that never goes back. All timers use it.
-    pub micros: u64,
+    /// On the clock that never goes back. All timers use it.
+    pub at: Moment,
     /// The wall clock, which may be wrong.
     pub unix_ms: u64,
 }
@@ -71,8 +71,8 @@ pub enum Input {
     Replay(Arc<Fragment>),
     /// How many bytes of the log are saved but not settled.
     Backlog(u64),
-    /// About how many microseconds late the node reads what arrives, for want of a core. It fetches that much later.
-    ReadDelay(u64),
+    /// About how late the node reads what arrives, for want of a core. It fetches that much later.
+    ReadDelay(Span),
     /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
     Line {
         bytes_per_s: Option<u64>,
@@ -221,7 +221,8 @@ pub enum Event {
     /// for the oldest transaction of a group; `save` (signed to saved, at the leader); `sync` for the disk.
     Stage {
         stage: &'static str,
-        micros: u64,
+        #[serde(rename = "micros")]
+        took: Span,
     },
 }
 
@@ -258,8 +259,8 @@ pub trait Machine: Send {
     fn handle(&mut self, now: Now, input: Input);
     /// Fires the timers that are due, and returns all that has to be done since the last call, in order.
     fn poll(&mut self, now: Now) -> Vec<Output>;
-    /// When to poll next if no input comes, on the clock of [`Now::micros`].
-    fn deadline(&self) -> u64;
+    /// When to poll next if no input comes.
+    fn deadline(&self) -> Moment;
     fn status(&self, now: Now) -> Status;
     /// The gateways heard from lately. A follower hears none.
     fn alive(&self, now: Now) -> Vec<GatewayId>;
@@ -267,7 +268,7 @@ pub trait Machine: Send {
     /// The others must still be checked and submitted, and may be refused then.
     fn screen(&mut self, now: Now, client: Client, transactions: &[Transaction]) -> Vec<(usize, Refusal)>;
     /// The least time between two forwardings. Submitting more often than that gains nothing.
-    fn gather_micros(&self) -> u64;
+    fn gather_period(&self) -> Span;
     /// The votes that armed `slot`, if the node held its opening and the final log has since passed that over.
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote>;
 }

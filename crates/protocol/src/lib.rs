@@ -15,6 +15,7 @@ mod outline;
 mod pace;
 mod recent;
 mod repair;
+mod time;
 mod watch;
 
 pub use gateway::furthest_wish;
@@ -23,3 +24,4 @@ pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use repair::SMALL_PAGE_BYTES;
+pub use time::{Moment, Span};

@@ -7,17 +7,13 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Client, Config, Input, Machine, Message, Now, Output, Status, Submission,
-    accuser::Accuser,
-    chain::Chain,
-    context::{Context, MS},
-    gateway::Gateway,
-    repair::Repair,
+    Client, Config, Input, Machine, Message, Moment, Now, Output, Span, Status, Submission, accuser::Accuser,
+    chain::Chain, context::Context, gateway::Gateway, repair::Repair,
 };
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
-pub(crate) const BEHIND: u64 = 1_000 * MS;
-const FOLLOWER_TICK: u64 = 400 * MS;
+pub(crate) const BEHIND: Span = Span::from_ms(1_000);
+const FOLLOWER_TICK: Span = Span::from_ms(400);
 const MAX_SAMPLE: usize = 32;
 
 /// The state that followers and gateways have in common.
@@ -149,15 +145,15 @@ impl Machine for Node {
         std::mem::take(&mut ctx.outputs)
     }
 
-    fn deadline(&self) -> u64 {
+    fn deadline(&self) -> Moment {
         let own =
             self.gateway.as_ref().map_or(self.base.ctx.now + FOLLOWER_TICK, |gateway| gateway.deadline(&self.base));
-        own.min(self.base.repair.deadline()).max(self.base.ctx.now + 1)
+        own.min(self.base.repair.deadline()).max(self.base.ctx.now + Span::from_micros(1))
     }
 
     fn status(&self, now: Now) -> Status {
         let Base { ctx, chain, repair, .. } = &self.base;
-        let idle = now.micros.saturating_sub(chain.progress_at);
+        let idle = now.at.since(chain.progress_at);
         let clock = self.gateway.as_ref().map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx));
         let current = chain.running() > Slot(0) && chain.held.header.slot + 1 >= ctx.schedule.genesis().slot_at(clock);
         let mut status = Status {
@@ -166,7 +162,7 @@ impl Machine for Node {
             slot: chain.running(),
             known: chain.best.header.end_index(),
             held: chain.held.header.end_index(),
-            idle_ms: idle / MS,
+            idle_ms: idle.ms(),
             safe_to_stop: true,
             ..Status::default()
         };
@@ -181,8 +177,8 @@ impl Machine for Node {
         self.gateway.as_mut().map(|gateway| gateway.screen(&self.base, client, transactions)).unwrap_or_default()
     }
 
-    fn gather_micros(&self) -> u64 {
-        self.gateway.as_ref().map_or(0, Gateway::gather_micros)
+    fn gather_period(&self) -> Span {
+        self.gateway.as_ref().map_or(Span::ZERO, Gateway::gather_period)
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
@@ -190,6 +186,6 @@ impl Machine for Node {
     }
 
     fn alive(&self, now: Now) -> Vec<GatewayId> {
-        self.gateway.as_ref().map(|gateway| gateway.alive(now.micros)).unwrap_or_default()
+        self.gateway.as_ref().map(|gateway| gateway.alive(now.at)).unwrap_or_default()
     }
 }

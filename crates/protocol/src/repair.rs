@@ -15,7 +15,7 @@ use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
 
 use self::sources::{Sources, is_excused, is_on_duty};
 use crate::{
-    Delivery, Message, Output,
+    Delivery, Message, Moment, Output, Span,
     chain::Chain,
     context::{Context, MS},
     node::BEHIND,
@@ -28,23 +28,23 @@ pub const SMALL_PAGE_BYTES: usize = 512 << 10;
 /// About the last 10 ms of the log at peak.
 const RECENT_BYTES: usize = 96 << 10;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
-const RELAY_WAIT: u64 = 70 * MS;
+const RELAY_WAIT: Span = Span::from_ms(70);
 /// After this much silence a node asks around, in case the relay has passed it by.
-const SILENCE: u64 = 230 * MS;
+const SILENCE: Span = Span::from_ms(230);
 /// How long a gap is given to close by itself: briefly when a handoff waits for it.
-pub(crate) const GAP_WAIT: u64 = 4 * MS;
+pub(crate) const GAP_WAIT: Span = Span::from_ms(4);
 /// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
-pub(crate) const REORDER_WAIT: u64 = 60 * MS;
-const RETRY: u64 = 40 * MS;
+pub(crate) const REORDER_WAIT: Span = Span::from_ms(60);
+const RETRY: Span = Span::from_ms(40);
 /// The wait after a peer has declined. It doubles with every third.
-const NEXT_PEER: u64 = 10 * MS;
+const NEXT_PEER: Span = Span::from_ms(10);
 /// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
-const MAX_CAUTION: [u64; 2] = [1_500 * MS, 250 * MS];
+const MAX_CAUTION: [Span; 2] = [Span::from_ms(1_500), Span::from_ms(250)];
 /// A follower that lacks this many entries, or a whole slot, expects a large answer, and gives it this long. A peer that is alive and will
 /// send none says so.
 const FAR_ENTRIES: u64 = 4_000;
-const PAGE_WAIT: u64 = 600 * MS;
-const CAUTION_HALF_LIFE: u64 = 1_000 * MS;
+const PAGE_WAIT: Span = Span::from_ms(600);
+const CAUTION_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
 /// Bytes a microsecond that are served to followers, and to gateways.
@@ -53,7 +53,7 @@ const SERVING_RATES: [u64; 2] = [24, 250];
 const SLOWDOWNS: [u64; 2] = [5, 8];
 /// A gateway that has lacked a saved fragment for this long serves no follower. A follower then serves as little as a
 /// gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
-const TOO_BUSY: u64 = 300 * MS;
+const TOO_BUSY: Span = Span::from_ms(300);
 
 /// The fragments with enough of their certificates to make each of them saved.
 pub(crate) fn segment<'a>(chain: &Chain, fragments: impl Iterator<Item = &'a Arc<Fragment>>) -> Segment {
@@ -85,9 +85,9 @@ fn is_old(ctx: &Context, chain: &Chain) -> bool {
 
 struct Want {
     sources: Vec<PublicKey>,
-    next_at: u64,
+    next_at: Moment,
     tries: u32,
-    renewed_at: u64,
+    renewed_at: Moment,
 }
 
 #[derive(Default)]
@@ -105,45 +105,49 @@ pub(crate) struct Repair {
     /// A follower has just started, or its last answer was one page of more. It asks without waiting for the relay.
     paging: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
-    asked: VecDeque<(PublicKey, u64)>,
+    asked: VecDeque<(PublicKey, Moment)>,
     /// When the latest of them may be repeated.
-    ask_at: u64,
+    ask_at: Moment,
     /// What is added to the waits, and when that was set.
-    caution: (u64, u64),
+    caution: (Span, Moment),
     /// See [`crate::Input::ReadDelay`].
-    pub read_delay: u64,
+    pub read_delay: Span,
     /// When the end of the log will be overdue, if nothing arrives.
-    overdue_at: Option<u64>,
+    overdue_at: Option<Moment>,
     /// A saved fragment that has not arrived, and since when it is known.
-    awaited: Option<(Position, u64)>,
+    awaited: Option<(Position, Moment)>,
     /// The end of the log, and since when it has stood there.
-    held: (Position, u64),
-    usual_lag: u64,
+    held: (Position, Moment),
+    usual_lag: Span,
     started: bool,
     /// When the bytes served so far will have been paid for.
-    served_until: [u64; 2],
+    served_until: [Moment; 2],
 }
 
 impl Repair {
     /// Fetches the chain of `tip` from `holders`, after `wait`, and for as long as the caller keeps asking.
-    pub fn want(&mut self, ctx: &Context, tip: Hash, holders: impl IntoIterator<Item = GatewayId>, wait: u64) {
+    pub fn want(&mut self, ctx: &Context, tip: Hash, holders: impl IntoIterator<Item = GatewayId>, wait: Span) {
         let next_at = ctx.now + wait;
-        let want =
-            self.wants.entry(Some(tip)).or_insert(Want { sources: Vec::new(), next_at, tries: 0, renewed_at: 0 });
+        let want = self.wants.entry(Some(tip)).or_insert(Want {
+            sources: Vec::new(),
+            next_at,
+            tries: 0,
+            renewed_at: Moment::START,
+        });
         (want.sources, want.renewed_at) = (ctx.keys(holders), ctx.now);
     }
 
     /// How long the log has lacked a fragment that is known to be saved.
-    pub fn lag(&self, ctx: &Context) -> u64 {
-        self.awaited.map_or(0, |(_, since)| ctx.since(since))
+    pub fn lag(&self, ctx: &Context) -> Span {
+        self.awaited.map_or(Span::ZERO, |(_, since)| ctx.since(since))
     }
 
-    pub fn deadline(&self) -> u64 {
-        self.wants.values().map(|want| want.next_at).chain(self.overdue_at).min().unwrap_or(u64::MAX)
+    pub fn deadline(&self) -> Moment {
+        self.wants.values().map(|want| want.next_at).chain(self.overdue_at).min().unwrap_or(Moment::NEVER)
     }
 
-    fn caution(&self, ctx: &Context) -> u64 {
-        self.caution.0 >> (ctx.since(self.caution.1) / CAUTION_HALF_LIFE).min(63)
+    fn caution(&self, ctx: &Context) -> Span {
+        self.caution.0 / (1 << (ctx.since(self.caution.1) / CAUTION_HALF_LIFE).min(63))
     }
 
     /// `sources` gives the nodes that may have more of the log.
@@ -161,9 +165,10 @@ impl Repair {
         }
         // A follower that has just started has heard nothing for a while already.
         let is_new = ctx.me.is_none() && !std::mem::replace(&mut self.started, true);
-        let (caution, silent_at) = (self.caution(ctx), if is_new { 0 } else { chain.progress_at + SILENCE });
+        let (caution, silent_at) =
+            (self.caution(ctx), if is_new { Moment::START } else { chain.progress_at + SILENCE });
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
-        let stuck_at = self.awaited.map_or(u64::MAX, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
+        let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
         let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution) + self.read_delay;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
@@ -171,7 +176,7 @@ impl Repair {
         let catching_up = self.paging || self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
         if ctx.now >= overdue_at || catching_up {
             let next_at = if self.asked.is_empty() { ctx.now } else { self.ask_at };
-            let want = Want { sources: Vec::new(), next_at, tries: 0, renewed_at: 0 };
+            let want = Want { sources: Vec::new(), next_at, tries: 0, renewed_at: Moment::START };
             let want = self.wants.entry(None).or_insert(want);
             want.renewed_at = ctx.now;
             if ctx.now >= want.next_at {
@@ -182,10 +187,11 @@ impl Repair {
         let far = ctx.me.is_none() && (is_old || lacking > FAR_ENTRIES);
         let is_open = |tip: &Option<Hash>| tip.is_none_or(|tip| chain.connected(&tip).is_none());
         self.wants.retain(|tip, want| {
-            is_open(tip) && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { 1 }
+            is_open(tip)
+                && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { Span::from_micros(1) }
         });
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
-            want.next_at = ctx.now + (RETRY << (want.tries / 2 + u32::from(tip.is_none())).min(3));
+            want.next_at = ctx.now + RETRY.doubled((want.tries / 2 + u32::from(tip.is_none())).min(3));
             want.tries += 1;
             let source = match ctx.me {
                 None if tip.is_none() => self.sources.choose(ctx, &want.sources, want.tries),
@@ -221,7 +227,7 @@ impl Repair {
                 self.ask_at = ctx.now + NEXT_PEER;
                 let lacks = chain.best.position() > chain.held.position() || is_old(ctx, chain);
                 if let Some(want) = self.wants.get_mut(&None).filter(|_| lacks) {
-                    want.next_at = want.next_at.min(ctx.now + (NEXT_PEER << (want.tries / 3).min(6)));
+                    want.next_at = want.next_at.min(ctx.now + NEXT_PEER.doubled((want.tries / 3).min(6)));
                 }
             }
             return;
@@ -247,7 +253,7 @@ impl Repair {
         let is_latest = self.time_answer(ctx, from, news || self.astray);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
             if (news || self.astray || is_part) && (tip.is_some() || is_latest) {
-                (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { 0 } else { GAP_WAIT }), 1);
+                (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { Span::ZERO } else { GAP_WAIT }), 1);
             }
         }
     }
@@ -257,7 +263,7 @@ impl Repair {
         self.set_caution(ctx, self.caution(ctx) + RETRY / 2);
     }
 
-    fn set_caution(&mut self, ctx: &Context, caution: u64) {
+    fn set_caution(&mut self, ctx: &Context, caution: Span) {
         self.caution = (caution.min(MAX_CAUTION[usize::from(ctx.me.is_some())]), ctx.now);
     }
 
@@ -329,7 +335,7 @@ impl Repair {
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));
             }
         }
-        self.served_until[class] = self.served_until[class].max(ctx.now) + bytes as u64 / rate;
+        self.served_until[class] = self.served_until[class].max(ctx.now) + Span::from_micros(bytes as u64 / rate);
     }
 }
 

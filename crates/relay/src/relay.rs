@@ -67,7 +67,7 @@ impl Relay {
     pub fn new(config: Config, schedule: Schedule, now: Now) -> Relay {
         let mut relay = Relay {
             present: Present { running: None, clock: schedule.genesis().slot_at(now.unix_ms) },
-            io: Io::new(config.key.public(), config.seed, now.micros),
+            io: Io::new(config.key.public(), config.seed, now.at.micros()),
             gateways: Gateways::default(),
             bundles: Bundles::default(),
             parents: Parents::default(),
@@ -77,7 +77,7 @@ impl Relay {
             for_gateways: Budget::default(),
             asks: Budget::of_asks(),
             banned: Shunned::default(),
-            review_at: now.micros,
+            review_at: now.at.micros(),
             config,
             schedule,
         };
@@ -210,7 +210,7 @@ impl Relay {
         Offer { fanout: if above.is_some() { FOLLOWER_FANOUT } else { 0 }, path }
     }
 
-    /// When [`Relay::tick`] is next due, on the clock of [`Now::micros`].
+    /// When [`Relay::tick`] is next due, in microseconds on the clock of [`Now::at`].
     pub fn deadline(&self) -> u64 {
         let asks = self.bundles.passing.iter().filter_map(|passing| passing.ask_at);
         // While bundles pass, their shards bring calls enough, and a review needs no wake-up of its own.
@@ -284,7 +284,7 @@ impl Relay {
     }
 
     fn advance(&mut self, now: Now) {
-        self.io.now = self.io.now.max(now.micros);
+        self.io.now = self.io.now.max(now.at.micros());
         let clock = self.schedule.genesis().slot_at(now.unix_ms);
         if std::mem::replace(&mut self.present.clock, clock) != clock && self.present.running.is_none() {
             self.update_gateways();

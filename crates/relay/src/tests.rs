@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tidewater_protocol::Now;
+use tidewater_protocol::{Moment, Now, Span};
 use tidewater_rules::{Genesis, Hash, Member, PublicKey, Purpose, SLOT_MS, Schedule, SecretKey, Slot};
 
 use crate::{
@@ -78,7 +78,7 @@ impl Bench {
     }
 
     fn within(n: u32, schedule: Schedule) -> Bench {
-        let now = Now { micros: 1, unix_ms: SLOT.0 * SLOT_MS };
+        let now = Now { at: Moment::from_micros(1), unix_ms: SLOT.0 * SLOT_MS };
         Bench { relay: Relay::new(Config::new(key(n), 7), schedule, now), now }
     }
 
@@ -128,7 +128,7 @@ impl Bench {
     }
 
     fn wait(&mut self, ms: u64) -> Seen {
-        self.now = Now { micros: self.now.micros + ms * MS, unix_ms: self.now.unix_ms + ms };
+        self.now = Now { at: self.now.at + Span::from_ms(ms), unix_ms: self.now.unix_ms + ms };
         self.relay.tick(self.now);
         self.seen()
     }
@@ -188,7 +188,7 @@ fn a_follower_that_reads_late_gives_its_peers_that_much_longer() {
     bench.relay.set_read_delay(2_000 * MS);
     bench.give(parents[0], [&shards[0]]);
     assert_eq!(asks(&mut bench, 19), 0);
-    assert!(bench.relay.deadline() > bench.now.micros);
+    assert!(bench.relay.deadline() > bench.now.at.micros());
     assert_eq!(bench.give(parents[1], &shards[1..4]).delivered, [bytes]);
     assert!(asks(&mut bench, 19) > 0, "parents that stay silent are still replaced");
 }

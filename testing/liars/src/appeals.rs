@@ -1,15 +1,12 @@
 //! A gateway that tries to have a sound leader deposed as a censor.
 
-use tidewater_protocol::{Checked, Message};
+use tidewater_protocol::{Checked, Message, Moment, Span};
 use tidewater_rules::{SignedHeader, Transaction, VALIDITY_SLOTS};
 
-use crate::{
-    Lie,
-    stage::{MS, Stage},
-};
+use crate::{Lie, stage::Stage};
 
 /// As often as the others heed it.
-const APPEAL_EVERY: u64 = 135 * MS;
+const APPEAL_EVERY: Span = Span::from_ms(135);
 
 #[derive(Default)]
 pub struct FalseAppeals {
@@ -17,7 +14,7 @@ pub struct FalseAppeals {
     header: Option<SignedHeader>,
     ordered: Option<Transaction>,
     appeals: u64,
-    appeal_at: u64,
+    appeal_at: Moment,
 }
 
 impl FalseAppeals {
@@ -43,10 +40,10 @@ impl FalseAppeals {
     }
 
     pub fn poll(&mut self, stage: &mut Stage) {
-        if !stage.is_on(Lie::FalseAppeals) || stage.now.micros < self.appeal_at {
+        if !stage.is_on(Lie::FalseAppeals) || stage.now.at < self.appeal_at {
             return;
         }
-        self.appeal_at = stage.now.micros + APPEAL_EVERY;
+        self.appeal_at = stage.now.at + APPEAL_EVERY;
         self.appeals += 1;
         let slot = stage.running;
         let expiring = |expiry| Transaction::sign(stage.chain(), &stage.key, self.appeals, expiry, b"").ok();

@@ -5,30 +5,27 @@ use std::{
     collections::{BTreeMap, VecDeque},
 };
 
-use tidewater_protocol::{Input, Message, check};
+use tidewater_protocol::{Input, Message, Moment, Span, check};
 use tidewater_rules::{Entries, PublicKey, Transaction};
 
-use crate::{
-    Lie,
-    stage::{MS, Stage},
-};
+use crate::{Lie, stage::Stage};
 
-const DAWDLE: u64 = 500 * MS;
+const DAWDLE: Span = Span::from_ms(500);
 const CENSORED_SENDERS: usize = 10;
-const RANK_EVERY: u64 = 100 * MS;
+const RANK_EVERY: Span = Span::from_ms(100);
 const MAX_SENDERS: usize = 20_000;
 const MAX_HELD: usize = 100_000;
 
 #[derive(Default)]
 pub struct Intake {
     /// Each with the time at which it is let through.
-    dawdled: VecDeque<(u64, Input)>,
+    dawdled: VecDeque<(Moment, Input)>,
     /// Its own users' submissions from the first censored one on, which wait until it no longer leads. If later ones
     /// overtook it, the next leader would get a connection's transactions out of order.
     censored: Vec<Input>,
     counts: BTreeMap<PublicKey, u64>,
     busiest: Vec<PublicKey>,
-    rank_at: u64,
+    rank_at: Moment,
 }
 
 impl Intake {
@@ -56,7 +53,7 @@ impl Intake {
         } else if self.dawdled.is_empty() {
             return Some(input);
         }
-        self.dawdled.push_back((stage.now.micros + DAWDLE, input));
+        self.dawdled.push_back((stage.now.at + DAWDLE, input));
         let full = self.dawdled.len() > MAX_HELD;
         self.dawdled.pop_front_if(|_| full).map(|(_, oldest)| oldest)
     }
@@ -70,7 +67,7 @@ impl Intake {
             self.dawdled.extend(due.drain(..).map(|input| (at, input)));
         }
         let dawdles = stage.is_on(Lie::Dawdle) && (leading || stage.leads(stage.running + 1));
-        while let Some((_, input)) = self.dawdled.pop_front_if(|(at, _)| !dawdles || *at <= stage.now.micros) {
+        while let Some((_, input)) = self.dawdled.pop_front_if(|(at, _)| !dawdles || *at <= stage.now.at) {
             due.push(input);
         }
         due
@@ -82,11 +79,11 @@ impl Intake {
                 *self.counts.entry(sender).or_default() += 1;
             }
         }
-        if stage.now.micros >= self.rank_at || self.busiest.len() < CENSORED_SENDERS {
+        if stage.now.at >= self.rank_at || self.busiest.len() < CENSORED_SENDERS {
             let mut ranked: Vec<_> = self.counts.iter().collect();
             ranked.sort_by_key(|(_, count)| Reverse(**count));
             self.busiest = ranked.into_iter().take(CENSORED_SENDERS).map(|(sender, _)| *sender).collect();
-            self.rank_at = stage.now.micros + RANK_EVERY;
+            self.rank_at = stage.now.at + RANK_EVERY;
         }
     }
 

@@ -3,18 +3,15 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use fastrand::Rng;
-use tidewater_protocol::{Message, Origin};
+use tidewater_protocol::{Message, Moment, Origin, Span};
 use tidewater_rules::{
     ArmVote, Certificate, Fragment, FragmentId, Hash, Header, MAX_FRAGMENT_BYTES, MAX_PAYLOAD_BYTES, Offence, Position,
     PublicKey, SecretKey, Segment, SignedHeader, Slot, Transaction, Vote, VoteKind, encode,
 };
 
-use crate::{
-    Lie,
-    stage::{MS, Stage},
-};
+use crate::{Lie, stage::Stage};
 
-const PERIOD: u64 = 10 * MS;
+const PERIOD: Span = Span::from_ms(10);
 /// How many peers get each piece.
 const FANOUT: usize = 4;
 const KEPT: usize = 64;
@@ -24,7 +21,7 @@ const HUGE_ONE_IN: u32 = 12;
 #[derive(Default)]
 pub struct Junk {
     heard: Vec<Message>,
-    next_at: u64,
+    next_at: Moment,
     pub malformed: VecDeque<(PublicKey, Vec<u8>)>,
 }
 
@@ -59,10 +56,10 @@ impl Junk {
     }
 
     pub fn poll(&mut self, stage: &mut Stage) {
-        if !stage.is_on(Lie::Junk) || stage.now.micros < self.next_at {
+        if !stage.is_on(Lie::Junk) || stage.now.at < self.next_at {
             return;
         }
-        self.next_at = stage.now.micros + PERIOD;
+        self.next_at = stage.now.at + PERIOD;
         let replayed = stage.rng.choice(&self.heard).cloned();
         let message = match replayed.filter(|_| stage.rng.bool()) {
             Some(replayed) => replayed,

@@ -2,23 +2,23 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tidewater_protocol::{Message, Output};
+use tidewater_protocol::{Message, Moment, Output, Span};
 use tidewater_rules::{Duty, Entries, Fragment, GatewayId, Header, PublicKey, Segment, SignedHeader, Slot, VoteKind};
 
 use crate::{
     Lie, Signed,
     branch::{Branch, Proposal},
     fork::Case,
-    stage::{MS, Stage},
+    stage::Stage,
 };
 
 /// How long it waits for a fragment with enough transactions to lie about.
-const WAIT_FOR_USERS: u64 = 60 * MS;
+const WAIT_FOR_USERS: Span = Span::from_ms(60);
 /// How often it repeats a fragment to the witnesses that it chose, and how many times before it tries the others too.
-const WAIT_FOR_RECEIPTS: u64 = 15 * MS;
+const WAIT_FOR_RECEIPTS: Span = Span::from_ms(15);
 const REPEATS: u32 = 4;
 /// How long it waits for seals that suit it better.
-const WAIT_FOR_SEALS: u64 = 20 * MS;
+const WAIT_FOR_SEALS: Span = Span::from_ms(20);
 const WITHHELD_FRAGMENTS: u32 = 3;
 const MAX_HELD: usize = 8_192;
 /// Nobody compares headers of slots this old.
@@ -28,9 +28,9 @@ enum Scheme {
     /// `others` get the second branch, and the rest the first. The second is at most `length` fragments long.
     Halves { branch: Branch, others: BTreeSet<PublicKey>, length: u32 },
     /// The first fragment is with just enough witnesses. `others` get a longer branch once it is saved.
-    Bait { others: Vec<PublicKey>, receipts: BTreeSet<GatewayId>, retry_at: u64, repeats: u32 },
+    Bait { others: Vec<PublicKey>, receipts: BTreeSet<GatewayId>, retry_at: Moment, repeats: u32 },
     /// The opening has not left yet.
-    Collecting { until: u64 },
+    Collecting { until: Moment },
     /// Only the second branch is shown: to `only` if given, or else to whoever the first was meant for.
     Replaced { branch: Branch, only: Option<Vec<PublicKey>> },
     /// `closes_for` is the slot that is to be shown a false closing.
@@ -51,7 +51,7 @@ pub struct Leader {
     case: Case,
     /// The newest fragment that the honest node has proposed.
     newest: (Slot, u32),
-    waiting_since: Option<u64>,
+    waiting_since: Option<Moment>,
     /// The last slot whose leader has said that it is armed.
     armed: Slot,
     /// The slots in which it has signed two branches.
@@ -117,7 +117,7 @@ impl Leader {
 
     /// Begins a plot with `fragment`, if a lie is on and the fragment suits it.
     fn consider(&mut self, stage: &mut Stage, fragment: &Arc<Fragment>, users: u32) {
-        let (header, now) = (fragment.header(), stage.now.micros);
+        let (header, now) = (fragment.header(), stage.now.at);
         if (header.slot, header.sequence) <= self.newest {
             return;
         }
@@ -167,7 +167,7 @@ impl Leader {
             _ => stage.running > plot.slot(),
         });
         let Some(plot) = &mut self.plot else { return };
-        let (first, now) = (plot.first.clone(), stage.now.micros);
+        let (first, now) = (plot.first.clone(), stage.now.at);
         match &mut plot.scheme {
             Scheme::Bait { others, receipts, .. }
                 if stage.duty(first.header().slot).is_some_and(|duty| receipts.len() >= duty.rule.receipts) =>

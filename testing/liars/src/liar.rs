@@ -1,7 +1,7 @@
 //! Passes each input and output of the honest node through the lies that are on.
 
 use fastrand::Rng;
-use tidewater_protocol::{Client, Config, Input, Machine, Message, Node, Now, Output, Status};
+use tidewater_protocol::{Client, Config, Input, Machine, Message, Moment, Node, Now, Output, Span, Status};
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
@@ -30,7 +30,7 @@ impl Liar {
             schedule: schedule.clone(),
             lies: Default::default(),
             rng: Rng::with_seed(config.seed),
-            now: Now { micros: 0, unix_ms: 0 },
+            now: Now { at: Moment::START, unix_ms: 0 },
             running: Slot(0),
             alive: Vec::new(),
             followers: Default::default(),
@@ -132,7 +132,7 @@ impl Machine for Liar {
     }
 
     /// The honest node ticks often enough for the timers of most lies.
-    fn deadline(&self) -> u64 {
+    fn deadline(&self) -> Moment {
         self.node.deadline().min(self.nuisance.deadline(&self.stage))
     }
 
@@ -148,8 +148,8 @@ impl Machine for Liar {
         self.node.screen(now, client, transactions)
     }
 
-    fn gather_micros(&self) -> u64 {
-        self.node.gather_micros()
+    fn gather_period(&self) -> Span {
+        self.node.gather_period()
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

@@ -4,25 +4,22 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Message, Origin};
+use tidewater_protocol::{Message, Moment, Origin, Span};
 use tidewater_rules::{
     Entries, Fragment, Header, MAX_EARLY_SLOTS, MAX_FRAGMENT_BYTES, MAX_PAYLOAD_BYTES, Slot, Transaction,
 };
 
-use crate::{
-    Lie,
-    stage::{MS, Stage},
-};
+use crate::{Lie, stage::Stage};
 
 /// How many fragments it signs for a far slot. Each flood is meant to overflow a table of a few hundred or thousand.
 const PROPOSALS: usize = 300;
 const HEADERS: usize = 2_500;
 /// Headers go round in this time, which is less than a checkpoint takes to gather.
-const HEADERS_ROUND: u64 = 120 * MS;
+const HEADERS_ROUND: Span = Span::from_ms(120);
 /// The closing must be the last that a successor has heard when the true one comes, and just after.
-const CLOSING_EVERY: u64 = MS;
+const CLOSING_EVERY: Span = Span::from_ms(1);
 /// Its own stream to the leader replaces the piece, so that is repeated.
-const PIECE_EVERY: u64 = 100 * MS;
+const PIECE_EVERY: Span = Span::from_ms(100);
 /// It never comes to lead so far a slot while it lies, and so never signs a second branch of it.
 pub const FAR_SLOTS: u64 = 4 * MAX_EARLY_SLOTS;
 
@@ -33,15 +30,15 @@ pub struct Nuisance {
     /// The running slot whose witnesses and successors have had the proposals.
     proposed_in: Slot,
     next_header: usize,
-    headers_at: u64,
-    closing_at: u64,
-    piece_at: u64,
+    headers_at: Moment,
+    closing_at: Moment,
+    piece_at: Moment,
 }
 
 impl Nuisance {
     pub fn poll(&mut self, stage: &mut Stage) {
-        if stage.is_on(Lie::Oversize) && stage.now.micros >= self.piece_at {
-            self.piece_at = stage.now.micros + PIECE_EVERY;
+        if stage.is_on(Lie::Oversize) && stage.now.at >= self.piece_at {
+            self.piece_at = stage.now.at + PIECE_EVERY;
             send_oversized_piece(stage);
         }
         if ![Lie::FloodProposals, Lie::FloodHeaders, Lie::FloodClosings].into_iter().any(|lie| stage.is_on(lie)) {
@@ -58,8 +55,8 @@ impl Nuisance {
         if stage.is_on(Lie::FloodHeaders) {
             self.flood_leader(stage);
         }
-        if stage.is_on(Lie::FloodClosings) && stage.now.micros >= self.closing_at {
-            self.closing_at = stage.now.micros + CLOSING_EVERY;
+        if stage.is_on(Lie::FloodClosings) && stage.now.at >= self.closing_at {
+            self.closing_at = stage.now.at + CLOSING_EVERY;
             let successor = stage.keys(stage.duty(stage.running + 1).map(|duty| duty.leader));
             stage.send(successor, Message::Propose { fragment: closing, origins: Vec::new() });
             stage.report(Lie::FloodClosings, stage.running, Vec::new());
@@ -67,9 +64,9 @@ impl Nuisance {
     }
 
     /// When it next has something to send.
-    pub fn deadline(&self, stage: &Stage) -> u64 {
+    pub fn deadline(&self, stage: &Stage) -> Moment {
         let floods = stage.is_on(Lie::FloodClosings) && !self.chain.is_empty();
-        if floods { self.closing_at } else { u64::MAX }
+        if floods { self.closing_at } else { Moment::NEVER }
     }
 
     /// Names each gateway on duty as the collector for fragments that will not be saved for minutes.
@@ -87,9 +84,9 @@ impl Nuisance {
 
     /// Shows the running leader header after header.
     fn flood_leader(&mut self, stage: &mut Stage) {
-        let elapsed = stage.now.micros - std::mem::replace(&mut self.headers_at, stage.now.micros);
+        let elapsed = stage.now.at - std::mem::replace(&mut self.headers_at, stage.now.at);
         let leader = stage.keys(stage.duty(stage.running).map(|duty| duty.leader));
-        for _ in 0..(elapsed.min(HEADERS_ROUND) * HEADERS as u64).div_ceil(HEADERS_ROUND) {
+        for _ in 0..(elapsed.min(HEADERS_ROUND) * HEADERS as u64).micros().div_ceil(HEADERS_ROUND.micros()) {
             self.next_header = (self.next_header + 1) % HEADERS;
             let fragment = self.chain[self.next_header].clone();
             stage.send(leader.clone(), Message::Propose { fragment, origins: Vec::new() });

@@ -8,8 +8,6 @@ use tidewater_rules::{ChainId, Duty, GatewayId, PublicKey, Schedule, SecretKey, 
 
 use crate::{Deed, Lie, Signed};
 
-/// One millisecond on the clock of [`Now::micros`].
-pub const MS: u64 = 1_000;
 const MAX_PEERS: usize = 4_096;
 const MAX_DEEDS: usize = 256;
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_liars::{Liar, Lie};
-use tidewater_protocol::{Config, Input, Machine, Node, Now};
+use tidewater_protocol::{Config, Input, Machine, Moment, Node, Now};
 use tidewater_relay::Relay;
 use tidewater_rules::{PublicKey, Schedule, SecretKey, Slot};
 
@@ -128,7 +128,7 @@ impl Host {
     pub fn now(&self, time: u64) -> Now {
         let jump = |fault: &Action| if let Action::ClockJump(seconds) = fault { i64::from(*seconds) } else { 0 };
         let error_ms = self.skew_ms + 1_000 * self.faults.iter().map(jump).sum::<i64>();
-        Now { micros: time, unix_ms: (EPOCH_MS + time / 1_000).saturating_add_signed(error_ms) }
+        Now { at: Moment::from_micros(time), unix_ms: (EPOCH_MS + time / 1_000).saturating_add_signed(error_ms) }
     }
 
     /// Whether it is running and can reach the ledger.

@@ -2,7 +2,7 @@
 //!
 //! On replay every signature counts as good, so each damaged message is one that its signers really sent.
 
-use tidewater_protocol::{Config, Input, Machine, Message, Node, Now, Output, Status, check};
+use tidewater_protocol::{Config, Input, Machine, Message, Moment, Node, Now, Output, Status, check};
 use tidewater_rules::{
     Hash, PublicKey, Purpose, Recovered, Schedule, Scheme, SecretKey, Signature, SignatureCheck, Votes,
 };
@@ -43,7 +43,7 @@ impl Tape {
     /// Plays the messages after `edit` has had each with its number, and gives the node's last status.
     pub fn replay(&self, mut edit: impl FnMut(usize, &mut Vec<u8>)) -> Status {
         let recovered = Recovered { votes: Some(Votes::default()), ..Recovered::empty(self.schedule.chain()) };
-        let mut now = Now { micros: 0, unix_ms: self.schedule.genesis().time_ms };
+        let mut now = Now { at: Moment::START, unix_ms: self.schedule.genesis().time_ms };
         let mut node = Node::new(self.config.clone(), self.schedule.clone(), recovered, now);
         for (number, (at, from, bytes)) in self.messages.iter().enumerate() {
             let mut bytes = bytes.clone();

@@ -326,8 +326,13 @@ impl<'a> World<'a> {
                 tidewater_relay::Output::Address(..) => {}
             }
         }
-        let deadline =
-            process.machine.deadline().min(process.relay.deadline()).max(process.busy_until).max(self.time + 1);
+        let deadline = process
+            .machine
+            .deadline()
+            .micros()
+            .min(process.relay.deadline())
+            .max(process.busy_until)
+            .max(self.time + 1);
         if deadline < process.wake_at {
             process.wake_at = deadline;
             self.at(deadline, Happening::Wake(index));

@@ -7,13 +7,12 @@ use super::{
     clients::{Service, Usage, Windows},
 };
 use crate::{
-    Client, Output, Submission,
-    context::MS,
+    Client, Output, Span, Submission,
     node::{BEHIND, Base},
 };
 
 /// With no new saved fragment for this long, the log stands still.
-const STALLED: u64 = 80 * MS;
+const STALLED: Span = Span::from_ms(80);
 /// The last of this many parts of the backlog's limit is kept for small senders.
 const BACKLOG_PARTS: u64 = 8;
 

@@ -13,21 +13,21 @@ use super::{
     voter::Voter,
 };
 use crate::{
-    Delivery, Event, Message,
+    Delivery, Event, Message, Moment, Span,
     context::{Context, Every, MS},
     node::Base,
     repair::GAP_WAIT,
 };
 
 /// How long a reported chain may take to arrive before the seals that report it are set aside.
-const FETCH_WAIT: u64 = 120 * MS;
+const FETCH_WAIT: Span = Span::from_ms(120);
 /// How long a takeover by sign-off waits for the seals beyond a quorum. One of them may report the only copy that is left.
-pub(super) const SIGN_OFF_WAIT: u64 = 1_000 * MS;
+pub(super) const SIGN_OFF_WAIT: Span = Span::from_ms(1_000);
 /// How long a takeover that needs restarted seals waits for the other gateways in reach: a round trip and a sync, with room
 /// for loss. No promise rests on it.
-const RESTARTED_WAIT: u64 = 150 * MS;
+const RESTARTED_WAIT: Span = Span::from_ms(150);
 /// The same where the seals show two branches. Only a proven liar's slot costs this, so it allows for several lost seals.
-const CONTESTED_WAIT: u64 = 500 * MS;
+const CONTESTED_WAIT: Span = Span::from_ms(500);
 /// An honest seal is far smaller, and a quorum of larger ones would not fit in an opening.
 const MAX_SEAL_BYTES: usize = 64 * 1024;
 
@@ -40,9 +40,9 @@ pub(super) struct Candidate {
     armed: Slot,
     opened: Slot,
     /// Reported tips that have not arrived, and since when they are wanted.
-    wanted: BTreeMap<Hash, u64>,
+    wanted: BTreeMap<Hash, Moment>,
     /// The slot that it could open but for the seals that it still hopes for, and since when.
-    patient_since: Option<(Slot, u64)>,
+    patient_since: Option<(Slot, Moment)>,
     pub waiting_for: Option<String>,
     notify: Every,
 }
@@ -203,7 +203,7 @@ impl Candidate {
                     let signers = floor.signatures.iter().map(|(signer, _)| *signer).filter(|_| !outcome.adopted);
                     let alive = signers.filter(|signer| self.seals.contains_key(signer));
                     if let Some(missing) = chain.missing(&tip.hash) {
-                        repair.want(ctx, missing, holders.chain(alive), 0);
+                        repair.want(ctx, missing, holders.chain(alive), Span::ZERO);
                     }
                     if ctx.since(*self.wanted.entry(tip.hash).or_insert(ctx.now)) < FETCH_WAIT {
                         return None;

@@ -9,20 +9,20 @@ use std::collections::{BTreeSet, VecDeque, hash_map::Entry};
 use foldhash::HashMap;
 use tidewater_rules::{MAX_PAYLOAD_BYTES, PublicKey, Transaction};
 
-use crate::{Client, Submission, context::MS};
+use crate::{Client, Moment, Span, Submission, context::MS};
 
 const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
 /// A client is refused while its oldest has been held for this long, or it has as much held as an open window serves in
 /// that time. A refused user tries again, so refusing helps only when a backlog does not clear by itself.
-const MAX_SOJOURN: u64 = 1_000 * MS;
+const MAX_SOJOURN: Span = Span::from_ms(1_000);
 /// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
 const SMALL: usize = 16;
 
 /// What one address may send. A gateway's line carries each byte eleven times, so this is under half of a gigabit, and
 /// builds no queue there. Its window is that rate for a trip, and for `LEAST_TRIP` at least.
 const ADDRESS_BYTES_PER_S: u64 = 5_200_000;
-const LEAST_TRIP: u64 = 25 * MS;
+const LEAST_TRIP: Span = Span::from_ms(25);
 
 /// How many bytes may be in flight.
 #[derive(Clone, Copy)]
@@ -32,7 +32,7 @@ pub(super) struct Windows {
 }
 
 impl Windows {
-    pub fn new(credit_bytes: usize, base_trip: u64) -> Windows {
+    pub fn new(credit_bytes: usize, base_trip: Span) -> Windows {
         let address_bytes = (ADDRESS_BYTES_PER_S * base_trip.max(LEAST_TRIP) / (1_000 * MS)) as usize;
         Windows { all_bytes: credit_bytes, address_bytes }
     }
@@ -100,7 +100,7 @@ impl Usage {
 #[derive(Default)]
 struct Account {
     /// Each with the time at which it came.
-    held: VecDeque<(u64, Submission)>,
+    held: VecDeque<(Moment, Submission)>,
     /// What is held and what is in flight, together.
     waiting: Amount,
     in_flight_bytes: usize,
@@ -112,9 +112,9 @@ struct Account {
 #[derive(Clone, Copy)]
 pub(super) struct Service {
     pub windows: Windows,
-    pub trip: u64,
+    pub trip: Span,
     /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
-    pub stalled_at: u64,
+    pub stalled_at: Moment,
 }
 
 #[derive(Default)]
@@ -145,7 +145,14 @@ impl Clients {
         self.waiting.of_sender(transaction) + ahead.of_sender(transaction) < SMALL
     }
 
-    pub fn has_room_for(&self, now: u64, client: Client, new: &Transaction, ahead: &Usage, service: Service) -> bool {
+    pub fn has_room_for(
+        &self,
+        now: Moment,
+        client: Client,
+        new: &Transaction,
+        ahead: &Usage,
+        service: Service,
+    ) -> bool {
         let account = self.accounts.get(&client);
         let own = account.map(|account| account.waiting).unwrap_or_default();
         // No client gets more of the memory than stays free, so many get equal shares, and one such share is left.
@@ -157,7 +164,7 @@ impl Clients {
         }
         let max_sojourn = if self.is_small(new, ahead) { 2 * MAX_SOJOURN } else { MAX_SOJOURN };
         let oldest = account.and_then(|account| account.held.front());
-        let sojourn = oldest.map_or(0, |(came_at, _)| now.saturating_sub(service.stalled_at.max(*came_at)));
+        let sojourn = oldest.map_or(Span::ZERO, |(came_at, _)| now.since(service.stalled_at.max(*came_at)));
         let share = service.windows.all_bytes / (self.holding + usize::from(oldest.is_none()));
         let held_bytes = own.bytes - self.in_flight_of(client) + ahead.total.bytes;
         let is_short = held_bytes as u64 * service.trip <= share.min(service.windows.of(client)) as u64 * max_sojourn;
@@ -193,7 +200,7 @@ impl Clients {
     }
 
     /// Holds a submission, or gives it back if it may be sent at once.
-    pub fn hold_unless_covered(&mut self, now: u64, submission: Submission, windows: Windows) -> Option<Submission> {
+    pub fn hold_unless_covered(&mut self, now: Moment, submission: Submission, windows: Windows) -> Option<Submission> {
         let client = submission.client;
         let is_first = self.accounts.get(&client).is_none_or(|account| account.held.is_empty());
         if is_first && self.covers(client, &submission.transaction, windows) {

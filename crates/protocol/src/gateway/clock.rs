@@ -4,14 +4,16 @@
 //! as when they share a time server, and slots that were skipped cannot be had back. So when the median jumps, the chain
 //! runs on by its monotonic clocks, and follows only a jump that lasts or that brings it nearer to the running slot.
 
+use crate::{Moment, Span};
+
 use tidewater_rules::{MAX_LIARS, SLOT_MS, Slot};
 
-use crate::context::{Context, MS};
+use crate::context::Context;
 
 /// A smaller change of the median is followed at once. It costs one slot at most.
 const JUMP_MS: u64 = SLOT_MS;
 /// How long a larger one must last.
-const LASTING: u64 = 30_000 * MS;
+const LASTING: Span = Span::from_ms(30_000);
 
 /// A peer's two clocks, each as its lead over this node's monotonic clock in milliseconds.
 #[derive(Clone, Copy)]
@@ -26,7 +28,7 @@ impl Reading {
     }
 
     fn lead(ctx: &Context, unix_ms: u64) -> i64 {
-        (unix_ms as i64).saturating_sub((ctx.now / MS) as i64)
+        (unix_ms as i64).saturating_sub(ctx.now.ms() as i64)
     }
 }
 
@@ -35,7 +37,7 @@ pub(super) struct Clock {
     /// The chain's lead over the monotonic clock, once enough peers have been heard.
     lead_ms: Option<i64>,
     /// Since when the wall clocks have been far from the chain's time.
-    jumped_at: Option<u64>,
+    jumped_at: Option<Moment>,
 }
 
 fn median(mut values: Vec<i64>) -> i64 {
@@ -66,6 +68,6 @@ impl Clock {
     }
 
     pub fn unix_ms(&self, ctx: &Context) -> u64 {
-        self.lead_ms.map_or(ctx.unix_ms, |lead| (ctx.now / MS).saturating_add_signed(lead))
+        self.lead_ms.map_or(ctx.unix_ms, |lead| ctx.now.ms().saturating_add_signed(lead))
     }
 }

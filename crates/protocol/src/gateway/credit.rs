@@ -7,15 +7,15 @@
 
 use tidewater_rules::Slot;
 
-use crate::context::MS;
+use crate::{Moment, Span};
 
 /// What is assumed of a trip before any has been measured.
-const FIRST_TRIP: u64 = 25 * MS;
+const FIRST_TRIP: Span = Span::from_ms(25);
 
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
     /// The queueing delay that is let pass.
-    pub tolerance: u64,
+    pub tolerance: Span,
     /// The least window, and what it grows by in a round without a queue.
     pub step_bytes: usize,
     /// A window that is not used grows up to this, so that a surge finds room.
@@ -26,18 +26,18 @@ pub(super) struct Terms {
 /// Lasts until something that was sent after its start has been saved.
 #[derive(Clone, Copy)]
 struct Round {
-    began_at: u64,
+    began_at: Moment,
     trips: u64,
-    sum_of_trips: u64,
+    sum_of_trips: Span,
     most_in_flight: usize,
 }
 
 impl Round {
-    fn new(began_at: u64) -> Round {
-        Round { began_at, trips: 0, sum_of_trips: 0, most_in_flight: 0 }
+    fn new(began_at: Moment) -> Round {
+        Round { began_at, trips: 0, sum_of_trips: Span::ZERO, most_in_flight: 0 }
     }
 
-    fn mean_trip(&self) -> u64 {
+    fn mean_trip(&self) -> Span {
         self.sum_of_trips / self.trips.max(1)
     }
 }
@@ -47,7 +47,7 @@ pub(super) struct Credit {
     bytes: usize,
     /// The last slot in which a trip was measured, and the least mean trip of a round there.
     slot: Slot,
-    base_trip: u64,
+    base_trip: Span,
     /// No round has ended in that slot yet, so `base_trip` is an earlier one's.
     is_base_stale: bool,
     round: Round,
@@ -56,20 +56,20 @@ pub(super) struct Credit {
     draining_rounds: u32,
 }
 
-fn scale(bytes: usize, numerator: u64, denominator: u64) -> usize {
-    ((bytes as u64).saturating_mul(numerator) / denominator.max(1)) as usize
+fn scale(bytes: usize, numerator: Span, denominator: Span) -> usize {
+    ((bytes as u64).saturating_mul(numerator.micros()) / denominator.micros().max(1)) as usize
 }
 
 impl Credit {
     pub fn new(terms: Terms) -> Credit {
-        let last_round = Round { trips: 1, sum_of_trips: FIRST_TRIP, ..Round::new(0) };
+        let last_round = Round { trips: 1, sum_of_trips: FIRST_TRIP, ..Round::new(Moment::START) };
         Credit {
             terms,
             bytes: terms.idle_bytes,
             slot: Slot(0),
             base_trip: FIRST_TRIP,
             is_base_stale: true,
-            round: Round::new(0),
+            round: Round::new(Moment::START),
             last_round,
             draining_rounds: 0,
         }
@@ -84,27 +84,27 @@ impl Credit {
     }
 
     /// The mean trip of the last round.
-    pub fn trip(&self) -> u64 {
+    pub fn trip(&self) -> Span {
         self.last_round.mean_trip()
     }
 
-    pub fn base_trip(&self) -> u64 {
+    pub fn base_trip(&self) -> Span {
         self.base_trip
     }
 
-    fn tolerated_trip(&self) -> u64 {
+    fn tolerated_trip(&self) -> Span {
         self.base_trip + self.terms.tolerance
     }
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
-    pub fn bytes_after(&self, silence: u64) -> usize {
+    pub fn bytes_after(&self, silence: Span) -> usize {
         let tolerated = self.tolerated_trip().max(self.trip());
         scale(self.bytes, tolerated, silence.max(tolerated)).max(self.terms.step_bytes)
     }
 
     /// Something that was sent at `sent_at` has been saved in `slot`. `in_flight` bytes were unsaved until now.
-    pub fn saved(&mut self, now: u64, slot: Slot, sent_at: u64, in_flight: usize) {
-        let trip = now.saturating_sub(sent_at).max(1);
+    pub fn saved(&mut self, now: Moment, slot: Slot, sent_at: Moment, in_flight: usize) {
+        let trip = now.since(sent_at).max(Span::from_micros(1));
         if slot < self.slot {
             return;
         }
@@ -156,19 +156,22 @@ impl Credit {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::context::MS;
 
-    const TERMS: Terms = Terms { tolerance: 25 * MS, step_bytes: 16 << 10, idle_bytes: 256 << 10, max_bytes: 8 << 20 };
+    const TERMS: Terms =
+        Terms { tolerance: Span::from_ms(25), step_bytes: 16 << 10, idle_bytes: 256 << 10, max_bytes: 8 << 20 };
 
     /// Holders that keep their windows full, and share a line.
     struct Path {
-        now: u64,
+        now: Moment,
         slot: Slot,
         holders: Vec<Credit>,
     }
 
     impl Path {
         fn new(holders: usize) -> Path {
-            let mut path = Path { now: 0, slot: Slot(0), holders: (0..holders).map(|_| Credit::new(TERMS)).collect() };
+            let mut path =
+                Path { now: Moment::START, slot: Slot(0), holders: (0..holders).map(|_| Credit::new(TERMS)).collect() };
             for _round in 0..2 {
                 path.holders.iter_mut().for_each(|holder| holder.saved(path.now + 20 * MS, Slot(1), path.now, 0));
                 path.now += 20 * MS;
@@ -177,12 +180,12 @@ mod tests {
         }
 
         /// Gives the last trip of the next slot.
-        fn run_slot(&mut self, bytes_per_ms: usize, distance: u64) -> u64 {
+        fn run_slot(&mut self, bytes_per_ms: usize, distance: Span) -> Span {
             self.slot += 1;
             let end = self.now + 2_000 * MS;
             loop {
                 let in_flight: usize = self.holders.iter().map(Credit::bytes).sum();
-                let trip = distance.max(scale(in_flight, MS, bytes_per_ms as u64) as u64);
+                let trip = distance.max(MS * in_flight as u64 / bytes_per_ms as u64);
                 for holder in &mut self.holders {
                     holder.saved(self.now + trip, self.slot, self.now, holder.bytes());
                 }
@@ -225,7 +228,9 @@ mod tests {
     #[test]
     fn an_unused_window_does_not_grow_and_closes_while_nothing_is_saved() {
         let mut credit = Credit::new(TERMS);
-        (1..100).for_each(|round| credit.saved(round * 25 * MS, Slot(1), (round - 1) * 25 * MS, 1_000));
+        (1..100).for_each(|round| {
+            credit.saved(Moment::from_ms(round * 25), Slot(1), Moment::from_ms((round - 1) * 25), 1_000)
+        });
         assert_eq!([0, 50, 200, 5_000].map(|ms| credit.bytes_after(ms * MS) >> 10), [256, 256, 64, 16]);
     }
 }

@@ -7,35 +7,31 @@
 use tidewater_rules::Slot;
 
 use super::candidate::SIGN_OFF_WAIT;
-use crate::{
-    chain::Chain,
-    context::{Context, MS},
-    node::Base,
-};
+use crate::{Moment, Span, chain::Chain, context::Context, node::Base};
 
 /// The bounds on how long a leader may be silent. Its signs of life come in a steady stream, so distance adds nothing.
-const LEAST_SILENCE: u64 = 70 * MS;
-const MOST_SILENCE: u64 = 320 * MS;
+const LEAST_SILENCE: Span = Span::from_ms(70);
+const MOST_SILENCE: Span = Span::from_ms(320);
 /// A leader may be silent for this much longer than any has lately been and then spoken again. That allows for loss.
-const SILENCE_MARGIN: u64 = 35 * MS;
+const SILENCE_MARGIN: Span = Span::from_ms(35);
 /// A silence is remembered for between one and two of these.
-const MEMORY: u64 = 3_000 * MS;
+const MEMORY: Span = Span::from_ms(3_000);
 /// A newly saved fragment shows that its leader was alive about this long before.
-const SAVE_TRIP: u64 = 20 * MS;
+const SAVE_TRIP: Span = Span::from_ms(20);
 /// How long a new leader gets for a takeover. This is the time that the backoff doubles.
-const ATTEMPT: u64 = 125 * MS;
+const ATTEMPT: Span = Span::from_ms(125);
 /// What a leader that is heard gets on top, to open its slot, save something, order a gateway's transactions or close.
-const GRACE: u64 = 600 * MS;
+const GRACE: Span = Span::from_ms(600);
 /// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
 const MAX_BACKOFF: u32 = 4;
 /// A gateway that has not run for this long may have unread news, and listens for `WAKING` before it blames the leader.
-const DOZE: u64 = 75 * MS;
-const WAKING: u64 = 30 * MS;
+const DOZE: Span = Span::from_ms(75);
+const WAKING: Span = Span::from_ms(30);
 
 /// What the rest of the gateway tells the detector and the pacemaker.
 pub(super) struct Health {
     /// How long its transactions have gone without one being saved.
-    pub starved_for: u64,
+    pub starved_for: Span,
     /// The running leader has passed over a transaction that it could order.
     pub passed_over: bool,
     /// It could lead or witness.
@@ -43,40 +39,40 @@ pub(super) struct Health {
     /// Why it would rather not lead.
     pub declines: Option<&'static str>,
     /// How late its timers fire.
-    pub lateness: u64,
+    pub lateness: Span,
 }
 
 /// When the leader of a slot was last heard.
 #[derive(Clone, Copy, Default)]
 struct Heard {
     slot: Slot,
-    at: u64,
+    at: Moment,
 }
 
 /// A takeover that this gateway has sealed for.
 #[derive(Clone, Copy)]
 struct Attempt {
     slot: Slot,
-    since: u64,
+    since: Moment,
 }
 
 /// The longest silence that a leader has lately ended.
 #[derive(Default)]
 struct Silences {
-    earlier: u64,
-    current: u64,
-    turn_at: u64,
+    earlier: Span,
+    current: Span,
+    turn_at: Moment,
 }
 
 impl Silences {
-    fn note(&mut self, now: u64, length: u64) {
+    fn note(&mut self, now: Moment, length: Span) {
         if now >= self.turn_at {
-            *self = Silences { earlier: self.current, current: 0, turn_at: now + MEMORY };
+            *self = Silences { earlier: self.current, current: Span::ZERO, turn_at: now + MEMORY };
         }
         self.current = self.current.max(length);
     }
 
-    fn limit(&self) -> u64 {
+    fn limit(&self) -> Span {
         (self.earlier.max(self.current) + SILENCE_MARGIN).clamp(LEAST_SILENCE, MOST_SILENCE)
     }
 }
@@ -84,20 +80,20 @@ impl Silences {
 #[derive(Default)]
 pub(super) struct Detector {
     running: Slot,
-    running_since: u64,
-    leader_heard_at: u64,
+    running_since: Moment,
+    leader_heard_at: Moment,
     successor: Heard,
     /// The last sign of life from whoever must extend the log next.
-    alive_at: u64,
+    alive_at: Moment,
     silences: Silences,
     backoff: u32,
     attempt: Option<Attempt>,
     /// It has given up on this slot's takeover too.
     passed: Slot,
     /// Since when the running slot's time has been over, with a successor to hand over to.
-    overdue_since: Option<u64>,
-    polled_at: u64,
-    woke_at: u64,
+    overdue_since: Option<Moment>,
+    polled_at: Moment,
+    woke_at: Moment,
 }
 
 impl Detector {
@@ -138,20 +134,20 @@ impl Detector {
     }
 
     /// How long a takeover may take, unless its leader is heard.
-    pub fn patience(&self) -> u64 {
-        ATTEMPT << self.backoff
+    pub fn patience(&self) -> Span {
+        ATTEMPT.doubled(self.backoff)
     }
 
-    fn stall_limit(&self) -> u64 {
+    fn stall_limit(&self) -> Span {
         self.patience() + GRACE
     }
 
-    fn silent_at(&self) -> u64 {
+    fn silent_at(&self) -> Moment {
         (self.alive_at + self.silences.limit()).max(self.woke_at + WAKING)
     }
 
     /// When to look again, unless something more is heard.
-    pub fn deadline(&self) -> u64 {
+    pub fn deadline(&self) -> Moment {
         self.silent_at()
     }
 
@@ -204,7 +200,7 @@ impl Detector {
         if let Some(Attempt { slot, since }) = self.attempt {
             let is_heard = self.successor.slot >= slot && ctx.since(self.successor.at) < self.patience();
             let limit = if is_heard { self.stall_limit() } else { self.patience() };
-            if ctx.since(since) > limit + if signed_off { SIGN_OFF_WAIT } else { 0 } {
+            if ctx.since(since) > limit + if signed_off { SIGN_OFF_WAIT } else { Span::ZERO } {
                 self.passed = slot;
             }
         }

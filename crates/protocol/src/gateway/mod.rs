@@ -50,7 +50,7 @@ use self::{
     witness::Witness,
 };
 use crate::{
-    Config, Event, Input, Message,
+    Config, Event, Input, Message, Moment, Span,
     chain::{Chain, Change},
     context::{Context, MS},
     node::{BEHIND, Base},
@@ -58,8 +58,8 @@ use crate::{
 };
 
 /// The timers that need no precision run this often during a handoff, and otherwise.
-const TICK: u64 = 10 * MS;
-const CALM_TICK: u64 = 60 * MS;
+const TICK: Span = Span::from_ms(10);
+const CALM_TICK: Span = Span::from_ms(60);
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
 
@@ -91,19 +91,19 @@ pub(crate) struct Gateway {
     outbox: Outbox,
     max_backlog_bytes: u64,
     backlog_bytes: u64,
-    draining_since: Option<u64>,
+    draining_since: Option<Moment>,
     hears_quorum: bool,
     /// When it last saw the whole log stand still.
-    stalled_at: u64,
+    stalled_at: Moment,
     /// The running leader has passed over one of its transactions.
     passed_over: bool,
     /// It takes no duty and no transaction until this is over.
     chase: Option<Chase>,
-    ticked_at: u64,
+    ticked_at: Moment,
     /// When the next tick was due, as of the last turn.
-    tick_due_at: u64,
+    tick_due_at: Moment,
     /// When its final log last grew.
-    final_at: u64,
+    final_at: Moment,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
     pub stirred: bool,
 }
@@ -135,10 +135,10 @@ impl Gateway {
             backlog_bytes: 0,
             draining_since: None,
             hears_quorum: false,
-            stalled_at: 0,
+            stalled_at: Moment::START,
             passed_over: false,
             chase: None,
-            ticked_at: 0,
+            ticked_at: Moment::START,
             tick_due_at: ctx.now,
             final_at: ctx.now,
             stirred: false,
@@ -165,11 +165,11 @@ impl Gateway {
         self.roster.clock_ms(ctx)
     }
 
-    pub fn gather_micros(&self) -> u64 {
+    pub fn gather_period(&self) -> Span {
         self.outbox.flush_interval()
     }
 
-    pub fn alive(&self, now: u64) -> Vec<GatewayId> {
+    pub fn alive(&self, now: Moment) -> Vec<GatewayId> {
         self.roster.alive(now).map(|(id, _)| id).collect()
     }
 
@@ -384,15 +384,15 @@ impl Gateway {
             .or(self.candidate.fetching_for(running, closing_due))
     }
 
-    fn next_tick(&self, base: &Base) -> u64 {
+    fn next_tick(&self, base: &Base) -> Moment {
         let calm_until = self.voter().and_then(|_| self.pacemaker.calm_until(base, &self.roster));
         let witnessing = self.witness.receipts.contains_key(&base.chain.running());
         let calm_until =
             calm_until.map(|at| if witnessing { at.min(self.standby.deadline(self.ticked_at)) } else { at });
-        calm_until.unwrap_or(0).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)
+        calm_until.unwrap_or(Moment::START).clamp(self.ticked_at + TICK, self.ticked_at + CALM_TICK)
     }
 
-    pub fn deadline(&self, base: &Base) -> u64 {
+    pub fn deadline(&self, base: &Base) -> Moment {
         self.next_tick(base).min(self.rounds.deadline()).min(self.pulse.deadline()).min(self.outbox.deadline())
     }
 }

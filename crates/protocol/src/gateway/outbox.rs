@@ -28,7 +28,7 @@ use super::{
     seen::Seen,
 };
 use crate::{
-    Client, Message, Output, Promised, Submission, Ticket,
+    Client, Message, Moment, Output, Promised, Span, Submission, Ticket,
     chain::Chain,
     context::{Context, MS},
 };
@@ -36,9 +36,10 @@ use crate::{
 /// Submissions of one transaction that may wait at once.
 const MAX_TICKETS: usize = 64;
 /// A longer trip counts as this in the average, so that one stall does not linger there.
-const MAX_TRIP: u64 = 500 * MS;
+const MAX_TRIP: Span = Span::from_ms(500);
 /// An unused window carries a surge of 70 Mbit/s at the usual trip, which with its copies nearly fills a gigabit line.
-const TERMS: Terms = Terms { tolerance: 25 * MS, step_bytes: 32 << 10, idle_bytes: 256 << 10, max_bytes: WINDOW_BYTES };
+const TERMS: Terms =
+    Terms { tolerance: Span::from_ms(25), step_bytes: 32 << 10, idle_bytes: 256 << 10, max_bytes: WINDOW_BYTES };
 
 enum State {
     Waiting { ticket: Option<Ticket>, repeats: Vec<Ticket> },
@@ -50,8 +51,8 @@ struct Item {
     transaction: Transaction,
     state: State,
     client: Client,
-    submitted_at: u64,
-    forwarded_at: u64,
+    submitted_at: Moment,
+    forwarded_at: Moment,
 }
 
 impl Item {
@@ -112,12 +113,12 @@ pub(super) struct Outbox {
     appeals: Appeals,
 
     /// When a transaction was last saved, or the first began to wait.
-    progress_at: u64,
+    progress_at: Moment,
     /// A moving average of the time from forwarded to saved.
-    pub save_time: u64,
+    pub save_time: Span,
 
-    flushed_at: u64,
-    next_flush: Option<u64>,
+    flushed_at: Moment,
+    next_flush: Option<Moment>,
 }
 
 impl Outbox {
@@ -137,9 +138,9 @@ impl Outbox {
             credit: Credit::new(TERMS),
             streams: BTreeMap::new(),
             appeals: Appeals::default(),
-            progress_at: 0,
+            progress_at: Moment::START,
             save_time: 16 * MS,
-            flushed_at: 0,
+            flushed_at: Moment::START,
             next_flush: None,
         }
     }
@@ -169,17 +170,17 @@ impl Outbox {
         self.skip_what_no_leader_needs();
     }
 
-    pub fn starved_for(&self, ctx: &Context) -> u64 {
-        if self.is_idle() { 0 } else { ctx.since(self.progress_at) }
+    pub fn starved_for(&self, ctx: &Context) -> Span {
+        if self.is_idle() { Span::ZERO } else { ctx.since(self.progress_at) }
     }
 
-    pub fn deadline(&self) -> u64 {
-        self.next_flush.unwrap_or(u64::MAX)
+    pub fn deadline(&self) -> Moment {
+        self.next_flush.unwrap_or(Moment::NEVER)
     }
 
     /// Each piece goes to the leader and its witnesses, and several times under loss. Waiting a sixth of the whole trip
     /// lets a busy gateway send far fewer.
-    pub fn flush_interval(&self) -> u64 {
+    pub fn flush_interval(&self) -> Span {
         (self.save_time / 6).min(10 * MS)
     }
 
@@ -251,7 +252,7 @@ impl Outbox {
         self.first_waiting = self.first_waiting.min(offset);
         self.clients.sent(client, &transaction);
         let state = State::Waiting { ticket, repeats: Vec::new() };
-        Item { transaction, state, client, submitted_at: ctx.now, forwarded_at: 0 }
+        Item { transaction, state, client, submitted_at: ctx.now, forwarded_at: Moment::START }
     }
 
     fn rely_on(&mut self, fragment: FragmentId) {
@@ -410,8 +411,8 @@ mod tests {
             transaction: transaction.clone(),
             state: if n == 60_000 { State::Waiting { ticket: None, repeats: Vec::new() } } else { State::Done },
             client: Client::Trusted(0),
-            submitted_at: 0,
-            forwarded_at: 0,
+            submitted_at: Moment::START,
+            forwarded_at: Moment::START,
         };
         let mut outbox = Outbox { queue: (0..64_000).map(item).collect(), ..Outbox::new(0, None) };
         outbox.free_done();

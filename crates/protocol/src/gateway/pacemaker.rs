@@ -22,7 +22,7 @@ use super::{
     voter::Voter,
 };
 use crate::{
-    Delivery, Event, Message, Presence,
+    Delivery, Event, Message, Moment, Presence, Span,
     context::{Context, Every, MS},
     node::Base,
 };
@@ -40,7 +40,7 @@ pub(super) struct Pacemaker {
     roll_call: RollCall,
     running: Slot,
     /// When it began to vote.
-    started_at: Option<u64>,
+    started_at: Option<Moment>,
     /// It has given up on the running slot.
     failed: bool,
     /// The running slot has a saved closing.
@@ -68,7 +68,7 @@ impl Pacemaker {
     }
 
     /// When it next needs to look at anything, or `None` while a handoff is under way. News of wishes comes on top.
-    pub fn calm_until(&self, Base { ctx, chain, .. }: &Base, roster: &Roster) -> Option<u64> {
+    pub fn calm_until(&self, Base { ctx, chain, .. }: &Base, roster: &Roster) -> Option<Moment> {
         let is_calm = !self.failed
             && !self.roll_call.is_under_way()
             && self.said.wish <= self.running
@@ -80,7 +80,7 @@ impl Pacemaker {
     }
 
     /// A gateway that has been heard from since this time is surely up.
-    pub fn fresh_since(&self, ctx: &Context) -> u64 {
+    pub fn fresh_since(&self, ctx: &Context) -> Moment {
         self.roll_call.fresh_since(ctx, self.detector.patience())
     }
 
@@ -166,7 +166,7 @@ impl Pacemaker {
             bound: voter.bound(),
             held: base.chain.held.position(),
             declines: health.declines.is_some(),
-            lateness_us: u16::try_from(health.lateness).unwrap_or(u16::MAX),
+            lateness_us: u16::try_from(health.lateness.micros()).unwrap_or(u16::MAX),
         };
         // Wishes for slots that have begun no longer matter, so their going away is no news.
         let open = |said: &Presence| {
@@ -174,7 +174,7 @@ impl Pacemaker {
         };
         let is_news = open(&presence) != open(&self.said);
         // A gateway hears its own presence, which can change its mind again. Speaking once in an instant ends any such loop.
-        let period = if is_news { 1 } else { self.roll_call.presence_period(ctx) };
+        let period = if is_news { Span::INSTANT } else { self.roll_call.presence_period(ctx) };
         if self.speak.due(ctx.now, period) {
             self.said = presence;
             roster.set_clock(ctx, self.running);

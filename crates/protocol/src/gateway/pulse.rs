@@ -5,21 +5,18 @@
 
 use tidewater_rules::{GatewayId, Slot};
 
-use crate::{
-    Delivery, Message,
-    context::{Context, MS},
-};
+use crate::{Delivery, Message, Moment, Span, context::Context};
 
 /// A leader shows a saved fragment every 25 ms, so it says nothing more while all is well.
-const FIRST_AFTER: u64 = 35 * MS;
-const AGAIN_EVERY: u64 = 20 * MS;
+const FIRST_AFTER: Span = Span::from_ms(35);
+const AGAIN_EVERY: Span = Span::from_ms(20);
 /// A successor begins this long before its slot, which allows for a trip around half the world.
 pub(super) const LEAD_MS: u64 = 200;
 
 #[derive(Default)]
 pub(super) struct Pulse {
     /// When this gateway must next say so, while it is working on a slot.
-    due_at: Option<u64>,
+    due_at: Option<Moment>,
 }
 
 impl Pulse {
@@ -39,7 +36,7 @@ impl Pulse {
         }
     }
 
-    pub fn deadline(&self) -> u64 {
-        self.due_at.unwrap_or(u64::MAX)
+    pub fn deadline(&self) -> Moment {
+        self.due_at.unwrap_or(Moment::NEVER)
     }
 }

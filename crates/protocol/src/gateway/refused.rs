@@ -4,7 +4,7 @@
 
 use tidewater_rules::Hash;
 
-use crate::context::MS;
+use crate::{Moment, Span};
 
 /// The ids of transactions that were refused lately, as two Bloom filters that take turns.
 #[derive(Default)]
@@ -12,7 +12,7 @@ pub(super) struct Refused {
     /// Empty until needed.
     filters: [Vec<u64>; 2],
     count: usize,
-    turn_at: u64,
+    turn_at: Moment,
 }
 
 impl Refused {
@@ -20,7 +20,7 @@ impl Refused {
     /// With this many ids in a filter, 1 in 300 others is taken for one of them.
     const MAX_COUNT: usize = 1 << 20;
     /// An id is remembered for this long at least, unless they come faster than that count in this time.
-    const TURN: u64 = 3_000 * MS;
+    const TURN: Span = Span::from_ms(3_000);
 
     /// Five bits of one word, so that a look-up misses the cache once.
     fn place(id: &Hash) -> (usize, u64) {
@@ -33,7 +33,7 @@ impl Refused {
         self.filters.iter().any(|filter| filter.get(word).is_some_and(|word| word & bits == bits))
     }
 
-    pub fn insert(&mut self, now: u64, id: &Hash) {
+    pub fn insert(&mut self, now: Moment, id: &Hash) {
         self.age(now);
         let (word, bits) = Self::place(id);
         if self.filters[0].is_empty() {
@@ -43,7 +43,7 @@ impl Refused {
         self.filters[0][word] |= bits;
     }
 
-    pub fn age(&mut self, now: u64) {
+    pub fn age(&mut self, now: Moment) {
         if now >= self.turn_at || self.count >= Self::MAX_COUNT {
             self.filters[1] = std::mem::take(&mut self.filters[0]);
             (self.count, self.turn_at) = (0, now + Self::TURN);
@@ -58,10 +58,10 @@ mod tests {
     #[test]
     fn a_refusal_is_remembered_for_one_turn_and_forgotten_after_two() {
         let (mut refused, id) = (Refused::default(), Hash([7; 32]));
-        refused.insert(0, &id);
-        refused.age(Refused::TURN);
+        refused.insert(Moment::START, &id);
+        refused.age(Moment::START + Refused::TURN);
         assert!(refused.contains(&id) && !refused.contains(&Hash([8; 32])));
-        refused.age(2 * Refused::TURN);
+        refused.age(Moment::START + 2 * Refused::TURN);
         assert!(!refused.contains(&id));
     }
 }

@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot};
 
 use crate::{
-    Delivery, Message,
+    Delivery, Message, Moment, Span,
     chain::Chain,
     context::{Context, Every, MS},
 };
 
 /// How long it waits for enough answers to outvote liars that overstate, and honest peers that wish to skip slots.
-const WAIT_FOR_MORE: u64 = 300 * MS;
+const WAIT_FOR_MORE: Span = Span::from_ms(300);
 /// The relay takes about this long, so a log that trails the others' by no more has caught up.
-const SHORT_LAP: u64 = 200 * MS;
+const SHORT_LAP: Span = Span::from_ms(200);
 
 /// The highest slot that a gateway whose clock shows `unix_ms` can wish for of its own accord.
 pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
@@ -34,7 +34,7 @@ pub(super) struct Rejoin {
     nonce: u64,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
-    enough_since: Option<u64>,
+    enough_since: Option<Moment>,
     ask: Every,
 }
 
@@ -100,13 +100,13 @@ impl Rejoin {
 pub(super) struct Chase {
     /// The highest saved fragment when this lap began, and when that was.
     goal: Position,
-    since: u64,
-    last_lap: u64,
+    since: Moment,
+    last_lap: Span,
 }
 
 impl Chase {
     pub fn new(ctx: &Context, chain: &Chain) -> Chase {
-        Chase { goal: chain.best.position(), since: ctx.now, last_lap: u64::MAX }
+        Chase { goal: chain.best.position(), since: ctx.now, last_lap: Span::MAX }
     }
 
     /// Whether it is as near to the others as it will get.

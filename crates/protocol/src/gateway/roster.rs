@@ -6,30 +6,30 @@ use tidewater_rules::{Epoch, GatewayId, MAX_LIARS, Position, SLOT_MS, Slot, walk
 
 use super::clock::{Clock, Reading};
 use crate::{
-    Presence,
+    Moment, Presence, Span,
     context::{Context, MS},
 };
 
 /// The round of wishes before each handoff counts as one, so this makes two in a slot.
-pub(super) const PRESENCE_EVERY: u64 = 1_050 * MS;
+pub(super) const PRESENCE_EVERY: Span = Span::from_ms(1_050);
 /// A gateway counts as down after two presence messages in a row are missed.
-pub(super) const ALIVE_FOR: u64 = 2_400 * MS;
+pub(super) const ALIVE_FOR: Span = Span::from_ms(2_400);
 /// No gateway is waited for longer than this on account of its distance.
 const MAX_LAG_MS: u64 = 300;
 
 struct Peer {
     presence: Presence,
-    heard_at: u64,
+    heard_at: Moment,
     clocks: Reading,
     /// How far its clock seemed behind on arrival. It keeps time by what it hears, so that is about a round trip.
-    lag: u64,
+    lag: Span,
     highest_wish: Slot,
     /// It has started again since that presence.
     restarted: bool,
 }
 
 impl Peer {
-    fn heard_since(&self, since: u64) -> bool {
+    fn heard_since(&self, since: Moment) -> bool {
         self.heard_at >= since && !self.restarted
     }
 }
@@ -84,11 +84,11 @@ impl Roster {
             .map_or(Slot(0), |peer| peer.highest_wish.max(peer.presence.covers_from.saturating_sub(1)))
     }
 
-    pub fn heard_since(&self, since: u64) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
+    pub fn heard_since(&self, since: Moment) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
         self.peers.iter().filter(move |(_, peer)| peer.heard_since(since)).map(|(id, peer)| (*id, &peer.presence))
     }
 
-    pub fn alive(&self, now: u64) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
+    pub fn alive(&self, now: Moment) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
         self.heard_since(now.saturating_sub(ALIVE_FOR))
     }
 
@@ -121,23 +121,23 @@ impl Roster {
     }
 
     /// How late the timers of the median live gateway fire.
-    pub fn usual_lateness(&self, now: u64) -> u64 {
+    pub fn usual_lateness(&self, now: Moment) -> Span {
         let mut all: Vec<u16> = self.alive(now).map(|(_, presence)| presence.lateness_us).collect();
         all.sort_unstable();
-        all.get(all.len() / 2).copied().map_or(0, u64::from)
+        all.get(all.len() / 2).copied().map_or(Span::ZERO, |micros| Span::from_micros(micros.into()))
     }
 
     /// How much later than others' the word of a slot's leader and of enough of its witnesses comes.
-    pub fn lag_of_duty(&self, ctx: &Context, slot: Slot) -> u64 {
-        let lag = |id: &GatewayId| self.peers.get(id).map_or(0, |peer| peer.lag);
-        ctx.duty(slot).map_or(0, |duty| {
-            let mut witnesses: Vec<u64> = duty.witnesses.iter().map(lag).collect();
+    pub fn lag_of_duty(&self, ctx: &Context, slot: Slot) -> Span {
+        let lag = |id: &GatewayId| self.peers.get(id).map_or(Span::ZERO, |peer| peer.lag);
+        ctx.duty(slot).map_or(Span::ZERO, |duty| {
+            let mut witnesses: Vec<Span> = duty.witnesses.iter().map(lag).collect();
             witnesses.sort_unstable();
             lag(&duty.leader).max(witnesses[duty.rule.receipts - 1])
         })
     }
 
-    pub fn is_fit(&self, gateway: GatewayId, slot: Slot, since: u64) -> bool {
+    pub fn is_fit(&self, gateway: GatewayId, slot: Slot, since: Moment) -> bool {
         self.peers.get(&gateway).is_some_and(|peer| peer.heard_since(since) && peer.presence.fit_from <= slot)
     }
 
@@ -145,7 +145,7 @@ impl Roster {
     ///
     /// If the log is lost beyond `remains`, a gateway that holds that much can witness, though it thinks itself behind.
     /// Until its operator signs off it cannot lead.
-    pub fn can_run(&self, ctx: &Context, slot: Slot, since: u64, remains: Option<Position>) -> bool {
+    pub fn can_run(&self, ctx: &Context, slot: Slot, since: Moment, remains: Option<Position>) -> bool {
         // One that is bound to a later slot may have sealed this one.
         let free =
             |id: &GatewayId| self.peers.get(id).filter(|peer| peer.heard_since(since) && peer.presence.bound <= slot);

@@ -10,30 +10,26 @@ use super::{
     roster::{ALIVE_FOR, Roster},
     voter::Voter,
 };
-use crate::{
-    Delivery, Message,
-    context::{Context, MS},
-    node::Base,
-};
+use crate::{Delivery, Message, Moment, Span, context::Context, node::Base};
 
 /// A witness hears from a live leader at least every 35 ms.
-const SILENCE: u64 = 48 * MS;
+const SILENCE: Span = Span::from_ms(48);
 /// How far ahead it looks for a slot that can run.
 const LOOK_AHEAD: u64 = 16;
 /// A tip is asked for during this long, and a higher one replaces it only after a trip's time.
-const ASK_FOR: u64 = 100 * MS;
-const SWITCH_AFTER: u64 = 25 * MS;
+const ASK_FOR: Span = Span::from_ms(100);
+const SWITCH_AFTER: Span = Span::from_ms(25);
 
 #[derive(Default)]
 pub(super) struct Standby {
     /// When the running leader last sent a fragment or a sign of life.
-    leader_heard_at: u64,
+    leader_heard_at: Moment,
     /// The slot whose gateways it has told, and of which tip.
     told: Option<(Slot, FragmentId)>,
     /// The tip that each witness has named, and when.
-    tips: BTreeMap<GatewayId, (FragmentId, u64)>,
+    tips: BTreeMap<GatewayId, (FragmentId, Moment)>,
     /// The tip that it is fetching, from whom, and since when.
-    fetching: Option<(FragmentId, GatewayId, u64)>,
+    fetching: Option<(FragmentId, GatewayId, Moment)>,
 }
 
 impl Standby {
@@ -48,8 +44,8 @@ impl Standby {
     }
 
     /// When a witness of the running slot should look whether its leader has fallen silent.
-    pub fn deadline(&self, looked_at: u64) -> u64 {
-        Some(self.leader_heard_at + SILENCE).filter(|at| *at > looked_at).unwrap_or(u64::MAX)
+    pub fn deadline(&self, looked_at: Moment) -> Moment {
+        Some(self.leader_heard_at + SILENCE).filter(|at| *at > looked_at).unwrap_or(Moment::NEVER)
     }
 
     /// As a witness whose last receipt was for `tip`. `wish` is the slot that it wants next, if that is above it.
@@ -84,7 +80,7 @@ impl Standby {
         if let Some((tip, holder, _)) = self.fetching
             && let Some(missing) = chain.missing(&tip.hash)
         {
-            repair.want(ctx, missing, [holder], 0);
+            repair.want(ctx, missing, [holder], Span::ZERO);
         }
     }
 }

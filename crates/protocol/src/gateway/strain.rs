@@ -4,21 +4,18 @@
 //! line is thin therefore declines its turns until it has recovered. Only its own word passes it over. Neither measure is
 //! one that users can drive: both leave out what load does to a sound machine.
 
-use crate::{
-    Event,
-    context::{Context, MS},
-};
+use crate::{Event, Moment, Span, context::Context};
 
 /// A timer that is later than this, beyond the wait for one turn of work, was held up by the machine.
-const LEAST_STALL: u64 = 2 * MS;
+const LEAST_STALL: Span = Span::from_ms(2);
 /// A longer stall counts as this, so that a single one is soon forgotten.
-const MOST_STALL: u64 = 8 * MS;
+const MOST_STALL: Span = Span::from_ms(8);
 /// Turns of work that begin further apart than this are taken to have had a rest between them.
-const LONGEST_TURN: u64 = 4 * MS;
+const LONGEST_TURN: Span = Span::from_ms(4);
 /// The lateness is an average over about this many timers, which is half a second or more.
 const TIMERS: u64 = 16;
 /// A gateway stutters from this lateness on, if that is four times the median gateway's. It has recovered at a quarter of it.
-const STUTTER: u64 = 1_200;
+const STUTTER: Span = Span::from_micros(1_200);
 /// A leader sends about this many bytes for each byte of the log.
 const LEADER_BYTES_PER_BYTE: u64 = 3;
 /// A line of 160 Mbit/s is never thin, whatever users send. A full line can measure a fifth below its rate, so one of 200 is safe.
@@ -28,31 +25,31 @@ const AMPLE_BYTES_PER_S: u64 = 20_000_000;
 pub(super) struct Strain {
     /// The rate of its uplink, if it has met or been told a limit.
     pub line_bytes_per_s: Option<u64>,
-    lateness: u64,
-    worked_at: u64,
+    lateness: Span,
+    worked_at: Moment,
     /// The shortest time from one turn of work to the next since the last timer, if it has been busy.
-    shortest_turn: Option<u64>,
+    shortest_turn: Option<Span>,
     reason: Option<&'static str>,
 }
 
 impl Strain {
     /// A turn of work begins.
-    pub fn work(&mut self, now: u64) {
-        let turn = now.saturating_sub(std::mem::replace(&mut self.worked_at, now));
-        if (1..=self.shortest_turn.unwrap_or(LONGEST_TURN)).contains(&turn) {
+    pub fn work(&mut self, now: Moment) {
+        let turn = now.since(std::mem::replace(&mut self.worked_at, now));
+        if (Span::INSTANT..=self.shortest_turn.unwrap_or(LONGEST_TURN)).contains(&turn) {
             self.shortest_turn = Some(turn);
         }
     }
 
     /// A timer fired so much after its time, while this gateway was not leading. A busy gateway's timer waits for the turn
     /// that is under way, and the shortest turn is the one least likely to hold a stall.
-    pub fn timer_fired(&mut self, late: u64) {
-        let late = late.saturating_sub(self.shortest_turn.take().unwrap_or(0));
-        let stall = if late < LEAST_STALL { 0 } else { late.min(MOST_STALL) };
+    pub fn timer_fired(&mut self, late: Span) {
+        let late = late.saturating_sub(self.shortest_turn.take().unwrap_or(Span::ZERO));
+        let stall = if late < LEAST_STALL { Span::ZERO } else { late.min(MOST_STALL) };
         self.lateness = (self.lateness * (TIMERS - 1) + stall) / TIMERS;
     }
 
-    pub fn lateness(&self) -> u64 {
+    pub fn lateness(&self) -> Span {
         self.lateness
     }
 
@@ -62,7 +59,7 @@ impl Strain {
     }
 
     /// `usual_lateness` is the median gateway's. It takes more to begin declining than to go on, so that it does not waver.
-    pub fn judge(&mut self, ctx: &mut Context, usual_lateness: u64, log_bytes_per_s: u64) {
+    pub fn judge(&mut self, ctx: &mut Context, usual_lateness: Span, log_bytes_per_s: u64) {
         let declines = self.reason.is_some();
         let stutters = self.lateness > if declines { STUTTER / 4 } else { STUTTER }
             && self.lateness > usual_lateness * if declines { 2 } else { 4 };

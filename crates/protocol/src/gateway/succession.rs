@@ -3,7 +3,7 @@
 use tidewater_rules::{MAX_EARLY_SLOTS, Position, Slot};
 
 use super::{impasse, roll_call::blocking, roster::Roster, voter::Voter};
-use crate::node::Base;
+use crate::{Moment, Span, node::Base};
 
 /// A slot may start this many slots early after a clean handoff. Its leader then keeps the log for that much longer, and a
 /// transaction must expire later than that to be ordered.
@@ -36,7 +36,7 @@ pub(super) struct Succession<'a> {
     pub passed: Slot,
     pub is_starting: bool,
     /// For gateways whose word comes so much late: those not heard from since the time that this gives are dead.
-    pub dead_before: &'a dyn Fn(u64) -> u64,
+    pub dead_before: &'a dyn Fn(Span) -> Moment,
 }
 
 impl Succession<'_> {
@@ -119,7 +119,7 @@ impl Succession<'_> {
         remains.is_some() || (has_too_few && !chain.best.header.closing)
     }
 
-    fn dead_before_for(&self, slot: Slot) -> u64 {
+    fn dead_before_for(&self, slot: Slot) -> Moment {
         (self.dead_before)(self.roster.lag_of_duty(&self.base.ctx, slot))
     }
 

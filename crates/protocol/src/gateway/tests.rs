@@ -53,8 +53,9 @@ impl Rig {
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
         let schedule = Schedule::new(Genesis::new("rig", 0, ledger, (0..gateways).map(member).collect()));
         let duty = *schedule.duty(Slot(1)).unwrap();
-        let (me, chain) = (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0));
-        let mut ctx = Context::new(key(me), schedule, 0, Now { micros: 1_000 * MS, unix_ms: 1_000 });
+        let (me, chain) =
+            (duty.witnesses[0], Chain::new(Arc::new(Certificate::genesis(schedule.chain())), Moment::START));
+        let mut ctx = Context::new(key(me), schedule, 0, Now { at: Moment::from_ms(1_000), unix_ms: 1_000 });
         let config = Config { key: key(me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX, direct_bytes: None };
         let gateway = Gateway::new(&mut ctx, &chain, &config, Some(Votes::default()), Vec::new());
         let base = Base { ctx, chain, repair: Default::default(), accuser: Default::default() };
@@ -102,7 +103,7 @@ impl Rig {
 /// If it waited, nothing would ever save it again, and it would end up refused as expired.
 #[test]
 fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_lags() {
-    for lag in [0, BEHIND - 1, BEHIND, BEHIND + 1] {
+    for lag in [Span::ZERO, BEHIND - Span::from_micros(1), BEHIND, BEHIND + Span::from_micros(1)] {
         let mut rig = Rig::voting();
         let transactions = rig.transactions(1, 0);
         let (first, receipts) = rig.saved(&rig.base.chain.held.header, &transactions);
@@ -120,7 +121,7 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
             answer,
             Some(Output::Found { index: 0, .. } | Output::Refused { refusal: Refusal::Unavailable, .. })
         );
-        assert!(answered, "{answer:?} at a lag of {lag}");
+        assert!(answered, "{answer:?} at a lag of {lag:?}");
     }
 }
 
@@ -159,7 +160,7 @@ fn a_collector_names_each_entry_once_whatever_the_origins_claim() {
 #[test]
 fn two_liars_cannot_make_the_status_name_a_slot_far_ahead() {
     for mut rig in [Rig::voting(), Rig::rejoining()] {
-        rig.base.ctx.now += 1;
+        rig.base.ctx.now += Span::from_micros(1);
         rig.gateway.hears_quorum = false;
         rig.gateway.poll(&mut rig.base);
         let nonce =
@@ -192,7 +193,7 @@ fn a_long_unsaved_tail_arrives_though_other_requests_go_unanswered() {
         ctx.now += 400 * MS;
         holder.base.ctx.now = ctx.now;
         let Some(missing) = chain.missing(&tip.hash()) else { return };
-        repair.want(ctx, missing, [source], 0);
+        repair.want(ctx, missing, [source], Span::ZERO);
         repair.poll(ctx, chain, |_| vec![bystander]);
         for output in std::mem::take(&mut ctx.outputs) {
             if let Output::Send { to, message: Message::Fetch { after, tip }, .. } = output
@@ -301,7 +302,7 @@ fn a_later_leader_cannot_leave_outlines_waiting_or_crowd_out_the_running_one() {
     let about = |sent| if let Message::Lacking { position, .. } = sent { Some(position.slot) } else { None };
     let complaints: Vec<Slot> = rig.sent().filter_map(about).collect();
     assert_eq!(complaints, [Slot(1)]);
-    assert_eq!(rig.gateway.rounds.deadline(), u64::MAX);
+    assert_eq!(rig.gateway.rounds.deadline(), Moment::NEVER);
 }
 
 #[test]

@@ -11,16 +11,16 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Delivery, Event, Message,
+    Delivery, Event, Message, Moment, Span,
     chain::Chain,
-    context::{Context, Deferred, Every, MS},
+    context::{Context, Deferred, Every},
     node::Base,
 };
 
 /// A takeover is usually over by then, and each repeat costs its leader a round of signature checks.
-const REPEAT_EVERY: u64 = 100 * MS;
+const REPEAT_EVERY: Span = Span::from_ms(100);
 /// Checkpoint votes are spread over this time, so that all gateways do not sync and write to the leader at once.
-const CHECKPOINT_SPREAD: u64 = 300 * MS;
+const CHECKPOINT_SPREAD: Span = Span::from_ms(300);
 /// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
 const EARLY_SEQUENCES: u32 = 8;
 
@@ -28,7 +28,7 @@ const EARLY_SEQUENCES: u32 = 8;
 #[derive(Default)]
 pub(super) struct CheckpointRequests {
     asked: VecDeque<FragmentId>,
-    vote_at: Option<u64>,
+    vote_at: Option<Moment>,
 }
 
 impl CheckpointRequests {
@@ -155,7 +155,9 @@ impl Voter {
             return;
         };
         let fragment = requests.asked[place];
-        let due = *requests.vote_at.get_or_insert_with(|| ctx.now + ctx.random() % CHECKPOINT_SPREAD);
+        let due = *requests
+            .vote_at
+            .get_or_insert_with(|| ctx.now + Span::from_micros(ctx.random() % CHECKPOINT_SPREAD.micros()));
         if ctx.now < due && fragment.position.sequence >= EARLY_SEQUENCES {
             return;
         }

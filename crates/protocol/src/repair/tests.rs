@@ -5,7 +5,7 @@ use tidewater_rules::{
 };
 
 use super::*;
-use crate::Now;
+use crate::{Now, Span};
 
 fn key(n: GatewayId) -> SecretKey {
     SecretKey::from_seed([n as u8; 32])
@@ -27,8 +27,8 @@ struct Follower {
 impl Follower {
     fn new(n: GatewayId) -> Follower {
         let schedule = schedule(8);
-        let chain = Chain::new(Arc::new(Certificate::genesis(schedule.chain())), 0);
-        let ctx = Context::new(key(n), schedule, 0, Now { micros: 0, unix_ms: 0 });
+        let chain = Chain::new(Arc::new(Certificate::genesis(schedule.chain())), Moment::START);
+        let ctx = Context::new(key(n), schedule, 0, Now { at: Moment::START, unix_ms: 0 });
         Follower { ctx, chain, repair: Repair::default() }
     }
 
@@ -69,7 +69,7 @@ impl Follower {
 fn a_slow_follower_is_sent_little_twice() {
     let (mut holder, mut asker) = (Follower::holding(320), Follower::new(101));
     let peers: Vec<_> = (110..122).map(|n| key(n).public()).collect();
-    let (mut on_the_way, mut free_at, mut served) = (VecDeque::new(), 0, 0);
+    let (mut on_the_way, mut free_at, mut served) = (VecDeque::new(), Moment::START, 0);
     asker.chain.certify(&mut asker.ctx, holder.chain.held.clone());
     while asker.chain.held.position() < holder.chain.held.position() {
         asker.ctx.now += 10 * MS;
@@ -86,7 +86,11 @@ fn a_slow_follower_is_sent_little_twice() {
         while let Some((_, peer, answer)) = on_the_way.pop_front_if(|(at, ..)| *at <= asker.ctx.now) {
             asker.take(peer, &answer);
         }
-        assert!(served < 50 << 20 && asker.ctx.now < 22_000 * MS, "{served} bytes in {} ms", asker.ctx.now / MS);
+        assert!(
+            served < 50 << 20 && asker.ctx.now < Moment::from_ms(22_000),
+            "{served} bytes in {} ms",
+            asker.ctx.now.ms()
+        );
     }
 }
 
@@ -94,7 +98,7 @@ fn a_slow_follower_is_sent_little_twice() {
 fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
     let (mut peer, mut asker, from) = (Follower::new(100), Follower::new(101), key(100).public());
     asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held);
-    (asker.ctx.now, asker.repair.caution) = (2_000 * MS, (1_000 * MS, 2_000 * MS));
+    (asker.ctx.now, asker.repair.caution) = (Moment::from_ms(2_000), (1_000 * MS, Moment::from_ms(2_000)));
     asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
     let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
     peer.repair.serve(&mut peer.ctx, &peer.chain, key(101).public(), after, tip);
@@ -107,7 +111,7 @@ fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
 fn a_follower_that_is_declined_between_pages_does_not_wait_for_the_relay() {
     let (mut holder, mut asker, from) = (Follower::holding(20), Follower::new(101), key(100).public());
     asker.chain.certify(&mut asker.ctx, holder.chain.held.clone());
-    let mut ask_after = |asker: &mut Follower, wait: u64| {
+    let mut ask_after = |asker: &mut Follower, wait: Span| {
         asker.ctx.now += wait;
         asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
         let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
@@ -115,10 +119,10 @@ fn a_follower_that_is_declined_between_pages_does_not_wait_for_the_relay() {
         let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
         answer.clone()
     };
-    let page = ask_after(&mut asker, 0);
+    let page = ask_after(&mut asker, Span::ZERO);
     asker.ctx.now += 400 * MS;
     asker.take(from, &page);
-    ask_after(&mut asker, 0);
+    ask_after(&mut asker, Span::ZERO);
     asker.take(from, &Segment::default());
     ask_after(&mut asker, NEXT_PEER);
 }
@@ -196,7 +200,7 @@ fn followers_that_all_lack_one_long_tail_get_it_from_one_gateway_and_each_other(
     let log = Vec::from_iter(source.chain.log_after(Position::default()).cloned());
     let node = |n: usize| {
         let mut node = Follower::new(if n == 0 { 0 } else { 40 + n as GatewayId });
-        node.ctx = Context::new(node.ctx.key.clone(), schedule(8), n as u64, Now { micros: 0, unix_ms: 0 });
+        node.ctx = Context::new(node.ctx.key.clone(), schedule(8), n as u64, Now { at: Moment::START, unix_ms: 0 });
         node.ctx.me = (n == 0).then_some(0);
         let known = if n == 0 { &log[..] } else { &log[48..] };
         known.iter().for_each(|fragment| node.chain.insert(&mut node.ctx, fragment.clone(), false));
@@ -205,11 +209,11 @@ fn followers_that_all_lack_one_long_tail_get_it_from_one_gateway_and_each_other(
     };
     let mut nodes = Vec::from_iter((0..=200).map(node));
     let keys = Vec::from_iter(nodes.iter().map(|node| node.ctx.key.public()));
-    let (mut now, mut on_the_way) = (0, Vec::<(usize, usize, Message)>::new());
+    let (mut now, mut on_the_way) = (Moment::START, Vec::<(usize, usize, Message)>::new());
     while nodes.iter().any(|node| node.chain.held_id != source.chain.held_id) {
         now += 10 * MS;
         // By then the stream would have filled what a follower keeps above a gap.
-        assert!(now < 15_000 * MS);
+        assert!(now < Moment::from_ms(15_000));
         nodes.iter_mut().for_each(|node| node.ctx.now = now);
         for (from, to, message) in std::mem::take(&mut on_the_way) {
             let node = &mut nodes[to];
@@ -275,7 +279,7 @@ fn first_requests(follower: &mut Follower, mut then: impl FnMut(&mut Follower, P
     while times.len() < 2 {
         follower.repair.poll(&mut follower.ctx, &follower.chain, |_| vec![key(111).public()]);
         for (to, _) in follower.sent() {
-            times.push(follower.ctx.now / MS);
+            times.push(follower.ctx.now.ms());
             then(follower, to);
         }
         follower.ctx.now += 10 * MS;
@@ -285,7 +289,7 @@ fn first_requests(follower: &mut Follower, mut then: impl FnMut(&mut Follower, P
 
 #[test]
 fn a_follower_that_reads_late_fetches_and_retries_that_much_later() {
-    let times = [0, 500 * MS].map(|read_delay| {
+    let times = [Span::ZERO, 500 * MS].map(|read_delay| {
         let mut follower = Follower::holding(1);
         follower.repair = Repair { started: true, read_delay, ..Repair::default() };
         follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held);

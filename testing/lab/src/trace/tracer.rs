@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use tidewater_protocol::{Client, Config, Input, Machine, Now, Output, Status, Ticket};
+use tidewater_protocol::{Client, Config, Input, Machine, Now, Output, Span, Status, Ticket};
 use tidewater_rules::{ArmVote, GatewayId, Position, PublicKey, Record, Refusal, Schedule, Slot, Transaction};
 
 use super::{Mark, Moment};
@@ -108,7 +108,7 @@ impl Machine for Traced {
         outputs
     }
 
-    fn deadline(&self) -> u64 {
+    fn deadline(&self) -> tidewater_protocol::Moment {
         self.inner.deadline()
     }
 
@@ -124,8 +124,8 @@ impl Machine for Traced {
         self.inner.screen(now, client, transactions)
     }
 
-    fn gather_micros(&self) -> u64 {
-        self.inner.gather_micros()
+    fn gather_period(&self) -> Span {
+        self.inner.gather_period()
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_liars::{Deed, Liar, Lie};
 use tidewater_net::{Class, Network};
 use tidewater_node::Role;
-use tidewater_protocol::{Client, Input, Machine, Message, Now, Output, Status};
+use tidewater_protocol::{Client, Input, Machine, Message, Moment, Now, Output, Span, Status};
 use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHeader, Slot, Transaction};
 use tokio::sync::watch;
 
@@ -139,7 +139,7 @@ impl Machine for Tap {
         outputs
     }
 
-    fn deadline(&self) -> u64 {
+    fn deadline(&self) -> Moment {
         self.node.deadline()
     }
 
@@ -155,8 +155,8 @@ impl Machine for Tap {
         self.node.screen(now, client, transactions)
     }
 
-    fn gather_micros(&self) -> u64 {
-        self.node.gather_micros()
+    fn gather_period(&self) -> Span {
+        self.node.gather_period()
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

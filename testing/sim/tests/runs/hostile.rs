@@ -1,7 +1,7 @@
 use fastrand::Rng;
 use rayon::prelude::*;
 use tidewater_liars::damage;
-use tidewater_protocol::{Input, Machine, Message, Node, Now, Output, check};
+use tidewater_protocol::{Input, Machine, Message, Moment, Node, Now, Output, check};
 use tidewater_rules::{Entries, Fragment, Header, Position, Recovered, Segment, Slot, encode};
 use tidewater_sim::{Action::*, Lie as L, Plan, Tape, Target::*};
 
@@ -57,7 +57,7 @@ fn liars_cannot_talk_restarted_gateways_out_of_voting() {
 /// Whether a gateway whose clock is in `clock_slot` keeps the first and the last of 40,000 empty fragments of slot 100.
 fn kept_of_a_flood(clock_slot: Slot) -> [bool; 2] {
     let Tape { config, schedule, .. } = Tape::record(&Plan { heal_ms: 0, ..short(1, 8) }, 0);
-    let now = Now { micros: 0, unix_ms: schedule.genesis().slot_start_ms(clock_slot) };
+    let now = Now { at: Moment::START, unix_ms: schedule.genesis().slot_start_ms(clock_slot) };
     let (chain, liar) = (schedule.chain(), schedule.key(1).unwrap());
     let mut node = Node::new(config.clone(), schedule.clone(), Recovered::empty(chain), now);
     let mut is_answered = |message| {

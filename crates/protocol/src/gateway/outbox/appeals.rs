@@ -9,21 +9,16 @@ use std::collections::BTreeMap;
 use tidewater_rules::{Entries, GatewayId, Position, Transaction};
 
 use super::{Outbox, State, Stream};
-use crate::{
-    Client, Delivery, Message,
-    chain::Chain,
-    context::{Context, MS},
-    message::APPEAL_BYTES,
-};
+use crate::{Client, Delivery, Message, Moment, Span, chain::Chain, context::Context, message::APPEAL_BYTES};
 
 /// Answers can overtake each other by two trips and this.
-const MARGIN: u64 = 30 * MS;
+const MARGIN: Span = Span::from_ms(30);
 /// How much longer a stream may get nothing at all saved while the log grows, before its gateway appeals.
-const SHUT_OUT: u64 = 200 * MS;
+const SHUT_OUT: Span = Span::from_ms(200);
 /// Every gateway forwards what is appealed, so each one's appeals are this far apart, and further after a large transaction.
-const SPACING: u64 = 250 * MS;
+const SPACING: Span = Span::from_ms(250);
 
-fn spacing(bytes: usize) -> u64 {
+fn spacing(bytes: usize) -> Span {
     SPACING * bytes.max(APPEAL_BYTES) as u64 / APPEAL_BYTES as u64
 }
 
@@ -31,7 +26,7 @@ fn spacing(bytes: usize) -> u64 {
 #[derive(Clone, Copy)]
 struct Suspicion {
     offset: u64,
-    since: u64,
+    since: Moment,
     /// If only its answer was lost, the log has it by this position.
     due_by: Position,
     /// The length of the log there. A tail that a takeover adopted is in the log, but answers nobody until a checkpoint.
@@ -42,14 +37,20 @@ struct Suspicion {
 pub(super) struct Appeals {
     suspicion: Option<Suspicion>,
     /// When this gateway may next appeal, and when it next heeds each of the others.
-    next_at: u64,
-    heeds_at: BTreeMap<GatewayId, u64>,
+    next_at: Moment,
+    heeds_at: BTreeMap<GatewayId, Moment>,
 }
 
 impl Outbox {
     /// Appeals if it is time, and says whether the running leader has passed over a transaction.
     /// The log has been growing for `growing_for`.
-    pub fn watch_leader(&mut self, ctx: &mut Context, chain: &Chain, audience: &[GatewayId], growing_for: u64) -> bool {
+    pub fn watch_leader(
+        &mut self,
+        ctx: &mut Context,
+        chain: &Chain,
+        audience: &[GatewayId],
+        growing_for: Span,
+    ) -> bool {
         let (slot, offset) = (self.running, self.first_waiting);
         let passed_below = self.streams.get(&slot).map_or(0, Stream::taken).min(self.newest_saved);
         let is_passed = offset < passed_below;

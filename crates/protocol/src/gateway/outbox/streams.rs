@@ -6,14 +6,14 @@ use tidewater_rules::Slot;
 
 use super::{Outbox, State};
 use crate::{
-    Delivery, Message,
+    Delivery, Message, Moment, Span,
     context::{Context, MS},
     gateway::clients::most_in_flight,
 };
 
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
-const MAX_PROBE_WAIT: u64 = 200 * MS;
+const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
 const PIECE_BYTES: usize = 32 * 1024;
@@ -27,7 +27,7 @@ pub(super) struct Stream {
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
 
-    progress_at: u64,
+    progress_at: Moment,
     /// How often the leader has been asked for gaps since it last took anything.
     probes: u32,
     /// How much it may still ask to have sent again, in answer to the last probe.
@@ -80,7 +80,7 @@ impl Outbox {
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
             } else if ctx.since(stream.progress_at)
-                > ((2 * self.save_time + 20 * MS) << stream.probes.min(2)).min(MAX_PROBE_WAIT)
+                > (2 * self.save_time + 20 * MS).doubled(stream.probes.min(2)).min(MAX_PROBE_WAIT)
             {
                 // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
                 self.send_piece(ctx, slot, stream.sent, stream.sent, Copying::None);
@@ -136,7 +136,7 @@ impl Outbox {
             to += 1;
             if matches!(item.state, State::Waiting { .. }) && (slot == self.running || !item.is_adopted()) {
                 has_adopted |= item.is_adopted();
-                if item.forwarded_at == 0 {
+                if item.forwarded_at == Moment::START {
                     item.forwarded_at = ctx.now;
                     oldest.get_or_insert(item.submitted_at);
                 }

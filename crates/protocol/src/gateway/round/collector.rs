@@ -10,19 +10,14 @@ use std::{
 
 use tidewater_rules::{Certificate, Duty, Fragment, FragmentId, GatewayId, Vote, VoteKind};
 
-use crate::{
-    Delivery, Message, Origin,
-    chain::Chain,
-    context::{Context, MS},
-    message::MAX_HEADERS,
-};
+use crate::{Delivery, Message, Moment, Origin, Span, chain::Chain, context::Context, message::MAX_HEADERS};
 
 /// Where a fragment is saved this fast, a further leg costs less than the messages that it saves.
-const NEARBY: u64 = 4 * MS;
+const NEARBY: Span = Span::from_ms(4);
 /// A witness whose receipts trail the others' by this long is not made a collector.
-const TRAILING: u64 = 40 * MS;
+const TRAILING: Span = Span::from_ms(40);
 /// One that has sent none for this long, while another has, is taken for lost.
-const LOST: u64 = 250 * MS;
+const LOST: Span = Span::from_ms(250);
 const MAX_PENDING: usize = 256;
 
 /// The leader's choice of collectors.
@@ -30,7 +25,7 @@ pub(in crate::gateway) struct Routes {
     leader: GatewayId,
     receipts_needed: usize,
     /// Each witness, and when its last receipt came.
-    witnesses: Vec<(GatewayId, u64)>,
+    witnesses: Vec<(GatewayId, Moment)>,
     /// Those that have said that they cannot keep up. They collect only for their own users.
     pub weak: Vec<GatewayId>,
 }
@@ -56,14 +51,14 @@ impl Routes {
     /// Whether receipts still come, but from too few witnesses to save anything.
     pub fn are_too_few(&self) -> bool {
         let times = || self.witnesses.iter().map(|(_, heard_at)| *heard_at);
-        let latest = times().max().unwrap_or(0);
-        times().filter(|heard_at| heard_at + LOST > latest).count() < self.receipts_needed
+        let latest = times().max().unwrap_or(Moment::START);
+        times().filter(|heard_at| *heard_at + LOST > latest).count() < self.receipts_needed
     }
 
-    pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: u64) -> GatewayId {
+    pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: Span) -> GatewayId {
         let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
-        let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(0);
-        let working = || self.witnesses.iter().filter(|(_, heard_at)| heard_at + TRAILING > latest).map(|(id, _)| *id);
+        let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
+        let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
         if save_time < NEARBY || gateway == self.leader {
             return self.leader;
         }

@@ -11,15 +11,12 @@ use std::{
 use tidewater_rules::{Entries, GatewayId, Header, MAX_FRAGMENT_BYTES, MAX_REPORT_HEADERS, Transaction};
 
 use crate::{
-    Delivery, Message, Outline, Share,
-    chain::Chain,
-    context::{Context, MS},
-    gateway::outbox::WINDOW_BYTES,
+    Delivery, Message, Moment, Outline, Share, Span, chain::Chain, context::Context, gateway::outbox::WINDOW_BYTES,
     outline::checksum,
 };
 
 /// A copy has had the leader's detour to arrive in. One that is still missing after this long has been lost in each of its sends.
-const PATIENCE: u64 = 8 * MS;
+const PATIENCE: Span = Span::from_ms(8);
 const MAX_PIECES: usize = 512;
 
 /// One gateway's pieces by the offset of their start, each with the offset of its end.
@@ -65,13 +62,13 @@ struct Waiting {
     /// The places of the others.
     lacking: Vec<usize>,
     /// When to ask the leader for those, unless that is done.
-    ask_at: Option<u64>,
+    ask_at: Option<Moment>,
     /// What was found did not make the fragment, so it relies on no copy any more.
     has_failed: bool,
 }
 
 impl Waiting {
-    fn new(outline: Arc<Outline>, ask_at: u64) -> Waiting {
+    fn new(outline: Arc<Outline>, ask_at: Moment) -> Waiting {
         let lacking = (0..outline.shares.len()).filter(|place| outline.shares[*place].copied > 0).collect();
         Waiting { outline, found: BTreeMap::new(), found_bytes: 0, lacking, ask_at: Some(ask_at), has_failed: false }
     }
@@ -145,8 +142,8 @@ impl Copies {
         waiting.gather(|place, _| supplied.remove(&place));
     }
 
-    pub fn deadline(&self) -> u64 {
-        self.waiting.values().filter_map(|waiting| waiting.ask_at).min().unwrap_or(u64::MAX)
+    pub fn deadline(&self) -> Moment {
+        self.waiting.values().filter_map(|waiting| waiting.ask_at).min().unwrap_or(Moment::NEVER)
     }
 
     /// The proposals that are complete now, each with its leader.

@@ -9,15 +9,15 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewater_rules::{Duty, GatewayId, MAX_LIARS, Position, Slot};
 
 use crate::{
-    Delivery, Message,
+    Delivery, Message, Moment, Span,
     chain::Chain,
-    context::{Context, Every, MS},
+    context::{Context, Every},
     gateway::credit::{Credit, Terms},
     node::BEHIND,
 };
 
 /// Wider than a gateway's, so that gateways hold back first and the leader only if they do not.
-const TOLERANCE: u64 = 100 * MS;
+const TOLERANCE: Span = Span::from_ms(100);
 const STEP_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 6 << 20;
 /// The window while the relay catches up. The intake gives it to the lightest gateways first.
@@ -25,13 +25,13 @@ const CATCH_UP_BYTES: usize = 128 << 10;
 /// A slot begins with what the log takes in a tenth of a second, and with this at least.
 const LEAST_FIRST_BYTES: usize = 1 << 20;
 /// A gateway says that it is behind once it has lacked a saved fragment for this much longer than two trips.
-const LATE: u64 = 200 * MS;
-const REPORT_EVERY: u64 = 40 * MS;
+const LATE: Span = Span::from_ms(200);
+const REPORT_EVERY: Span = Span::from_ms(40);
 
 pub(in crate::gateway) struct Grant {
     credit: Credit,
     /// When each gateway off duty last said that it is behind.
-    behind_at: BTreeMap<GatewayId, u64>,
+    behind_at: BTreeMap<GatewayId, Moment>,
 }
 
 impl Grant {
@@ -42,7 +42,7 @@ impl Grant {
     }
 
     /// A fragment that was signed at `signed_at` is saved. `unsaved_bytes` include it.
-    pub fn saved(&mut self, ctx: &Context, slot: Slot, signed_at: u64, unsaved_bytes: usize) {
+    pub fn saved(&mut self, ctx: &Context, slot: Slot, signed_at: Moment, unsaved_bytes: usize) {
         self.credit.saved(ctx.now, slot, signed_at, unsaved_bytes);
     }
 
@@ -60,7 +60,7 @@ impl Grant {
     }
 
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
-    pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: u64) -> usize {
+    pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
         if self.outruns_relay(ctx, slot) { CATCH_UP_BYTES } else { self.credit.bytes_after(longest_wait) }
     }
 }
@@ -69,13 +69,13 @@ impl Grant {
 #[derive(Default)]
 pub(in crate::gateway) struct Arrears {
     /// Saved positions that it does not hold yet, each with the time at which it knew of it.
-    owed: VecDeque<(Position, u64)>,
+    owed: VecDeque<(Position, Moment)>,
     check: Every,
 }
 
 impl Arrears {
     /// Tells the leader if the log is arriving late. A gateway that is much further behind is not waited for.
-    pub fn report(&mut self, ctx: &mut Context, chain: &Chain, trip: u64) {
+    pub fn report(&mut self, ctx: &mut Context, chain: &Chain, trip: Span) {
         if !self.check.due(ctx.now, REPORT_EVERY) {
             return;
         }

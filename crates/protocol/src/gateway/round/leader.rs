@@ -9,7 +9,7 @@ use tidewater_rules::{
 
 use super::{collector::Routes, grant::Grant, intake::Intake, outliner::Outliner, tally::Tally};
 use crate::{
-    Delivery, Message, Origin, Output, Share,
+    Delivery, Message, Moment, Origin, Output, Share, Span,
     chain::Chain,
     context::{Context, Every, MS},
     gateway::seen::Seen,
@@ -19,11 +19,11 @@ use crate::{
 };
 
 /// An idle leader signs an empty fragment this often, and any leader shows what is saved this often.
-const BEAT: u64 = 25 * MS;
+const BEAT: Span = Span::from_ms(25);
 /// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
-const PUBLISH_EVERY: u64 = 115 * MS;
+const PUBLISH_EVERY: Span = Span::from_ms(115);
 const PUBLISH_BYTES: usize = 256 * 1024;
-const CHECKPOINT_EVERY: u64 = 1_000 * MS;
+const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
 const THIN_BYTES: usize = 4 * 1024;
@@ -39,15 +39,15 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
 /// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
 /// or where so little is ready that the fragment would be mostly cost.
-fn cut_period(save_time: u64, ready_bytes: usize) -> u64 {
+fn cut_period(save_time: Span, ready_bytes: usize) -> Span {
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
-    (save_time / 5).max(half).clamp(400, BEAT)
+    (save_time / 5).max(half).clamp(Span::from_micros(400), BEAT)
 }
 
 struct Unsaved {
     fragment: Arc<Fragment>,
     origins: Vec<Origin>,
-    signed_at: u64,
+    signed_at: Moment,
 }
 
 pub(in crate::gateway) struct Leader {
@@ -59,15 +59,15 @@ pub(in crate::gateway) struct Leader {
     /// Goes into the first fragment.
     opening: Option<Opening>,
     /// The armed slot that it hands over to, and since when it knows of one.
-    successor: Option<(Slot, u64)>,
+    successor: Option<(Slot, Moment)>,
     unsaved: VecDeque<Unsaved>,
     /// A moving average of the time from signing to saved.
-    save_time: u64,
-    cut_at: u64,
-    next_cut: u64,
-    resent_at: u64,
+    save_time: Span,
+    cut_at: Moment,
+    next_cut: Moment,
+    resent_at: Moment,
     /// When it last cut a fragment that the successor needs at once.
-    handing_over_at: u64,
+    handing_over_at: Moment,
     published: Position,
     published_checkpoint: Position,
     shown: Position,
@@ -77,7 +77,7 @@ pub(in crate::gateway) struct Leader {
 }
 
 impl Leader {
-    pub fn new(base: &mut Base, slot: Slot, duty: Duty, parent: Header, opening: Opening, save_time: u64) -> Leader {
+    pub fn new(base: &mut Base, slot: Slot, duty: Duty, parent: Header, opening: Opening, save_time: Span) -> Leader {
         let Base { ctx, chain, .. } = base;
         let (mut published, mut checkpoint) = (parent.position(), Every::default());
         if matches!(opening.basis, Basis::Takeover { .. }) {
@@ -94,7 +94,7 @@ impl Leader {
             ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
         } else {
             // Only an adopted tail needs a checkpoint at once. Any other stays clear of the handoffs.
-            checkpoint.due(ctx.now.saturating_sub(CHECKPOINT_EVERY * 3 / 4), 0);
+            checkpoint.due(ctx.now.saturating_sub(CHECKPOINT_EVERY * 3 / 4), Span::ZERO);
         }
         Leader {
             slot,
@@ -109,7 +109,7 @@ impl Leader {
             cut_at: ctx.now,
             next_cut: ctx.now,
             resent_at: ctx.now,
-            handing_over_at: 0,
+            handing_over_at: Moment::START,
             published,
             published_checkpoint: Position::default(),
             shown: parent.position(),
@@ -124,13 +124,13 @@ impl Leader {
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
-    pub fn hand_over_to(&mut self, slot: Slot, armed: Slot, now: u64) {
+    pub fn hand_over_to(&mut self, slot: Slot, armed: Slot, now: Moment) {
         if slot > self.slot && self.successor.is_none_or(|(known, _)| known != armed) {
             self.successor = Some((slot, self.successor.map_or(now, |(_, since)| since)));
         }
     }
 
-    pub fn deadline(&self) -> u64 {
+    pub fn deadline(&self) -> Moment {
         self.next_cut
     }
 
@@ -148,8 +148,8 @@ impl Leader {
             }
             unsaved_bytes -= done.fragment.size();
         }
-        self.next_cut = u64::MAX;
-        let longest_wait = self.unsaved.front().map_or(0, |oldest| ctx.since(oldest.signed_at));
+        self.next_cut = Moment::NEVER;
+        let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = grant.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || room == 0;
         if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
@@ -161,7 +161,7 @@ impl Leader {
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
-        let period = if full { 0 } else { cut_period(self.save_time, ready_bytes) };
+        let period = if full { Span::ZERO } else { cut_period(self.save_time, ready_bytes) };
         if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
             self.next_cut = self.cut_at + if busy { period } else { BEAT };
             return;
@@ -273,7 +273,7 @@ impl Leader {
         let unpublished: usize = chain.log_after(self.published).map(|fragment| fragment.size()).sum();
         let ending = self.successor.is_some() && ctx.since(self.handing_over_at) < 2 * BEAT;
         let pressing = last_time || vote || ending || unpublished >= PUBLISH_BYTES;
-        if !self.publish.due(ctx.now, if pressing { 0 } else { PUBLISH_EVERY }) {
+        if !self.publish.due(ctx.now, if pressing { Span::ZERO } else { PUBLISH_EVERY }) {
             return;
         }
         loop {

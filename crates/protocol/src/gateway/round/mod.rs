@@ -23,7 +23,7 @@ use tidewater_rules::{Duty, FragmentId, Header, Position, Slot, VoteKind};
 
 use self::{collector::Collector, copies::Copies, grant::Grant, intake::Intake, leader::Leader, tally::Tally};
 use super::{voter::CheckpointRequests, witness::Proposals};
-use crate::context::Context;
+use crate::{Moment, context::Context};
 
 /// Gateways that disagree on who is up wish for a few different slots at once.
 const MAX_COMING: usize = 4;
@@ -70,8 +70,8 @@ impl Round {
         }
     }
 
-    fn deadline(&self) -> u64 {
-        self.copies.deadline().min(self.leader.as_ref().map_or(u64::MAX, Leader::deadline))
+    fn deadline(&self) -> Moment {
+        self.copies.deadline().min(self.leader.as_ref().map_or(Moment::NEVER, Leader::deadline))
     }
 }
 
@@ -147,7 +147,7 @@ impl Rounds {
         }
     }
 
-    pub fn deadline(&self) -> u64 {
-        self.live.values().map(Round::deadline).min().unwrap_or(u64::MAX)
+    pub fn deadline(&self) -> Moment {
+        self.live.values().map(Round::deadline).min().unwrap_or(Moment::NEVER)
     }
 }

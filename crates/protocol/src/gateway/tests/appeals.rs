@@ -26,7 +26,7 @@ fn watch(rig: &mut Rig, ms: u64) -> (bool, usize) {
     for _ in 0..ms {
         let Base { ctx, chain, .. } = &mut rig.base;
         ctx.now += MS;
-        passed_over |= rig.gateway.outbox.watch_leader(ctx, chain, &[rig.leader], u64::MAX);
+        passed_over |= rig.gateway.outbox.watch_leader(ctx, chain, &[rig.leader], Span::MAX);
     }
     let appealed = |sent| if let Message::Appeal { entries, .. } = sent { entries.len() } else { 0 };
     (passed_over, rig.sent().map(appealed).sum())

@@ -1,9 +1,11 @@
 //! How clients share a gateway's credit and its room.
 
+use crate::{Moment, Span};
+
 use super::*;
 use crate::gateway::clients::{Clients, Service, Usage, Windows};
 
-const TRIP: u64 = 25 * MS;
+const TRIP: Span = Span::from_ms(25);
 
 fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submission {
     let chain = tidewater_rules::ChainId::new(tidewater_rules::Hash::ZERO);
@@ -13,12 +15,12 @@ fn submission(client: Client, sender: GatewayId, payload_bytes: usize) -> Submis
 
 /// Says whether it is sent at once.
 fn submit(clients: &mut Clients, submission: &Submission, windows: Windows) -> bool {
-    let covered = clients.hold_unless_covered(0, submission.clone(), windows);
+    let covered = clients.hold_unless_covered(Moment::START, submission.clone(), windows);
     covered.inspect(|sent| clients.sent(sent.client, &sent.transaction)).is_some()
 }
 
 /// Submits until there is no room, and says how many were taken.
-fn fill(clients: &mut Clients, now: u64, new: &Submission, service: Service) -> usize {
+fn fill(clients: &mut Clients, now: Moment, new: &Submission, service: Service) -> usize {
     let mut taken = 0;
     while clients.has_room_for(now, new.client, &new.transaction, &Usage::default(), service) {
         submit(clients, new, service.windows);
@@ -60,11 +62,13 @@ fn an_address_has_a_window_of_its_own_and_nobody_waits_behind_it() {
 #[test]
 fn a_light_client_passes_a_full_window_and_full_queues() {
     let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let service = Service { windows, trip: TRIP, stalled_at: 0 };
-    (0..5).for_each(|n| _ = fill(&mut clients, 1, &submission(Client::Address(n), 1, 1_000), service));
+    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
+    (0..5).for_each(|n| {
+        _ = fill(&mut clients, Moment::from_micros(1), &submission(Client::Address(n), 1, 1_000), service)
+    });
     assert!(clients.in_flight_bytes() >= 64 << 10);
     let light = submission(Client::Address(9), 1, 100);
-    assert!(clients.has_room_for(1, light.client, &light.transaction, &Usage::default(), service));
+    assert!(clients.has_room_for(Moment::from_micros(1), light.client, &light.transaction, &Usage::default(), service));
     assert!(submit(&mut clients, &light, windows));
 }
 
@@ -72,14 +76,14 @@ fn a_light_client_passes_a_full_window_and_full_queues() {
 fn a_queue_has_room_for_a_second_and_for_small_senders_two() {
     let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
     let windows = Windows::new(100 * new.transaction.bytes().len(), TRIP);
-    let service = Service { windows, trip: TRIP, stalled_at: 0 };
+    let service = Service { windows, trip: TRIP, stalled_at: Moment::START };
     // One trip in flight, and forty held.
-    assert_eq!(fill(&mut clients, 1, &new, service), 4_101);
-    assert_eq!(fill(&mut clients, 1, &submission(CLIENT, 2, 1_000), service), 16);
+    assert_eq!(fill(&mut clients, Moment::from_micros(1), &new, service), 4_101);
+    assert_eq!(fill(&mut clients, Moment::from_micros(1), &submission(CLIENT, 2, 1_000), service), 16);
     (0..3_000).for_each(|_| drop(clients.release(Windows::new(2 << 20, TRIP))));
     let has_room = |ms, stalled_ms| {
-        let service = Service { stalled_at: stalled_ms * MS, ..service };
-        clients.has_room_for(ms * MS, CLIENT, &new.transaction, &Usage::default(), service)
+        let service = Service { stalled_at: Moment::from_ms(stalled_ms), ..service };
+        clients.has_room_for(Moment::from_ms(ms), CLIENT, &new.transaction, &Usage::default(), service)
     };
     assert_eq!([has_room(900, 0), has_room(1_100, 0), has_room(1_100, 600)], [true, false, true]);
 }
@@ -87,8 +91,8 @@ fn a_queue_has_room_for_a_second_and_for_small_senders_two() {
 #[test]
 fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
     let (mut clients, windows) = (Clients::default(), Windows::new(64 << 10, TRIP));
-    let service = Service { windows, trip: TRIP, stalled_at: 5 };
-    let taken = [0, 1].map(|n| fill(&mut clients, 5, &submission(Client::Address(n), 1, 0), service));
+    let service = Service { windows, trip: TRIP, stalled_at: Moment::from_micros(5) };
+    let taken = [0, 1].map(|n| fill(&mut clients, service.stalled_at, &submission(Client::Address(n), 1, 0), service));
     assert_eq!(taken, [50_000, 25_000]);
 }
 

@@ -9,7 +9,7 @@ use super::{
 fn chain_error_after(rig: &mut Rig, clocks: &mut [Clock; 10], seconds: u64, error_ms: u64) -> u64 {
     let ctx = &mut rig.base.ctx;
     for _ in 0..seconds {
-        ctx.set_time(Now { micros: ctx.now + 1_000 * MS, unix_ms: ctx.unix_ms + 1_000 });
+        ctx.set_time(Now { at: ctx.now + 1_000 * MS, unix_ms: ctx.unix_ms + 1_000 });
         let wall_ms = |id: usize| ctx.unix_ms + if id < 6 { error_ms } else { 0 };
         let readings = Vec::from_iter((0..10).map(|id| Reading::new(ctx, wall_ms(id), clocks[id].unix_ms(ctx))));
         let running = ctx.schedule.genesis().slot_at(clocks[9].unix_ms(ctx));

@@ -9,7 +9,7 @@ use super::*;
 fn a_gateway_that_hears_a_quorum_names_the_slot_to_sign_off() {
     for (covers_from, named) in [([0, 0, 4], None), ([3, 4, 4], Some("slot 2")), ([4, 4, 4], Some("slot 3"))] {
         let mut rig = Rig::voting();
-        rig.base.ctx.now += 1;
+        rig.base.ctx.now += Span::from_micros(1);
         for peer in 0..8 {
             let covers_from = covers_from.get(peer as usize).copied().unwrap_or(0);
             rig.hear(
@@ -44,7 +44,7 @@ fn receipts_for_a_fragment_that_nobody_holds_make_the_status_name_every_forgotte
         let Base { ctx, chain, repair, .. } = &mut rig.base;
         chain.certify(ctx, receipts.clone());
         repair.poll(ctx, chain, |_| Vec::new());
-        ctx.now += waited + 1;
+        ctx.now += waited + Span::from_micros(1);
         let blank = ctx.duty(Slot(1)).unwrap().witnesses[1..][..blank_witnesses].to_vec();
         for peer in 0..16 {
             let held = if a_peer_holds_it && peer == 9 { receipts.position() } else { Default::default() };
@@ -175,7 +175,7 @@ impl Rig {
     /// Its wish after a time in which its peers wish whatever it does. `fit_from` gives nothing for those that are down.
     pub fn wish_after(&mut self, ms: std::ops::Range<u64>, fit_from: impl Fn(GatewayId) -> Option<Slot>) -> Slot {
         for unix_ms in ms.step_by(10) {
-            self.base.ctx.set_time(Now { micros: unix_ms * MS, unix_ms });
+            self.base.ctx.set_time(Now { at: Moment::from_ms(unix_ms), unix_ms });
             let said = Presence { serial: unix_ms, unix_ms, chain_ms: unix_ms, ..self.gateway.pacemaker.said() };
             for (peer, fit_from) in (0..24).filter_map(|peer| Some((peer, fit_from(peer)?))) {
                 self.hear(peer, Message::Presence(Presence { fit_from, ..said }));
@@ -288,7 +288,7 @@ fn those_who_have_not_signed_off_can_be_a_slots_witnesses_but_not_its_leader() {
             let (fit_from, held) = (if unsigned { Slot::MAX } else { Slot(2) }, Position { sequence, ..remains });
             rig.hear(id, Message::Presence(Presence { fit_from, held, ..Presence::default() }));
         }
-        let can_run = |remains| rig.gateway.roster.can_run(&rig.base.ctx, Slot(9), 0, remains);
+        let can_run = |remains| rig.gateway.roster.can_run(&rig.base.ctx, Slot(9), Moment::START, remains);
         assert_eq!([can_run(Some(remains)), can_run(None)], [runs, false]);
     }
 }

@@ -9,7 +9,7 @@ impl Rig {
     /// Among 24 gateways, at the start of slot 1.
     fn starting() -> Rig {
         let mut rig = Rig::stopped();
-        rig.base.chain.progress_at = START_MS * MS;
+        rig.base.chain.progress_at = Moment::from_ms(START_MS);
         rig
     }
 
@@ -22,7 +22,7 @@ impl Rig {
         is_leader_heard: impl Fn(u64) -> bool,
     ) -> Vec<Event> {
         for unix_ms in ms.step_by(5) {
-            self.base.ctx.set_time(Now { micros: unix_ms * MS, unix_ms });
+            self.base.ctx.set_time(Now { at: Moment::from_ms(unix_ms), unix_ms });
             let said = Presence { serial: unix_ms, unix_ms, chain_ms: unix_ms, ..Presence::default() };
             (0..24).for_each(|id| self.hear(id, Message::Presence(peer(id, said))));
             if is_leader_heard(unix_ms) {
@@ -112,17 +112,17 @@ fn nobody_can_decline_for_another() {
 fn a_gateway_declines_while_it_stutters_more_than_most_and_not_for_one_stall() {
     let ctx = &mut Rig::starting().base.ctx;
     let mut declines_after = |strain: &mut Strain, late_ms: &[u64], usual_us| {
-        late_ms.iter().for_each(|late| strain.timer_fired(late * MS));
+        late_ms.iter().for_each(|late| strain.timer_fired(*late * MS));
         strain.judge(ctx, usual_us, 0);
         strain.reason().is_some()
     };
     let (mut strain, stutter) = (Strain::default(), [0, 9, 0, 0, 5].repeat(8));
-    assert!(!declines_after(&mut strain, &[1_000], 0));
-    assert!(!declines_after(&mut strain, &[1; 100], 0));
-    assert!(!declines_after(&mut strain, &stutter, 2_000));
-    assert!(declines_after(&mut strain, &stutter, 0));
-    assert!(declines_after(&mut strain, &[0; 10], 0));
-    assert!(!declines_after(&mut strain, &[0; 40], 0));
+    assert!(!declines_after(&mut strain, &[1_000], Span::ZERO));
+    assert!(!declines_after(&mut strain, &[1; 100], Span::ZERO));
+    assert!(!declines_after(&mut strain, &stutter, Span::from_micros(2_000)));
+    assert!(declines_after(&mut strain, &stutter, Span::ZERO));
+    assert!(declines_after(&mut strain, &[0; 10], Span::ZERO));
+    assert!(!declines_after(&mut strain, &[0; 40], Span::ZERO));
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn a_wait_for_its_own_turn_of_work_is_no_stall() {
     for (turns_ms, late_ms, declines) in
         [([3, 3, 3, 3], 2, false), ([3, 3, 3, 9], 8, true), ([20, 20, 20, 20], 3, true)]
     {
-        let (mut strain, mut now) = (Strain::default(), 0);
+        let (mut strain, mut now) = (Strain::default(), Moment::START);
         for (index, turn_ms) in turns_ms.repeat(40).into_iter().enumerate() {
             now += turn_ms * MS;
             if index % 4 == 3 {
@@ -140,7 +140,7 @@ fn a_wait_for_its_own_turn_of_work_is_no_stall() {
             }
             strain.work(now);
         }
-        strain.judge(ctx, 0, 0);
+        strain.judge(ctx, Span::ZERO, 0);
         assert_eq!(strain.reason().is_some(), declines, "{turns_ms:?}");
     }
 }
@@ -151,7 +151,7 @@ fn no_load_makes_an_ample_line_thin() {
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
         let mut strain = Strain::default();
         strain.line_bytes_per_s = Some(line_mbit_s * 125_000);
-        strain.judge(ctx, 0, log_mbit_s * 125_000);
+        strain.judge(ctx, Span::ZERO, log_mbit_s * 125_000);
         assert_eq!(strain.reason().is_some(), declines, "{log_mbit_s} Mbit/s on a line of {line_mbit_s}");
     }
 }
@@ -169,8 +169,8 @@ fn a_weak_witness_collects_only_for_its_own_users() {
 fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
     let mut rig = Rig::starting();
     rig.live(START_MS..2_100, |_, said| said, |_| true);
-    rig.base.ctx.now += 1;
-    for draining_since in [Some(0), None].repeat(10) {
+    rig.base.ctx.now += Span::from_micros(1);
+    for draining_since in [Some(Moment::START), None].repeat(10) {
         (rig.gateway.draining_since, rig.gateway.stirred) = (draining_since, true);
         rig.gateway.poll(&mut rig.base);
     }

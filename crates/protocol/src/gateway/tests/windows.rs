@@ -9,11 +9,11 @@ fn a_leader_slows_down_only_while_most_gateways_off_duty_are_behind() {
     let duty = ctx.duty(Slot(1)).unwrap();
     let off_duty: Vec<GatewayId> = (0..64).filter(|id| !duty.involves(*id)).collect();
     duty.witnesses.iter().chain(&off_duty[..35]).for_each(|id| grant.hear_behind(ctx, &duty, *id));
-    assert_eq!(grant.bytes(ctx, Slot(1), 0), 1 << 20);
+    assert_eq!(grant.bytes(ctx, Slot(1), Span::ZERO), 1 << 20);
     grant.hear_behind(ctx, &duty, off_duty[35]);
-    assert_eq!(grant.bytes(ctx, Slot(1), 0), 128 << 10);
+    assert_eq!(grant.bytes(ctx, Slot(1), Span::ZERO), 128 << 10);
     ctx.now += 200 * MS;
-    assert_eq!(grant.bytes(ctx, Slot(1), 0), 1 << 20);
+    assert_eq!(grant.bytes(ctx, Slot(1), Span::ZERO), 1 << 20);
 }
 
 #[test]
