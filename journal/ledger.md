@@ -24,12 +24,23 @@ that lacks a committed entry. A disk that was rolled back is worse, because noth
 | option | verdict |
 | --- | --- |
 | a new Raft id for each start, with a membership change | Needs a working majority without the newcomer, so it cannot handle a power cut of all, and it still has to notice an old disk. |
-| always hear every majority before voting | Safe against any old disk. But with three replicas, one dead and another restarted would stop the ledger, which plain Raft survives. |
-| trust a disk unless there is evidence against it (chosen) | Leaves one gap: an old disk whose every witness is out of reach. |
+| always hear every other replica before voting (chosen in the end) | Safe against any old disk. But with three replicas, one dead and another restarted would stop the ledger, which plain Raft survives. |
+| trust a disk unless there is evidence against it (chosen at first) | Leaves one gap: an old disk whose every witness is out of reach. |
 
-The evidence is a count of synced journal frames, which replicas gossip and store. The last log id would not do, since a
-truncation lowers it legitimately. A replica waits 2 s for everyone even when its disk looks fine, which covers an old disk
-that nobody can expose whenever all are up.
+The evidence was a count of synced journal frames, which replicas gossiped and stored, and a replica waited 2 s for everyone even when its
+disk looked fine. The independent check pointed out that one old disk could then undo a settled block, which promise 2 forbids.
+`an_old_disk_that_nobody_in_reach_can_expose_undoes_no_block` showed it.
+
+No rule has both properties. A and B settle a block while C is cut off, B falls silent, and A restarts on an old disk. To A and C that looks exactly
+like a run in which B died earlier and A merely crashed. So a start now waits for everyone, and the counts and the timer are gone. These would have
+kept some of the liveness, and were not built:
+
+| option | verdict |
+| --- | --- |
+| a note of the last write in the kernel's memory | Fooled when a replica moves to another machine and back. |
+| a last word left with a peer at a clean stop | Sound if every start must ask that peer, but no help after a crash. |
+| two replicas agree to shut a silent third out | Sound, but a partition that moves from one replica to another then stops the ledger. |
+| of five, hear only three | A candidate out of reach may still hold the forgotten vote. Needs start counters in every Raft message. |
 
 At first, the highest log end that a replica heard of became a floor on the candidates that it supported (up to 72cd3ce).
 Refusing all votes until it has caught up would be simpler, and deadlocks when all restart at once. But a floor can be an
@@ -49,8 +60,6 @@ snapshot, since applying them makes the blocks' files, which otherwise only the 
 the entry has a full disk: it answers questions and cannot replicate. With the floor, the test demanded that the other two
 wait. Now it demands that they go on, with every block and page as before. With the copy disabled it fails, on a lost batch.
 `an_entry_that_dies_with_its_only_holder_stalls_no_election` timed out after 60 s with the floor.
-
-The price: a first boot looks like three wiped disks, so it needs every replica.
 
 ## One journal file, and an archive of plain files
 

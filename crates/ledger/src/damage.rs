@@ -84,7 +84,7 @@ fn unpadded(frame: &[u8]) -> Vec<u8> {
 static WRITTEN: LazyLock<Written> = LazyLock::new(|| {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("raft");
-    let journal = Journal::open(Arc::new(OsDisk), path.clone(), (0, 3), ()).unwrap();
+    let journal = Journal::open(Arc::new(OsDisk), path.clone(), ()).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let mut owned = Box::<Image>::default();
     owned.owner = Some(Hash::ZERO);
@@ -122,9 +122,7 @@ pub fn journal(edits: &[u8]) -> bool {
     }
     let goes_on = frames.iter().any(|frame| rest.windows(frame.len()).any(|found| found == frame));
     let kept = if goes_on { 0 } else { intact };
-    let (image, marks) = read.unwrap();
-    assert_eq!(plain(&image), plain(&images[kept]));
-    assert_eq!(marks.first().copied().unwrap_or(0), kept as u64);
+    assert_eq!(plain(&read.unwrap()), plain(&images[kept]));
     kept > 0
 }
 
@@ -136,7 +134,7 @@ pub fn journal_behind_checksums(edits: &[u8]) -> bool {
         frame::wrap(&edited(&frame[frame::HEADER_BYTES..], if Some(number) == chosen { &edits[1..] } else { &[] }))
     };
     let file: Vec<u8> = frames.iter().enumerate().flat_map(reframe).collect();
-    replay(Path::new("raft"), &file).map(|(image, _)| catch_up(image)).is_ok()
+    replay(Path::new("raft"), &file).map(catch_up).is_ok()
 }
 
 /// Whichever of two images catches up with the other, it ends with the higher vote.
@@ -216,11 +214,11 @@ static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
     let request = |message| -> Sample { (plain(message), |bytes| from_postcard::<Message>(bytes).is_some()) };
     let mut samples: Vec<Sample> = messages.iter().map(request).collect();
     samples.extend([
-        answer(Standing { vote: Some(vote), reach: last, marks: vec![1, 2, 3], forgetful: false, height: 1 }),
+        answer(Standing { vote: Some(vote), reach: last, height: 1 }),
         answer(VoteResponse::<Types>::new(vote, last, true)),
         answer(Err::<Option<LogId>, _>(StreamAppendError::<Types>::HigherVote(vote))),
         answer(vec![tidewater_rules::Signature([7; 64])]),
-        (plain(&Pulse { wall_ms: 1 << 40, ledger_ms: Some(1 << 40), mark: 1 }), read_pulse),
+        (plain(&Pulse { wall_ms: 1 << 40, ledger_ms: Some(1 << 40) }), read_pulse),
         (plain(&whole_image()), |bytes| from_postcard(bytes).map(catch_up).is_some()),
     ]);
     samples.extend(first_block());

@@ -57,8 +57,6 @@ pub enum Message {
 pub struct Pulse {
     pub wall_ms: u64,
     pub ledger_ms: Option<u64>,
-    /// The sender's own mark.
-    pub mark: u64,
 }
 
 pub struct Peers {

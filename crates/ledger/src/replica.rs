@@ -37,6 +37,7 @@ use crate::{
     peer::{Message, Peers, Pulse},
     raft::{
         self, Encoded, Raft,
+        image::Image,
         journal::Journal,
         machine::{Alive, Machine, Views},
         network::Network,
@@ -140,7 +141,6 @@ pub(crate) struct Shared {
     raft: Mutex<Result<Raft, String>>,
     /// What its journal is marked with.
     pub owner: Hash,
-    pub forgetful: AtomicBool,
     /// The highest block that had a file at the start.
     pub found_height: u64,
     stop: CancellationToken,
@@ -217,9 +217,8 @@ impl Shared {
         let (replicas, base) = (genesis.ledger.len(), Schedule::new(genesis.clone()));
         let lock = claim_folder(&*disk, &dir).map_err(io::Error::other)?;
         let claim = Arc::new((lock, release));
-        let journal = Journal::open(disk.clone(), dir.join("raft"), (me, replicas), claim.clone())?;
+        let journal = Journal::open(disk.clone(), dir.join("raft"), claim.clone())?;
         let owner = Hash::tagged("replica", &(base.chain().hash, key.public()));
-        let forgetful = journal.image().has_forgotten();
         if journal.image().owner.is_some_and(|found| found != owner) {
             return Err(invalid(format!("{} belongs to another chain or another replica", dir.display())));
         }
@@ -239,7 +238,6 @@ impl Shared {
             gateway_clocks: Mutex::default(),
             stalled: false.into(),
             raft: Mutex::new(Err("it has just started".into())),
-            forgetful: forgetful.into(),
             stop: CancellationToken::new(),
             tasks: TaskTracker::new(),
             base,
@@ -288,7 +286,7 @@ impl Shared {
     }
 
     pub fn pulse(&self) -> Pulse {
-        Pulse { wall_ms: (self.wall)(), ledger_ms: self.now(), mark: self.journal.marks()[self.me] }
+        Pulse { wall_ms: (self.wall)(), ledger_ms: self.now() }
     }
 
     pub fn status(&self) -> Status {
@@ -332,24 +330,25 @@ impl Shared {
             } else {
                 self.peers.call(replica, &Message::Ping, &[]).await.map(|(p, _)| p)
             };
-            if let Ok(Pulse { wall_ms, ledger_ms, mark }) = pulse {
-                // A reading that was held up says nothing about the time now.
-                if sent.elapsed() < 2 * PING_EVERY {
-                    let times = Times { ledger_ms, gateways_ms: self.times().gateways_ms };
-                    self.clock.lock().observe(Instant::now(), replica, wall_ms, times);
-                }
-                let known = &mut self.journal.marks()[replica];
-                *known = mark.max(*known);
+            // A reading that was held up says nothing about the time now.
+            if let Ok(Pulse { wall_ms, ledger_ms }) = pulse
+                && sent.elapsed() < 2 * PING_EVERY
+            {
+                let times = Times { ledger_ms, gateways_ms: self.times().gateways_ms };
+                self.clock.lock().observe(Instant::now(), replica, wall_ms, times);
             }
             sleep(PING_EVERY).await;
         }
     }
 
-    /// Raft stops for good on a disk error, so it is started anew until the disk works again.
+    /// Raft stops for good on a disk error, so it is started anew until the disk works again. The journal in memory forgets
+    /// nothing meanwhile, so the others are asked only once.
     async fn supervise(self: Arc<Self>) {
-        while let Some(rejoined) = self.stop.run_until_cancelled(self.rejoin()).await {
+        let Some(mut highest) = self.stop.run_until_cancelled(self.rejoin()).await else { return };
+        while let Some(written) = self.stop.run_until_cancelled(self.write_journal(std::mem::take(&mut highest))).await
+        {
             let (alive, mut machine) = mpsc::channel(1);
-            let outcome = async { self.run_raft(rejoined?, alive).await }.await;
+            let outcome = async { self.run_raft(written?, alive).await }.await;
             // Raft's shutdown does not wait for its state machine, which would apply what it has queued to the next one's state.
             machine.recv().await;
             let Err(error) = outcome else { return };
@@ -358,6 +357,17 @@ impl Shared {
             }
             self.stop.run_until_cancelled(sleep(Duration::from_millis(500))).await;
         }
+    }
+
+    /// Writes the journal anew, with what `other` has that is higher. Says whether the chain has yet to begin.
+    async fn write_journal(&self, other: Image) -> io::Result<bool> {
+        let mend = |own: &mut Image| {
+            own.owner = Some(self.owner);
+            own.catch_up(other);
+        };
+        self.journal.rewrite(mend).await?;
+        let own = self.standing();
+        Ok(own.reach.is_none() && own.vote.is_none())
     }
 
     /// Notes why there is no Raft node, and says whether that is news.

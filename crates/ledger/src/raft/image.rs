@@ -13,7 +13,7 @@ pub struct Image {
     /// Names the chain and the replica that this journal belongs to. `None` in a blank one.
     pub owner: Option<Hash>,
     pub vote: Option<Vote>,
-    /// Where version 0.1.0 noted the end of a longer log that it had heard of on rejoining.
+    /// Where version 0.1.0 noted the end of a longer log that it had heard of on rejoining. Only the format needs it.
     floor: Option<LogId>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
     pub(super) purged: Option<LogId>,
@@ -69,15 +69,10 @@ impl Image {
         self.last_log_id().max(self.snapshot_id())
     }
 
-    /// Whether the image itself shows that it may lack something that the replica once acknowledged.
-    pub fn has_forgotten(&self) -> bool {
-        self.owner.is_none() || self.floor > self.reach()
-    }
-
     /// Takes another replica's vote and log where they are higher. By Raft's rule for elections, a higher log has every
     /// entry of this one that can have been committed.
     pub fn catch_up(&mut self, mut other: Image) {
-        (self.vote, self.floor) = (super::higher(self.vote, other.vote), None);
+        self.vote = super::higher(self.vote, other.vote);
         if other.reach() <= self.reach() {
             return;
         }
@@ -129,15 +124,5 @@ mod tests {
         assert_catches_up(Image::default(), high(5), high(5));
         // A snapshot was installed, and the entries far below it were not purged yet.
         assert_catches_up(Image { snapshot: high(4).snapshot, ..image(&[1], 0) }, high(3), high(4));
-    }
-
-    #[test]
-    fn a_floor_that_was_never_reached_counts_as_forgetting() {
-        let with_floor = |terms| Image { owner: Some(Hash::ZERO), floor: image(terms, 0).reach(), ..image(&[1, 1], 0) };
-        assert!(!with_floor(&[1, 1]).has_forgotten());
-        let mut behind = with_floor(&[1, 1, 1]);
-        assert!(behind.has_forgotten());
-        behind.catch_up(Image::default());
-        assert!(!behind.has_forgotten());
     }
 }

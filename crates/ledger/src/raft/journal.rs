@@ -37,7 +37,7 @@ use crate::frame::{self, Unreadable};
 const MESSAGE_BYTES: usize = 2 << 20;
 pub const SALT_BYTES: usize = 16;
 
-/// For each replica, the most frames that it is known to have synced. They expose a disk that has gone back in time.
+/// Each frame starts with these counts, which version 0.1.0 kept of the replicas' writes. They are now empty.
 pub type Marks = Vec<u64>;
 
 struct Job {
@@ -48,28 +48,28 @@ struct Job {
 #[derive(Clone)]
 pub struct Journal {
     image: Arc<Mutex<Image>>,
-    marks: Arc<Mutex<Marks>>,
     /// Raft has a bounded number of writes outstanding, which bounds this queue.
     jobs: mpsc::Sender<Job>,
 }
 
 /// A journal that is missing or damaged, in more than its last frame, reads as blank.
-fn read(disk: &dyn Disk, path: &Path) -> io::Result<(Image, Marks)> {
+fn read(disk: &dyn Disk, path: &Path) -> io::Result<Image> {
     match disk.read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Default::default()),
         bytes => replay(path, &bytes?),
     }
 }
 
-pub fn replay(path: &Path, mut rest: &[u8]) -> io::Result<(Image, Marks)> {
-    let (mut image, mut marks) = (Image::default(), Marks::new());
+pub fn replay(path: &Path, mut rest: &[u8]) -> io::Result<Image> {
+    let mut image = Image::default();
     // Version 0.1.0 wrote none.
     let mut salt: &[u8] = &[];
     loop {
         match frame::payload(rest) {
             Ok(payload) => {
                 let changes: Vec<Change>;
-                ((marks, changes), salt) = postcard::take_from_bytes(&rest[payload.clone()]).map_err(invalid)?;
+                ((_, changes), salt) =
+                    postcard::take_from_bytes::<(Marks, _)>(&rest[payload.clone()]).map_err(invalid)?;
                 salt = &salt[salt.len().saturating_sub(SALT_BYTES)..];
                 changes.into_iter().for_each(|change| image.apply(change));
                 rest = &rest[payload.end..];
@@ -81,38 +81,28 @@ pub fn replay(path: &Path, mut rest: &[u8]) -> io::Result<(Image, Marks)> {
                 tracing::warn!(path = %path.display(), "the Raft journal is damaged, so the replica starts blank");
                 return Ok(Default::default());
             }
-            Err(Unreadable::Damaged) => return Ok((image, marks)),
+            Err(Unreadable::Damaged) => return Ok(image),
         }
     }
 }
 
 impl Journal {
-    /// Reads the journal of replica `me` of `replicas`. The first change must be a [`Change::Image`].
+    /// Reads the journal. The first change must be a [`Change::Image`].
     ///
     /// `keep` is dropped once every handle is gone and the last write has ended.
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        path: PathBuf,
-        (me, replicas): (usize, usize),
-        keep: impl Send + 'static,
-    ) -> io::Result<Journal> {
-        let (image, mut marks) = read(&*disk, &path)?;
-        marks.resize(replicas, 0);
-        let (marks, (jobs, queue)) = (Arc::new(Mutex::new(marks)), mpsc::channel());
-        let writer = Writer { disk, path, me, marks: marks.clone(), salt: rand::random(), file: None };
+    pub fn open(disk: Arc<dyn Disk>, path: PathBuf, keep: impl Send + 'static) -> io::Result<Journal> {
+        let image = read(&*disk, &path)?;
+        let (jobs, queue) = mpsc::channel();
+        let writer = Writer { disk, path, salt: rand::random(), file: None };
         thread::Builder::new().name("ledger-journal".into()).spawn(move || {
             writer.run(queue);
             drop(keep);
         })?;
-        Ok(Journal { image: Arc::new(Mutex::new(image)), marks, jobs })
+        Ok(Journal { image: Arc::new(Mutex::new(image)), jobs })
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {
         self.image.lock()
-    }
-
-    pub fn marks(&self) -> MutexGuard<'_, Marks> {
-        self.marks.lock()
     }
 
     fn queue(&self, change: impl FnOnce(&Image) -> Change, done: impl FnOnce(io::Result<()>) + Send + 'static) {
@@ -139,8 +129,6 @@ impl Journal {
 struct Writer {
     disk: Arc<dyn Disk>,
     path: PathBuf,
-    me: usize,
-    marks: Arc<Mutex<Marks>>,
     salt: [u8; SALT_BYTES],
     /// The file and its length. `None` before the first image and after a failure.
     file: Option<(Arc<dyn DiskFile>, u64)>,
@@ -161,9 +149,7 @@ impl Writer {
     fn write(&mut self, changes: &[Change]) -> io::Result<()> {
         let open = self.file.take();
         let image = changes.iter().rposition(|change| matches!(change, Change::Image(_)));
-        let mut marks = self.marks.lock().clone();
-        marks[self.me] += 1;
-        let mut payload = postcard::to_stdvec(&(&marks, &changes[image.unwrap_or(0)..])).map_err(invalid)?;
+        let mut payload = postcard::to_stdvec(&(Marks::new(), &changes[image.unwrap_or(0)..])).map_err(invalid)?;
         let overhead = frame::HEADER_BYTES + SALT_BYTES;
         payload.resize((payload.len() + overhead).next_multiple_of(BLOCK_BYTES) - overhead, 0);
         payload.extend(self.salt);
@@ -182,7 +168,6 @@ impl Writer {
             (file, length)
         };
         self.file = Some((file, length + frame.len() as u64));
-        self.marks.lock()[self.me] += 1;
         Ok(())
     }
 }
@@ -259,7 +244,7 @@ mod tests {
 
     /// A journal with two votes and then one more frame: its bytes, and where the second and third frames start.
     async fn written(path: &Path, last: Change) -> (Vec<u8>, usize, usize) {
-        let mut journal = Journal::open(Arc::new(OsDisk), path.into(), (0, 3), ()).unwrap();
+        let mut journal = Journal::open(Arc::new(OsDisk), path.into(), ()).unwrap();
         journal.rewrite(|image| image.vote = Some(Vote::new(1, 0))).await.unwrap();
         let second = std::fs::read(path).unwrap().len();
         journal.save_vote(&Vote::new(2, 0)).await.unwrap();
@@ -270,7 +255,7 @@ mod tests {
 
     fn vote_in(path: &Path, bytes: &[u8]) -> Option<Vote> {
         std::fs::write(path, bytes).unwrap();
-        read(&OsDisk, path).unwrap().0.vote
+        read(&OsDisk, path).unwrap().vote
     }
 
     #[tokio::test]
@@ -293,13 +278,13 @@ mod tests {
             let path = dir.path().join("raft");
             disk.set_volatile(true);
             disk.set_garbling(true);
-            let mut journal = Journal::open(disk.clone(), path.clone(), (0, 3), ()).unwrap();
+            let mut journal = Journal::open(disk.clone(), path.clone(), ()).unwrap();
             journal.rewrite(|image| image.vote = Some(Vote::new(1, 0))).await.unwrap();
             journal.save_vote(&Vote::new(2, 0)).await.unwrap();
             disk.cut_power_after(1);
             assert!(journal.save_vote(&Vote::new(3, 0)).await.is_err());
             disk.cut_power(seed).unwrap();
-            assert!(read(&OsDisk, &path).unwrap().0.vote >= Some(Vote::new(2, 0)), "seed {seed}");
+            assert!(read(&OsDisk, &path).unwrap().vote >= Some(Vote::new(2, 0)), "seed {seed}");
         }
     }
 
@@ -310,14 +295,14 @@ mod tests {
         for harm in harms {
             let dir = tempfile::tempdir().unwrap();
             let path = dir.path().join("raft");
-            let mut journal = Journal::open(Arc::new(OsDisk), path.clone(), (0, 3), ()).unwrap();
+            let mut journal = Journal::open(Arc::new(OsDisk), path.clone(), ()).unwrap();
             journal.rewrite(|_| {}).await.unwrap();
             let older = std::fs::read(&path).unwrap();
             journal.save_vote(&Vote::new(1, 0)).await.unwrap();
             harm(&path, &older);
             assert!(journal.save_vote(&Vote::new(2, 0)).await.is_err());
             journal.rewrite(|_| {}).await.unwrap();
-            assert_eq!(read(&OsDisk, &path).unwrap().0.vote, Some(Vote::new(2, 0)));
+            assert_eq!(read(&OsDisk, &path).unwrap().vote, Some(Vote::new(2, 0)));
         }
     }
 
@@ -335,27 +320,23 @@ mod tests {
     async fn a_torn_tail_keeps_the_rest_and_other_damage_keeps_nothing() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("raft");
-        let mut journal = Journal::open(Arc::new(OsDisk), path.clone(), (0, 3), ()).unwrap();
+        let mut journal = Journal::open(Arc::new(OsDisk), path.clone(), ()).unwrap();
         assert!(journal.save_vote(&Vote::new(1, 0)).await.is_err());
         journal.rewrite(|image| image.owner = Some(Hash::ZERO)).await.unwrap();
         journal.save_vote(&Vote::new(2, 0)).await.unwrap();
         let last_frame = std::fs::read(&path).unwrap().len();
         journal.save_vote(&Vote::new(3, 0)).await.unwrap();
         let whole = std::fs::read(&path).unwrap();
-        let reread = |bytes: &[u8]| {
-            std::fs::write(&path, bytes).unwrap();
-            let (image, marks) = read(&OsDisk, &path).unwrap();
-            (image.vote, marks.first().copied())
-        };
-        assert_eq!(reread(&whole), (Some(Vote::new(3, 0)), Some(3)));
+        let reread = |bytes: &[u8]| vote_in(&path, bytes);
+        assert_eq!(reread(&whole), Some(Vote::new(3, 0)));
         for at in 0..whole.len() {
             let mut flipped = whole.clone();
             flipped[at] ^= 4;
             if at < last_frame {
-                assert_eq!(reread(&flipped), (None, None));
+                assert_eq!(reread(&flipped), None);
             } else {
-                assert_eq!(reread(&flipped), (Some(Vote::new(2, 0)), Some(2)));
-                assert_eq!(reread(&whole[..at]), (Some(Vote::new(2, 0)), Some(2)));
+                assert_eq!(reread(&flipped), Some(Vote::new(2, 0)));
+                assert_eq!(reread(&whole[..at]), Some(Vote::new(2, 0)));
             }
         }
     }

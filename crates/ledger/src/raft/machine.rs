@@ -179,7 +179,7 @@ mod tests {
             let replica = tidewater_rules::Replica { name: text(), key: key(8), address: text() };
             let genesis = Genesis::new("test", 0, vec![replica], (0..8).map(member).collect());
             let dir = tempfile::tempdir().unwrap();
-            let journal = Journal::open(Arc::new(OsDisk), dir.path().join("raft"), (0, 1), ()).unwrap();
+            let journal = Journal::open(Arc::new(OsDisk), dir.path().join("raft"), ()).unwrap();
             journal.rewrite(|_| {}).await.unwrap();
             let views = Views { state: watch::Sender::new(State::new(genesis.clone())), head: Default::default() };
             let archive = Archive::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();

@@ -1,27 +1,22 @@
 //! How a replica that has just started makes sure that it breaks no promise that its disk has forgotten.
 //!
-//! Raft assumes that a voter remembers its votes and the entries that it acknowledged. So before a replica takes part,
-//! it asks the others where they stand. It adopts the highest vote and copies the highest log. Whatever majority it once
-//! belonged to, it has then heard from another member.
+//! Raft assumes that a voter remembers its votes and the entries that it acknowledged, and nothing on an old copy of a disk
+//! shows that it is old. So before a replica takes part, it asks the others where they stand. It adopts the highest vote
+//! and copies the highest log.
 //!
-//! One that knows that it has forgotten must hear from everyone. A leader or candidate out of reach may still be
-//! counting what the replica told it earlier, and complete that majority after the others have answered.
+//! It must hear from everyone, however long that takes. One that is out of reach may be the only other member of a
+//! majority that this replica has forgotten. Or it may still be counting what this replica told it earlier, and complete
+//! that majority after the others have answered.
 
-use std::{
-    io,
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{LogId, Vote, higher, image::Image, journal::Marks};
+use super::{LogId, Vote, higher, image::Image};
 use crate::{peer::Message, replica::Shared};
 
-/// How long a replica that has started waits for all the others, before it makes do with a majority.
-const GRACE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,9 +24,6 @@ pub struct Standing {
     pub vote: Option<Vote>,
     /// The highest entry that it holds.
     pub reach: Option<LogId>,
-    pub marks: Marks,
-    /// Its journal is missing, damaged or known to be old, and it has not rejoined since.
-    pub forgetful: bool,
     /// The highest block in its archive.
     pub height: u64,
 }
@@ -42,20 +34,7 @@ struct Rejoin {
     reach: Option<LogId>,
 }
 
-/// `others` are the answers heard so far. `waited` says that the rest have had their time.
-fn decide(own: &Standing, others: &[Standing], waited: bool) -> Result<Rejoin, &'static str> {
-    let replicas = own.marks.len();
-    let majority = replicas / 2 + 1;
-    if others.len() + 1 < replicas {
-        if own.forgetful {
-            return Err(
-                "its disk is new, empty, damaged or old, so it needs every other replica, and some have not answered",
-            );
-        }
-        if !waited || others.len() + 1 < majority {
-            return Err("too few replicas have answered");
-        }
-    }
+fn decide(own: &Standing, others: &[Standing]) -> Result<Rejoin, &'static str> {
     let all = || others.iter().chain([own]);
     let reach = all().map(|standing| standing.reach).max().flatten();
     if reach.is_none() && all().any(|standing| standing.height > 0) {
@@ -67,42 +46,35 @@ fn decide(own: &Standing, others: &[Standing], waited: bool) -> Result<Rejoin, &
 
 impl Shared {
     pub fn standing(&self) -> Standing {
-        let (marks, height) = (self.journal.marks().clone(), self.height().max(self.found_height));
+        let height = self.height().max(self.found_height);
         let image = self.journal.image();
-        Standing { vote: image.vote, reach: image.reach(), marks, forgetful: self.forgetful.load(Relaxed), height }
+        Standing { vote: image.vote, reach: image.reach(), height }
     }
 
-    /// Returns once the journal is fit for Raft, and says whether the chain has yet to begin.
-    pub async fn rejoin(&self) -> io::Result<bool> {
-        let started = Instant::now();
-        let image = loop {
-            match self.survey(started).await {
-                Ok(image) => break image,
-                Err(why) if self.wait_for(why.into()) => tracing::info!(why, "waiting to rejoin"),
+    /// Waits until all the others have answered. Gives the highest vote, with the highest log if that is not its own.
+    pub async fn rejoin(&self) -> Image {
+        loop {
+            match self.survey().await {
+                Ok(image) => return image,
+                Err(why) if self.wait_for(why.clone()) => tracing::info!(why, "waiting to rejoin"),
                 Err(_) => {}
             }
             sleep(RETRY).await;
-        };
-        let mend = |own: &mut Image| {
-            own.owner = Some(self.owner);
-            own.catch_up(image);
-        };
-        self.journal.rewrite(mend).await?;
-        self.forgetful.store(false, Relaxed);
-        let own = self.standing();
-        Ok(own.reach.is_none() && own.vote.is_none())
+        }
     }
 
-    /// Asks the others once. Gives the highest vote, with the highest log if that is not this replica's own.
-    async fn survey(&self, started: Instant) -> Result<Image, &'static str> {
+    async fn survey(&self) -> Result<Image, String> {
         let (replicas, others): (Vec<usize>, Vec<Standing>) = self.peers.ask_all(&Message::Stand).unzip().await;
-        let mark = others.iter().filter_map(|other| other.marks.get(self.me).copied()).max().unwrap_or(0);
-        let own_mark = self.journal.marks()[self.me];
-        if mark > own_mark && !self.forgetful.swap(true, Relaxed) {
-            tracing::warn!("the Raft journal is older than what other replicas have seen of it");
+        let silent = self.peers.others().filter(|replica| !replicas.contains(replica));
+        let names: Vec<&str> = silent.map(|replica| self.base.genesis().ledger[replica].name.as_str()).collect();
+        if !names.is_empty() {
+            return Err(format!(
+                "a start needs every other replica, and these have not answered: {}",
+                names.join(", ")
+            ));
         }
         let own = self.standing();
-        let Rejoin { vote, reach } = decide(&own, &others, started.elapsed() >= GRACE)?;
+        let Rejoin { vote, reach } = decide(&own, &others)?;
         let mut image = Image::default();
         if let Some(at) = others.iter().position(|other| other.reach == reach && reach > own.reach) {
             // It may have cut its log back meanwhile, for a new leader.
@@ -110,7 +82,6 @@ impl Shared {
             image = copy.ok_or("the replica with the highest log has not handed it over")?;
         }
         image.vote = higher(image.vote, vote);
-        self.journal.marks()[self.me] = own_mark.max(mark);
         Ok(image)
     }
 
@@ -124,40 +95,26 @@ impl Shared {
 mod tests {
     use super::*;
 
-    fn intact(replicas: usize, term: u64, index: u64) -> Standing {
+    fn intact(term: u64, index: u64) -> Standing {
         let vote = Vote::new_committed(term, 1);
-        let reach = Some(LogId::new(vote.leader_id, index));
-        Standing { vote: Some(vote), reach, marks: vec![0; replicas], forgetful: false, height: 1 }
+        Standing { vote: Some(vote), reach: Some(LogId::new(vote.leader_id, index)), height: 1 }
     }
 
-    fn blank(replicas: usize) -> Standing {
-        Standing { marks: vec![0; replicas], forgetful: true, ..Default::default() }
-    }
-
-    #[test]
-    fn a_forgetful_replica_hears_from_everyone() {
-        let (behind, ahead) = (intact(3, 2, 9), intact(3, 3, 7));
-        assert!(decide(&blank(3), std::slice::from_ref(&behind), true).is_err());
-        let rejoin = decide(&blank(3), &[behind, ahead.clone()], false);
-        assert_eq!(rejoin, Ok(Rejoin { vote: ahead.vote, reach: ahead.reach }));
-        let peer = intact(5, 1, 1);
-        // The fourth may be a leader that holds this replica's acknowledgement of entry 2, and needs one more.
-        assert!(decide(&blank(5), &[peer.clone(), peer.clone(), peer.clone()], true).is_err());
-        let all = [peer.clone(), peer, blank(5), intact(5, 1, 2)];
-        assert_eq!(decide(&blank(5), &all, false).unwrap().reach, all[3].reach);
+    fn blank() -> Standing {
+        Standing::default()
     }
 
     #[test]
-    fn an_intact_replica_makes_do_with_a_majority_after_waiting() {
-        let (own, others) = (intact(3, 1, 5), [intact(3, 1, 4)]);
-        assert!(decide(&own, &[], true).is_err());
-        assert!(decide(&own, &others, false).is_err());
-        assert_eq!(decide(&own, &others, true).unwrap().reach, own.reach);
+    fn the_highest_vote_and_log_are_taken_whoever_has_them() {
+        let (behind, ahead) = (intact(2, 9), intact(3, 7));
+        let highest = Ok(Rejoin { vote: ahead.vote, reach: ahead.reach });
+        assert_eq!(decide(&blank(), &[behind.clone(), ahead.clone()]), highest);
+        assert_eq!(decide(&ahead, &[behind, blank()]), highest);
     }
 
     #[test]
     fn a_chain_starts_only_once() {
-        assert_eq!(decide(&blank(3), &[blank(3), blank(3)], false), Ok(Rejoin { vote: None, reach: None }));
-        assert!(decide(&blank(3), &[blank(3), Standing { height: 4, ..blank(3) }], true).is_err());
+        assert_eq!(decide(&blank(), &[blank(), blank()]), Ok(Rejoin { vote: None, reach: None }));
+        assert!(decide(&blank(), &[blank(), Standing { height: 4, ..blank() }]).is_err());
     }
 }

@@ -18,6 +18,8 @@ use tokio::time::sleep;
 
 use crate::common::*;
 
+const SEVERAL_ELECTIONS: Duration = Duration::from_secs(5);
+
 fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
@@ -91,7 +93,6 @@ async fn one_of_five_that_has_lost_its_disk_waits_for_all_the_others() {
     }
     cluster.start(second).await;
     cluster.settle().await;
-    // Longer than the grace period.
     sleep(Duration::from_secs(3)).await;
     assert!(cluster.status(second).waiting_for.unwrap().contains("have not answered"));
     cluster.start(first).await;
@@ -129,8 +130,6 @@ async fn a_forgetful_replica_waits(rolled_back: bool) {
     copy(&cluster.data(forgetful), &backup);
     cluster.start(forgetful).await;
     cluster.all_ready().await;
-    // The others hear that it has written more since the backup.
-    sleep(Duration::from_secs(1)).await;
     let others: Vec<usize> = cluster.by_rank().await.into_iter().filter(|&n| n != forgetful).collect();
     let [knowing, ignorant] = others[..] else { unreachable!() };
     cluster.cut(ignorant, true);
@@ -145,9 +144,8 @@ async fn a_forgetful_replica_waits(rolled_back: bool) {
     cluster.cut(ignorant, false);
     cluster.start(forgetful).await;
 
-    // Longer than the grace period and an election.
-    sleep(Duration::from_secs(5)).await;
-    assert!(cluster.status(forgetful).waiting_for.unwrap().contains("empty, damaged or old"));
+    sleep(SEVERAL_ELECTIONS).await;
+    assert!(cluster.status(forgetful).waiting_for.unwrap().contains("have not answered"));
     assert!(!cluster.status(ignorant).ready);
 
     // With a full disk the third replica says where it stands and does nothing else, so only its log prevents a fork.
@@ -171,6 +169,49 @@ async fn a_wiped_or_rolled_back_replica_does_not_help_to_fork() {
     tokio::join!(a_forgetful_replica_waits(false), a_forgetful_replica_waits(true));
 }
 
+/// Nothing that the two can see tells this from a plain restart while the third is down.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_that_nobody_in_reach_can_expose_undoes_no_block() {
+    let mut cluster = Cluster::running(3).await;
+    let [knowing, restored, ignorant] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.cut(ignorant, true);
+    cluster.settle().await;
+    let journal = cluster.data(restored).join("raft");
+    let old_journal = fs::read(&journal).unwrap();
+    cluster.settle().await;
+    cluster.check().await;
+    cluster.stop(knowing).await;
+    cluster.stop(restored).await;
+    // It drops what was on its way to it, too.
+    cluster.stop(ignorant).await;
+    fs::remove_dir_all(cluster.data(restored)).unwrap();
+    fs::create_dir(cluster.data(restored)).unwrap();
+    fs::write(&journal, old_journal).unwrap();
+    cluster.cut(ignorant, false);
+    cluster.start(ignorant).await;
+    cluster.start(restored).await;
+    sleep(SEVERAL_ELECTIONS).await;
+    assert_eq!([restored, ignorant].map(|n| cluster.status(n).leader), [None, None]);
+    assert!(cluster.status(restored).waiting_for.unwrap().ends_with(&cluster.genesis.ledger[knowing].name));
+
+    cluster.start(knowing).await;
+    cluster.settle().await;
+    mended(&cluster, restored).await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_fails_for_a_while_needs_no_word_from_a_replica_that_is_down() {
+    let mut cluster = Cluster::running(3).await;
+    let [leader, down, _] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(down).await;
+    cluster.nodes[leader].disk.set_full(true);
+    until(|| cluster.status(leader).waiting_for.is_some_and(|why| why.starts_with("Raft"))).await;
+    cluster.nodes[leader].disk.set_full(false);
+    cluster.settle().await;
+    cluster.check().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_entry_that_dies_with_its_only_holder_stalls_no_election() {
     let mut cluster = Cluster::running(3).await;
@@ -180,13 +221,16 @@ async fn an_entry_that_dies_with_its_only_holder_stalls_no_election() {
     // Meanwhile it proposes a block.
     until(|| !cluster.status(holder).ready).await;
     cluster.stop(holder).await;
-    // With a full disk it says where it stands, and cannot lead.
-    cluster.start(holder).await;
-    cluster.nodes[holder].disk.set_full(true);
+    // With full disks they say where they stand, and can neither lead nor follow.
+    for n in [holder, second] {
+        cluster.start(n).await;
+        cluster.nodes[n].disk.set_full(true);
+    }
     cluster.start(first).await;
     until(|| cluster.status(first).waiting_for.is_some_and(|why| why.contains("no leader"))).await;
+    until(|| cluster.status(second).waiting_for.is_some_and(|why| why.starts_with("Raft"))).await;
     cluster.stop(holder).await;
-    cluster.start(second).await;
+    cluster.nodes[second].disk.set_full(false);
     cluster.settle().await;
     cluster.check().await;
 }
@@ -207,8 +251,11 @@ async fn a_majority_comes_back_from_a_power_cut_with_all_that_it_accepted() {
         cluster.stop(n).await;
         cluster.nodes[n].disk = FaultDisk::new();
     }
-    cluster.start(ranks[1]).await;
-    cluster.start(ranks[2]).await;
+    // The leader's disk does not come back, so the other two must have it all.
+    fs::remove_dir_all(cluster.data(ranks[0])).unwrap();
+    for &n in &ranks {
+        cluster.start(n).await;
+    }
     cluster.settled().await;
     cluster.settle().await;
     cluster.check().await;
