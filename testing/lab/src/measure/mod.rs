@@ -1,7 +1,7 @@
 //! From a record to figures, in a form that hosts can add up.
 
 mod histogram;
-mod slowest;
+mod samples;
 mod spans;
 pub mod turns;
 
@@ -12,10 +12,10 @@ use std::{
 
 pub use histogram::Histogram;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 #[cfg(test)]
-pub use slowest::Saved;
-pub use slowest::{SlowWait, Slowest};
+pub use samples::Saved;
+pub use samples::{Samples, Wait};
+use serde::{Deserialize, Serialize};
 use spans::Milliseconds;
 use tidewater_rules::Slot;
 pub use turns::{Turn, Turns, turns};
@@ -63,7 +63,7 @@ pub struct Tally {
     /// By the slot that ordered them.
     pub by_slot: BTreeMap<Slot, SlotTally>,
     by_quarter: BTreeMap<u64, QuarterTally>,
-    pub slowest: Slowest,
+    pub samples: Samples,
     /// The size of all transactions that were saved in measured time, whenever they were due.
     pub saved_bytes: u64,
     /// For each hog, the size of those that were saved while it sent.
@@ -133,7 +133,7 @@ impl Tally {
         let mut tally =
             record.sent.par_chunks(1 << 16).map(tally_group).reduce(Tally::default, |sum, part| sum.merged(&part));
         tally.count_recoveries(record, measured);
-        tally.slowest = Slowest::new(record, log, scenario);
+        tally.samples = Samples::new(record, log, scenario);
         tally
     }
 
@@ -212,7 +212,7 @@ impl Tally {
             ours.slow += theirs.slow;
         }
         other.hog_bytes.iter().for_each(|(hog, bytes)| *self.hog_bytes.entry(*hog).or_default() += bytes);
-        self.slowest.merge(&other.slowest);
+        self.samples.merge(&other.samples);
         self.saved_bytes += other.saved_bytes;
         self.settled += other.settled;
         self.refused += other.refused;

@@ -67,7 +67,7 @@ pub struct Findings {
 
 impl Part {
     pub const FILE: &str = "part.json";
-    pub const VERSION: u32 = 4;
+    pub const VERSION: u32 = 5;
 
     pub fn new(layout: &Layout, findings: Findings) -> Part {
         let (scenario, chain) = (layout.scenario.clone(), layout.genesis.chain().hash);

@@ -63,6 +63,7 @@ pub fn summary(report: &Report) -> String {
     let (floor, spell) = (&report.floor_ms, figure(report.slow_spell_s));
     row("floor, ms", format!("p50 {}  p99 {}", figure(floor.p50), figure(floor.p99)));
     row("worst slots", format!("{}; longest slow spell {spell} s", worst_slots(&report.slots)));
+    row("typical, ms", report.typical.stage_ms.iter().map(|(stage, ms)| format!("{stage} {ms:.1}  ")).collect());
     let [stages, at_fault] = breakdown(&report.slowest);
     row("slowest 1%", stages);
     row("at fault", at_fault);

@@ -28,7 +28,7 @@ impl Run {
                     }
                 }
             }
-            findings.trace.add(&node.name, marks, &findings.tally.slowest);
+            findings.trace.add(&node.name, marks, &findings.tally.samples);
         }
     }
 }

@@ -195,7 +195,7 @@ impl Simulation {
             let diary = self.world().hosts[self.host_of(node)].installation.diary.clone();
             let marks = std::mem::take(&mut diary.lock().unwrap().marks);
             let marks = marks.into_iter().map(|mark| Mark { at_us: self.clock.run_us(mark.at_us), ..mark });
-            findings.trace.add(&node.name, marks.collect(), &findings.tally.slowest);
+            findings.trace.add(&node.name, marks.collect(), &findings.tally.samples);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Splits the slowest waits into stages, and names the node that held each up.
+//! Splits waits into stages, and names the node that held each up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use tidewater_rules::Position;
 
 use super::{Moment, Trace};
 use crate::{
-    measure::{SlowWait, Turn, Turns},
+    measure::{Turn, Turns, Wait},
     record::PATIENCE_US,
 };
 
@@ -35,7 +35,7 @@ pub enum Stage {
 pub struct Culprit {
     pub node: String,
     pub stage: Stage,
-    /// Of the slowest waits.
+    /// Of the sample.
     pub percent: f64,
 }
 
@@ -45,6 +45,8 @@ pub struct Breakdown {
     pub sample: usize,
     /// Each stage's share of their time.
     pub stage_percent: BTreeMap<Stage, f64>,
+    /// Each stage's mean length.
+    pub stage_ms: BTreeMap<Stage, f64>,
     /// Whose stage was the longest, most often first.
     pub at_fault: Vec<Culprit>,
 }
@@ -94,7 +96,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// `None` if marks are missing.
-    fn split(&self, wait: &SlowWait, turns: &'a Turns) -> Option<Vec<Piece>> {
+    fn split(&self, wait: &Wait, turns: &'a Turns) -> Option<Vec<Piece>> {
         let (saved, home) = (wait.saved?, wait.gateway_name());
         let (fragment, turn) = (saved.fragment, turns.get(&saved.fragment.slot)?);
         let signed_before = |position| self.signed.range(..position).next_back();
@@ -130,7 +132,7 @@ impl<'a> Timeline<'a> {
 }
 
 impl Breakdown {
-    pub fn new(waits: &[SlowWait], trace: &Trace, turns: &Turns) -> Breakdown {
+    pub fn new(waits: &[Wait], trace: &Trace, turns: &Turns) -> Breakdown {
         let timeline = Timeline::new(trace);
         let (mut time_us, mut longest) = (BTreeMap::<Stage, u64>::new(), Vec::new());
         for wait in waits {
@@ -147,7 +149,8 @@ impl Breakdown {
         let total_us: u64 = time_us.values().sum();
         Breakdown {
             sample: waits.len(),
-            stage_percent: time_us.into_iter().map(|(stage, us)| (stage, percent(us, total_us))).collect(),
+            stage_percent: time_us.iter().map(|(stage, us)| (*stage, percent(*us, total_us))).collect(),
+            stage_ms: time_us.iter().map(|(stage, us)| (*stage, (us / waits.len() as u64) as f64 / 1e3)).collect(),
             at_fault: culprits(&longest, turns),
         }
     }
@@ -158,8 +161,8 @@ fn percent(part: u64, whole: u64) -> f64 {
 }
 
 /// From each wait with its longest piece.
-fn culprits(longest: &[(&SlowWait, Piece)], turns: &Turns) -> Vec<Culprit> {
-    let shared = |wait: &SlowWait, piece: &Piece| {
+fn culprits(longest: &[(&Wait, Piece)], turns: &Turns) -> Vec<Culprit> {
+    let shared = |wait: &Wait, piece: &Piece| {
         let is_on_the_way = matches!(piece.stage, Stage::Retry | Stage::Forward | Stage::Answer);
         wait.saved.filter(|_| is_on_the_way).map(|saved| (saved.fragment, piece.stage))
     };
@@ -215,7 +218,7 @@ mod tests {
             mark(witness, fragment, Moment::Synced, synced_us);
         }
         let saved = Some(Saved { fragment, wait_us: at_us(5) - 100_000 });
-        let wait = |gateway: &u16| SlowWait { due_us: 100_000, gateway: *gateway, retried: false, saved };
+        let wait = |gateway: &u16| Wait { due_us: 100_000, gateway: *gateway, retried: false, saved };
         Breakdown::new(&gateways.iter().map(wait).collect::<Vec<_>>(), &trace, &[(Slot(1), turn(0, 0))].into())
     }
 
@@ -226,12 +229,13 @@ mod tests {
             let breakdown = breakdown(&[9], std::array::from_fn(|step| if step == slow { 75 } else { 5 }));
             assert_eq!(breakdown.at_fault, [Culprit { node: format!("gateway-{gateway}"), stage, percent: 100.0 }]);
             assert_eq!((breakdown.stage_percent[&stage], breakdown.stage_percent.len()), (75.0, 6));
+            assert_eq!(breakdown.stage_ms[&stage], 75.0);
         }
     }
 
     #[test]
     fn an_endless_wait_is_laid_to_the_leader_of_its_time() {
-        let wait = SlowWait { due_us: 2_500_000, gateway: 9, retried: true, saved: None };
+        let wait = Wait { due_us: 2_500_000, gateway: 9, retried: true, saved: None };
         let turns = [1, 2, 3].map(|slot| (Slot(slot), turn(slot, (slot - 1) * 2_000_000))).into();
         let at_fault = Breakdown::new(&[wait], &Trace::default(), &turns).at_fault;
         assert_eq!(at_fault, [Culprit { node: "gateway-2".into(), stage: Stage::Unanswered, percent: 100.0 }]);

@@ -1,4 +1,4 @@
-//! Where the time of a slow transaction went. Gateways leave marks for each fragment, and the report lays the slowest
+//! Where the time of a transaction went. Gateways leave marks for each fragment, and the report lays samples of the
 //! waits over them. It explains figures; no verdict rests on it.
 
 mod blame;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_rules::Position;
 pub use tracer::Traced;
 
-use crate::measure::Slowest;
+use crate::measure::Samples;
 
 /// A moment in a fragment's life, as one gateway saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -39,9 +39,9 @@ pub enum Moment {
 pub struct Trace(BTreeMap<String, Vec<Mark>>);
 
 impl Trace {
-    /// Adds a gateway's marks, but for those that cannot concern any slow wait. `slowest` is its host's.
-    pub fn add(&mut self, gateway: &str, mut marks: Vec<Mark>, slowest: &Slowest) {
-        let own = slowest.waits().iter().filter(|wait| wait.gateway_name() == gateway);
+    /// Adds a gateway's marks, but for those that cannot concern any sampled wait. `samples` are its host's.
+    pub fn add(&mut self, gateway: &str, mut marks: Vec<Mark>, samples: &Samples) {
+        let own = samples.waits().filter(|wait| wait.gateway_name() == gateway);
         let fragments: BTreeSet<Position> = own.filter_map(|wait| Some(wait.saved?.fragment)).collect();
         marks.retain(|mark| mark.moment != Moment::Submitted || fragments.contains(&mark.fragment));
         self.0.entry(gateway.into()).or_default().append(&mut marks);
