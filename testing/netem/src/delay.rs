@@ -82,7 +82,6 @@ fn run(held: &Mutex<Held>, socket: Weak<dyn Socket>) {
         let due = wait.filter(|wait| *wait <= WAKE_TIME).and_then(|_| guard.batches.pop_first());
         guard.bytes -= due.as_ref().map_or(0, |(_, batch)| batch.datagrams.capacity());
         drop(guard);
-        due.iter().for_each(|((at, _), _)| crate::LATE.set(at.elapsed().as_micros() as u64));
         match (due, wait) {
             // A datagram that the socket refuses is one more lost on the way.
             (Some((_, batch)), _) => _ = socket.upgrade().map(|to| to.send(batch.to, &batch.datagrams, batch.segment)),

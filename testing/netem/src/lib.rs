@@ -22,8 +22,6 @@ use tidewater_net::Socket;
 use crate::{delay::DelayLine, mailbox::Mailbox, model::Link};
 pub use crate::{lines::Lines, model::Conditions};
 
-thread_local!(pub static LATE: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
-
 /// Links are forgotten when there are more than this many.
 const MAX_LINKS: usize = 1 << 16;
 

@@ -2,7 +2,6 @@
 
 mod control;
 mod diary;
-mod hops;
 mod tap;
 
 use std::{
@@ -175,8 +174,7 @@ impl Rig {
         let conditions = self.surroundings.network.conditions(seed);
         let delays: HashMap<_, _> =
             self.surroundings.peers.iter().map(|peer| (peer.address, self.one_way(peer))).collect();
-        let netem =
-            Netem::new(hops::Hops::wrap(socket), conditions, move |to| delays.get(&to).copied().unwrap_or_default())?;
+        let netem = Netem::new(socket, conditions, move |to| delays.get(&to).copied().unwrap_or_default())?;
         let netem = Arc::new(netem.with_lines(self.lines.clone()).with_mailbox(listen)?);
         *self.netem.lock().unwrap() = Some(netem.clone());
         self.set_links();
