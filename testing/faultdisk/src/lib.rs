@@ -26,11 +26,13 @@ pub use corrupt::{corrupt, data_files, flip_bit, tear};
 pub use counts::{CountingDisk, Counts};
 
 const SLOW_SYNC: Duration = Duration::from_millis(200);
+const HUNG_POLL: Duration = Duration::from_millis(10);
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Default)]
 struct Switches {
     slow: AtomicBool,
+    hung: AtomicBool,
     full: AtomicBool,
     volatile: AtomicBool,
     failing_syncs: AtomicBool,
@@ -55,7 +57,14 @@ impl Switches {
         if self.full.load(SeqCst) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn wait_while_hung(&self) {
+        while self.hung.load(SeqCst) {
+            std::thread::sleep(HUNG_POLL);
+        }
+    }
+
     fn begin_sync(&self) -> io::Result<()> {
+        self.wait_while_hung();
         if self.slow.load(SeqCst) {
             std::thread::sleep(SLOW_SYNC);
         }
@@ -113,6 +122,11 @@ impl FaultDisk {
     /// Every sync takes 200 ms.
     pub fn set_slow(&self, on: bool) {
         self.switches.slow.store(on, SeqCst);
+    }
+
+    /// Opening a file and syncing wait until this is turned off.
+    pub fn set_hung(&self, on: bool) {
+        self.switches.hung.store(on, SeqCst);
     }
 
     /// Writing, and creating or growing a file, fail for lack of space.
@@ -191,6 +205,7 @@ fn garble(file: &dyn DiskFile, written: Range<u64>, rng: &mut StdRng) -> io::Res
 
 impl Disk for FaultDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
+        self.switches.wait_while_hung();
         if matches!(mode, Mode::ReadDirect | Mode::WriteDirect) && self.switches.no_direct_io.load(SeqCst) {
             return Err(rustix::io::Errno::INVAL.into());
         }

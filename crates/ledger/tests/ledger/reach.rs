@@ -2,7 +2,6 @@
 
 use std::{
     io,
-    path::Path,
     pin::Pin,
     sync::{
         Arc,
@@ -11,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use tidewater_faultdisk::FaultDisk;
 use tidewater_ledger::Replica;
 use tidewater_ledger_client::{
     Client, Direction, Gate,
@@ -18,7 +18,6 @@ use tidewater_ledger_client::{
 };
 use tidewater_names::Names;
 use tidewater_rules::PublicKey;
-use tidewater_store::{DirLock, Disk, DiskFile, Mode, OsDisk};
 use tokio::net::TcpListener;
 
 use crate::common::*;
@@ -83,87 +82,16 @@ async fn a_call_beyond_a_clients_limit_is_refused_in_its_time() {
     assert!(client.block(1).await.unwrap().is_some());
 }
 
-/// While `hung` is true, no file can be opened or synced, and the calls do not return.
-#[derive(Clone, Default)]
-struct Hanging {
-    hung: Arc<AtomicBool>,
-}
-
-struct HangingFile(Hanging, Arc<dyn DiskFile>);
-
-impl Hanging {
-    fn wait(&self) {
-        while self.hung.load(Relaxed) {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-    }
-}
-
-impl Disk for Hanging {
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
-        self.wait();
-        Ok(Arc::new(HangingFile(self.clone(), OsDisk.open(path, mode)?)))
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        OsDisk.rename(from, to)
-    }
-
-    fn create_dir(&self, dir: &Path) -> io::Result<()> {
-        OsDisk.create_dir(dir)
-    }
-
-    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        OsDisk.list(dir)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        OsDisk.remove(path)
-    }
-
-    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        OsDisk.sync_dir(dir)
-    }
-
-    fn lock(&self, dir: &Path) -> io::Result<DirLock> {
-        OsDisk.lock(dir)
-    }
-}
-
-impl DiskFile for HangingFile {
-    fn sync(&self) -> io::Result<()> {
-        self.0.wait();
-        self.1.sync()
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        self.1.read_at(offset, buffer)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.1.write_at(offset, bytes)
-    }
-
-    fn size(&self) -> io::Result<u64> {
-        self.1.size()
-    }
-
-    fn set_size(&self, size: u64) -> io::Result<()> {
-        self.1.set_size(size)
-    }
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_whose_disk_hangs_is_replaced() {
     let mut cluster = Cluster::plan(3, 1, |_| {});
-    let disks = [(); 3].map(|()| Hanging::default());
+    let disks = [(); 3].map(|()| FaultDisk::new());
     for (node, disk) in cluster.nodes.iter_mut().zip(&disks) {
-        node.replica = Some(Replica::start(node.config.clone(), Arc::new(disk.clone())).await.unwrap());
+        node.replica = Some(Replica::start(node.config.clone(), disk.clone()).await.unwrap());
     }
     cluster.settle().await;
     let leader = cluster.by_rank().await[0];
-    let hung = disks[leader].hung.clone();
-    hung.store(true, Relaxed);
+    disks[leader].set_hung(true);
     // The disk has to come back even if the test fails, or the runtime could not end.
     let height = cluster.status(leader).height;
     let others_go_on = async {
@@ -173,7 +101,7 @@ async fn a_leader_whose_disk_hangs_is_replaced() {
     };
     let went_on = tokio::time::timeout(Duration::from_secs(60), others_go_on).await.is_ok();
     let status = cluster.status(leader);
-    hung.store(false, Relaxed);
+    disks[leader].set_hung(false);
     assert!(went_on && !status.ready, "{status:?}");
     cluster.all_ready().await;
     cluster.settle().await;
