@@ -13,6 +13,7 @@ mod system;
 use std::{io, sync::Arc, time::Instant};
 
 pub use allowance::Allowance;
+use bytes::Bytes;
 pub use priority::Priority;
 
 /// A span of time, or the time since the node started.
@@ -64,6 +65,7 @@ pub trait Simulator: Sync {
     fn then(&self, rest: Box<dyn FnOnce() + Send>);
     fn in_background(&self) -> bool;
     fn waited_for_core(&self) -> Micros;
+    fn intern(&self, bytes: Bytes) -> Bytes;
     fn note(&self, work: Work, amount: usize);
 }
 
@@ -135,6 +137,15 @@ impl Runtime {
         match self {
             Runtime::System { .. } => system::waited_for_core(),
             Runtime::Simulated(simulator) => Some(simulator.waited_for_core()),
+        }
+    }
+
+    /// Returns equal bytes. Thousands of simulated nodes that keep the same ones then keep one copy.
+    #[inline]
+    pub fn intern(self, bytes: Bytes) -> Bytes {
+        match self {
+            Runtime::System { .. } => bytes,
+            Runtime::Simulated(simulator) => simulator.intern(bytes),
         }
     }
 

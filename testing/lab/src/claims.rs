@@ -110,14 +110,13 @@ impl<'a> Claimant<'a> {
 
     /// The strongest losing promise that each transaction got in `slot`.
     fn losers(&self, slot: Slot, block: &Block) -> Result<Vec<Claim>> {
-        let (mut pages, mut losers) = (Vec::<SettledRun>::new(), BTreeMap::<Hash, Claim>::new());
+        let (mut pages, mut losers) = (BTreeMap::<u64, SettledRun>::new(), BTreeMap::<Hash, Claim>::new());
         let mut settled_at = |index: u64| -> Result<Option<Promise>> {
-            let known = pages.iter().rev().find_map(|page| page(index));
+            let known = pages.range(..=index).next_back().and_then(|(_, page)| page(index));
             if known.is_some() || index >= block.settled {
                 return Ok(known);
             }
-            pages.push(self.site.settled_from(index)?);
-            Ok(pages[pages.len() - 1](index))
+            Ok(pages.entry(index).or_insert(self.site.settled_from(index)?)(index))
         };
         for (traffic, placed) in &self.kept[&slot] {
             let id_of = |tag: u64| traffic.ids.get(tag as u32 as usize).copied();

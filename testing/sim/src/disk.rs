@@ -9,6 +9,8 @@ use tidewater_rules::{Certificate, ChainId, Fragment, Hash, Position, Record, Re
 pub struct Disk {
     /// Each with the time at which it was written.
     journal: Vec<(u64, Record)>,
+    /// How many records [`Disk::compact`] has taken out of it. They still count in every length.
+    forgotten: usize,
     synced: usize,
     genesis: Arc<Certificate>,
     fragments: HashMap<Hash, Arc<Fragment>>,
@@ -17,19 +19,37 @@ pub struct Disk {
     pub checkpoints: Vec<Arc<Certificate>>,
 }
 
+fn checkpoint_in(record: &Record) -> Option<Position> {
+    match record {
+        Record::Certificate(certificate) if certificate.is_checkpoint() => Some(certificate.position()),
+        _ => None,
+    }
+}
+
+/// Whether a recovery from the checkpoint at `root` reads a record.
+fn matters_above(root: Position, record: &Record) -> bool {
+    match record {
+        Record::Fragment(fragment) => fragment.id().position > root,
+        Record::Certificate(certificate) => certificate.position() > root,
+        Record::Witnessed(id) => id.position.slot >= root.slot,
+        Record::Votes(_) => true,
+    }
+}
+
 impl Disk {
     /// A disk as a first boot leaves it.
     pub fn initialised(chain: &ChainId) -> Disk {
         let (journal, genesis) = (vec![(0, Record::Votes(Votes::default()))], Arc::new(Certificate::genesis(chain)));
-        Disk { journal, synced: 1, genesis, fragments: HashMap::default(), log: Vec::new(), checkpoints: Vec::new() }
+        let (fragments, log, checkpoints) = Default::default();
+        Disk { journal, forgotten: 0, synced: 1, genesis, fragments, log, checkpoints }
     }
 
     pub fn len(&self) -> usize {
-        self.journal.len()
+        self.forgotten + self.journal.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.journal.is_empty()
+        self.len() == 0
     }
 
     pub fn synced(&self) -> usize {
@@ -41,7 +61,7 @@ impl Disk {
     }
 
     pub fn len_at(&self, time: u64) -> usize {
-        self.journal.partition_point(|(written, _)| *written <= time)
+        self.forgotten + self.journal.partition_point(|(written, _)| *written <= time)
     }
 
     pub fn fragment(&self, hash: &Hash) -> Option<&Arc<Fragment>> {
@@ -82,30 +102,49 @@ impl Disk {
         Ok(())
     }
 
-    /// Loses all but the first `len` records.
+    /// Loses all but the first `len` records. A cut among forgotten records loses them all.
     pub fn truncate(&mut self, len: usize) {
-        let kept = std::mem::take(&mut self.journal).into_iter().take(len);
-        (self.fragments, self.log, self.checkpoints) = Default::default();
-        for (time, record) in kept {
-            self.append(time, record).expect("it was accepted before");
+        if len < self.forgotten {
+            (self.journal, self.forgotten, self.checkpoints) = Default::default();
+        } else {
+            let lost = self.journal.drain(self.journal.len().min(len - self.forgotten)..);
+            self.checkpoints
+                .truncate(self.checkpoints.len() - lost.filter_map(|(_, lost)| checkpoint_in(&lost)).count());
         }
+        let root = self.checkpoints.last().map(|checkpoint| checkpoint.position());
+        self.log.truncate(self.log.partition_point(|fragment| Some(fragment.id().position) <= root));
+        self.index_fragments();
         self.synced = self.len();
+    }
+
+    /// Forgets the synced records that no recovery would read. The final log stays.
+    pub fn compact(&mut self) {
+        let later = self.journal.split_off(self.synced - self.forgotten);
+        if let Some(root) = self.journal.iter().rev().find_map(|(_, record)| checkpoint_in(record)) {
+            self.journal.retain(|(_, record)| matters_above(root, record));
+            self.forgotten = self.synced - self.journal.len();
+        }
+        self.journal.extend(later);
+        self.index_fragments();
+    }
+
+    fn index_fragments(&mut self) {
+        let in_journal = self.journal.iter().filter_map(|(_, record)| match record {
+            Record::Fragment(fragment) => Some(fragment),
+            _ => None,
+        });
+        self.fragments = in_journal.chain(self.log.last()).map(|found| (found.id().hash, found.clone())).collect();
     }
 
     pub fn recover(&self) -> Recovered {
         let root = self.checkpoint().position();
         let mut recovered = Recovered { checkpoint: self.checkpoint().clone(), records: Vec::new(), votes: None };
         for (_, record) in &self.journal {
-            let is_needed = match record {
-                Record::Fragment(fragment) => fragment.id().position > root,
-                Record::Certificate(certificate) => certificate.position() > root,
-                Record::Witnessed(id) => id.position.slot >= root.slot,
-                Record::Votes(votes) => {
-                    recovered.votes = Some(votes.clone());
-                    false
-                }
-            };
-            recovered.records.extend(is_needed.then(|| record.clone()));
+            match record {
+                Record::Votes(votes) => recovered.votes = Some(votes.clone()),
+                _ if matters_above(root, record) => recovered.records.push(record.clone()),
+                _ => {}
+            }
         }
         recovered
     }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tidewater_node::cluster::Placement;
 
 use super::{
-    Nanos,
+    NEVER, Nanos,
     costs::{COSTS, nanos},
 };
 use crate::{
@@ -34,25 +34,39 @@ pub struct Atlas {
     pub gateways: Vec<usize>,
     /// From zone to zone.
     delays: Vec<Vec<Nanos>>,
+    zone_of_host: Vec<usize>,
 }
 
 impl Atlas {
     pub fn new(layout: &Layout) -> Atlas {
         let (scenario, zones) = (&layout.scenario, 0..layout.zones.len());
-        let delay = |from, to| scenario.network.round_trip(from, to).as_nanos() as Nanos / 2 + Atlas::least_delay();
+        let delay =
+            |from, to| scenario.network.round_trip(from, to).as_nanos() as Nanos / 2 + nanos(COSTS.delays.wire_us);
         let mut atlas = Atlas {
             surroundings: layout.surroundings(),
             hosts: layout.nodes.len() * if scenario.has_action(Action::Twin) { 2 } else { 1 },
             gateways: Vec::new(),
             delays: zones.clone().map(|from| zones.clone().map(|to| delay(from, to)).collect()).collect(),
+            zone_of_host: Vec::new(),
         };
+        atlas.zone_of_host = (0..atlas.hosts).map(|host| atlas.surroundings.peers[atlas.node_of(host)].zone).collect();
         atlas.gateways = layout.gateways().filter_map(|gateway| atlas.host_at(gateway.address)).collect();
         atlas
     }
 
-    /// Nothing gets from one host to another sooner.
-    pub fn least_delay() -> Nanos {
-        nanos(COSTS.delays.wire_us)
+    pub fn zones(&self) -> usize {
+        self.delays.len()
+    }
+
+    /// Nothing gets from one of a zone's hosts to another sooner.
+    pub fn delay_within(&self, zone: usize) -> Nanos {
+        self.delays[zone][zone]
+    }
+
+    /// Nothing gets from one zone to another sooner.
+    pub fn least_delay_between_zones(&self) -> Nanos {
+        let pairs = (0..self.zones()).flat_map(|from| (0..self.zones()).map(move |to| (from, to)));
+        pairs.filter(|(from, to)| from != to).map(|(from, to)| self.delays[from][to]).min().unwrap_or(NEVER)
     }
 
     fn nodes(&self) -> usize {
@@ -67,8 +81,8 @@ impl Atlas {
         host + self.nodes()
     }
 
-    fn zone(&self, host: usize) -> usize {
-        self.surroundings.peers[self.node_of(host)].zone
+    pub fn zone(&self, host: usize) -> usize {
+        self.zone_of_host[host]
     }
 
     pub fn delay(&self, from: usize, to: usize) -> Nanos {

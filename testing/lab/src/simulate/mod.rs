@@ -9,7 +9,7 @@
 //! | `hosts`, `atlas`, `world` | all of them together |
 //! | `site`, `watch`, `probes` | the lab's view of that |
 //!
-//! `benchmark` measures the costs, and `commons` saves memory.
+//! `benchmark` measures the costs, and `commons` and `interner` save memory.
 
 mod atlas;
 pub mod benchmark;
@@ -19,6 +19,7 @@ mod costs;
 mod door;
 mod host;
 mod hosts;
+mod interner;
 mod line;
 mod probes;
 mod process;

@@ -3,11 +3,12 @@
 
 use std::{cell::RefCell, sync::Arc, time::Instant};
 
+use bytes::Bytes;
 use tidewater_rules::{Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
 use tidewater_runtime::{Alarm, Micros, Priority, Runtime, Simulator, Step, Thread, Work};
 use tidewater_sim::Checksum;
 
-use super::{EPOCH_MS, Nanos, clients::Answers, costs::Unit, processor::CORES, socket::Batch};
+use super::{EPOCH_MS, Nanos, clients::Answers, costs::Unit, interner::intern, processor::CORES, socket::Batch};
 
 pub const RUNTIME: Runtime = Runtime::Simulated(&Imagined);
 
@@ -188,6 +189,10 @@ impl Simulator for Imagined {
 
     fn waited_for_core(&self) -> Micros {
         circumstances().waited_for_core / 1_000
+    }
+
+    fn intern(&self, bytes: Bytes) -> Bytes {
+        intern(bytes)
     }
 
     fn note(&self, work: Work, amount: usize) {

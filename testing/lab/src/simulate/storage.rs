@@ -43,6 +43,8 @@ pub struct Storage {
     pub declined: Option<Slot>,
     pub slow: bool,
     pub full: bool,
+    /// Old records are forgotten, which saves memory. The journal can then no longer be cut at any record.
+    compacts: bool,
     rng: Xoshiro256PlusPlus,
 }
 
@@ -53,7 +55,7 @@ pub fn sync_time(bytes: usize, rng: &mut Xoshiro256PlusPlus) -> Nanos {
 }
 
 impl Storage {
-    pub fn new(chain: &ChainId, rng: Xoshiro256PlusPlus) -> Storage {
+    pub fn new(chain: &ChainId, compacts: bool, rng: Xoshiro256PlusPlus) -> Storage {
         let disk = Disk::initialised(chain);
         Storage {
             written: disk.len(),
@@ -64,14 +66,24 @@ impl Storage {
             declined: None,
             slow: false,
             full: false,
+            compacts,
             rng,
+        }
+    }
+
+    fn note_synced(&mut self, records: usize) {
+        self.disk.sync_up_to(records);
+        if self.compacts {
+            self.disk.compact();
         }
     }
 
     fn keep_only(&mut self, records: usize) {
         if records < self.disk.len() {
             self.disk.truncate(records);
-            self.certificates.retain(|_, certificate| self.disk.fragment(&certificate.header.hash()).is_some());
+            let root = self.disk.checkpoint().position();
+            self.certificates
+                .retain(|at, certificate| *at <= root || self.disk.fragment(&certificate.header.hash()).is_some());
         }
         self.written = self.disk.len();
     }
@@ -228,7 +240,7 @@ impl Open {
             }
             let open = self.clone();
             RUNTIME.then(move || {
-                open.storage.lock().unwrap().disk.sync_up_to(records);
+                open.storage.lock().unwrap().note_synced(records);
                 wanted.into_iter().for_each(|number| open.notify(Notice::Synced(number)));
             });
         }

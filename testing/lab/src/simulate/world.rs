@@ -6,7 +6,7 @@ use std::{
 };
 
 use tidewater_client::Verifier;
-use tidewater_node::cluster::Plan;
+use tidewater_node::{Role, cluster::Plan};
 use tidewater_rules::Schedule;
 use tokio::sync::watch;
 
@@ -45,11 +45,12 @@ impl World {
         let host = |number: usize| {
             let node = atlas.node_of(number);
             let disk_rng = seeded(layout.scenario.seed, "simulated disk", number as u64);
+            let compacts = layout.nodes[node].role == Role::Follower && !layout.scenario.has_action(Action::Corrupt);
             let installation = Installation {
                 config: plan.nodes[node].config.clone(),
                 key: layout.nodes[node].key.clone(),
                 schedule: first_schedule.clone(),
-                storage: Arc::new(Mutex::new(Storage::new(first_schedule.chain(), disk_rng))),
+                storage: Arc::new(Mutex::new(Storage::new(first_schedule.chain(), compacts, disk_rng))),
                 diary: Arc::default(),
                 switches: watch::Sender::default(),
                 commons: commons.clone(),
