@@ -58,11 +58,11 @@ enum Command {
     Simulate {
         #[command(flatten)]
         play: Play,
-        /// What the machines' work costs, as `costs` prints it [default: that of a four-core virtual machine]
+        /// What the machines' work costs, as `costs` prints it [default: that of the scenario's cluster.machines]
         #[arg(long, value_name = "FILE")]
         costs: Option<PathBuf>,
     },
-    /// Measure what `simulate` charges for each kind of work on a machine like this one, and print it as costs.toml.
+    /// Measure what `simulate` charges for each kind of work on a machine like this one, and print it as a file of costs.
     Costs {
         /// Where `tidewater-lab echo` listens, on another machine in the same place.
         #[arg(long, value_name = "IP:PORT")]

@@ -63,18 +63,30 @@ pub struct Size {
     pub zones: usize,
     /// Gateways that run from the start, and are registered only by a `join`.
     pub spare_gateways: usize,
+    pub machines: Machines,
+}
+
+/// Whose costs `simulate` charges. A real run has the machines that it has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Machines {
+    /// Four cores that the node has to itself.
+    #[default]
+    Quiet,
+    /// Four virtual cores that also carry the machine's network.
+    Tunnelled,
 }
 
 impl Size {
     pub fn shape(&self) -> Shape {
-        let Size { gateways, followers, ledger_replicas, zones, spare_gateways } = *self;
+        let Size { gateways, followers, ledger_replicas, zones, spare_gateways, .. } = *self;
         Shape { gateways, spare_gateways, followers, ledger_replicas, zones }
     }
 }
 
 impl Default for Size {
     fn default() -> Size {
-        Size { gateways: 64, followers: 0, ledger_replicas: 3, zones: 4, spare_gateways: 0 }
+        Size { gateways: 64, followers: 0, ledger_replicas: 3, zones: 4, spare_gateways: 0, machines: Machines::Quiet }
     }
 }
 

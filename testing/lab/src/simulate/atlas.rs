@@ -7,7 +7,7 @@ use tidewater_node::cluster::Placement;
 
 use super::{
     NEVER, Nanos,
-    costs::{COSTS, nanos},
+    costs::{Costs, nanos},
 };
 use crate::{
     cluster::Layout,
@@ -29,6 +29,7 @@ pub fn place(scenario: &Scenario) -> Result<Vec<Placement>> {
 /// Hosts are numbered as the layout's nodes are. If the scenario has twins, a spare host for each node follows.
 pub struct Atlas {
     pub surroundings: Surroundings,
+    pub costs: &'static Costs,
     pub hosts: usize,
     /// The host of each gateway that clients use.
     pub gateways: Vec<usize>,
@@ -40,10 +41,12 @@ pub struct Atlas {
 impl Atlas {
     pub fn new(layout: &Layout) -> Atlas {
         let (scenario, zones) = (&layout.scenario, 0..layout.zones.len());
+        let costs = Costs::of_machines(scenario.cluster.machines);
         let delay =
-            |from, to| scenario.network.round_trip(from, to).as_nanos() as Nanos / 2 + nanos(COSTS.delays.wire_us);
+            |from, to| scenario.network.round_trip(from, to).as_nanos() as Nanos / 2 + nanos(costs.delays.wire_us);
         let mut atlas = Atlas {
             surroundings: layout.surroundings(),
+            costs,
             hosts: layout.nodes.len() * if scenario.has_action(Action::Twin) { 2 } else { 1 },
             gateways: Vec::new(),
             delays: zones.clone().map(|from| zones.clone().map(|to| delay(from, to)).collect()).collect(),

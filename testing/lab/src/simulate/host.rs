@@ -12,7 +12,7 @@ use tidewater_sim::Agenda;
 use super::{
     MS, NEVER, Nanos,
     clients::{Answers, Clients, Submissions},
-    costs::{COSTS, Unit, nanos},
+    costs::Unit,
     line::Lines,
     process::{Installation, Process},
     socket::Batch,
@@ -32,7 +32,8 @@ const START_SPREAD: Nanos = 20 * MS;
 pub enum Event {
     /// They have reached this host's line, from another host.
     AtTheLine(usize, Batch),
-    AtTheSocket(Batch),
+    /// They are through that line.
+    AtTheMachine(usize, Batch),
     Submissions(Submissions),
     Answers(Answers),
     Start,
@@ -90,7 +91,11 @@ impl Host {
         let (surroundings, name) = (&installation.atlas.surroundings, &installation.config.name);
         Host {
             number,
-            lines: Lines::new(&surroundings.network, seeded(surroundings.seed, "simulated links", number as u64)),
+            lines: Lines::new(
+                installation.hardware,
+                &surroundings.network,
+                seeded(surroundings.seed, "simulated links", number as u64),
+            ),
             clients: Clients::default(),
             offences: Vec::new(),
             polls: Vec::new(),
@@ -267,7 +272,14 @@ impl Host {
         processor.act(now, || socket.has_datagrams(), &mut outward);
         for effect in outward.drain(..) {
             match effect {
-                Outward::Datagrams(batch) => self.send(now, batch),
+                Outward::Datagrams(batch) => match &mut self.process {
+                    Some(Process { processor, tunnel: Some(tunnel), .. }) => {
+                        processor.interrupt(now, || tunnel.send(batch))
+                    }
+                    _ => self.send(now, batch),
+                },
+                Outward::ToTheLine(batch) => self.send(now, batch),
+                Outward::ToTheSocket(batch) => self.deliver(now, batch),
                 Outward::Answers(answers) => self.answer(now, answers),
                 Outward::Offence(offence) => self.offences.push(offence),
             }
@@ -278,17 +290,17 @@ impl Host {
     fn handle(&mut self, now: Nanos, event: Event) {
         match event {
             Event::AtTheLine(from, _) if !self.is_open_to(from) => {}
-            Event::AtTheLine(_, mut batch) => {
-                if let Some(wait) = self.lines.receive(now, &mut batch) {
-                    self.schedule(now + wait, Event::AtTheSocket(batch));
+            Event::AtTheLine(from, mut batch) => {
+                if let Some(wait) = self.lines.receive(now, from, &mut batch) {
+                    self.schedule(now + wait, Event::AtTheMachine(from, batch));
                 }
             }
-            Event::AtTheSocket(batch) => {
-                if let Some(process) = self.process.as_mut().filter(|process| process.core().is_some()) {
-                    process.socket.deliver(batch);
-                    process.processor.datagrams_have_come(now);
+            Event::AtTheMachine(from, batch) => match &mut self.process {
+                Some(Process { processor, tunnel: Some(tunnel), .. }) => {
+                    processor.interrupt(now, || tunnel.receive(from, batch))
                 }
-            }
+                _ => self.deliver(now, batch),
+            },
             Event::Submissions(submissions) => {
                 let caller = submissions.caller;
                 let receive =
@@ -311,6 +323,13 @@ impl Host {
             }
             Event::Start | Event::SpellEnds(_) => {}
             Event::Poll => self.polls.push((now, self.installation.storage.lock().unwrap().saved_entries())),
+        }
+    }
+
+    fn deliver(&mut self, now: Nanos, batch: Batch) {
+        if let Some(process) = self.process.as_mut().filter(|process| process.core().is_some()) {
+            process.socket.deliver(batch);
+            process.processor.datagrams_have_come(now);
         }
     }
 
@@ -342,7 +361,7 @@ impl Host {
     /// A client's stream meets the distance between two hosts, and none of the network's faults.
     fn pass_on_stream(&mut self, now: Nanos, to: usize, event: Event) {
         if to == self.number {
-            self.schedule(now + nanos(COSTS.delays.wake_us), event);
+            self.schedule(now + self.installation.hardware.wake_delay(), event);
         } else {
             self.outbox.push(Parcel { to, at: now + self.installation.atlas.delay(self.number, to), event });
         }

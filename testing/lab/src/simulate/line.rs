@@ -7,7 +7,11 @@ use rand::{Rng, rngs::Xoshiro256PlusPlus};
 use tidewater_ledger_client::Direction;
 use tidewater_netem::model::{Conditions, Line, Link};
 
-use super::{MS, NEVER, Nanos, costs::Unit, socket::Batch};
+use super::{
+    MS, NEVER, Nanos,
+    costs::{Hardware, Unit},
+    socket::Batch,
+};
 use crate::{scenario::Network, wrapped::STREAM_LEAD};
 
 const STREAM_PIECE_BYTES: u64 = 64 << 10;
@@ -25,11 +29,12 @@ struct Stack {
 
 impl Stack {
     /// How long until a batch is through.
-    fn pass(&mut self, now: Nanos, batch: &Batch) -> Option<Nanos> {
+    fn pass(&mut self, hardware: Hardware, now: Nanos, batch: &Batch) -> Option<Nanos> {
         if self.idle_at > now + STACK_QUEUE {
             return None;
         }
-        let work = Unit::StackBatch.time_for(batch.calls()) + Unit::StackByte.time_for(batch.bytes.len());
+        let work =
+            hardware.time_for(Unit::StackBatch, batch.calls()) + hardware.time_for(Unit::StackByte, batch.bytes.len());
         self.idle_at = self.idle_at.max(now) + work;
         Some(self.idle_at - now)
     }
@@ -44,12 +49,15 @@ struct Flow {
 }
 
 pub struct Lines {
+    hardware: Hardware,
     outgoing: Line,
     incoming: Line,
     conditions: Conditions,
     /// By the host at the other end.
     links: HashMap<usize, Link>,
-    link_seeds: Xoshiro256PlusPlus,
+    /// When the last send from each host is off the wire. None passes it.
+    wires: HashMap<usize, Nanos>,
+    rng: Xoshiro256PlusPlus,
     /// By direction.
     flows: [Flow; 2],
     stacks: [Stack; 2],
@@ -60,13 +68,15 @@ fn time(now: Nanos) -> Duration {
 }
 
 impl Lines {
-    pub fn new(network: &Network, link_seeds: Xoshiro256PlusPlus) -> Lines {
+    pub fn new(hardware: Hardware, network: &Network, rng: Xoshiro256PlusPlus) -> Lines {
         Lines {
+            hardware,
             outgoing: Line::new(network.line()),
             incoming: Line::new(network.line()),
             conditions: network.conditions(0),
             links: HashMap::default(),
-            link_seeds,
+            wires: HashMap::default(),
+            rng,
             flows: Default::default(),
             stacks: Default::default(),
         }
@@ -83,23 +93,37 @@ impl Lines {
 
     /// Gives `arrives` what reaches the line of host `to`, with its delay beyond the distance.
     pub fn send(&mut self, now: Nanos, to: usize, batch: Batch, mut arrives: impl FnMut(Nanos, Vec<u8>)) {
-        let Some(in_stack) = self.stacks[Direction::Out as usize].pass(now, &batch) else { return };
+        let Some(in_stack) = self.stacks[Direction::Out as usize].pass(self.hardware, now, &batch) else { return };
         let Batch { mut bytes, segment, .. } = batch;
         let carried = self.outgoing.send(time(now + in_stack), bytes.len(), segment);
         bytes.truncate(carried.bytes);
         let wait = time(in_stack) + carried.wait;
-        let link = self.links.entry(to).or_insert_with(|| Link::new(self.link_seeds.next_u64()));
+        let link = self.links.entry(to).or_insert_with(|| Link::new(self.rng.next_u64()));
         for (delay, part) in link.carry(time(now) + wait, &self.conditions, &bytes, segment) {
             arrives((wait + delay).as_nanos() as Nanos, part);
         }
     }
 
     /// Cuts a batch down to what the queue takes, and returns how long until that reaches the socket, if any does.
-    pub fn receive(&mut self, now: Nanos, batch: &mut Batch) -> Option<Nanos> {
+    pub fn receive(&mut self, now: Nanos, from: usize, batch: &mut Batch) -> Option<Nanos> {
         let carried = self.incoming.receive(time(now), batch.bytes.len(), batch.segment);
         batch.bytes.truncate(carried.bytes);
         let on_line = Some(carried.wait.as_nanos() as Nanos).filter(|_| carried.bytes > 0)?;
-        Some(on_line + self.stacks[Direction::In as usize].pass(now + on_line, batch)?)
+        let at = self.off_the_wire(now + on_line, from);
+        Some(at - now + self.stacks[Direction::In as usize].pass(self.hardware, at, batch)?)
+    }
+
+    /// When a send is through that would be at `soonest` if the wire's delay did not vary.
+    fn off_the_wire(&mut self, soonest: Nanos, from: usize) -> Nanos {
+        let delays = &self.hardware.costs.delays;
+        if delays.wire_extra_us.is_empty() {
+            return soonest;
+        }
+        let last = self.wires.entry(from).or_default();
+        if *last <= soonest {
+            *last = soonest + delays.wire_extra(&mut self.rng);
+        }
+        *last
     }
 
     /// Adds to a stream, and returns what [`Lines::streamed`] will be when those bytes are through.

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `step`, `processor`, `costs` | threads on a machine's cores, and what their work costs |
 //! | `process`, `socket`, `storage`, `door` | a node's process, and what its core is given |
-//! | `host`, `line`, `clients` | a machine, with its line, its faults and its users |
+//! | `host`, `line`, `tunnel`, `clients` | a machine, with its line, its faults and its users |
 //! | `replicas`, `settling` | the ledger, and each node's link to it |
 //! | `hosts`, `atlas`, `world` | all of them together |
 //! | `site`, `watch`, `probes` | the lab's view of that |
@@ -32,6 +32,7 @@ mod site;
 mod socket;
 mod step;
 mod storage;
+mod tunnel;
 mod watch;
 mod world;
 
@@ -179,7 +180,7 @@ impl Simulation {
 
         let mut books = Books::default();
         let cost = watch.sum_up(&mut books.findings);
-        books.findings.floor = probes::floor(layout, &self.schedule(), &draw.by_gateway);
+        books.findings.floor = probes::floor(layout, self.atlas.costs, &self.schedule(), &draw.by_gateway);
         let mut outcomes = Vec::new();
         for host in &self.atlas.gateways {
             outcomes.extend(self.world().hosts[*host].clients.take_outcomes());

@@ -15,11 +15,13 @@ use super::{
     Nanos,
     atlas::Atlas,
     commons::Commons,
+    costs::Hardware,
     door::{Door, Inside},
     processor::Processor,
     socket::Socket,
     step::{self, Charged, Circumstances, RUNTIME},
     storage::{OpenJournal, Storage, StoredFragments},
+    tunnel::Tunnel,
 };
 use crate::{
     trace::{Mark, Traced},
@@ -42,6 +44,7 @@ pub struct Installation {
     pub storage: Arc<Mutex<Storage>>,
     pub diary: Arc<Mutex<Diary>>,
     pub switches: watch::Sender<Switches>,
+    pub hardware: Hardware,
     pub commons: Arc<Commons>,
     pub atlas: Arc<Atlas>,
 }
@@ -91,6 +94,7 @@ fn wrapping(wings: Arc<Wings>) -> WrapMachine {
 pub struct Process {
     pub processor: Processor,
     pub socket: Arc<Socket>,
+    pub tunnel: Option<Arc<Tunnel>>,
     pub door: Arc<Door>,
     /// Set once the node has read its journal and listens.
     core: Arc<OnceLock<Core>>,
@@ -109,9 +113,11 @@ impl Process {
             atlas: installation.atlas.clone(),
             diary: installation.diary.clone(),
         });
+        let tunnel = installation.hardware.costs.tunnel.as_ref().map(Tunnel::new);
         let mut process = Process {
-            processor: Processor::new(now),
-            socket: Arc::default(),
+            processor: Processor::new(installation.hardware, now),
+            socket: Arc::new(Socket::new(tunnel.is_none())),
+            tunnel: tunnel.clone(),
             door: Door::new(config.api.limits.clone(), *schedule.chain(), storage.clone()),
             core: Arc::default(),
             failures: failed,
@@ -119,6 +125,7 @@ impl Process {
         let (socket, door, started) = (process.socket.clone(), process.door.clone(), process.core.clone());
         let switches = installation.switches.subscribe();
         let main = move || {
+            tunnel.iter().for_each(Tunnel::open);
             let gateway = config.role == Role::Gateway;
             let random = Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed));
             let recovered = storage.lock().unwrap().recover();

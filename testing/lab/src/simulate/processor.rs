@@ -7,8 +7,8 @@ use tidewater_runtime::{Next, Priority, Step};
 
 use super::{
     NEVER, Nanos,
-    costs::{COSTS, Unit, nanos},
-    step::{self, Circumstances, Effect, Handle, Job, Outward},
+    costs::{Hardware, Unit, nanos},
+    step::{self, Circumstances, Effect, Handle, Job, Kind, Outward},
 };
 
 pub const CORES: usize = 4;
@@ -32,6 +32,8 @@ struct Thread {
     /// `None` for a thread that does one job.
     step: Option<Step>,
     priority: Priority,
+    /// Its time is not the node's.
+    outside: bool,
     state: State,
     /// What is left of its step, the first on top, and what it wants after that.
     effects: Vec<Effect>,
@@ -45,6 +47,7 @@ struct Thread {
 }
 
 pub struct Processor {
+    hardware: Hardware,
     threads: Vec<Thread>,
     /// For each thread, when it goes on if it is not running.
     resumes_at: Vec<Nanos>,
@@ -57,13 +60,14 @@ pub struct Processor {
     started_at: Nanos,
     frozen: bool,
     pub clock_error_ms: i64,
-    /// The time of all cores together.
+    /// The time that the node has had of all cores together.
     pub busy: Nanos,
 }
 
 impl Processor {
-    pub fn new(now: Nanos) -> Processor {
+    pub fn new(hardware: Hardware, now: Nanos) -> Processor {
         Processor {
+            hardware,
             threads: Vec::new(),
             resumes_at: Vec::new(),
             running: Vec::new(),
@@ -100,7 +104,7 @@ impl Processor {
         } else if let Some(place) = self.resumes_at.iter().position(|at| *at <= now) {
             let thread = &mut self.threads[place];
             thread.alarm = thread.alarm.map(|at| if at <= now { NEVER } else { at });
-            thread.work_left = Unit::Sleep.time_for(1) * FULL;
+            thread.work_left = self.hardware.time_for(Unit::Sleep, 1) * FULL;
             self.set_state(place, State::Running, NEVER);
         }
     }
@@ -128,7 +132,7 @@ impl Processor {
     pub fn datagrams_have_come(&mut self, now: Nanos) {
         if let Some(place) = self.threads.iter().position(|thread| thread.state == State::AwaitingDatagrams) {
             self.pass_time(now);
-            self.set_state(place, State::Blocked, now + nanos(COSTS.delays.wake_us));
+            self.set_state(place, State::Blocked, now + self.hardware.wake_delay());
         }
     }
 
@@ -146,8 +150,8 @@ impl Processor {
             let thread = &mut self.threads[place];
             thread.work_left = thread.work_left.saturating_sub(work);
             thread.waited_for_core += elapsed - work / FULL;
+            self.busy += if thread.outside { 0 } else { work / FULL };
         }
-        self.busy += elapsed * self.running.len().min(CORES) as u64;
     }
 
     fn set_state(&mut self, place: usize, state: State, resumes_at: Nanos) {
@@ -166,6 +170,7 @@ impl Processor {
         let thread = Thread {
             step,
             priority,
+            outside: false,
             state: State::Blocked,
             effects: Vec::new(),
             next,
@@ -182,7 +187,7 @@ impl Processor {
         } else {
             self.threads[place] = thread;
         }
-        self.resumes_at[place] = self.now + nanos(COSTS.delays.wake_us);
+        self.resumes_at[place] = self.now + self.hardware.wake_delay();
         place
     }
 
@@ -191,7 +196,7 @@ impl Processor {
         let Some(place) = self.places[handle.0] else { return false };
         let asleep = self.threads[place].state == State::Asleep;
         if asleep {
-            self.set_state(place, State::Blocked, self.now + nanos(COSTS.delays.wake_us));
+            self.set_state(place, State::Blocked, self.now + self.hardware.wake_delay());
         } else {
             self.threads[place].woken = true;
         }
@@ -200,6 +205,7 @@ impl Processor {
 
     fn circumstances(&self) -> Circumstances {
         Circumstances {
+            hardware: self.hardware,
             now: self.now,
             process_started_at: self.started_at,
             clock_error_ms: self.clock_error_ms,
@@ -235,21 +241,22 @@ impl Processor {
                 Effect::AwaitDatagrams if has_datagrams() => {}
                 Effect::AwaitDatagrams => self.set_state(place, State::AwaitingDatagrams, NEVER),
                 Effect::Then(job) => self.run(place, Some(job)),
-                Effect::Spawn { handle, priority, on_alarm, step } => {
+                Effect::Spawn { handle, priority, kind, step } => {
                     let started = self.add_thread(Some(step), priority, Next::Now);
                     self.places[handle.0] = Some(started);
-                    if on_alarm {
+                    self.threads[started].outside = kind == Kind::Outside;
+                    if kind == Kind::OnAlarm {
                         self.threads[started].alarm = Some(NEVER);
                         self.set_state(started, State::Asleep, NEVER);
                     }
                 }
                 Effect::Delegate(job) => {
                     self.delegate(self.now, job);
-                    self.threads[place].work_left = Unit::Wake.time_for(1) * FULL;
+                    self.threads[place].work_left = self.hardware.time_for(Unit::Wake, 1) * FULL;
                 }
                 Effect::Wake(handle) => {
                     let woke = self.wake(handle);
-                    self.threads[place].work_left = Unit::Wake.time_for(woke.into()) * FULL;
+                    self.threads[place].work_left = self.hardware.time_for(Unit::Wake, woke.into()) * FULL;
                 }
                 Effect::SetAlarm(handle, at) => self.set_alarm(handle, at),
                 Effect::Outward(effect) => outward.push(effect),
@@ -261,7 +268,7 @@ impl Processor {
         let Some(place) = self.places[handle.0] else { return };
         self.threads[place].alarm = Some(at);
         if self.threads[place].state == State::Asleep {
-            self.resumes_at[place] = at.max(self.now).saturating_add(nanos(COSTS.delays.alarm_late_us));
+            self.resumes_at[place] = at.max(self.now).saturating_add(nanos(self.hardware.costs.delays.alarm_late_us));
         }
     }
 
@@ -273,7 +280,8 @@ impl Processor {
             Next::At(micros) => micros.saturating_mul(1_000).saturating_add(self.started_at),
             Next::WhenWoken => thread.alarm.unwrap_or(NEVER),
         };
-        let late_us = if thread.alarm.is_some() { COSTS.delays.alarm_late_us } else { COSTS.delays.sleep_late_us };
+        let delays = &self.hardware.costs.delays;
+        let late_us = if thread.alarm.is_some() { delays.alarm_late_us } else { delays.sleep_late_us };
         if std::mem::take(&mut thread.woken) || until <= self.now {
             thread.alarm = thread.alarm.map(|_| NEVER);
         } else {
@@ -305,7 +313,7 @@ mod tests {
 
     /// The millisecond in which each thread gets through 10 ms of work, if the process is frozen for `frozen_ms` first.
     fn finishes(priorities: &'static [Priority], frozen_ms: u64) -> Vec<u64> {
-        let (mut processor, (finished, times)) = (Processor::new(0), mpsc::channel());
+        let (mut processor, (finished, times)) = (Processor::new(Hardware::default(), 0), mpsc::channel());
         let start = move || {
             for (number, priority) in priorities.iter().enumerate() {
                 let finished = finished.clone();

@@ -27,12 +27,15 @@ impl Batch {
         self.bytes.len().div_ceil(CALL_BYTES)
     }
 
-    fn datagrams(&self) -> usize {
+    pub fn datagrams(&self) -> usize {
         self.bytes.len().div_ceil(self.segment)
     }
 
-    fn buffer_bytes(&self) -> usize {
-        self.bytes.len() + self.calls() * BOOKKEEPING_BYTES
+    pub fn into_parts(self, datagrams_each: usize) -> Vec<Batch> {
+        if self.datagrams() <= datagrams_each {
+            return vec![self];
+        }
+        self.bytes.chunks(datagrams_each * self.segment).map(|part| Batch { bytes: part.to_vec(), ..self }).collect()
     }
 }
 
@@ -43,14 +46,30 @@ struct Buffer {
     overflows: u32,
 }
 
-#[derive(Default)]
-pub struct Socket(Mutex<Buffer>);
+pub struct Socket {
+    buffer: Mutex<Buffer>,
+    /// The kernel keeps a batch whole. Otherwise each datagram is a batch of its own.
+    offloads: bool,
+}
 
 impl Socket {
+    pub fn new(offloads: bool) -> Socket {
+        Socket { buffer: Mutex::default(), offloads }
+    }
+
+    /// How many batches the kernel makes of one.
+    fn pieces(&self, batch: &Batch) -> usize {
+        if self.offloads { batch.calls() } else { batch.datagrams() }
+    }
+
+    fn buffer_bytes(&self, batch: &Batch) -> usize {
+        batch.bytes.len() + self.pieces(batch) * BOOKKEEPING_BYTES
+    }
+
     pub fn deliver(&self, batch: Batch) {
-        let mut buffer = self.0.lock().unwrap();
+        let mut buffer = self.buffer.lock().unwrap();
         if buffer.bytes < BUFFER_BYTES {
-            buffer.bytes += batch.buffer_bytes();
+            buffer.bytes += self.buffer_bytes(&batch);
             buffer.batches.push_back(batch);
         } else {
             buffer.overflows = buffer.overflows.wrapping_add(1);
@@ -58,13 +77,13 @@ impl Socket {
     }
 
     pub fn has_datagrams(&self) -> bool {
-        !self.0.lock().unwrap().batches.is_empty()
+        !self.buffer.lock().unwrap().batches.is_empty()
     }
 
     fn take(&self) -> Option<Batch> {
-        let mut buffer = self.0.lock().unwrap();
+        let mut buffer = self.buffer.lock().unwrap();
         let batch = buffer.batches.pop_front()?;
-        buffer.bytes -= batch.buffer_bytes();
+        buffer.bytes -= self.buffer_bytes(&batch);
         Some(batch)
     }
 }
@@ -87,11 +106,11 @@ impl tidewater_net::Socket for Socket {
             && let Some(mut batch) = self.take()
         {
             charge(Unit::ReceiveCall, usize::from(taken == 0));
-            charge(Unit::ReceivedBatch, batch.calls());
+            charge(Unit::ReceivedBatch, self.pieces(&batch));
             charge(Unit::ReceivedByte, batch.bytes.len());
             charge(Unit::OpenedDatagram, batch.datagrams());
             charge(Unit::OpenedByte, batch.bytes.len());
-            taken += batch.calls();
+            taken += self.pieces(&batch);
             each(batch.peer, &mut batch.bytes, batch.segment);
         }
         if taken == 0 {
@@ -101,7 +120,7 @@ impl tidewater_net::Socket for Socket {
     }
 
     fn overflows(&self) -> u32 {
-        self.0.lock().unwrap().overflows
+        self.buffer.lock().unwrap().overflows
     }
 
     fn close(&self) {}

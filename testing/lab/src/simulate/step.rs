@@ -5,10 +5,17 @@ use std::{cell::RefCell, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use tidewater_rules::{Hash, Offence, Purpose, Scheme, SecretKey, Signature, SignatureCheck};
-use tidewater_runtime::{Alarm, Micros, Priority, Runtime, Simulator, Step, Thread, Work};
+use tidewater_runtime::{Alarm, Micros, Next, Priority, Runtime, Simulator, Step, Thread, Work};
 use tidewater_sim::Checksum;
 
-use super::{EPOCH_MS, Nanos, clients::Answers, costs::Unit, interner::intern, processor::CORES, socket::Batch};
+use super::{
+    EPOCH_MS, Nanos,
+    clients::Answers,
+    costs::{Hardware, Unit},
+    interner::intern,
+    processor::CORES,
+    socket::Batch,
+};
 
 pub const RUNTIME: Runtime = Runtime::Simulated(&Imagined);
 
@@ -17,6 +24,15 @@ pub type Job = Box<dyn FnOnce() + Send>;
 /// Names a thread within its process.
 #[derive(Clone, Copy)]
 pub struct Handle(pub usize);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Plain,
+    /// Only its alarm wakes it.
+    OnAlarm,
+    /// It shares the node's cores, but its time is not the node's.
+    Outside,
+}
 
 pub enum Effect {
     /// Keep a core busy.
@@ -28,7 +44,7 @@ pub enum Effect {
     Spawn {
         handle: Handle,
         priority: Priority,
-        on_alarm: bool,
+        kind: Kind,
         step: Step,
     },
     /// Have a thread of a pool do this.
@@ -40,7 +56,11 @@ pub enum Effect {
 
 /// What leaves the process.
 pub enum Outward {
+    /// The node's socket has sent them.
     Datagrams(Batch),
+    /// They have come out of the machine's tunnel.
+    ToTheLine(Batch),
+    ToTheSocket(Batch),
     Answers(Answers),
     Offence(Arc<Offence>),
 }
@@ -48,6 +68,7 @@ pub enum Outward {
 /// What a step may ask about its thread and process.
 #[derive(Clone, Copy, Default)]
 pub struct Circumstances {
+    pub hardware: Hardware,
     pub now: Nanos,
     pub process_started_at: Nanos,
     pub clock_error_ms: i64,
@@ -113,6 +134,11 @@ pub fn record<R>(circumstances: &mut Circumstances, stack: &mut Vec<Effect>, cod
 }
 
 impl Recording {
+    fn work(&mut self, time: Nanos) {
+        self.worked += time;
+        self.circumstances.now += time;
+    }
+
     fn close_work(&mut self) {
         if self.worked > 0 {
             self.effects.push(Effect::Work(std::mem::take(&mut self.worked)));
@@ -122,11 +148,14 @@ impl Recording {
 
 pub fn charge(unit: Unit, count: usize) {
     RECORDING.with_borrow_mut(|recording| {
-        let time = unit.time_for(count);
-        recording.worked += time;
-        recording.circumstances.now += time;
+        recording.work(recording.circumstances.hardware.time_for(unit, count));
         recording.counts[unit as usize] = recording.counts[unit as usize].wrapping_add(count as u32);
     });
+}
+
+/// Keeps the thread busy with what takes an average machine `time`.
+pub fn work(time: Nanos) {
+    RECORDING.with_borrow_mut(|recording| recording.work(recording.circumstances.hardware.scale(time)));
 }
 
 pub fn cause(effect: Effect) {
@@ -138,6 +167,10 @@ pub fn cause(effect: Effect) {
 
 fn circumstances() -> Circumstances {
     RECORDING.with_borrow(|recording| recording.circumstances)
+}
+
+pub fn hardware() -> Hardware {
+    circumstances().hardware
 }
 
 /// The true time.
@@ -152,13 +185,18 @@ pub fn unix_ms() -> u64 {
 
 struct Imagined;
 
-fn spawn(priority: Priority, on_alarm: bool, step: Step) -> Arc<Handle> {
+fn spawn(priority: Priority, kind: Kind, step: Step) -> Arc<Handle> {
     let handle = RECORDING.with_borrow_mut(|recording| {
         recording.circumstances.threads += 1;
         Handle(recording.circumstances.threads - 1)
     });
-    cause(Effect::Spawn { handle, priority, on_alarm, step });
+    cause(Effect::Spawn { handle, priority, kind, step });
     Arc::new(handle)
+}
+
+/// Starts a thread that belongs to the machine, and not to its node.
+pub fn spawn_outside(step: impl FnMut() -> Next + Send + 'static) -> Arc<dyn Thread> {
+    spawn(Priority::Inherited, Kind::Outside, Box::new(step))
 }
 
 impl Simulator for Imagined {
@@ -172,11 +210,11 @@ impl Simulator for Imagined {
     }
 
     fn spawn(&self, _: &str, priority: Priority, step: Step) -> Arc<dyn Thread> {
-        spawn(priority, false, step)
+        spawn(priority, Kind::Plain, step)
     }
 
     fn spawn_on_alarm(&self, _: &str, step: Step) -> Arc<dyn Alarm> {
-        spawn(Priority::Inherited, true, step)
+        spawn(Priority::Inherited, Kind::OnAlarm, step)
     }
 
     fn then(&self, rest: Job) {

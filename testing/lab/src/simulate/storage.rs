@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use rand::{RngExt, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
+use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use tidewater_node::{Journal, StoredLog};
 use tidewater_rules::{
     Backing, Certificate, ChainId, Fragment, Hash, Position, Promise, Record, Recovered, Segment, Slot, VALIDITY_SLOTS,
@@ -17,8 +17,8 @@ use tidewater_store::{Error, Notice, ReadError};
 use super::{
     MS, Nanos,
     commons::{Commons, private_copy},
-    costs::{COSTS, Unit, nanos},
-    step::{Effect, RUNTIME, cause, charge},
+    costs::Unit,
+    step::{Effect, RUNTIME, cause, charge, hardware},
 };
 use crate::scenario::Action;
 
@@ -46,12 +46,6 @@ pub struct Storage {
     /// Old records are forgotten, which saves memory. The journal can then no longer be cut at any record.
     compacts: bool,
     rng: Xoshiro256PlusPlus,
-}
-
-/// How long a sync of so many bytes takes.
-pub fn sync_time(bytes: usize, rng: &mut Xoshiro256PlusPlus) -> Nanos {
-    let small_us = COSTS.delays.sync_us.choose(rng).expect("the costs have times for a sync");
-    nanos(small_us + COSTS.delays.sync_us_per_mib * bytes as f64 / f64::from(1 << 20))
 }
 
 impl Storage {
@@ -236,7 +230,8 @@ impl Open {
             unwritten.synced_at = now;
             if records > storage.disk.synced() {
                 charge(Unit::SyncCall, 1);
-                cause(Effect::Block(if storage.slow { SLOW_SYNC } else { sync_time(bytes, &mut storage.rng) }));
+                let delays = &hardware().costs.delays;
+                cause(Effect::Block(if storage.slow { SLOW_SYNC } else { delays.sync_time(bytes, &mut storage.rng) }));
             }
             let open = self.clone();
             RUNTIME.then(move || {

@@ -11,8 +11,8 @@ use tidewater_rules::Schedule;
 use tokio::sync::watch;
 
 use super::{
-    MS, Nanos, atlas::Atlas, commons::Commons, host::Host, hosts::Hosts, process::Installation, replicas::Replicas,
-    settling::Settling, storage::Storage,
+    MS, Nanos, atlas::Atlas, commons::Commons, costs::Hardware, host::Host, hosts::Hosts, process::Installation,
+    replicas::Replicas, settling::Settling, storage::Storage,
 };
 use crate::{
     cluster::{Layout, Wanted},
@@ -53,6 +53,10 @@ impl World {
                 storage: Arc::new(Mutex::new(Storage::new(first_schedule.chain(), compacts, disk_rng))),
                 diary: Arc::default(),
                 switches: watch::Sender::default(),
+                hardware: Hardware::draw(
+                    atlas.costs,
+                    &mut seeded(layout.scenario.seed, "simulated hardware", node as u64),
+                ),
                 commons: commons.clone(),
                 atlas: atlas.clone(),
             };

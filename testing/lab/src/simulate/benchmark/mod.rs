@@ -24,7 +24,7 @@ use super::costs::{Costs, Unit};
 /// Between two timed calls, so that each finds the cores as idle as a node's call would.
 const PAUSE: Duration = Duration::from_micros(200);
 
-/// Returns the text of `costs.toml`. `peer` is another machine's [`echo`], and `dir` lies on the disk to be measured.
+/// Returns the text of a file of costs. `peer` is another machine's [`echo`], and `dir` lies on the disk to be measured.
 pub fn measure(peer: SocketAddr, dir: &Path) -> Result<String> {
     let mut costs = Costs::default();
     signatures::measure(&mut costs);
