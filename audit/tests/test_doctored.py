@@ -568,7 +568,7 @@ def test_every_check_has_a_doctored_record_and_a_listed_promise() -> None:
 
 def test_every_test_that_the_manual_maps_to_a_promise_exists() -> None:
     def exists(crate: str, test: str) -> bool:
-        files = (ROOT / "crates" / crate).rglob("*.rs")
+        files = (x for top in ("crates", "testing") for x in (ROOT / top / crate).rglob("*.rs"))
         return any(f"fn {test}(" in file.read_text() for file in files)
 
     named = re.findall(r"`([\w-]+)::(\w+)`", (ROOT / "docs/checking.md").read_text())
