@@ -28,11 +28,11 @@ LIES = frozenset(
     )
 )
 DISK_LOSSES = ("wipe", "rollback", "corrupt")
-RESTARTS = (*DISK_LOSSES, "kill", "terminate", "stop", "power-loss")
+RESTARTS = (*DISK_LOSSES, "kill", "terminate", "stop", "power-loss", "upgrade")
 RESUME_S = 10
 RETURN_S = 1
 # A gateway may forget a promise that it gave this shortly before such a fault.
-FORGETS_S = {"kill": 0.02, "power-loss": 5.0} | dict.fromkeys(DISK_LOSSES, inf)
+FORGETS_S = {"kill": 0.02, "power-loss": 5.0} | dict.fromkeys((*DISK_LOSSES, "upgrade"), inf)
 Submission = tuple[str, int]
 
 
@@ -227,6 +227,17 @@ class History:
             fault.start <= end and start <= (fault.end or inf) for fault in self.hits.get(node, ())
         )
 
+    def quorum_started_ahead(self) -> float:
+        """When a fault first made a quorum start on clocks that were ahead, if one did."""
+        gateways = {member["name"] for member in self.began.genesis["gateways"]}
+        for jump in sorted(fault for fault in self.faults if fault.action == "clock-jump"):
+            for restart in (fault for fault in self.faults if fault.action in RESTARTS):
+                started = gateways.intersection(jump.nodes, restart.nodes)
+                ahead = restart.end and jump.start <= restart.end <= (jump.end or inf)
+                if ahead and len(started) >= quorum(len(gateways)):
+                    return restart.start
+        return inf
+
     def quiet(self, start: float, end: float) -> bool:
         """Whether no fault but a follower's was in force, or had ended in the 10 s before."""
         return not any(
@@ -247,7 +258,6 @@ class History:
 
     @property
     def has_late_window(self) -> bool:
-        """Such a chain also charges absent witnesses, where an older one slashes them."""
         return bool(self.began.genesis["version"] >= 3)
 
     def holdings(self, kind: str) -> list[Json]:

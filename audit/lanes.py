@@ -3,11 +3,11 @@
 import asyncio
 import json
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -17,6 +17,7 @@ from .borsh import U32, U64, Json, require, variant
 from .record import Broken, Declined, Promised, Sent
 from .session import MAX_MESSAGE_BYTES, UNREACHABLE, NoAnswerError, Node, Session, request
 
+T = TypeVar("T")
 MAX_WAITING = 5000
 _numbers = count()
 
@@ -65,6 +66,9 @@ class Lane:
         self.waiting: dict[int, tuple[Transaction, int]] = {}
         self.connected = False
         self._sent = 0
+        self.inbox: asyncio.Queue[tuple[float, Any] | None] = asyncio.Queue()
+        # When the answer that is being handled arrived.
+        self._arrived = 0.0
 
     @property
     def usable(self) -> bool:
@@ -83,9 +87,35 @@ class Lane:
                 await self.converse()
             outcome = "cut"
         finally:
-            self.connected = False
+            self.connected, self._arrived = False, time.time()
             for number in list(self.waiting):
                 self.decline(number, outcome, "")
+
+    async def receive(
+        self, answers: AsyncIterator[T], handle: Callable[[T], Awaitable[None]]
+    ) -> None:
+        """Dates answers as they arrive, and handles them in order until the connection ends.
+
+        After a stall, verifying can fall many seconds behind, which must not count as the node's.
+        """
+
+        async def read() -> None:
+            with suppress(*UNREACHABLE):
+                async for answer in answers:
+                    self.inbox.put_nowait((time.time(), answer))
+            self.connected = False
+            self.inbox.put_nowait(None)
+
+        reader = self.session.spawn(read())
+        try:
+            while dated := await self.inbox.get():
+                self._arrived, answer = dated
+                await handle(answer)
+                # A queue that is not empty does not yield, and every lane's reader needs a turn.
+                await asyncio.sleep(0)
+        finally:
+            reader.cancel()
+            self.inbox = asyncio.Queue()
 
     def enter(self, transaction: Transaction, level: int) -> int:
         self._sent += 1
@@ -96,13 +126,13 @@ class Lane:
 
     def decline(self, number: int, outcome: str, cause: str) -> None:
         if self.waiting.pop(number, None):
-            self.session.add(Declined(time.time(), self.name, number, outcome, cause))
+            self.session.add(Declined(self._arrived, self.name, number, outcome, cause))
         else:
             self.session.add(Broken(time.time(), self.node.name, "answered twice", number))
 
     def accept(self, number: int, held: Held) -> None:
         facts = held.transaction.id, held.place, held.level, held.header.hash
-        self.session.add(Promised(time.time(), self.name, number, *facts))
+        self.session.add(Promised(self._arrived, self.name, number, *facts))
         held.transaction.saved |= held.level >= f.SAVED
         if held.level >= self.waiting[number][1]:
             del self.waiting[number]
@@ -130,6 +160,11 @@ class Lane:
         self.accept(number, Held(transaction, promise["index"], level, header, lambda: promise))
 
 
+async def _frames(reader: asyncio.StreamReader) -> AsyncIterator[bytes]:
+    while True:
+        yield await reader.readexactly(U32.decode(await reader.readexactly(4)))
+
+
 class Stream(Lane):
     kind = "stream"
 
@@ -154,8 +189,8 @@ class Stream(Lane):
                 "Connection: Upgrade\r\nUpgrade: tidewater-stream/1\r\n\r\n".encode()
             )
             self.connected = (await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 101")
-            while self.connected:
-                await self._frame(await reader.readexactly(U32.decode(await reader.readexactly(4))))
+            if self.connected:
+                await self.receive(_frames(reader), self._frame)
         finally:
             self._writer.transport.abort()
 
@@ -211,9 +246,8 @@ class Socket(Lane):
             self.connected = True
             writer = self.session.spawn(self._write(socket))
             try:
-                async for message in socket:
-                    if message.type == aiohttp.WSMsgType.TEXT:
-                        await self.response(json.loads(message.data))
+                texts = (m.data async for m in socket if m.type == aiohttp.WSMsgType.TEXT)
+                await self.receive(texts, lambda text: self.response(json.loads(text)))
             finally:
                 writer.cancel()
 
@@ -233,6 +267,7 @@ class Batch(Lane):
     async def converse(self) -> None:
         body = self._calls if len(self._calls) > 1 else self._calls[0]
         responses = await self.session.post(self.node, body, 5)
+        self._arrived = time.time()
         for response in responses if isinstance(responses, list) else [responses]:
             if response["id"] is not None:
                 await self.response(response)

@@ -1,5 +1,6 @@
 """Checks a record and sums it up."""
 
+import gc
 import json
 from collections import Counter
 from itertools import pairwise
@@ -49,6 +50,8 @@ def summarize(record: r.Record) -> Json:
 
 def check(out: Path) -> bool:
     """Writes and prints the report of the run in a folder. True if it has no violation."""
+    # A record is millions of objects that all stay, so looking for garbage only costs time.
+    gc.disable()
     report = summarize(r.Record.load(out / "record"))
     (out / "report.json").write_text(json.dumps(report, indent=1))
     for name, value in report.items():

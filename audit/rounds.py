@@ -1,12 +1,13 @@
 """Plays rounds of overlapping faults on a devnet, each round aimed at one handoff."""
 
 import asyncio
+import itertools
 import re
 import signal
 import time
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import cycle
+from pathlib import Path
 
 from .borsh import Json
 from .chain import quorum
@@ -16,7 +17,7 @@ from .observer import Observer
 from .record import Broken, Fault, SignedOff
 from .session import NoAnswerError, Session, wait_until
 
-ACTIONS = ("kill", "terminate", "hangup", "pause", "wipe", "rollback")
+ACTIONS = ("kill", "terminate", "hangup", "pause", "wipe", "rollback", "upgrade")
 AIM_S = 0.5
 CALM_S = 11
 
@@ -36,9 +37,15 @@ class Blow:
             raise ValueError(f"unknown action {self.action}")
 
 
+def _rounds(entries: list[Json]) -> list[list[Blow]]:
+    return [[Blow(**blow) for blow in entry["faults"]] for entry in entries]
+
+
 class Rounds:
-    def __init__(self, scenario: Json, processes: dict[str, Process]) -> None:
-        self.rounds = [[Blow(**blow) for blow in entry["faults"]] for entry in scenario["round"]]
+    def __init__(self, scenario: Json, processes: dict[str, Process], programs: Path) -> None:
+        self.openings = _rounds(scenario.get("opening", []))
+        self.rounds = _rounds(scenario["round"])
+        self.programs = programs
         self.duration_s = scenario["duration_s"]
         self.processes = processes
         self.hit: set[str] = set()
@@ -48,7 +55,8 @@ class Rounds:
         self.session, self.observer = session, observer
         end = time.time() + self.duration_s
         await asyncio.sleep(2)
-        for blows in cycle(session.random.sample(self.rounds, len(self.rounds))):
+        drawn = session.random.sample(self.rounds, len(self.rounds))
+        for blows in itertools.chain(self.openings, itertools.cycle(drawn)):
             if time.time() > end:
                 break
             slot = await self._approach_handoff()
@@ -144,6 +152,8 @@ class Rounds:
             await process.end(signal.SIGTERM if blow.action == "terminate" else signal.SIGKILL)
             if blow.action in ("wipe", "rollback"):
                 await process.replace_data(restore=blow.action == "rollback")
+            if blow.action == "upgrade":
+                process.command[0] = self.programs.resolve() / "tidewater"
             await asyncio.sleep(length)
             process.start()
         self.faults.append(Fault(start, time.time(), blow.action, [name]))

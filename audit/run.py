@@ -14,11 +14,12 @@ from .guards import try_guards
 from .observer import Observer
 from .reader import Reader
 from .record import VERSION, Began, Ended
-from .sender import HotSender, Sender
+from .sender import BulkSender, HotSender, Sender
 from .session import Cluster, Session, open_session, wait_until
 
 RATE_PER_PROCESS = 750
 HOT_RATE_PER_PROCESS = 3000
+BULK_RATE_PER_PROCESS = 2500
 START_S = 60
 
 Faults = Callable[[Session, Observer], Awaitable[None]]
@@ -28,8 +29,8 @@ Faults = Callable[[Session, Observer], Awaitable[None]]
 class Load:
     seed: int
     rate: float
-    hot_rate: float
-    readers: int
+    hot_rate: float = 0
+    readers: int = 0
     # The share of lost promises whose holders leave all claiming to their gateways.
     passive_share: float = 0.5
 
@@ -44,10 +45,14 @@ def _client(
 
     async def work() -> None:
         async with open_session(name, cluster, load.seed, out) as session:
-            if rate:
+            if name.startswith("bulk"):
+                # It keeps no promise, since a wallet has to read the whole log.
+                await BulkSender(session, lambda _: None, stopped).run(rate)
+            elif rate:
                 kind = HotSender if name.startswith("hot") else Sender
                 wallet = Wallet(session, first_index, load.passive_share)
-                await kind(session, wallet, stopped).run(rate)
+                await kind(session, wallet.keep, stopped).run(rate)
+                await wallet.resolve()
             else:
                 await Reader(session, first_index, stopped).run()
 
@@ -59,6 +64,41 @@ def _split(name: str, rate: float, most: float) -> dict[str, float]:
     return {f"{name}{n}": rate / processes for n in range(processes)}
 
 
+class Clients:
+    """A process for each name, which sends at its rate, or reads if that is 0."""
+
+    def __init__(
+        self, rates: dict[str, float], cluster: Cluster, load: Load, out: Path, first_index: int
+    ) -> None:
+        context = multiprocessing.get_context("spawn")
+        self.stop = context.Event()
+        self._processes = [
+            context.Process(
+                target=_client,
+                args=(name, cluster, load, out, first_index, rate, self.stop),
+                daemon=True,
+            )
+            for name, rate in rates.items()
+        ]
+        for process in self._processes:
+            process.start()
+
+    async def ended(self) -> None:
+        await wait_until(lambda: all(p.exitcode is not None for p in self._processes), math.inf)
+        if any(process.exitcode for process in self._processes):
+            raise RuntimeError("a client process failed")
+
+
+async def send_bulk(cluster: Cluster, load: Load, out: Path, seconds: float) -> None:
+    """Adds load to an audit that runs on another host. The files belong in that audit's record."""
+    out.mkdir(parents=True)
+    rates = _split(f"bulk-{load.seed}-", load.rate, BULK_RATE_PER_PROCESS)
+    clients = Clients(rates, cluster, load, out, first_index=0)
+    await asyncio.sleep(seconds)
+    clients.stop.set()
+    await clients.ended()
+
+
 async def audit(cluster: Cluster, load: Load, out: Path, faults: Faults) -> None:
     """Writes a record of clients that run until `faults` returns."""
     out.mkdir(parents=True)
@@ -68,32 +108,20 @@ async def audit(cluster: Cluster, load: Load, out: Path, faults: Faults) -> None
             raise RuntimeError("no node of the cluster is ready")
         first_index = observer.highest("settled")
         observer.follow(first_index)
-        context = multiprocessing.get_context("spawn")
-        stop, rates = context.Event(), _split("sender", load.rate, RATE_PER_PROCESS)
+        rates = _split("sender", load.rate, RATE_PER_PROCESS)
         rates |= _split("hot", load.hot_rate, HOT_RATE_PER_PROCESS)
         rates |= {f"reader{n}": 0 for n in range(load.readers)}
-        clients = [
-            context.Process(
-                target=_client,
-                args=(name, cluster, load, out, first_index, rate, stop),
-                daemon=True,
-            )
-            for name, rate in rates.items()
-        ]
-        for client in clients:
-            client.start()
+        clients = Clients(rates, cluster, load, out, first_index)
         session.add(Began(VERSION, time.time(), cluster.genesis, first_index))
         await faults(session, observer)
-        stop.set()
+        clients.stop.set()
         session.add(Ended(time.time()))
         await observer.probe_gateways()
 
         block_s = cluster.genesis["block_ms"] / 1000
         await asyncio.sleep(1)
         await _settle(observer, observer.highest("saved"), SETTLE_BLOCKS * block_s)
-        await wait_until(lambda: all(client.exitcode is not None for client in clients), math.inf)
-        if any(client.exitcode for client in clients):
-            raise RuntimeError("a client process failed")
+        await clients.ended()
         await _settle(observer, observer.highest("settled"), block_s)
         await observer.probe_readers()
         await try_guards(session, observer.settled - 1)

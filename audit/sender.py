@@ -1,6 +1,7 @@
 """A process that sends transactions of every kind through every gateway."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,8 +10,7 @@ from nacl.signing import SigningKey
 
 from . import formats as f
 from .chain import MAX_PAYLOAD
-from .claims import Wallet
-from .lanes import Batch, Lane, Socket, Stream, Transaction
+from .lanes import Batch, Held, Lane, Socket, Stream, Transaction
 from .outcomes import keep_asking
 from .session import NoAnswerError, Node, Session, wait_until
 
@@ -25,9 +25,11 @@ class Sender:
     mean_burst = 4
     size_weights = (500, 9000, 480, 20, 1)
 
-    def __init__(self, session: Session, wallet: Wallet, stopped: Callable[[], bool]) -> None:
+    def __init__(
+        self, session: Session, keep: Callable[[Held], None], stopped: Callable[[], bool]
+    ) -> None:
         self.session, self.stopped, self.random = session, stopped, session.random
-        self.wallet = wallet
+        self.keep = keep
         self.keys = [SigningKey(self.random.randbytes(32)) for _ in range(200)]
         self.lanes: dict[tuple[Node, type[Lane]], Lane] = {}
         self.slot = 0
@@ -45,7 +47,8 @@ class Sender:
             size = self.random.randint(1, 2 * self.mean_burst - 1)
             self._burst([self._transaction() for _ in range(size)])
         await wait_until(lambda: not any(self._unsaved(x) for x in self.lanes.values()), DRAIN_S)
-        await self.wallet.resolve()
+        # An answer that has arrived counts, however far verifying has fallen behind.
+        await wait_until(lambda: all(x.inbox.empty() for x in self.lanes.values()), math.inf)
 
     @staticmethod
     def _unsaved(lane: Lane) -> bool:
@@ -53,7 +56,7 @@ class Sender:
 
     async def _stay_connected(self, node: Node, kind: type[Lane]) -> None:
         while not self.stopped():
-            lane = self.lanes[node, kind] = kind(self.session, node, self.wallet.keep)
+            lane = self.lanes[node, kind] = kind(self.session, node, self.keep)
             await lane.run()
             await asyncio.sleep(0.1)
 
@@ -121,7 +124,7 @@ class Sender:
         if lanes and not self.stopped():
             lane: Lane = self.random.choice(lanes)
             if kind is Batch:
-                lane = Batch(self.session, lane.node, self.wallet.keep)
+                lane = Batch(self.session, lane.node, self.keep)
             lane.send(transactions)
 
 
@@ -135,3 +138,13 @@ class HotSender(Sender):
     def _first_send(self, transactions: list[Transaction]) -> None:
         for lane in self._usable(Stream)[:1]:
             lane.send(transactions)
+
+
+class BulkSender(Sender):
+    """Makes up the peak load: it sends each transaction once, in long bursts on any stream."""
+
+    mean_burst = 20
+
+    def _burst(self, transactions: list[Transaction]) -> None:
+        if lanes := self._usable(Stream):
+            self.random.choice(lanes).send(transactions)
