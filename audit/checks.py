@@ -1,7 +1,7 @@
 """Holds a record against each promise of README.md. A check yields what it finds broken."""
 
 from bisect import bisect_left, bisect_right
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 from math import inf
@@ -11,11 +11,13 @@ from . import payments
 from . import record as r
 from .borsh import Json
 from .history import LIES, RESUME_S, History, promised
+from .turns import whole_turns
 
 Findings = Iterator[str]
 LAST_ANSWER_S = 90
 PROOF_S = f.SLOT_MS / 1000
 EARLY_SLOTS = 16
+CLOCK_JUMP_S = 3600
 LEDGER_DOWN = {"backlog_full", "schedule_ended"}
 BUSY = {"overloaded", "unavailable", "rate_limited", *LEDGER_DOWN}
 
@@ -122,10 +124,13 @@ def nodes_keep_up(h: History) -> Findings:
 
 
 def slots_keep_time(h: History) -> Findings:
+    """A quorum that starts on fast clocks cannot tell that from an outage, and goes by them."""
+    leap = h.quorum_started_ahead()
     first = {p.fragment: p.time for p in sorted(h.record[r.Promised], reverse=True)}
     for hash, time in first.items():
         # The gateways' clocks may differ from the audit's by less than a slot.
-        if h.headers[hash].slot > h.chain.clock_slot(time) + EARLY_SLOTS + 1:
+        latest = h.chain.clock_slot(time + CLOCK_JUMP_S if time >= leap else time) + 1
+        if h.headers[hash].slot > latest + EARLY_SLOTS:
             yield f"{h.headers[hash]} was promised in the clock's slot {h.chain.clock_slot(time)}"
 
 
@@ -206,10 +211,9 @@ def honest_unharmed(h: History) -> Findings:
     accused = _proved(h) | {slashing["name"] for slashing in h.holdings("slashing")}
     losses = (fate for fate in h.record[r.Fate] if h.lost_with_disks(promised(fate)))
     careless = {name for fate in losses for name in h.receipts(fate)}
-    # Where absence is only charged, it takes an old disk to be slashed without a lie.
+    # Absence is only charged, so it takes an old disk to be slashed without a lie.
     restored = {name for fault in h.faults if fault.action == "rollback" for name in fault.nodes}
-    excused = careless & restored if h.has_late_window else careless
-    for name in sorted(accused - h.liars - excused):
+    for name in sorted(accused - h.liars - (careless & restored)):
         proof = next((p.offence for p in h.record[r.Proved] if p.offender == name), None)
         yield f"{name} is honest, and convicted by {str(proof)[:1500]}"
     for gateway in h.holdings("gateway"):
@@ -387,24 +391,14 @@ def every_answer_comes(h: History) -> Findings:
 
 def no_censorship(h: History) -> Findings:
     """A transaction that an undisturbed gateway took may not sit out two honest leaders' turns."""
-    times: dict[int, list[float]] = defaultdict(list)
-    for p in h.record[r.Promised]:
-        if p.level == f.SAVED:
-            times[h.headers[p.fragment].slot].append(p.time)
-    turns = sorted(
-        (min(seen), slot)
-        for slot, seen in times.items()
-        if sorted(seen)[len(seen) // 2] - min(seen) > 0.5
-        and h.leader(slot) not in h.liars
-        and not h.disturbed(h.leader(slot), min(seen), min(seen) + PROOF_S)
-    )
+    turns = whole_turns(h)
     for sent in h.record[r.Sent]:
         if sent.flaw or not sent.lane.startswith(("stream", "socket")) or sent.node in h.liars:
             continue
-        second = bisect_right(turns, (sent.time, 0)) + 1
+        second = bisect_left(turns, sent.time, key=lambda turn: turn.not_before) + 1
         if second >= len(turns):
             continue
-        (time, slot), placed = turns[second], h.places.get(sent.id)
+        slot, time, placed = turns[second].slot, turns[second].first_saved, h.places.get(sent.id)
         if slot > sent.expiry or (placed and placed[1] <= slot):
             continue
         declined = h.declined.get((sent.lane, sent.number))
@@ -417,7 +411,7 @@ def no_censorship(h: History) -> Findings:
 def _in_time(h: History, declined: r.Declined, turn_began: float, slot: int) -> bool:
     """Whether a gateway may have declined before a turn was over.
 
-    After a stall, a sender reads its answers a second or two late. It reads them in order, so
+    On a busy machine an answer can be dated a second or two late. Answers are read in order, so
     one that is late for another reason comes behind a promise of a later slot.
     """
     if declined.time < turn_began + PROOF_S:

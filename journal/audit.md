@@ -330,6 +330,50 @@ gave the same lines, went on and ended clean, so that virtual machine was only s
 allow when a slot loses too many witnesses. Real processes kept their machines 40 to 81% busy, so their gaps of up to 1.7 s in `zone-loss` say little. `crashes` with seed 2703 had a
 median wait of 1.4 s and saved only 89%, with long waits before its first fault. It had saved all in the first series, and the cause was not traced.
 
+## The audit's own delay, taken for censorship
+
+`throttled-flood` failed `no_censorship` in two series with seed 8103. The check dated a turn by the first promise that a sender had verified,
+and took it for a whole turn if the median promise came half a second later. The records of those runs were gone, and nine more runs with that seed
+did not fail. But the lab notes when each fragment was signed, so those runs showed how wrong the dates were.
+
+| Seed 8103, on eight-core machines | Answers dated when verified, eight runs | Dated on arrival, nine runs |
+| --- | --- | --- |
+| A flooding sender's median delay behind the signing, in its worst 4 s | 17 to 26 s | up to 2.3 s, and 8 s once |
+| A turn's date, after its true start | up to 1.5 s | up to 0.6 s |
+
+After the stall of 25 s, the senders get hundreds of thousands of answers to repeats, each with seven signatures. At one moment, on one gateway, a light
+sender had its answers at once while the flooding ones were 15 s behind. The late answers also stretched the median, so a ninth run counted slot 26 as a whole turn
+from second 51.5, though it ran from 49.7 to 51.7. Those are the two traced cases: a refusal read 8 s late, and a turn counted after it was over.
+
+| Option | Why, or why not |
+| --- | --- |
+| Allow more slack | It would have to be 26 s, and would hide a censor. |
+| Date turns by the lab's notes | A devnet and other machines have none. |
+| Date answers on arrival, and bound a turn's start from below | Chosen. It began after every earlier entry was sent, and after its leader last named an earlier slot. |
+
+Those bounds were within 0.1 s of the first promise. A turn's length now comes from the log's growth alone. To see that a real censor is still caught,
+all eight gateways of `7de8819` censored, and the record was judged with no fault listed. The old check found 278 transactions and the new one 1,690, from
+exactly ten senders.
+
+Dating on arrival first gave false findings of `every_answer_comes`, in three runs of four: senders ended with answers that they had not verified yet. They
+now finish those, and five runs were clean. In four of the five, one sender's median delay still reached 7 to 14 s. A local run had such delays only at
+throttled gateways, but those four were not traced.
+
+## Ten more scenarios, and the peak
+
+| Scenario, seed 9001, `6226696` | Finding |
+| --- | --- |
+| `all-censor` | Each takeover took the next slot after 0.2 s, up to the schedule's last. It came from the trial with a real censor above. |
+| `clocks-within-schedule` | After all had started on fast clocks, the chain leapt by an hour, and a restarted gateway never became ready. |
+| The other eight | None |
+
+`clocks-and-restarts` has the same faults as the second, and passed, because the default schedule ends long before the hour. The leap itself cannot be
+told from an outage, so `slots_keep_time` now goes by the fast clocks after one. Old chains now charge absent witnesses, so `honest_unharmed` no longer excuses their slashing.
+
+Power was cut at 40,000 transactions a second on `6226696`, with seed 9001. Twelve four-core machines had a gateway each, buffered writes, and three replicas
+and two followers among them. Three more machines sent. All twelve were cut 1,300 ms into a slot and again 10 ms into one, and six were cut at 1,990 ms, with the ledger's
+majority. Of 2,696,979 transactions no saved promise lost, and 66 signed ones did. The longest stall was 3.5 s, and there was no violation.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -356,10 +400,7 @@ median wait of 1.4 s and saved only 89%, with long waits before its first fault.
 | `53e1962`'s code | 8103 | 35 scenarios | 5,473,752 | 1,006 | 1,076 | 1,039, in `throttled-flood` |
 | `cf29bb9` | 8103 | 35 scenarios | 5,553,156 | 1,018 | 843 | 59, in `throttled-flood` |
 
-Both failures of seed 8103 are `no_censorship`, and are open. We traced one transaction of each. The first was refused as `overloaded`, and its sender read that
-8 s later; it read other gateways' promises 10 to 20 s late too. The second was sent 100 ms before slot 29 closed early, and was ordered in slot 30. Yet the audit
-counted two whole turns between, since it dates a turn by the first promise that it reads. Both point to senders that fall behind, but the check would need
-another clock for turns to prove it.
+Both failures of seed 8103 are `no_censorship`. [They are taken to be the audit's own](#the-audits-own-delay-taken-for-censorship).
 
 Beside the first of those series, the lab's `many-down` with seed 2702 stopped without need. A takeover was under way when the 25 died, so they had just answered its
 roll call, and the survivors armed slot 16 with five live witnesses. Since `79ee011` each attempt needs fresh word. Witnesses that die within about 20 ms of their slot

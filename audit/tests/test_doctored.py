@@ -171,7 +171,7 @@ def a_transaction_is_left_out(story: Story) -> None:
 
 def _refuse_late(story: Story, lane: str, time: float) -> None:
     """The second turn after it was sent is slot 6, from 12 s on. Slot 7 answers from 14 s on."""
-    story.send(9, lane)
+    story.send(8.9, lane)
     story.events.append(
         r.Declined(time, lane, story.all(r.Sent)[-1].number, "refused", "overloaded")
     )
@@ -185,6 +185,31 @@ def a_refusal_comes_behind_an_answer_from_two_turns_later(story: Story) -> None:
 @breaks("no_censorship")
 def a_refusal_is_later_than_a_busy_sender_explains(story: Story) -> None:
     _refuse_late(story, "stream/1", 16.1)
+
+
+def _order_last(story: Story, sent: float) -> None:
+    """Slot 10 orders it. Slots 8 and 9 begin at 16 and 18 s."""
+    story.settle(10, 2, [story.send(sent, "stream/1")])
+    story.change(r.Promised, -1, time=21.9)
+
+
+def _answer_late(story: Story, slots: tuple[int, ...], delay_s: float) -> None:
+    late = {header.hash for header in story.headers if header.slot in slots}
+    for at, promise in enumerate(story.all(r.Promised)):
+        if promise.fragment in late:
+            story.change(r.Promised, at, time=promise.time + delay_s)
+
+
+@breaks("no_censorship")
+def a_transaction_is_ordered_only_in_the_third_turn(story: Story) -> None:
+    _order_last(story, sent=14.9)
+
+
+@breaks("no_censorship")
+def a_turn_after_a_stall_is_dated_by_its_leaders_status(story: Story) -> None:
+    _order_last(story, sent=15.5)
+    leader = story.chain.name(story.chain.duty(8).leader)
+    story.events.append(r.Polled(15.6, 15.7, leader, [story.liar], 7, 28, 20, 182))
 
 
 @breaks("saving_resumes")
@@ -296,6 +321,26 @@ def a_follower_stays_behind(story: Story) -> None:
 @breaks("slots_keep_time")
 def a_slot_runs_too_early(story: Story) -> None:
     story.settle(28, 0, [story.send(21)])
+
+
+def _leap(story: Story, restarted: slice, slot: int) -> None:
+    names = [member["name"] for member in story.chain.genesis["gateways"]]
+    story.events += [
+        r.Fault(19, 22, "clock-jump", names),
+        r.Fault(20, 21, "kill", names[restarted]),
+    ]
+    story.settle(slot, 0, [story.send(21)])
+
+
+@breaks("slots_keep_time")
+def slots_leap_though_only_a_minority_started_on_fast_clocks(story: Story) -> None:
+    _leap(story, slice(3), slot=100)
+
+
+@breaks("honest_unharmed")
+def an_absent_witness_is_convicted_on_an_old_chain(story: Story) -> None:
+    _lose_the_tail(story, slice(5))
+    story.events.append(r.Proved(story.honest, story.witnesses(10)[0], {}))
 
 
 @breaks("guards_hold")
@@ -513,6 +558,19 @@ def test_a_refusal_that_a_busy_sender_read_late_passes() -> None:
     story = Story()
     _refuse_late(story, "stream/1", 14.1)
     assert summarize(r.Record(story.events))["violations"] == {}
+
+
+def test_turns_whose_answers_came_late_are_not_counted_as_later_turns() -> None:
+    story = Story()
+    _order_last(story, sent=19.9)
+    _answer_late(story, (8, 9, 10), 4)
+    assert "no_censorship" not in summarize(r.Record(story.events))["violations"]
+
+
+def test_slots_may_leap_when_all_gateways_start_on_fast_clocks() -> None:
+    story = Story()
+    _leap(story, slice(None), slot=100)
+    assert "slots_keep_time" not in summarize(r.Record(story.events))["violations"]
 
 
 def test_a_signed_promise_is_paid_as_saved_only_if_its_fragment_was_saved() -> None:
