@@ -338,7 +338,7 @@ did not fail. But the lab notes when each fragment was signed, so those runs sho
 
 | Seed 8103, on eight-core machines | Answers dated when verified, eight runs | Dated on arrival, nine runs |
 | --- | --- | --- |
-| A flooding sender's median delay behind the signing, in its worst 4 s | 17 to 26 s | up to 2.3 s, and 8 s once |
+| A flooding sender's median delay behind the signing, in its worst 4 s | 18 to 26 s | up to 2.3 s, and 8 s once |
 | A turn's date, after its true start | up to 1.5 s | up to 0.6 s |
 
 After the stall of 25 s, the senders get hundreds of thousands of answers to repeats, each with seven signatures. At one moment, on one gateway, a light
@@ -351,7 +351,7 @@ from second 51.5, though it ran from 49.7 to 51.7. Those are the two traced case
 | Date turns by the lab's notes | A devnet and other machines have none. |
 | Date answers on arrival, and bound a turn's start from below | Chosen. It began after every earlier entry was sent, and after its leader last named an earlier slot. |
 
-Those bounds were within 0.1 s of the first promise. A turn's length now comes from the log's growth alone. To see that a real censor is still caught,
+Those bounds were within 0.2 s of the first promise. A turn's length now comes from the log's growth alone. To see that a real censor is still caught,
 all eight gateways of `7de8819` censored, and the record was judged with no fault listed. The old check found 278 transactions and the new one 1,690, from
 exactly ten senders.
 
