@@ -61,7 +61,15 @@ A charged gateway stays in the set. Suspending it until it tops up its stake wou
 eleven could not shrink that far. A share is at most 6.4% of a stake when seven pay. A gateway that has paid a whole pool over many sign-offs has an empty pool
 for a later lie, though it would still lose the other 55%.
 
-Old chains must replay, so there a sign-off still slashes. A gateway reports one witness and not five: one pool pays the victims either way.
+Old chains must replay, so at first a sign-off still slashed there. But gateways now claim by themselves, so the upgrade would have taken an honest witness's whole
+stake with nobody asking for it.
+
+| on an old chain | against it |
+| --- | --- |
+| gateways report no sign-off | victims must act within 70 minutes, and anyone can still slash all five witnesses for the reward |
+| a new command number, which charges (chosen) | clients of the old release cannot read a page of the ledger's state that holds a charge |
+
+The old number still slashes, so stored history replays. Gateways still pass over a witness that the ledger slashed that way.
 
 ## What the simulator showed
 

@@ -75,7 +75,7 @@ impl Peer {
         let offender =
             self.checked(move |schedule| proof.verify(schedule).and_then(|()| proof.offender(schedule))).await?;
         let (proof, schedule) = (offence.clone(), self.backend.schedule());
-        let convicts = offence.convicts(schedule.genesis());
+        let convicts = offence.convicts();
         if convicts {
             self.backend.report_offence(offence.clone());
         }
@@ -165,7 +165,7 @@ impl Peer {
         }
         let mut opened = false;
         for proof in proofs.into_iter().map(Arc::new) {
-            if proof.convicts(self.backend.schedule().genesis()) {
+            if proof.convicts() {
                 self.backend.report_offence(proof.clone());
             }
             opened |= self.hand_in(proof).await?;

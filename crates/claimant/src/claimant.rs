@@ -141,8 +141,7 @@ impl Claimant {
 
     /// Reports every contradiction, and a sign-off only if nobody else pays. Returns whether that has opened a pool.
     ///
-    /// One proof of a sign-off is enough. It charges all the absent witnesses or, on a chain of genesis version 1 or 2,
-    /// takes the whole stake of one, and further proofs would only burn the stakes of more.
+    /// One proof of a sign-off is enough. It charges all the absent witnesses.
     fn report(
         &self,
         ledger: &mut impl Ledger,

@@ -18,7 +18,8 @@ pub enum Command {
     },
     Batch(BatchSummary),
     Order(Order),
-    Slash {
+    /// [`Command::Slash`] as earlier releases have stored it. They slashed for a sign-off too.
+    SlashForAnyProof {
         offender: GatewayId,
         offence: Arc<Offence>,
         reporter: PublicKey,
@@ -28,6 +29,12 @@ pub enum Command {
     /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
     Seal {
         entropy: Hash,
+    },
+    /// Slashes the offender or, for a sign-off, charges the absent witnesses.
+    Slash {
+        offender: GatewayId,
+        offence: Arc<Offence>,
+        reporter: PublicKey,
     },
 }
 

@@ -59,9 +59,13 @@ impl Window {
         }
     }
 
+    pub(crate) fn last(genesis: &Genesis) -> Window {
+        if late_blocks(genesis).is_some() { Window::Late } else { Window::First }
+    }
+
     /// Whether no window follows it.
     pub(crate) fn is_last(self, genesis: &Genesis) -> bool {
-        self == Window::Late || late_blocks(genesis).is_none()
+        self == Window::last(genesis)
     }
 
     /// How much of `pool` its payment may use.

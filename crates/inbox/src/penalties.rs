@@ -38,14 +38,14 @@ pub(crate) struct Penalties {
     pub proofs: BTreeMap<GatewayId, Arc<Offence>>,
     pub claims: BTreeMap<(Hash, Slot), ClaimRecord>,
     pub burnt: u64,
-    /// A snapshot has this at its end, and only on the chains that use it.
+    /// A snapshot has this at its end.
     #[borsh(skip)]
-    pub v3: Version3,
+    pub v2: Version2,
 }
 
-/// What stays empty on chains of genesis version 1 and 2.
+/// What version 2 of the snapshot has added.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Version3 {
+pub(crate) struct Version2 {
     pub charges: BTreeMap<Slot, Charge>,
     /// What each gateway has paid for charges since it registered.
     charged: BTreeMap<GatewayId, u64>,
@@ -94,7 +94,7 @@ impl Sealing<'_> {
     }
 }
 
-impl Version3 {
+impl Version2 {
     /// How a gateway's stake would be split. What it has paid for charges counts as paid from its pool already, so a
     /// liar cannot save any of the burnt half by first paying itself through a charge.
     fn split(&self, gateway: &Gateway) -> Split {
@@ -116,7 +116,7 @@ impl Penalties {
         ensure(gateway.standing != Standing::Slashed, Rejection::Slashed)?;
         ensure(concerns(&report.offence, gateway), Rejection::NotRegistered)?;
         let id = gateway.member.id;
-        let Split { reward, burnt, pool } = self.v3.split(gateway);
+        let Split { reward, burnt, pool } = self.v2.split(gateway);
         gateway.standing = Standing::Slashed;
         let slashing = Slashing {
             gateway: id,
@@ -145,7 +145,7 @@ impl Penalties {
     /// Makes a liar answer for the unpaid claims of the charges that list it, and says how many those are.
     fn take_over_claims(&mut self, liar: GatewayId) -> u64 {
         let mut moved = 0;
-        for charge in self.v3.charges.values_mut().filter(|charge| charge.lists(liar)) {
+        for charge in self.v2.charges.values_mut().filter(|charge| charge.lists(liar)) {
             for claim in unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot) {
                 claim.gateway = liar;
                 charge.claims -= 1;
@@ -157,7 +157,7 @@ impl Penalties {
 
     /// The witnesses that a sign-off's proof would add to the charge of its slot.
     pub fn uncharged(&self, registry: &Registry, offence: &Offence) -> Result<Vec<GatewayId>, Rejection> {
-        let charge = self.v3.charges.get(&offence.slot());
+        let charge = self.v2.charges.get(&offence.slot());
         ensure(charge.is_none_or(|charge| charge.window().is_some()), Rejection::WindowClosed)?;
         let mut witnesses = offence.absent_witnesses();
         witnesses.retain(|id| registry.gateways.get(id).is_some_and(|gateway| concerns(offence, gateway)));
@@ -171,7 +171,7 @@ impl Penalties {
     pub fn charge(&mut self, genesis: &Genesis, registry: &Registry, report: Report) -> Result<Slot, Rejection> {
         let witnesses = self.uncharged(registry, &report.offence)?;
         let slot = report.offence.slot();
-        let charge = self.v3.charges.entry(slot).or_insert_with(|| Charge {
+        let charge = self.v2.charges.entry(slot).or_insert_with(|| Charge {
             slot,
             proof: report.proof(),
             height: report.height,
@@ -191,7 +191,7 @@ impl Penalties {
 
     /// Whether a charge may still take from this gateway's stake.
     pub fn locks(&self, gateway: GatewayId) -> bool {
-        self.v3.charges.values().any(|charge| charge.window().is_some() && charge.lists(gateway))
+        self.v2.charges.values().any(|charge| charge.window().is_some() && charge.lists(gateway))
     }
 
     /// Records a claim, or raises one from signed to saved. `block` is the last one sealed.
@@ -203,13 +203,13 @@ impl Penalties {
         let earlier = self.claims.get(&(id, slot)).copied();
         ensure(earlier.is_none_or(|e| saved && !e.saved && e.paid.is_none()), Rejection::AlreadyClaimed)?;
 
-        let charge = self.v3.charges.get(&slot);
+        let charge = self.v2.charges.get(&slot);
         let mut payers = loss.liable.iter().filter_map(|id| Payer::of(*id, self.slashings.get(id), charge)).peekable();
         ensure(payers.peek().is_some(), Rejection::NobodySlashed)?;
         let gateway = Payer::choose(payers).ok_or(Rejection::WindowClosed)?.gateway;
         let count = match self.slashings.get_mut(&gateway) {
             Some(slashing) => slashing.claims(saved),
-            None => &mut self.v3.charges.get_mut(&slot).expect("a payer is slashed or charged").claims,
+            None => &mut self.v2.charges.get_mut(&slot).expect("a payer is slashed or charged").claims,
         };
         ensure(*count < MAX_CLAIMS, Rejection::TooMany("claims against this stake".into()))?;
         *count += 1;
@@ -228,7 +228,7 @@ impl Penalties {
             };
             let is_due = |claim: &&mut ClaimRecord| claim.gateway == slashing.gateway && claim.paid.is_none();
             let claims = self.claims.values_mut().filter(is_due).collect();
-            let rates = self.v3.first_rates.remove(&slashing.gateway).unwrap_or(Rates::full(slashing.stake));
+            let rates = self.v2.first_rates.remove(&slashing.gateway).unwrap_or(Rates::full(slashing.stake));
             let payment = rates.pay(window.budget(block.genesis, slashing.pool), claims, accounts);
             slashing.pool -= payment.total;
             slashing.paid += payment.total;
@@ -238,39 +238,41 @@ impl Penalties {
                 slashing.burnt += unclaimed;
                 self.burnt += unclaimed;
             } else if slashing.window().is_some() {
-                self.v3.first_rates.insert(slashing.gateway, payment.rates);
+                self.v2.first_rates.insert(slashing.gateway, payment.rates);
             }
         }
     }
 
     /// Starts and closes the charges' windows.
     pub fn pay_from_charges(&mut self, block: Sealing, accounts: &mut Accounts, registry: &mut Registry) {
-        let mut charges = std::mem::take(&mut self.v3.charges);
+        let mut charges = std::mem::take(&mut self.v2.charges);
         for charge in charges.values_mut() {
             if let Some(window) = block.ends(charge.window(), charge.reported_slot, &mut charge.closes_height) {
-                let means = |id| self.v3.means(registry, id);
+                let means = |id| self.v2.means(registry, id);
                 let available = charge.pool.min(charge.witnesses.iter().map(|share| means(share.gateway)).sum());
                 let claims = unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot);
                 let rates = Rates { saved: charge.rate, signed: 0 };
                 let payment = rates.pay(window.budget(block.genesis, available), claims, accounts);
                 for debit in charge.divide(payment.total, means) {
                     registry.gateways.entry(debit.gateway).and_modify(|gateway| gateway.stake -= debit.paid);
-                    *self.v3.charged.entry(debit.gateway).or_default() += debit.paid;
+                    *self.v2.charged.entry(debit.gateway).or_default() += debit.paid;
                 }
                 charge.closed = true;
-                match window {
-                    Window::First => charge.rate = payment.rates.saved,
-                    Window::Late => charge.pool = 0,
+                if window.is_last(block.genesis) {
+                    charge.pool = 0;
+                } else {
+                    charge.rate = payment.rates.saved;
                 }
             }
-            if let Some(end) = charge.window().and(Window::Late.closes_height(block.genesis, charge.closes_height)) {
+            let last_closes_height = Window::last(block.genesis).closes_height(block.genesis, charge.closes_height);
+            if let Some(end) = charge.window().and(last_closes_height) {
                 let listed = registry.gateways.values_mut().filter(|gateway| charge.lists(gateway.member.id));
                 for unlock_height in listed.filter_map(|gateway| gateway.unlock_height.as_mut()) {
                     *unlock_height = end.max(*unlock_height);
                 }
             }
         }
-        self.v3.charges = charges;
+        self.v2.charges = charges;
     }
 
     /// Forgets the pools that made their last payment long ago, with their claims and their slashed gateways.
@@ -294,14 +296,14 @@ impl Penalties {
             }
             !forget
         });
-        self.v3.charges.retain(|slot, charge| {
+        self.v2.charges.retain(|slot, charge| {
             let forget = is_old(charge.closes_height) && *slot < oldest_evidence;
             if forget {
                 self.claims.retain(|_, claim| claim.slot != *slot || self.slashings.contains_key(&claim.gateway));
             }
             !forget
         });
-        self.v3.charged.retain(|id, _| registry.gateways.contains_key(id));
+        self.v2.charged.retain(|id, _| registry.gateways.contains_key(id));
     }
 }
 

@@ -22,8 +22,8 @@ use crate::{
     rejection::ensure,
 };
 
-/// The version of a snapshot.
-const VERSION: u8 = 1;
+/// The version of a snapshot. Version 1 ends before the charges.
+const VERSION: u8 = 2;
 /// The least balance that a transfer may leave is one part in this many of the stake.
 const DUST_PARTS: u64 = 10_000;
 
@@ -74,15 +74,13 @@ impl State {
             Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Backlog::InSlots),
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
-            Command::Slash { offender, offence, reporter } => {
-                self.require_recent(offence.slot())?;
-                let report = Report { offence, slot: self.genesis().slot_at(time_ms), height: self.height() + 1 };
-                if !report.offence.convicts(self.genesis()) {
-                    return self
-                        .penalties
-                        .charge(self.schedule.genesis(), &self.registry, report)
-                        .map(Outcome::Charged);
-                }
+            Command::Slash { offence, .. } if !offence.convicts() => {
+                let report = self.take_report(offence, time_ms)?;
+                self.penalties.charge(self.schedule.genesis(), &self.registry, report).map(Outcome::Charged)
+            }
+            Command::Slash { offender, offence, reporter }
+            | Command::SlashForAnyProof { offender, offence, reporter } => {
+                let report = self.take_report(offence, time_ms)?;
                 let gateway = self.registry.gateways.get_mut(&offender).ok_or(Rejection::NotRegistered)?;
                 let reward = self.penalties.slash(gateway, report, reporter)?;
                 self.accounts.credit(reporter, reward);
@@ -92,9 +90,14 @@ impl State {
         }
     }
 
+    fn take_report(&self, offence: Arc<Offence>, time_ms: u64) -> Result<Report, Rejection> {
+        self.require_recent(offence.slot())?;
+        Ok(Report { offence, slot: self.genesis().slot_at(time_ms), height: self.height() + 1 })
+    }
+
     /// Refuses a verified proof that can add nothing to what the ledger knows.
     pub fn screen_proof(&self, offender: GatewayId, offence: &Offence) -> Result<(), Rejection> {
-        if offence.convicts(self.genesis()) {
+        if offence.convicts() {
             ensure(self.proof(offender).is_none(), Rejection::Slashed)
         } else {
             self.penalties.uncharged(&self.registry, offence).map(drop)
@@ -283,7 +286,7 @@ impl State {
     }
 
     pub fn charges(&self) -> impl Iterator<Item = &Charge> {
-        self.penalties.v3.charges.values()
+        self.penalties.v2.charges.values()
     }
 
     /// The proof that a gateway was slashed on.
@@ -308,37 +311,31 @@ impl State {
 
 impl BorshSerialize for State {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_head(&self.schedule, writer)?;
+        (VERSION, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
-        if late_blocks(self.genesis()).is_some() {
-            (&self.penalties.v3, self.horizon).serialize(writer)?;
-        }
-        Ok(())
+        (&self.penalties.v2, self.horizon).serialize(writer)
     }
 }
 
 impl BorshDeserialize for State {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<State> {
-        let schedule = read_head(reader)?;
+        let version = u8::deserialize_reader(reader)?;
+        if !(1..=VERSION).contains(&version) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the ledger snapshot has an unknown version"));
+        }
+        let schedule = read_schedule(reader)?;
         let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;
         let horizon = Horizon::default();
         let mut state = State { schedule, inbox, registry, accounts, penalties, horizon, period, last };
-        if late_blocks(state.genesis()).is_some() {
-            (state.penalties.v3, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
+        if version > 1 {
+            (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }
 }
 
-/// A snapshot starts with its version, the genesis and the epochs that are still kept.
-fn write_head<W: io::Write>(schedule: &Schedule, writer: &mut W) -> io::Result<()> {
-    (VERSION, schedule.genesis(), schedule.epochs().collect::<Vec<_>>()).serialize(writer)
-}
-
-fn read_head<R: io::Read>(reader: &mut R) -> io::Result<Schedule> {
-    if u8::deserialize_reader(reader)? != VERSION {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "the ledger snapshot has an unknown version"));
-    }
+/// After its version, a snapshot has the genesis and the epochs that are still kept.
+fn read_schedule<R: io::Read>(reader: &mut R) -> io::Result<Schedule> {
     let (genesis, epochs): (Genesis, Vec<Epoch>) = BorshDeserialize::deserialize_reader(reader)?;
     genesis.validate()?;
     let (mut schedule, oldest) = (Schedule::new(genesis), epochs.first().map_or(Slot(0), |epoch| epoch.first_slot));

@@ -41,7 +41,7 @@ impl Accuser {
     }
 
     /// Holds everything that is signed in a message against what was seen before.
-    pub fn observe(&mut self, ctx: &mut Context, message: &Message) {
+    pub fn observe(&mut self, ctx: &mut Context, from: &PublicKey, message: &Message) {
         let (watch, mut found) = (&mut self.watch, Vec::new());
         match message {
             Message::Placed { header, .. } => {
@@ -71,7 +71,10 @@ impl Accuser {
                 found.extend(segment.fragments.iter().filter_map(|fragment| watch.header(fragment.header())));
                 found.extend(segment.certificates.iter().flat_map(|certificate| watch.certificate(certificate)));
             }
-            Message::Offence(offence) => return self.convict(ctx, offence.clone()),
+            // The node passes itself the ledger's slashings, and under earlier releases a sign-off could be one.
+            Message::Offence(offence) if offence.convicts() || *from == ctx.key.public() => {
+                return self.convict(ctx, offence.clone());
+            }
             _ => {}
         }
         for offence in found {
@@ -91,7 +94,6 @@ impl Accuser {
 
     fn convict(&mut self, ctx: &mut Context, offence: Arc<Offence>) {
         if let Ok(offender) = offence.offender(&ctx.schedule)
-            && offence.convicts(ctx.schedule.genesis())
             && !self.is_convicted(offender)
             && !predates(&ctx.schedule, offence.slot(), offender)
         {

@@ -56,7 +56,7 @@ impl Node {
 
     fn receive(&mut self, from: PublicKey, message: Message) {
         let Base { ctx, chain, repair, accuser } = &mut self.base;
-        accuser.observe(ctx, &message);
+        accuser.observe(ctx, &from, &message);
         match &message {
             Message::Fetch { after, tip } => repair.serve(ctx, chain, from, *after, *tip),
             Message::Log(segment) => {

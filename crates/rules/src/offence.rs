@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Genesis, Header, Invalid, LostPromise, Schedule,
-    Seal, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
+    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Header, Invalid, LostPromise, Schedule, Seal,
+    SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
 };
 
 /// The most headers that a proof may use to connect two receipts.
@@ -135,10 +135,10 @@ impl Offence {
         })
     }
 
-    /// Whether it takes its offender's stake and bars it from leading. From genesis version 3 on a sign-off does
-    /// neither, since being cut off is no lie: the [`Offence::absent_witnesses`] only pay its victims.
-    pub fn convicts(&self, genesis: &Genesis) -> bool {
-        genesis.version < 3 || !matches!(self, Offence::SignedOff { .. })
+    /// Whether it takes its offender's stake and bars it from leading. A sign-off does neither, since being cut off is no
+    /// lie: the [`Offence::absent_witnesses`] only pay its victims.
+    pub fn convicts(&self) -> bool {
+        !matches!(self, Offence::SignedOff { .. })
     }
 
     /// For a sign-off, all those signers of the lost promise's receipts that its takeover did without.

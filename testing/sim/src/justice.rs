@@ -119,16 +119,10 @@ impl World<'_> {
         slot < self.oracle.signed_off_below && !self.hosts[self.host_of(gateway)].is_sound_in(0..self.time)
     }
 
-    /// Only a liar may be, or a gateway whose old disk has lost a saved promise, or on an old chain one whose absence has.
+    /// Only a liar may be, or a gateway whose old disk has lost a saved promise.
     pub fn may_be_convicted(&self, gateway: GatewayId, offence: &Offence) -> bool {
         self.justice.suspects.contains(&gateway)
-            || match offence {
-                Offence::LostBySeal { .. } => self.justice.false_witnesses.contains(&gateway),
-                Offence::SignedOff { .. } => {
-                    self.plan.version < 3 && self.may_have_been_absent(gateway, offence.slot())
-                }
-                _ => false,
-            }
+            || (matches!(offence, Offence::LostBySeal { .. }) && self.justice.false_witnesses.contains(&gateway))
     }
 
     pub fn judge_liars(&mut self) {

@@ -1,4 +1,4 @@
-//! A sign-off on a chain of genesis version 3, as a client sees it.
+//! A sign-off, as a client sees it.
 
 use std::sync::Arc;
 

@@ -58,8 +58,8 @@ pub fn on_backups(seal: Seal, held: Option<Report>) -> Option<Seal> {
 }
 
 #[tokio::test]
-async fn one_claim_convicts_the_witnesses_that_lost_a_saved_promise_and_is_paid() {
-    for (change, kind) in [(wiped_and_signed_off as fn(_, _) -> _, "signed_off"), (on_backups, "denied_receipt")] {
+async fn one_claim_is_paid_by_the_witnesses_that_lost_a_saved_promise_and_convicts_those_that_denied_it() {
+    for (change, convicted) in [(wiped_and_signed_off as fn(_, _) -> _, 0), (on_backups, WitnessRule::SMALL.receipts)] {
         let world = World::new();
         let node = Node::start(&world);
         let ((LostPromise { saved, .. }, _, transaction), client) = (lose(&world, change), client(&[&node]));
@@ -78,10 +78,7 @@ async fn one_claim_convicts_the_witnesses_that_lost_a_saved_promise_and_is_paid(
         assert_eq!(amount, world.schedule().genesis().stake / 100);
         assert_eq!(client.balance(user().public()).await.unwrap().1, before + amount);
         let convictions = client.offences().await.unwrap();
-        assert!(
-            convictions.len() == WitnessRule::SMALL.receipts
-                && convictions.iter().all(|conviction| conviction.offence.kind() == kind)
-        );
+        assert_eq!(Vec::from_iter(convictions.iter().map(|c| c.offence.kind())), vec!["denied_receipt"; convicted]);
     }
 }
 

@@ -53,10 +53,14 @@ impl SignOff {
         SignOff { world, absent, claims, takeover: FinalOpening { header: *next.header(), backing, opening } }
     }
 
-    fn report(&mut self, witness: GatewayId) -> Result<Outcome, Rejection> {
+    fn proof(&self, witness: GatewayId) -> Offence {
         let Claim { promise, winner, .. } = self.claims[0].clone();
         let loss = Box::new(LostPromise { saved: promise, winner: winner.unwrap() });
-        self.world.report(&Offence::SignedOff { witness, loss, takeover: Box::new(self.takeover.clone()) }, REPORTER)
+        Offence::SignedOff { witness, loss, takeover: Box::new(self.takeover.clone()) }
+    }
+
+    fn report(&mut self, witness: GatewayId) -> Result<Outcome, Rejection> {
+        self.world.report(&self.proof(witness), REPORTER)
     }
 
     /// Reports the sign-off, and claims for the first `prompt` victims.
@@ -182,9 +186,21 @@ fn no_run_of_sign_offs_takes_more_than_a_pool_from_one_stake() {
 }
 
 #[test]
-fn an_old_chain_still_slashes_a_witness_that_was_signed_off() {
-    let mut case = SignOff::new(2, 1).claimed(1);
+fn an_old_chain_charges_too_and_lets_the_stakes_go_after_its_only_window() {
+    let mut case = SignOff::new(2, 2).claimed(1);
+    case.world.state = borsh::from_slice(&borsh::to_vec(&case.world.state).unwrap()).unwrap();
     case.world.run(8);
-    assert_eq!((case.paid_to(0), case.costs()), (STAKE / 100, vec![STAKE, 0, 0, 0, 0]));
-    assert_eq!(case.world.state.charges().count(), 0);
+    assert_eq!((case.paid_to(0), case.costs()), (STAKE / 100, vec![STAKE / 500; 5]));
+    assert_eq!((case.charge().window(), case.world.state.slashings().count()), (None, 0));
+    assert_eq!(case.world.claim(&case.claims[1..]), [Err(Rejection::WindowClosed)]);
+}
+
+#[test]
+fn a_sign_off_that_an_earlier_release_stored_still_slashes() {
+    let mut case = SignOff::new(2, 1);
+    let offender = case.absent[0];
+    let (offence, reporter) = (Arc::new(case.proof(offender)), public(REPORTER));
+    let stored = borsh::to_vec(&(3u8, offender, offence, reporter)).unwrap();
+    assert_eq!(case.world.apply(borsh::from_slice(&stored).unwrap()), Ok(Outcome::Slashed(offender)));
+    assert_eq!(case.costs(), [STAKE, 0, 0, 0, 0]);
 }

@@ -105,7 +105,7 @@ impl OffenceFile {
         let (id, name) = (member.id, member.name.escape_debug());
         anyhow::ensure!(self.offender.is_none_or(|named| named == id), "the proof convicts another gateway, {id}");
         let value = json!({ "valid": true, "offender": id, "name": member.name, "key": member.key, "kind": kind, "slot": slot });
-        let finding = if self.offence.convicts(schedule.genesis()) {
+        let finding = if self.offence.convicts() {
             format!("is guilty of {kind} in slot {slot}")
         } else {
             format!("was absent when slot {slot} was signed off, and shares the cost of its lost promises")

@@ -19,24 +19,14 @@ fn signed_off(seed: u64, version: u32) -> Plan {
 }
 
 #[test]
-fn a_sign_off_is_paid_for_with_no_user_claiming_and_costs_no_stake_on_a_new_chain() {
-    for outcome in each_seed(3, |seed| signed_off(seed, 3)) {
+fn a_sign_off_is_paid_for_with_no_user_claiming_and_costs_no_stake() {
+    for outcome in CHAINS.into_iter().flat_map(|(version, _)| each_seed(3, |seed| signed_off(seed, version))) {
         let [charges, slashings, by_users, by_gateways, paid] = counts(
             &[outcome],
             ["charge", "slashing", "claim by a user", "claim by a gateway", "claim paid for a saved promise"],
         );
         assert_eq!([charges, slashings, by_users], [1, 0, 0]);
         assert!(paid > 0 && paid == by_gateways, "{paid} of {by_gateways}");
-    }
-}
-
-#[test]
-fn on_an_old_chain_a_sign_off_is_paid_from_one_stake() {
-    for outcome in each_seed(3, |seed| signed_off(seed, 2)) {
-        let [charges, slashings, by_users, paid] =
-            counts(&[outcome], ["charge", "slashing", "claim by a user", "claim paid for a saved promise"]);
-        assert_eq!([charges, slashings, by_users], [0, 1, 0]);
-        assert!(paid > 0);
     }
 }
 

@@ -1,8 +1,12 @@
 //! Which headers a node still compares, and which proofs it keeps.
 
-use tidewater_rules::{ArmVote, Epoch, Offence, SignedHeader};
+use tidewater_rules::{ArmVote, Backing, Epoch, FinalOpening, Hash, LostPromise, Offence, Promise, SignedHeader};
 
 use super::*;
+
+fn peer() -> PublicKey {
+    key(70).public()
+}
 
 #[test]
 fn an_equivocator_is_proved_though_a_takeover_has_skipped_far_ahead() {
@@ -11,9 +15,9 @@ fn an_equivocator_is_proved_though_a_takeover_has_skipped_far_ahead() {
     let Base { ctx, accuser, .. } = &mut rig.base;
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
-    accuser.observe(ctx, &Message::Headers(vec![*first.header()]));
+    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header()]));
     accuser.poll(ctx, Slot(12), &[], &[]);
-    accuser.observe(ctx, &Message::Headers(vec![rival]));
+    accuser.observe(ctx, &peer(), &Message::Headers(vec![rival]));
     assert!(accuser.is_convicted(rig.leader));
 }
 
@@ -28,7 +32,7 @@ fn a_newcomer_cannot_shield_itself_with_a_lie_about_an_earlier_slot() {
     for slot in [joined - 1, joined] {
         let [armed, denial] =
             [slot, slot + 1].map(|slot| ArmVote::sign(ctx.schedule.chain(), &key(8), 8, slot, Slot(0)));
-        accuser.observe(&mut ctx, &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
+        accuser.observe(&mut ctx, &peer(), &Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial })));
     }
     assert!(matches!(&ctx.outputs[..], [Output::Offence(kept)] if kept.slot() == joined));
 }
@@ -41,10 +45,29 @@ fn a_proof_goes_to_a_node_that_only_calls() {
     let (caller, Base { ctx, accuser, .. }) = (key(77).public(), &mut rig.base);
     let rival = Header { closing: true, ..first.header().header };
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
-    accuser.observe(ctx, &Message::Headers(vec![*first.header(), rival]));
+    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
     accuser.called_by(caller);
     accuser.poll(ctx, Slot(0), &[key(78).public()], &[]);
     let told =
         |sent: &Output| matches!(sent, Output::Send { to, message: Message::Offence(_), .. } if to.contains(&caller));
     assert!(ctx.outputs.iter().any(told));
+}
+
+/// Earlier releases slashed on such a proof, and a gateway without a stake must not lead.
+#[test]
+fn a_sign_off_bars_a_witness_only_if_the_ledger_has_slashed_it() {
+    let mut rig = Rig::voting();
+    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (header, opening) = (*first.header(), first.opening().unwrap().clone());
+    let saved = Promise { id: Hash::ZERO, index: 0, fragment: header, path: Vec::new(), backing: Backing::None };
+    let proof = Message::Offence(Arc::new(Offence::SignedOff {
+        witness: rig.leader,
+        loss: Box::new(LostPromise { winner: saved.clone(), saved }),
+        takeover: Box::new(FinalOpening { header, backing: Backing::None, opening }),
+    }));
+    let Base { ctx, accuser, .. } = &mut rig.base;
+    accuser.observe(ctx, &peer(), &proof);
+    assert!(!accuser.is_convicted(rig.leader));
+    accuser.observe(ctx, &key(rig.me).public(), &proof);
+    assert!(accuser.is_convicted(rig.leader));
 }
