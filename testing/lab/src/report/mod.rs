@@ -175,7 +175,13 @@ fn costs(sum: &Findings, seconds: f64) -> BTreeMap<&'static str, Cost> {
 
 fn slot_rows(sum: &Findings, scenario: &Scenario) -> Vec<SlotRow> {
     let row = |(slot, turn): (&Slot, &Turn)| {
-        let waits = sum.tally.by_slot.get(slot).cloned().unwrap_or_default().waits;
+        // The warm-up's last leader can still order the first measured transactions.
+        let is_first = sum.turns.keys().next() == Some(slot);
+        let mut waits = Histogram::default();
+        sum.tally
+            .by_slot
+            .range(if is_first { Slot(0) } else { *slot }..=*slot)
+            .for_each(|(_, of)| waits.merge(&of.waits));
         SlotRow {
             slot: *slot,
             at_s: turn.start_us as f64 / 1e6 - scenario.warmup_s,
