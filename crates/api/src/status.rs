@@ -138,9 +138,10 @@ impl Server {
             return Err(tidewater_rules::Refusal::NotAGateway.into());
         }
         // It is kept for good, and weakens every takeover up to its slot.
-        let furthest = furthest_wish(self.backend.schedule().genesis(), self.backend.unix_ms());
+        let by_the_clock = furthest_wish(self.backend.schedule().genesis(), self.backend.unix_ms());
+        let furthest = by_the_clock.max(self.backend.status().highest_wish);
         if command.slot > furthest {
-            let why = format!("by this node's clock, no slot after {furthest} can have begun");
+            let why = format!("by this node's clock and its peers' word, no slot after {furthest} can have begun");
             return Err(RpcError::new(Cause::InvalidParams, why));
         }
         tracing::warn!(slot = command.slot.0, "the operator has signed a slot off");

@@ -236,6 +236,8 @@ pub struct Status {
     pub slot: Slot,
     /// The slot that is being armed to run next.
     pub next_slot: Option<Slot>,
+    /// The last slot in which, as far as it has heard, any gateway can have signed.
+    pub highest_wish: Slot,
     /// The length of the log up to the highest saved fragment heard of, which this node may not hold yet.
     pub known: u64,
     /// The same for the highest one that it holds.

@@ -46,6 +46,8 @@ pub fn vary(mut plan: Plan, mix: Mix) -> Plan {
     }
     if mix == Mix::Liars && rng.u32(..10) == 0 {
         nuisances(&mut plan, rng);
+    } else if rng.u32(..20) == 0 {
+        start_on_wrong_clocks(&mut plan, rng);
     }
     plan
 }
@@ -160,6 +162,15 @@ fn clock_blip(plan: &mut Plan, rng: &mut Rng) {
     let (at_ms, seconds) = (moment(plan, rng), pick(rng, [5, 20, 120, 3_600, -5, -120]));
     let wrong = if rng.bool() { All } else { Gateways(plan.gateways / 2 + 1) };
     plan.add(at_ms, wrong, ClockJump(seconds), Some(pick(rng, [150, 1_200, 3_000])));
+}
+
+/// The whole set starts on clocks that are ahead, and some start again when those have been corrected.
+fn start_on_wrong_clocks(plan: &mut Plan, rng: &mut Rng) {
+    let (at_ms, wrong_ms) = (moment(plan, rng), pick(rng, [60, 120, 200, 1_500]) + rng.u64(..60));
+    plan.add(at_ms - 500, All, PowerLoss, Some(550));
+    plan.add(at_ms, All, ClockJump(pick(rng, [20, 44, 120, 280])), Some(wrong_ms));
+    let restarted = pick(rng, [All, Leader, Gateways(plan.gateways / 2)]);
+    plan.add(at_ms + wrong_ms + pick(rng, [0, 20, 1_000]), restarted, PowerLoss, Some(pick(rng, [20, 600])));
 }
 
 /// Half of the time they are all that happens, so that the service can be judged.

@@ -1,6 +1,7 @@
 //! A gateway: holds the parts that admit, lead, witness and vote, and gives each its turn.
 
 mod admission;
+mod ahead;
 mod candidate;
 mod clients;
 mod clock;

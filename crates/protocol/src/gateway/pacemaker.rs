@@ -14,6 +14,7 @@
 use tidewater_rules::Slot;
 
 use super::{
+    ahead,
     detector::{Detector, Health},
     impasse,
     roll_call::{RollCall, STAGGER_MS},
@@ -92,7 +93,7 @@ impl Pacemaker {
         }
         self.declined |= roster.leader_declines(&base.ctx, self.running);
         self.closed = base.chain.best.header.closing;
-        self.detect(base, voter, &health);
+        self.detect(base, roster, voter, &health);
         let wishes = self.choose(base, roster, voter).unwrap_or_default();
         voter.wish(&mut base.ctx, wishes.wish);
         if wishes.wish > self.running && roster.left_ms(&base.ctx, self.running) == 0 {
@@ -120,9 +121,10 @@ impl Pacemaker {
         }
     }
 
-    fn detect(&mut self, base: &mut Base, voter: &Voter, health: &Health) {
+    fn detect(&mut self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
         self.detector.wake(&base.ctx, self.failed);
-        let failure = self.detector.failure(base, health);
+        let deserted = || ahead::is_deserted(&base.ctx, roster, self.running).then_some("too many sit it out");
+        let failure = self.detector.failure(base, health).or_else(deserted);
         if let Some(reason) = failure.filter(|_| !self.failed) {
             base.ctx.event(Event::GaveUp { slot: self.running, reason });
         }

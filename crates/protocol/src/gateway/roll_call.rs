@@ -40,10 +40,12 @@ impl RollCall {
         if alert != self.alert_since.is_some() {
             *self = RollCall { alert_since: alert.then_some(ctx.now), ..RollCall::default() };
         }
-        if let Some(&slot) = giving_up.get(blocking(epoch) - 1).filter(|slot| alert && **slot > self.tried)
-            && std::mem::replace(&mut self.tried, slot) > running
-        {
-            self.retried_at = ctx.now;
+        if let Some(&slot) = giving_up.get(blocking(epoch) - 1).filter(|slot| alert && **slot > self.tried) {
+            let is_retry = self.tried > running;
+            if is_retry {
+                self.retried_at = ctx.now;
+            }
+            self.tried = slot;
         }
         let spoken = if alert { giving_up } else { roster.ranked(ctx, epoch, |presence| presence.wish) };
         self.round_since = reach(&spoken, blocking(epoch)).then(|| self.round_since.unwrap_or(ctx.now));

@@ -26,8 +26,7 @@ impl Gateway {
     }
 
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
-    fn impasse(&self, base: &Base) -> Option<String> {
-        let top = self.highest_wish(&base.ctx).max(base.chain.running());
+    fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
         match self.voter().filter(|_| self.hears_quorum) {
             Some(voter) => impasse::find(base, &self.roster, voter, top),
             None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
@@ -40,12 +39,13 @@ impl Gateway {
         // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
         status.ready &= self.voter().is_some_and(|voter| voter.fit_from <= running);
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
+        status.highest_wish = self.highest_wish(ctx).max(running);
         status.pending = self.outbox.clients.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
-        let impasse = stopped.then(|| self.impasse(base)).flatten();
+        let impasse = stopped.then(|| self.impasse(base, status.highest_wish)).flatten();
         status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
         let can_do_without = |slot: Slot| {
             let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {

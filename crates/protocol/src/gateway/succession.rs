@@ -2,7 +2,7 @@
 
 use tidewater_rules::{MAX_EARLY_SLOTS, Position, Slot};
 
-use super::{impasse, roll_call::blocking, roster::Roster, voter::Voter};
+use super::{ahead, impasse, roll_call::blocking, roster::Roster, voter::Voter};
 use crate::{Moment, Span, node::Base};
 
 /// A slot may start this many slots early after a clean handoff. Its leader then keeps the log for that much longer, and a
@@ -89,7 +89,10 @@ impl Succession<'_> {
 
     /// The last slot that may start now.
     fn last_slot(&self) -> Slot {
-        let running = self.base.chain.running();
+        let (ctx, running) = (&self.base.ctx, self.base.chain.running());
+        if ahead::is_leap_to_dead_end(ctx, running, self.due) {
+            return running;
+        }
         let early = match (self.is_starting, self.failed) {
             (true, _) => STARTING_EARLY_SLOTS,
             (false, true) => MAX_EARLY_SLOTS,
@@ -97,7 +100,8 @@ impl Succession<'_> {
         };
         // Only clocks that were wrong can have taken the chain further ahead than that. It must still get past a failure.
         let is_ahead = self.failed && running >= self.due + MAX_EARLY_SLOTS;
-        (if is_ahead { running } else { self.due }) + early
+        let from = if is_ahead { running } else { self.due };
+        ahead::front(ctx, self.roster, running, self.due).map_or(from, |front| front.max(from)) + early
     }
 
     fn is_signed_off(&self) -> bool {

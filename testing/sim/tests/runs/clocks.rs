@@ -53,3 +53,35 @@ fn gateways_that_start_on_wrong_clocks_do_not_raise_the_horizon_of_later_restart
     let seeds = [3_048_721, 3_050_090, 3_059_904];
     each_seed(3, |run| Plan::of(seeds[run as usize], Mix::Crashes));
 }
+
+/// All gateways start on clocks that are `seconds` ahead, for so short a time that they may be corrected at any step of the
+/// takeover.
+fn start_ahead(seed: u64, gateways: usize, seconds: i32, wrong_ms: u64) -> Plan {
+    let plan = Plan { heal_ms: 10_000, ..Plan::calm(seed, gateways) };
+    plan.with(2_500, All, PowerLoss, Some(2_550)).with(5_000, All, ClockJump(seconds), Some(wrong_ms))
+}
+
+#[test]
+fn restarts_do_not_stop_a_chain_whose_whole_set_started_on_clocks_that_were_ahead() {
+    for seconds in [44, 120] {
+        each_seed(12, |seed| {
+            let wrong_ms = 70 + 10 * seed;
+            start_ahead(seed, 9, seconds, wrong_ms).with(5_000 + wrong_ms, All, PowerLoss, Some(1_000))
+        });
+    }
+}
+
+/// After 30 s the chain follows the corrected clocks. Those that then restart leave enough witnesses to save, but no quorum.
+#[test]
+fn a_chain_that_is_far_ahead_goes_on_settling_after_restarts() {
+    each_seed(2, |seed| {
+        let plan = Plan { heal_ms: 42_000, ..start_ahead(seed, 16, 120, 2_000) };
+        plan.with(40_000, Bystanders(5), PowerLoss, Some(500)).with(40_000, Witnesses(2), PowerLoss, Some(500))
+    });
+}
+
+/// The schedule ends with slot 181, and the ledger adds to it after a minute.
+#[test]
+fn wrong_clocks_do_not_take_the_chain_to_the_end_of_its_schedule() {
+    each_seed(4, |seed| start_ahead(seed, 9, 357, 1_000).with(7_500, Leader, PowerLoss, Some(500)));
+}

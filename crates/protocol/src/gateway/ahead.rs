@@ -1,0 +1,36 @@
+//! Keeps the chain going after wrong clocks have taken it ahead of the time.
+//!
+//! Gateways that all start on clocks that are ahead cannot tell that from a long outage, so they leap to a far slot. Their
+//! votes cannot be taken back, and those that restart later sit out every slot up to that one. So the chain carries on from
+//! there, and its leader keeps the log until the time has caught up. Nothing here bears on which votes are valid.
+
+use tidewater_rules::{MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
+
+use super::{roll_call::blocking, roster::Roster};
+use crate::context::Context;
+
+/// A slot with more time left than this is not worth waiting out.
+const LONG_TURN_MS: u64 = 3 * SLOT_MS;
+/// After a leap the chain runs on for 15 slots before it follows corrected clocks, and takeovers need as many again.
+const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
+
+/// The highest slot that an honest gateway is bound to or sits out, if right clocks could not have taken it there by `due`.
+pub(super) fn front(ctx: &Context, roster: &Roster, running: Slot, due: Slot) -> Option<Slot> {
+    let epoch = ctx.schedule.epoch(running).ok()?;
+    let reached = roster.ranked(ctx, epoch, |said| said.bound.max(said.arms_from.saturating_sub(1)));
+    let front = (*reached.get(MAX_LIARS)?).min(ctx.schedule.end_slot());
+    (front > due + MAX_EARLY_SLOTS + 1).then_some(front)
+}
+
+/// Whether a leap to `due` would land so near the schedule's end that a takeover from there might find no slot. Right clocks
+/// lead there only while the ledger is out of reach.
+pub(super) fn is_leap_to_dead_end(ctx: &Context, running: Slot, due: Slot) -> bool {
+    let spare_slots = SPARE_SLOTS.min(ctx.schedule.genesis().lookahead_slots / 4);
+    due > running + MAX_EARLY_SLOTS && due + spare_slots >= ctx.schedule.end_slot()
+}
+
+/// Whether so many gateways sit the running slot out that nothing can become final, and its end is far off.
+pub(super) fn is_deserted(ctx: &Context, roster: &Roster, running: Slot) -> bool {
+    let sits_out = |epoch| roster.ranked(ctx, epoch, |said| said.arms_from).get(blocking(epoch) - 1) > Some(&running);
+    roster.left_ms(ctx, running) > LONG_TURN_MS && ctx.schedule.epoch(running).is_ok_and(sits_out)
+}
