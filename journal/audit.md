@@ -404,7 +404,8 @@ Both failures of seed 8103 are `no_censorship`. [They are taken to be the audit'
 
 Beside the first of those series, the lab's `many-down` with seed 2702 stopped without need. A takeover was under way when the 25 died, so they had just answered its
 roll call, and the survivors armed slot 16 with five live witnesses. Since `79ee011` each attempt needs fresh word. Witnesses that die within about 20 ms of their slot
-being armed still stop the chain, as they did in 2 of 32 timed runs.
+being armed still stop the chain, as they did in 2 of 32 timed runs. That is the designed wait: the slot may have saved a fragment whose only living holders are
+two liars, and its leader's word that it has not opened is worth nothing.
 
 The violation of seed 4119 was `connection_order` in `lost-holders`: a transaction lay in a saved fragment that a sign-off lost, and was
 ordered again after a later one of its connection. `b81531f` fixed it.

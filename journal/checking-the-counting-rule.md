@@ -64,7 +64,7 @@ Then came 100,000 runs each of `crashes` and `liars` and 10,000 of `losses`, fro
 - Five were slow handoffs. With turns of 3 ms a tick of 10 ms is always 2 ms late, so a busy leader took its machine for stuttering and closed early. `1fb33d7` leaves one turn
   out of the lateness. In 1,268 such plans, runs with a needless decline fell from 114 to none.
 - Five did not resume. In the three that we traced, gateways restarted while most clocks were 120 s ahead, and wished for a slot 60 ahead. A wish is durable, so it raised the horizon of every later restart.
-  Since `a9004e1` a gateway far ahead of a quorum wishes by the quorum's time. A whole quorum that starts on wrong clocks can still do it.
+  Since `a9004e1` a gateway far ahead of a quorum wishes by the quorum's time. A whole quorum that started on wrong clocks could still do it, until [a later fix](restarts.md#a-whole-set-that-starts-on-wrong-clocks).
 
 On `cf29bb9` all 210,000 passed. 24,000 seeds had shown neither fault, so that size of campaign is too small for a release.
 

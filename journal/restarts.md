@@ -42,6 +42,30 @@ The price is one more sync on the takeover path, about 1 ms of 150.
 - With a change of set, one quorum's answers are not enough. A slot is only agreed once a quorum of *every* set between
   the running slot and it has wished for it, so a horizon that falls inside one epoch rules out all later ones.
 
+## A whole set that starts on wrong clocks
+
+Gateways that all start on clocks two minutes ahead seal for a slot 60 ahead, as they must after an outage of two minutes. If the clocks are corrected
+and they restart before that slot has saved anything, their horizon is 60, the log is at slot 1, and no slot may start more than 16 early. We first saw this
+by reading the code. In the simulator 23 of 280 plans aimed at it failed: 22 stopped saving, and one stopped settling.
+
+| Option | |
+| --- | --- |
+| Forget a wish that is far ahead of the clock | Safety would rest on the clock. Not built. |
+| Hold back any leap for 30 s, like a jump | Every outage of over a minute would last 30 s longer, since users' expiries follow the true time. Not built. |
+| Leap only as far as the ledger's time | The chain must start without the ledger, whose clocks may be just as wrong. Not built. |
+| Count the early slots from where the gateways are (built) | It changes only what they wish for. One leader keeps the log until the time catches up. |
+
+It goes by the third highest of the gateways' words, so liars alone move nothing, and only if right clocks could not have led there. Without that
+condition a takeover that is stuck would run ahead of the clock, attempt by attempt.
+
+Two more faults showed on the way, and each has a test that fails without its part of the fix.
+
+- Gateways that restart during such a long turn sit it out. With enough witnesses left the chain went on saving, but nothing became final.
+- A leap to the last scheduled slot left the next takeover no slot until the ledger published one, up to a minute later.
+
+With the fix, 1,050 such plans passed. Clocks that stay five to six minutes ahead can still walk the chain to its schedule's end, where a failed leader
+means that wait. The ledger could publish by the settled slot too, but a quorum of gateways could then run the schedule ahead without limit.
+
 ## What is left
 
 An old disk is exposed only if three peers remember a higher wish from it. If all nodes restart together and one of them is
