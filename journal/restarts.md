@@ -55,8 +55,9 @@ by reading the code. In the simulator 23 of 280 plans aimed at it failed: 22 sto
 | Leap only as far as the ledger's time | The chain must start without the ledger, whose clocks may be just as wrong. Not built. |
 | Count the early slots from where the gateways are (built) | It changes only what they wish for. One leader keeps the log until the time catches up. |
 
-It goes by the third highest of the gateways' words, so liars alone move nothing, and only if right clocks could not have led there. Without that
-condition a takeover that is stuck would run ahead of the clock, attempt by attempt.
+It goes by the third highest of the gateways' words, so liars alone move nothing. The lead is noted once, and takeovers do not add to it. An earlier rule
+counted from the running slot whenever that was 16 ahead. Takeovers alone could get there, and a gateway with no slot to turn to sealed for the next one however early it was.
+The audit found that censoring leaders then used up the schedule in a minute.
 
 Two more faults showed on the way, and each has a test that fails without its part of the fix.
 

@@ -46,6 +46,14 @@ impl World<'_> {
         }
     }
 
+    /// Only wrong clocks may start a slot earlier than the limit, which counts from the slot that is about to be due.
+    pub fn judge_earliness(&mut self) {
+        let early = self.oracle.highest_saved.slot.since(self.ledger.schedule.genesis().slot_at(self.unix_ms()));
+        if early > MAX_EARLY_SLOTS + 1 && !self.plan.faults.iter().any(|f| matches!(f.action, Action::ClockJump(_))) {
+            self.oracle.violation(format!("the chain is {early} slots ahead of the clock"));
+        }
+    }
+
     /// A fault in force excuses a stall only while the gateways without one are too few to go on.
     pub fn excuse_stall(&mut self) {
         if self.oracle.in_force > 0 && !self.sound_gateways_suffice() {

@@ -88,6 +88,7 @@ impl World<'_> {
             let time = self.time + self.rng.u64(..ROUND);
             self.at(time, Happening::Burst);
         }
+        self.judge_earliness();
         self.excuse_stall();
         self.end_impasse();
         self.trace_stall();

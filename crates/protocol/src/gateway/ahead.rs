@@ -4,7 +4,7 @@
 //! votes cannot be taken back, and those that restart later sit out every slot up to that one. So the chain carries on from
 //! there, and its leader keeps the log until the time has caught up. Nothing here bears on which votes are valid.
 
-use tidewater_rules::{MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
+use tidewater_rules::{Epoch, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
 
 use super::{roll_call::blocking, roster::Roster};
 use crate::context::Context;
@@ -14,12 +14,23 @@ const LONG_TURN_MS: u64 = 3 * SLOT_MS;
 /// After a leap the chain runs on for 15 slots before it follows corrected clocks, and takeovers need as many again.
 const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
 
-/// The highest slot that an honest gateway is bound to or sits out, if right clocks could not have taken it there by `due`.
-pub(super) fn front(ctx: &Context, roster: &Roster, running: Slot, due: Slot) -> Option<Slot> {
-    let epoch = ctx.schedule.epoch(running).ok()?;
-    let reached = roster.ranked(ctx, epoch, |said| said.bound.max(said.arms_from.saturating_sub(1)));
-    let front = (*reached.get(MAX_LIARS)?).min(ctx.schedule.end_slot());
-    (front > due + MAX_EARLY_SLOTS + 1).then_some(front)
+/// By how many slots wrong clocks have put the chain ahead. Slots may start that much earlier.
+///
+/// Takeovers do not add to it, so however many leaders fail, the chain gains no more on the clock than it usually can.
+#[derive(Default)]
+pub(super) struct HeadStart {
+    pub slots: u64,
+}
+
+impl HeadStart {
+    pub fn update(&mut self, ctx: &Context, roster: &Roster, epoch: &Epoch, running: Slot, due: Slot) {
+        let reached = roster.ranked(ctx, epoch, |said| said.bound.max(said.arms_from.saturating_sub(1)));
+        let by_an_honest_one = reached.get(MAX_LIARS).map_or(running, |slot| running.max(*slot));
+        let ahead = by_an_honest_one.min(ctx.schedule.end_slot()).since(due);
+        // Another gateway's slot can be due a moment before this one's.
+        let has_leapt = ahead > self.slots + MAX_EARLY_SLOTS + 1;
+        self.slots = if has_leapt { ahead } else { self.slots.min(ahead) };
+    }
 }
 
 /// Whether a leap to `due` would land so near the schedule's end that a takeover from there might find no slot. Right clocks

@@ -8,13 +8,14 @@
 //! | --- | --- |
 //! | `detector` | whether the running slot has failed |
 //! | `roll_call` | who is up |
+//! | `ahead` | how far wrong clocks have put the chain ahead |
 //! | `succession` | which slot to wish for |
 //! | this file | that wish to the others, and when to vote |
 
 use tidewater_rules::Slot;
 
 use super::{
-    ahead,
+    ahead::{self, HeadStart},
     detector::{Detector, Health},
     impasse,
     roll_call::{RollCall, STAGGER_MS},
@@ -39,6 +40,7 @@ const SETTLED_LEAD_MS: u64 = LAST_WISH_LEAD_MS + STAGGER_MS + 50;
 pub(super) struct Pacemaker {
     pub detector: Detector,
     roll_call: RollCall,
+    head_start: HeadStart,
     running: Slot,
     /// When it began to vote.
     started_at: Option<Moment>,
@@ -135,13 +137,17 @@ impl Pacemaker {
     fn choose(&mut self, base: &Base, roster: &Roster, voter: &Voter) -> Option<Wishes> {
         let ctx = &base.ctx;
         let started_at = *self.started_at.get_or_insert(ctx.now);
-        self.roll_call.update(ctx, roster, ctx.schedule.epoch(self.running).ok()?, self.running);
+        let epoch = ctx.schedule.epoch(self.running).ok()?;
+        self.roll_call.update(ctx, roster, epoch, self.running);
         let lead_ms = if self.failed { ARMING_LEAD_MS } else { own_lead_ms(ctx) };
+        let due = roster.due(ctx, self.running, lead_ms);
+        self.head_start.update(ctx, roster, epoch, self.running, due);
         let succession = Succession {
             base,
             roster,
             voter,
-            due: roster.due(ctx, self.running, lead_ms),
+            due,
+            head_start_slots: self.head_start.slots,
             failed: self.failed,
             is_declined: self.declined,
             attempted: self.detector.attempted(),

@@ -27,6 +27,8 @@ pub(super) struct Succession<'a> {
     pub voter: &'a Voter,
     /// The slot whose time has come, or is about to.
     pub due: Slot,
+    /// How far wrong clocks have put the chain ahead of that.
+    pub head_start_slots: u64,
     /// It has given up on the running slot.
     pub failed: bool,
     /// The running slot's leader has asked to be relieved.
@@ -78,7 +80,10 @@ impl Succession<'_> {
         // With no slot to turn to, the running leader carries on if it can. Otherwise the gateway seals, and waits.
         // It follows a quorum that has signed off, since a coming set may have none without it.
         let next = committed.max(running + 1).max(if is_blocked { given_up } else { Slot(0) });
-        Some(if failed && next < ctx.schedule.end_slot() { Wishes { wish: next, give_up: next } } else { content })
+        // That slot would run, so it waits for the clock like any other.
+        let is_in_time = next <= committed.max(given_up).max(due + self.head_start_slots + MAX_EARLY_SLOTS);
+        let seals = failed && is_in_time && next < ctx.schedule.end_slot();
+        Some(if seals { Wishes { wish: next, give_up: next } } else { content })
     }
 
     /// The near slots whose leaders have not declined. It is too late for that once votes are `committed` to a slot.
@@ -98,10 +103,7 @@ impl Succession<'_> {
             (false, true) => MAX_EARLY_SLOTS,
             (false, false) => CLEAN_EARLY_SLOTS,
         };
-        // Only clocks that were wrong can have taken the chain further ahead than that. It must still get past a failure.
-        let is_ahead = self.failed && running >= self.due + MAX_EARLY_SLOTS;
-        let from = if is_ahead { running } else { self.due };
-        ahead::front(ctx, self.roster, running, self.due).map_or(from, |front| front.max(from)) + early
+        self.due + self.head_start_slots + early
     }
 
     fn is_signed_off(&self) -> bool {

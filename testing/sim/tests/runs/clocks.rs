@@ -85,3 +85,10 @@ fn a_chain_that_is_far_ahead_goes_on_settling_after_restarts() {
 fn wrong_clocks_do_not_take_the_chain_to_the_end_of_its_schedule() {
     each_seed(4, |seed| start_ahead(seed, 9, 357, 1_000).with(7_500, Leader, PowerLoss, Some(500)));
 }
+
+#[test]
+fn leaders_that_are_deposed_one_after_another_do_not_run_away_from_the_clock() {
+    let plan = |seed| Plan { bursts_per_s: 100, heal_ms: 16_000, ..Plan::calm(seed, 8) };
+    let outcomes = each_seed(2, |seed| plan(seed).with(2_000, All, Lie(tidewater_sim::Lie::Censor), Some(14_000)));
+    assert!(count(&outcomes, "takeover") > 2 * 16, "{outcomes:?}");
+}
