@@ -62,6 +62,7 @@ The audit found that censoring leaders then used up the schedule in a minute.
 Two more faults showed on the way, and each has a test that fails without its part of the fix.
 
 - Gateways that restart during such a long turn sit it out. With enough witnesses left the chain went on saving, but nothing became final.
+  And the audit showed that a single one was not ready for an hour.
 - A leap to the last scheduled slot left the next takeover no slot until the ledger published one, up to a minute later.
 
 With the fix, 1,050 such plans passed. Clocks that stay five to six minutes ahead can still walk the chain to its schedule's end, where a failed leader

@@ -7,10 +7,10 @@
 use tidewater_rules::{Epoch, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
 
 use super::{roll_call::blocking, roster::Roster};
-use crate::context::Context;
+use crate::{Span, context::Context};
 
-/// A slot with more time left than this is not worth waiting out.
-const LONG_TURN_MS: u64 = 3 * SLOT_MS;
+/// A turn that lasts as long as this many slots is waited out.
+const BEARABLE_SLOTS: u64 = 3;
 /// After a leap the chain runs on for 15 slots before it follows corrected clocks, and takeovers need as many again.
 const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
 
@@ -40,8 +40,14 @@ pub(super) fn is_leap_to_dead_end(ctx: &Context, running: Slot, due: Slot) -> bo
     due > running + MAX_EARLY_SLOTS && due + spare_slots >= ctx.schedule.end_slot()
 }
 
-/// Whether so many gateways sit the running slot out that nothing can become final, and its end is far off.
-pub(super) fn is_deserted(ctx: &Context, roster: &Roster, running: Slot) -> bool {
-    let sits_out = |epoch| roster.ranked(ctx, epoch, |said| said.arms_from).get(blocking(epoch) - 1) > Some(&running);
-    roster.left_ms(ctx, running) > LONG_TURN_MS && ctx.schedule.epoch(running).is_ok_and(sits_out)
+/// Whether to end the running slot, which has lasted `age`, so that gateways which have restarted in it can vote again.
+///
+/// Too many to leave a quorum may not be kept waiting, since nothing becomes final. A single one may, for as long as failed
+/// leaders could make it. Its word ends a slot less often than the clock does, so a liar cannot keep the chain ahead.
+pub(super) fn is_sat_out(ctx: &Context, roster: &Roster, running: Slot, age: Span) -> bool {
+    let left_slots = roster.left_ms(ctx, running) / SLOT_MS;
+    let Some(epoch) = ctx.schedule.epoch(running).ok().filter(|_| left_slots >= BEARABLE_SLOTS) else { return false };
+    let is_endless = left_slots > MAX_EARLY_SLOTS + 1 && age.ms() > BEARABLE_SLOTS * SLOT_MS;
+    let absent = roster.ranked(ctx, epoch, |said| said.arms_from).into_iter().filter(|from| *from > running).count();
+    absent >= if is_endless { 1 } else { blocking(epoch) }
 }

@@ -133,6 +133,11 @@ impl Detector {
         }
     }
 
+    /// How long the running slot has run.
+    pub fn age(&self, ctx: &Context) -> Span {
+        ctx.since(self.running_since)
+    }
+
     /// How long a takeover may take, unless its leader is heard.
     pub fn patience(&self) -> Span {
         ATTEMPT.doubled(self.backoff)
@@ -175,7 +180,7 @@ impl Detector {
             Some("a transaction is being left out")
         } else if ctx.since(chain.progress_at) > limit {
             Some("saving has stopped")
-        } else if health.starved_for.min(ctx.since(self.running_since)) > limit {
+        } else if health.starved_for.min(self.age(ctx)) > limit {
             Some("transactions are not being ordered")
         } else {
             self.overdue_since.is_some_and(|since| ctx.since(since) > limit).then_some("its time is over")

@@ -125,8 +125,8 @@ impl Pacemaker {
 
     fn detect(&mut self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
         self.detector.wake(&base.ctx, self.failed);
-        let deserted = || ahead::is_deserted(&base.ctx, roster, self.running).then_some("too many sit it out");
-        let failure = self.detector.failure(base, health).or_else(deserted);
+        let is_sat_out = ahead::is_sat_out(&base.ctx, roster, self.running, self.detector.age(&base.ctx));
+        let failure = self.detector.failure(base, health).or(is_sat_out.then_some("restarted gateways sit it out"));
         if let Some(reason) = failure.filter(|_| !self.failed) {
             base.ctx.event(Event::GaveUp { slot: self.running, reason });
         }
