@@ -45,3 +45,68 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "The clock of a differs from others; `tidewater status` says from whose." }
+
+  - name: a gateway is named if all miss it, and not if only one that is cut off does
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_peer_missing{instance="a", peer="oslo", peer_id="3"}', values: 1x30 }
+      - { series: 'tidewater_peer_missing{instance="b", peer="oslo", peer_id="3"}', values: 0x10 1x19 }
+      - { series: 'tidewater_peer_silent_seconds{instance="a", peer="oslo", peer_id="3"}', values: 40+5x30 }
+      - { series: 'tidewater_peer_silent_seconds{instance="b", peer="oslo", peer_id="3"}', values: 1x10 5+5x19 }
+    alert_rule_test:
+      - { eval_time: 45s, alertname: TidewaterChainWaitsForGateway, exp_alerts: [] }
+      - { eval_time: 45s, alertname: TidewaterPeerDown, exp_alerts: [] }
+      - eval_time: 65s
+        alertname: TidewaterChainWaitsForGateway
+        exp_alerts:
+          - exp_labels: { severity: critical, peer: oslo, peer_id: 3 }
+            exp_annotations: { summary: "The chain has stopped, and waits for oslo." }
+      - eval_time: 100s
+        alertname: TidewaterPeerDown
+        exp_alerts:
+          - exp_labels: { severity: warning, peer: oslo, peer_id: 3 }
+            exp_annotations: { summary: oslo has been silent for over 30 s. }
+
+  - name: a poor link is reported, though another gateway has no link to measure
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_peer_loss_ratio{instance="a", peer="oslo", peer_id="3"}', values: 0.2x40 }
+      - { series: 'tidewater_peer_loss_ratio{instance="b", peer="oslo", peer_id="3"}', values: NaN NaN NaN }
+      - { series: 'tidewater_peer_round_trip_seconds{instance="a", peer="oslo", peer_id="3"}', values: 0.3x40 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TidewaterPeerLossy
+        exp_alerts:
+          - exp_labels: { severity: warning, peer: oslo, peer_id: 3 }
+            exp_annotations: { summary: A tenth or more of the datagrams to oslo are lost. }
+      - eval_time: 3m
+        alertname: TidewaterPeerSlow
+        exp_alerts:
+          - exp_labels: { severity: warning, peer: oslo, peer_id: 3 }
+            exp_annotations: { summary: A round trip to oslo takes 200 ms or more. }
+
+  - name: a gateway loses its turns, its standing and some stake
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_events_total{instance="a", event="lost_turn"}', values: 1+1x20 }
+      - { series: 'tidewater_standing{instance="a", standing="active"}', values: 1x10 0x9 }
+      - { series: 'tidewater_standing{instance="a", standing="absent"}', values: 0x10 1x9 }
+      - { series: 'tidewater_stake{instance="a"}', values: NaN 1000x9 900x9 }
+    alert_rule_test:
+      - { eval_time: 30s, alertname: TidewaterBadStanding, exp_alerts: [] }
+      - { eval_time: 30s, alertname: TidewaterStakeFell, exp_alerts: [] }
+      - eval_time: 90s
+        alertname: TidewaterBadStanding
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a, standing: absent }
+            exp_annotations: { summary: "The ledger lists a as absent, so it gets no new duties." }
+      - eval_time: 90s
+        alertname: TidewaterStakeFell
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a has lost stake; its live page shows the slashing or the charge." }
+      - eval_time: 90s
+        alertname: TidewaterLosesTurns
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, event: lost_turn }
+            exp_annotations: { summary: "a keeps losing its turns; `tidewater status` says why." }

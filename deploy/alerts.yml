@@ -49,6 +49,51 @@ groups:
         annotations:
           summary: "Nothing reads the log of {{ $labels.instance }} fast enough, so lines are lost."
 
+  - name: tidewater-gateway
+    rules:
+      - alert: TidewaterBadStanding
+        expr: tidewater_standing{standing=~"absent|slashed"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The ledger lists {{ $labels.instance }} as {{ $labels.standing }}, so it gets no new duties."
+      - alert: TidewaterStakeFell
+        expr: tidewater_stake < max_over_time(tidewater_stake[1h])
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has lost stake; its live page shows the slashing or the charge."
+      - alert: TidewaterLosesTurns
+        expr: increase(tidewater_events_total{event="lost_turn"}[30m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing its turns; `tidewater status` says why."
+
+  # These go by the best view that any scraped gateway has of a peer, so that one which is cut off accuses nobody.
+  - name: tidewater-peers
+    rules:
+      - alert: TidewaterChainWaitsForGateway
+        expr: min by (peer, peer_id) (tidewater_peer_missing) == 1
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: "The chain has stopped, and waits for {{ $labels.peer }}."
+      - alert: TidewaterPeerDown
+        expr: min by (peer, peer_id) (tidewater_peer_silent_seconds) > 30
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.peer }} has been silent for over 30 s."
+      - alert: TidewaterPeerLossy
+        expr: min by (peer, peer_id) (tidewater_peer_loss_ratio) >= 0.1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A tenth or more of the datagrams to {{ $labels.peer }} are lost."
+      - alert: TidewaterPeerSlow
+        expr: min by (peer, peer_id) (tidewater_peer_round_trip_seconds) >= 0.2
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A round trip to {{ $labels.peer }} takes 200 ms or more."
+
   - name: tidewater-chain
     rules:
       - alert: TidewaterChainStalled
@@ -78,7 +123,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} stutters or has too slow a line to lead; its log says which."
+          summary: "{{ $labels.instance }} stutters or has too slow a line to lead; `tidewater status` says which."
       - alert: TidewaterGatewayLied
         expr: max(increase(tidewater_offences_total[10m])) > 0
         labels: { severity: warning }

@@ -77,6 +77,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [typescript-verification](typescript-verification.md) | How does JavaScript verify answers? | |
 | [typescript-subscriptions](typescript-subscriptions.md) | How does a reader notice that the saved log was rewound? | |
 | [live-page](live-page.md) | What can a node's own page show? | |
+| [who-is-missing](who-is-missing.md) | Whom does a stopped chain name, and when does a sign-off ask? | |
 | [first-use](first-use.md) | How do the guides stay true, and old data readable? | |
 
 ## Checking

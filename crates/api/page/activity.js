@@ -2,6 +2,7 @@
 /** @import { Charge, Ledger, NodeEvent, Slashing, Status } from "./api.js" */
 
 import { byId, compact, count, counted, el, fill, payloadOf, senderOf, terms } from "./dom.js";
+import { isSilent } from "./gateways.js";
 import { call } from "./node.js";
 import { leaderOf } from "./schedule.js";
 
@@ -63,6 +64,12 @@ function describe(event, ledger) {
     }
     case "gave_up":
       return ["gave up", "bad", `slot ${count(event.slot)}: ${event.reason}`];
+    case "lost_turn":
+      return ["lost turn", "bad", `slot ${count(event.slot)}: ${event.reason}`];
+    case "declining":
+      return ["declines", "warn", `this gateway will not lead: ${event.reason}`];
+    case "recovered":
+      return ["willing", "saved", "this gateway will lead again"];
     case "rewound":
       return ["rewind", "bad", `entries from ${count(event.index)} on were replaced`];
     default:
@@ -104,7 +111,7 @@ function charged({ slot, witnesses, paid, claims }) {
  * @param {Status} status
  * @param {Ledger | undefined} ledger
  */
-export function showSlashings({ offences }, ledger) {
+export function showSlashings({ offences, peers }, ledger) {
   const items = ledger?.answer.items ?? [];
   const slashings = items.flatMap(({ slashing }) => slashing ?? []);
   const proved = offences
@@ -120,10 +127,11 @@ export function showSlashings({ offences }, ledger) {
   const tally = [...new Set(standings)]
     .sort()
     .map((kind) => `${standings.filter((other) => other === kind).length} ${kind}`);
+  const down = peers.filter(isSilent).length;
   fill(
     byId("stakes"),
     terms([
-      ["Gateways", tally.join(", ")],
+      ["Registered", tally.join(", ") + (down > 0 ? `; ${count(down)} down` : "")],
       ["Staked", count(totals.stakes)],
       ["Open to claims", count(totals.pools)],
       ["Burnt", count(totals.burnt)],

@@ -10,10 +10,21 @@ export interface Lengths {
 
 export type NodeEvent = { unix_ms: number } & (
   | { event: "handoff"; slot: number; leader: number; takeover: boolean; skipped: number; adopted: number }
-  | { event: "gave_up"; slot: number; reason: string }
+  | { event: "gave_up" | "lost_turn"; slot: number; reason: string }
+  | { event: "declining"; reason: string }
   | { event: "rewound"; index: number }
-  | { event: "opened" | "sealed" | "rejected" | "rejoined" | "diverged" }
+  | { event: "opened" | "recovered" | "sealed" | "rejected" | "rejoined" | "diverged" }
 );
+
+export interface Peer {
+  name: string;
+  zone: string;
+  state: "up" | "declining" | "unfit" | "lost_disk" | "down" | "unheard";
+  missing: boolean;
+  silent_ms: number;
+  round_trip_ms: number | null;
+  loss: number | null;
+}
 
 export interface Status extends Lengths {
   name: string;
@@ -24,7 +35,12 @@ export interface Status extends Lengths {
   slot: number;
   leader: string | null;
   lag: number;
+  idle_ms: number;
   waiting_for: string | null;
+  peers: Peer[];
+  registration: { stake: number; standing: string } | null;
+  declines: string | null;
+  lost_turn: { slot: number; reason: string; unix_ms: number } | null;
   offences: { offender: number; name: string }[];
   events: NodeEvent[];
 }

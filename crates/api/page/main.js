@@ -2,6 +2,7 @@
 
 import { showEvents, showLatest, showSlashings } from "./activity.js";
 import { byId } from "./dom.js";
+import { showGateways } from "./gateways.js";
 import { markTakeover, recordLengths, recordStages } from "./history.js";
 import { call, metrics, repeat } from "./node.js";
 import { showHealth, showIdentity, showPlots, showProgress, showReplica } from "./overview.js";
@@ -43,6 +44,7 @@ async function poll() {
   recordLengths(status);
   showProgress(status, view.ledger);
   showSchedule(status);
+  showGateways(status);
   showPlots(status);
   showEvents(status, view.ledger);
   showSlashings(status, view.ledger);

@@ -24,7 +24,7 @@ export function showIdentity(status) {
       : [status.role, `chain ${status.chain.slice(0, 8)}`, `v${status.version}`];
   byId("identity").textContent = [status.name, ...details].join(" · ");
   document.title = `${status.name} · Tidewater`;
-  if (status.waiting_for) showHealth(`waiting: ${status.waiting_for}`, "warn");
+  if (status.waiting_for) showHealth(status.role === "ledger" ? `waiting: ${status.waiting_for}` : "waiting", "warn");
   else showHealth(status.ready ? "ready" : "not ready", status.ready ? "saved" : "warn");
 }
 

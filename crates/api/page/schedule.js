@@ -2,6 +2,7 @@
 /** @import { Duty, Status } from "./api.js" */
 
 import { byId, count, el, fill } from "./dom.js";
+import { hasStopped, isSilent } from "./gateways.js";
 import { call } from "./node.js";
 
 const [BEHIND, AHEAD] = [9, 8];
@@ -32,6 +33,7 @@ function outcome(slot, status) {
   const handoffs = status.events.filter((event) => event.event === "handoff");
   const [own, next] = [handoffs.find((event) => event.slot === slot), handoffs.find((event) => event.slot > slot)];
   if (slot > status.slot) return ["upcoming", ""];
+  if (slot === status.slot && hasStopped(status)) return ["waiting", "stopped bad"];
   if (slot === status.slot) return own?.takeover ? ["takeover", "running warn"] : ["running", "running saved"];
   if (next && slot >= next.slot - next.skipped) return ["skipped", "past bad"];
   if (next?.takeover && slot === next.slot - next.skipped - 1) return ["cut short", "bad"];
@@ -49,17 +51,19 @@ export function showSchedule(status) {
   }
   const most = Math.max(0, ...shown.map(({ witnesses }) => witnesses.length));
   byId("schedule").style.setProperty("--witnesses", String(most));
-  const own = (/** @type {string} */ name) => (name === status.name ? "own" : "");
+  const silent = new Set(status.peers.filter(isSilent).map(({ name }) => name));
   for (const { slot, leader, witnesses } of shown) {
     const card = cards.get(slot) ?? byId("schedule").appendChild(el("div", ""));
     const [label, classes] = outcome(slot, status);
+    const mark = (/** @type {string} */ name) =>
+      name === status.name ? "own" : slot >= status.slot && silent.has(name) ? "down" : "";
     cards.set(slot, card);
     card.className = `slot ${classes}`;
     card.style.setProperty("--place", String(slot - status.slot));
     fill(card, [
       el("small", "", `slot ${count(slot)}`),
-      el("b", own(leader), leader),
-      el("ul", "", ...witnesses.map((name) => el("li", own(name), name))),
+      el("b", mark(leader), leader),
+      el("ul", "", ...witnesses.map((name) => el("li", mark(name), name))),
       el("span", "pill", label),
     ]);
   }

@@ -13,6 +13,7 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
+use tidewater_client::wire::LostTurn;
 use tidewater_protocol::{Event, Output, Ticket};
 use tidewater_rules::{Backing, Hash, MAX_GATEWAYS, Offence, Promise, Refusal, SignedHeader, merkle::Tree};
 use tokio::sync::mpsc;
@@ -88,6 +89,8 @@ struct Routes {
 pub(crate) struct History {
     /// Each with its time in Unix milliseconds.
     pub events: VecDeque<(u64, Event)>,
+    /// The last one, which outlasts the events.
+    pub lost_turn: Option<LostTurn>,
     /// By their time in Unix microseconds.
     pub offences: BTreeMap<u64, Arc<Offence>>,
 }
@@ -158,9 +161,13 @@ impl Answers {
     /// Keeps an event for the status.
     pub fn event(&self, event: &Event) {
         if !matches!(event, Event::Stage { .. }) {
-            let events = &mut self.history.lock().unwrap().events;
+            let History { events, lost_turn, .. } = &mut *self.history.lock().unwrap();
+            let unix_ms = unix_us() / 1000;
+            if let Event::LostTurn { slot, reason, .. } = *event {
+                *lost_turn = Some(LostTurn { slot, reason: reason.into(), unix_ms });
+            }
             events.drain(..events.len().saturating_sub(MAX_EVENTS - 1));
-            events.push_back((unix_us() / 1000, event.clone()));
+            events.push_back((unix_ms, event.clone()));
         }
     }
 

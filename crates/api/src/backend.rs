@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_protocol::{Client, Status, Submission};
 use tidewater_rules::{ArmVote, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_store::Log;
@@ -37,6 +38,15 @@ pub trait Backend: Send + Sync + 'static {
     fn sign_off(&self, slot: Slot);
     /// The node's metrics as Prometheus text, without an end marker.
     fn metrics(&self) -> String;
+
+    /// The gateways of [`Status::attendance`], with their names and links.
+    fn peers(&self, _status: &Status) -> Vec<PeerStatus> {
+        Vec::new()
+    }
+
+    fn registration(&self) -> Option<Registration> {
+        None
+    }
 
     /// How the node's wall clock differs from the others', if it does.
     fn clock_warning(&self) -> Option<String> {

@@ -21,7 +21,8 @@ const FILES: &[(&str, &str, &str)] = files! {
     "text/css; charset=utf-8": "style.css";
     "image/svg+xml": "logo.svg";
     "text/javascript; charset=utf-8":
-        "activity.js", "dom.js", "history.js", "main.js", "node.js", "overview.js", "plot.js", "schedule.js", "trace.js";
+        "activity.js", "dom.js", "gateways.js", "history.js", "main.js", "node.js", "overview.js", "plot.js",
+        "schedule.js", "trace.js";
 };
 
 /// Answers `GET /`.

@@ -29,9 +29,9 @@ impl Server {
     pub fn status(&self) -> Status {
         let (node, schedule, now) = (self.backend.status(), self.backend.schedule(), self.backend.unix_ms());
         let (leader, witnesses) = SlotDuty::of(&schedule, node.slot).map(|duty| (duty.leader, duty.witnesses)).unzip();
-        let (events, offences) = {
+        let (events, offences, lost_turn) = {
             let history = self.answers.history.lock().unwrap();
-            (history.events.clone(), history.offences.clone())
+            (history.events.clone(), history.offences.clone(), history.lost_turn.clone())
         };
         let events = events.into_iter().map(|(unix_ms, event)| {
             let mut event = serde_json::json!(event);
@@ -43,6 +43,7 @@ impl Server {
             Some(KnownOffence { offender, name: name(&schedule, offender), unix_us })
         });
         let lengths = self.lengths();
+        let peers = self.backend.peers(&node);
         Status {
             name: self.identity.name.clone(),
             role: if self.identity.gateway { "gateway" } else { "follower" }.into(),
@@ -64,6 +65,11 @@ impl Server {
             pending: node.pending as u64,
             gateways_alive: node.gateways_alive as u64,
             waiting_for: node.waiting_for,
+            missing: peers.iter().filter(|peer| peer.missing).map(|peer| peer.name.clone()).collect(),
+            peers,
+            registration: self.backend.registration(),
+            declines: node.attendance.declines.map(Into::into),
+            lost_turn,
             safe_to_stop: node.safe_to_stop,
             offences: offences.collect(),
             events: events.collect(),
@@ -73,8 +79,11 @@ impl Server {
     pub fn why_not_ready(&self) -> Option<String> {
         let node = Some(self.backend.status()).filter(|node| !node.ready)?;
         let lag = node.known.saturating_sub(node.held);
+        let missing = self.backend.peers(&node).into_iter().filter(|peer| peer.missing);
+        let missing: Vec<String> = missing.map(|peer| peer.to_string()).collect();
         Some(match node.waiting_for {
             _ if self.identity.gateway && node.id.is_none() => "no published epoch has this gateway's key".into(),
+            Some(what) if !missing.is_empty() => format!("it is waiting for {what}; missing: {}", missing.join(", ")),
             Some(what) => format!("it is waiting for {what}"),
             None if lag > 0 => format!("it lacks {lag} saved entries"),
             None if node.idle_ms >= 1_000 => format!("it has not seen the log grow for {} s", node.idle_ms / 1_000),

@@ -1,5 +1,6 @@
 //! The parameters and results of the JSON-RPC methods, shared by the client and the server.
 
+mod attendance;
 mod error;
 mod ledger;
 mod outcome;
@@ -8,6 +9,7 @@ mod status;
 
 use std::{borrow::Cow, sync::Arc};
 
+pub use attendance::{LostTurn, PeerState, PeerStatus, Registration};
 use bytes::Bytes;
 pub use error::{Cause, ErrorData, RpcError};
 pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState};

@@ -28,6 +28,20 @@ pub enum Standing {
     Slashed,
 }
 
+impl Standing {
+    pub const ALL: [Standing; 4] = [Standing::Active, Standing::Leaving, Standing::Absent, Standing::Slashed];
+
+    /// As JSON spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Standing::Active => "active",
+            Standing::Leaving => "leaving",
+            Standing::Absent => "absent",
+            Standing::Slashed => "slashed",
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Gateway {
     pub member: Member,

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
+use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_protocol::{Client, Input, Message, Status, Submission};
 use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
-use crate::{Core, metrics};
+use crate::{Core, attendance, metrics, registration::OwnRegistration};
 
 /// Taking the status holds up the protocol, so clients get one that is up to this old.
 const STATUS_MICROS: u64 = 2_000;
@@ -19,6 +20,7 @@ pub struct NodeBackend {
     pub log: Log,
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::Client,
+    pub registration: OwnRegistration,
     /// The last one, and until when it is given out.
     pub status: Mutex<(u64, Status)>,
 }
@@ -75,7 +77,15 @@ impl Backend for NodeBackend {
     }
 
     fn metrics(&self) -> String {
-        metrics::scrape(&self.core.shared, &self.log, &self.settler)
+        metrics::scrape(&self.core.shared, &self.log, &self.settler, self.registration.get())
+    }
+
+    fn peers(&self, status: &Status) -> Vec<PeerStatus> {
+        attendance::peers(&self.core.shared, status)
+    }
+
+    fn registration(&self) -> Option<Registration> {
+        self.registration.get()
     }
 
     fn clock_warning(&self) -> Option<String> {

@@ -4,6 +4,7 @@
 //! `docs/architecture.md` shows its threads and queues.
 
 mod address_book;
+mod attendance;
 mod backend;
 mod claiming;
 mod clock_watch;
@@ -27,6 +28,7 @@ mod process;
 mod promises;
 mod pump;
 mod queue;
+mod registration;
 mod relaying;
 mod replica;
 mod sequencer;

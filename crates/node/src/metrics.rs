@@ -1,5 +1,7 @@
 //! Metrics, in Prometheus's text format.
 
+mod attendance;
+
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use prometheus::{
@@ -7,6 +9,7 @@ use prometheus::{
     TextEncoder, core::Collector, proto::MetricFamily,
 };
 use rustix::time::{ClockId, clock_gettime};
+use tidewater_client::wire::Registration;
 use tidewater_ledger_client::ClockOffsets;
 use tidewater_names::Names;
 use tidewater_protocol::Event;
@@ -169,11 +172,14 @@ impl Metrics {
     }
 }
 
-pub fn scrape(shared: &Shared, log: &Log, settler: &Settler) -> String {
+pub fn scrape(shared: &Shared, log: &Log, settler: &Settler, registration: Option<Registration>) -> String {
     let mut sheet = Sheet::new();
     add_progress(&mut sheet, shared, log);
     sheet.surroundings(&shared.names, settler.clock_offsets());
     add_link(&mut sheet, settler.status());
+    if shared.gateway {
+        sheet.registration(registration);
+    }
     add_core(&mut sheet, shared);
     sheet.finish()
 }
@@ -225,6 +231,7 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
             status.id.is_some_and(|id| status.declining.contains(&id)),
         );
         sheet.gauge("quorum", "Gateways that a handoff needs", quorum as u64);
+        sheet.peers(&crate::attendance::peers(shared, &status));
     } else {
         let ms = shared.read_delay.load(Relaxed) / 1_000;
         sheet.seconds("read_delay", "About how late datagrams are read, for want of a core", ms);

@@ -19,12 +19,14 @@ use tokio::{
 use crate::{
     Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
+    attendance,
     backend::NodeBackend,
     claiming::{AnswerQueue, Claiming},
     clock_watch, data_folder,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
     promises::Promises,
+    registration::OwnRegistration,
 };
 
 /// How long the ledger is tried on a client's behalf.
@@ -147,6 +149,11 @@ fn start(
     }
     let timekeeper = settler.clone();
     tokio::spawn(clock_watch::watch(move || timekeeper.clock_offsets()));
+    let registration = OwnRegistration::default();
+    if gateway {
+        tokio::spawn(registration.clone().follow(me, ledger.clone(), settler.clone()));
+        tokio::spawn(attendance::log_changes(core.shared.clone()));
+    }
     let saved = log.lengths().saved;
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
@@ -154,6 +161,7 @@ fn start(
         log,
         settler,
         ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
+        registration,
         status: Default::default(),
     });
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);

@@ -254,6 +254,7 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// After [`Input::Drain`]: it has no duty and no transaction left.
     pub safe_to_stop: bool,
+    pub attendance: crate::Attendance,
 }
 
 /// A node as its driver sees it. [`crate::Node`] is the honest one, and a test bench can wrap it.

@@ -18,7 +18,10 @@ mod repair;
 mod time;
 mod watch;
 
-pub use gateway::furthest_wish;
+pub use gateway::{
+    attendance::{Attendance, Attendee, Condition},
+    furthest_wish,
+};
 pub use io::{Client, Config, Delivery, Event, Input, Machine, Now, Output, Promised, Status, Submission, Ticket};
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;

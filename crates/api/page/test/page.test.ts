@@ -117,6 +117,37 @@ test("a picked entry is followed to settlement, while the plots show traffic and
   await shows(page, "#stakes", "11 active");
 });
 
+test("a chain that waits for paused witnesses names them, and goes on when they wake", async (context) => {
+  const small = await Devnet.start(12);
+  const paused: DevnetNode[] = [];
+  const wake = () => paused.splice(0).forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+  context.after(() => (wake(), small.stop()));
+  const watcher = new Client(small.genesis, [small.node("follower").api]);
+  const { slot } = await until("a running chain", async () => {
+    const status = await watcher.status();
+    return status.ready ? status : undefined;
+  });
+  const { witnesses } = await until("a new slot", async () => {
+    const status = await watcher.status();
+    return status.slot > slot ? status : undefined;
+  });
+  paused.push(...small.nodes.filter(({ name }) => witnesses.slice(0, 5).includes(name)));
+  for (const { pid } of paused) process.kill(pid, "SIGSTOP");
+
+  const page = await open(context, small.nodes.find(({ name }) => name === witnesses[5]) ?? assert.fail());
+  const names = paused.map(({ name }) => name);
+  await shows(page, "#waiting", `Missing: ${names.join(", ")}.`);
+  await shows(page, ".slot.stopped", /waiting$/);
+  assert.deepEqual((await page.locator(".slot.stopped .down").allTextContents()).sort(), [...names].sort());
+  assert.deepEqual(await page.locator(".peer.bad b").allTextContents(), names);
+  await shows(page, ".peer", /up.*heard within \d s[\d.]+ ms, [\d.]+% lost$/);
+  await shows(page, "#own", "Standingactive");
+  await shows(page, "#stakes", "12 active; 5 down");
+  wake();
+  await page.locator("#waiting").waitFor({ state: "hidden" });
+  await shows(page, "#health", /^ready$/);
+});
+
 test("a pending transaction shows since when it has waited", async (context) => {
   const page = await open(context, follower);
   const result = { outcome: "pending", stages: [{ stage: "received", unix_us: Date.now() * 1000 }] };

@@ -6,6 +6,7 @@ use futures_util::{SinkExt, StreamExt};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tidewater_client::{unix_ms, wire::SignOff};
+use tidewater_protocol::Event;
 use tidewater_rules::{Refusal, Slot, Transaction};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -227,4 +228,16 @@ fn no_damaged_page_verifies_as_another() {
     assert!((0..6).all(|sample| pages.check(sample, |_| ())));
     let decoded = (0..12_000).filter(|sample| pages.check(*sample, |bytes| edit(bytes, &mut random))).count();
     assert!(decoded > 2000, "{decoded}");
+}
+
+/// In a set of 64 a gateway's turns are two minutes apart, which is as long as the events last.
+#[tokio::test]
+async fn the_status_keeps_the_last_lost_turn_after_its_event_has_gone() {
+    let node = Node::start(&World::new());
+    node.backend.answers.event(&Event::LostTurn { slot: Slot(7), reason: "its line is too slow", declined: true });
+    Slot(8).until(Slot(108)).for_each(|slot| node.backend.answers.event(&Event::Sealed { slot }));
+    let status = node.rpc().status().await.unwrap();
+    assert!(status.events.iter().all(|event| event["event"] == "sealed"));
+    let lost = status.lost_turn.unwrap();
+    assert_eq!((lost.slot, &*lost.reason), (Slot(7), "its line is too slow"));
 }

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{GatewayId, Hash, Lengths, PublicKey, Schedule, Slot};
 
+use super::{LostTurn, PeerStatus, Registration};
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub name: String,
@@ -35,8 +37,20 @@ pub struct Status {
     /// Submissions that are not saved yet.
     pub pending: u64,
     pub gateways_alive: u64,
-    /// What the takeover that this node leads is waiting for.
+    /// What a takeover lacks.
     pub waiting_for: Option<String>,
+    /// The names of the gateways that a chain which has stopped waits for.
+    #[serde(default)]
+    pub missing: Vec<String>,
+    /// The other gateways, if this node is one.
+    #[serde(default)]
+    pub peers: Vec<PeerStatus>,
+    /// Its own stake and standing, once it has found its key on the ledger.
+    pub registration: Option<Registration>,
+    /// Why it declines to lead, while it does.
+    pub declines: Option<String>,
+    /// The last turn that it has lost since it started.
+    pub lost_turn: Option<LostTurn>,
     /// The node is stopping, and has no duty and no transaction left.
     pub safe_to_stop: bool,
     /// The gateways against which the node has held a proof since it started.

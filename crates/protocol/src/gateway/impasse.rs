@@ -46,7 +46,12 @@ pub(super) fn find(base: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Op
 }
 
 /// The highest slot up to `top` that no takeover can get past with the gateways that are up.
-fn unresolved(Base { ctx, chain, .. }: &Base, roster: &Roster, voter: &Voter, top: Slot) -> Option<Unresolved> {
+pub(super) fn unresolved(
+    Base { ctx, chain, .. }: &Base,
+    roster: &Roster,
+    voter: &Voter,
+    top: Slot,
+) -> Option<Unresolved> {
     let running = chain.running();
     let lowest = running + u64::from(chain.best.header.closing);
     // With no record of its own, it must take the next slot for armed too.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod ahead;
+pub mod attendance;
 mod candidate;
 mod clients;
 mod clock;

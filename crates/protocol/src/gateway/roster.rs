@@ -84,6 +84,11 @@ impl Roster {
             .map_or(Slot(0), |peer| peer.highest_wish.max(peer.presence.covers_from.saturating_sub(1)))
     }
 
+    /// A gateway's last presence, and when it came.
+    pub fn last_heard(&self, gateway: GatewayId) -> Option<(Moment, &Presence)> {
+        self.peers.get(&gateway).map(|peer| (peer.heard_at, &peer.presence))
+    }
+
     pub fn heard_since(&self, since: Moment) -> impl Iterator<Item = (GatewayId, &Presence)> + Clone {
         self.peers.iter().filter(move |(_, peer)| peer.heard_since(since)).map(|(id, peer)| (*id, &peer.presence))
     }

@@ -47,6 +47,8 @@ impl Gateway {
         let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
         let impasse = stopped.then(|| self.impasse(base, status.highest_wish)).flatten();
         status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
+        let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
+        status.attendance = self.attendance(base, waits.then_some(status.highest_wish));
         let can_do_without = |slot: Slot| {
             let Some((duty, me)) = ctx.duty(slot).zip(ctx.me).filter(|(duty, me)| duty.involves(*me)) else {
                 return true;

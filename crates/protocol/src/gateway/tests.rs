@@ -8,6 +8,7 @@ use tidewater_rules::{
 };
 
 mod appeals;
+mod attendance;
 mod clients;
 mod clocks;
 mod links;

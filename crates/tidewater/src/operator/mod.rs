@@ -4,15 +4,15 @@ mod check;
 mod founding;
 mod hosts;
 mod membership;
+mod sign_off;
 
 use std::{
-    net::{Ipv4Addr, Ipv6Addr},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use tidewater_client::{Rpc, keys, read_genesis};
+use tidewater_client::{keys, read_genesis};
 use tidewater_node::{Config, Environment, Role};
 use tidewater_rules::Slot;
 
@@ -45,14 +45,8 @@ pub enum Command {
     /// Tell your gateway that the missing witnesses of a slot are gone for good.
     ///
     /// Once a quorum of operators have done so, the chain goes on without those witnesses. Saved transactions that
-    /// only they held are lost.
-    SignOff {
-        #[command(flatten)]
-        node: NodeArgs,
-        /// The slot that the chain is waiting for. Earlier slots are signed off with it.
-        #[arg(long)]
-        slot: Slot,
-    },
+    /// only they held are lost. It shows who is missing and, at a terminal, asks first.
+    SignOff(sign_off::Args),
 }
 
 #[derive(clap::Args)]
@@ -93,7 +87,7 @@ impl Command {
             Command::Cluster(command) => block_on(hosts::run(command)),
             Command::Gateway(command) => block_on(membership::run(command)),
             Command::Transfer(args) => block_on(membership::transfer(args)),
-            Command::SignOff { node, slot } => block_on(sign_off(node.gateway()?, slot)),
+            Command::SignOff(args) => block_on(sign_off::run(args)),
         }
     }
 }
@@ -119,16 +113,5 @@ async fn init(path: &Path) -> Result<()> {
     }
     tidewater_node::init(&config)?;
     println!("Initialised {} in {}.", config.name, config.data_dir.display());
-    Ok(())
-}
-
-async fn sign_off(config: Config, slot: Slot) -> Result<()> {
-    let mut api = config.api.listen;
-    if api.ip().is_unspecified() {
-        api.set_ip(if api.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
-    }
-    let (chain, key) = (read_genesis(&config.genesis)?.chain(), keys::load(&config.key)?);
-    Rpc::new(&format!("http://{api}"))?.sign_off(&chain, &key, slot).await?;
-    println!("{} has signed off slot {slot}. The chain goes on once a quorum of gateways have.", config.name);
     Ok(())
 }

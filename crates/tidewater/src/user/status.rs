@@ -2,14 +2,28 @@
 
 use anyhow::Result;
 use clap::Args;
+use serde::Deserialize;
 use serde_json::Value;
-use tidewater_client::{Rpc, unix_ms};
+use tidewater_client::{Rpc, unix_ms, wire::PeerStatus};
 
 use super::Output;
 
 /// The fields that are shown first. The others follow by name.
-const FIRST: [&str; 11] =
-    ["name", "role", "ready", "slot", "leader", "witnesses", "saved", "final", "settled", "lag", "next_duty"];
+const FIRST: [&str; 13] = [
+    "name",
+    "role",
+    "ready",
+    "waiting_for",
+    "missing",
+    "slot",
+    "leader",
+    "witnesses",
+    "saved",
+    "final",
+    "settled",
+    "lag",
+    "next_duty",
+];
 const SHOWN_EVENTS: usize = 5;
 
 #[derive(Args)]
@@ -26,15 +40,29 @@ impl Status {
         // Untyped, because a ledger replica answers with fields of its own.
         let status: serde_json::Map<String, Value> = Rpc::new(&self.node)?.call("tw_status", [(); 0]).await?;
         self.output.print(&status, || {
-            let mut fields: Vec<_> = status.iter().filter(|(name, _)| *name != "events").collect();
+            let mut fields: Vec<_> =
+                status.iter().filter(|(name, _)| !["events", "peers"].contains(&name.as_str())).collect();
             fields.sort_by_key(|(name, _)| FIRST.iter().position(|first| first == name).unwrap_or(FIRST.len()));
             let events = status.get("events").and_then(Value::as_array).map_or(&[][..], Vec::as_slice);
             let recent = events[events.len().saturating_sub(SHOWN_EVENTS)..].iter().map(|e| ("event", event(e)));
             let rows = fields.into_iter().map(|(name, value)| (name.as_str(), plain(value))).chain(recent);
+            let rows = rows.chain(peers(status.get("peers")).into_iter().map(|peer| ("peer", peer)));
             let lines = rows.map(|(name, text)| format!("{name:<15} {text}").replace(char::is_control, " "));
             lines.collect::<Vec<_>>().join("\n")
         })
     }
+}
+
+/// One line for each. Those that the chain waits for come last, where a terminal leaves them in view.
+fn peers(peers: Option<&Value>) -> Vec<String> {
+    let mut peers = peers.and_then(|peers| Vec::<PeerStatus>::deserialize(peers).ok()).unwrap_or_default();
+    peers.sort_by_key(|peer| (peer.missing, peer.is_silent()));
+    let width = peers.iter().map(|peer| peer.name.len()).max().unwrap_or(0);
+    let line = |peer: &PeerStatus| {
+        let mark = if peer.missing { "; the chain waits for it" } else { "" };
+        format!("{:<width$}  {}{mark}", peer.name, peer.condition())
+    };
+    peers.iter().map(line).collect()
 }
 
 fn event(event: &Value) -> String {

@@ -26,7 +26,7 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Only a test that fails waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
-fn command(dir: &Path, line: &str) -> Command {
+pub fn command(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(PROGRAM);
     command.current_dir(dir).args(line.split_whitespace());
     command

@@ -1,0 +1,93 @@
+//! Tells the operator which gateways are down, and which of them a chain that has stopped waits for.
+
+use serde::Serialize;
+use tidewater_rules::{GatewayId, Slot, walk::Unresolved};
+
+use super::{Gateway, impasse, roster::ALIVE_FOR};
+use crate::{Moment, Presence, Span, node::Base};
+
+/// What one gateway knows of itself and of the others.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Attendance {
+    /// Why it declines to lead, while it does.
+    pub declines: Option<&'static str>,
+    /// The other members of every epoch that is not over, in order of id.
+    pub peers: Vec<Attendee>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Attendee {
+    pub id: GatewayId,
+    pub condition: Condition,
+    /// Since its last presence, or since this node's start if there was none.
+    pub silent_for: Span,
+    /// The chain has stopped, and this gateway could help it on if it came back with its disk.
+    pub missing: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Condition {
+    Up,
+    /// It stutters or its line is thin, so it would rather not lead.
+    Declining,
+    /// It is heard, but it is starting, stopping or behind, or its disk is stuck.
+    Unfit,
+    /// It is heard, but it has no record of the slot that the chain waits for.
+    LostDisk,
+    Down,
+    /// It has not been heard since this node started.
+    Unheard,
+}
+
+/// The gateways that can speak for the slot at which the chain has stopped.
+struct Needed {
+    slot: Slot,
+    gateways: Vec<GatewayId>,
+}
+
+impl Gateway {
+    /// `stopped_by` is the highest slot that may have begun, if the chain has stopped.
+    pub(super) fn attendance(&self, base: &Base, stopped_by: Option<Slot>) -> Attendance {
+        let (ctx, running) = (&base.ctx, base.chain.running());
+        let needed = stopped_by.and_then(|top| self.needed(base, top));
+        let attendee = |id: GatewayId| {
+            let last_heard = self.roster.last_heard(id);
+            let silent_for = ctx.since(last_heard.map_or(Moment::START, |(at, _)| at));
+            let needed_for = needed.as_ref().filter(|needed| needed.gateways.contains(&id)).map(|needed| needed.slot);
+            let condition = match last_heard {
+                None => Condition::Unheard,
+                Some(_) if silent_for > ALIVE_FOR => Condition::Down,
+                Some((_, said)) => condition(said, running, needed_for),
+            };
+            let is_absent = matches!(condition, Condition::Unheard | Condition::Down | Condition::LostDisk);
+            Attendee { id, condition, silent_for, missing: needed_for.is_some() && is_absent }
+        };
+        let others = self.roster.audience.iter().copied().filter(|id| Some(*id) != ctx.me);
+        Attendance { declines: self.strain.reason(), peers: others.map(attendee).collect() }
+    }
+
+    /// A slot's witnesses if only they are lacking, and otherwise its whole set.
+    fn needed(&self, base: &Base, top: Slot) -> Option<Needed> {
+        let schedule = &base.ctx.schedule;
+        let unresolved = self.voter().and_then(|voter| impasse::unresolved(base, &self.roster, voter, top));
+        Some(match unresolved.unwrap_or(Unresolved::Quorum(base.chain.running())) {
+            Unresolved::Witnesses(slot) => Needed { slot, gateways: schedule.duty(slot).ok()?.witnesses.to_vec() },
+            Unresolved::Quorum(slot) => {
+                Needed { slot, gateways: schedule.epoch(slot).ok()?.members.iter().map(|member| member.id).collect() }
+            }
+        })
+    }
+}
+
+/// The condition of a gateway that has been heard lately.
+fn condition(said: &Presence, running: Slot, needed_for: Option<Slot>) -> Condition {
+    if needed_for.is_some_and(|slot| said.covers_from > slot) {
+        Condition::LostDisk
+    } else if said.fit_from > running {
+        Condition::Unfit
+    } else if said.declines {
+        Condition::Declining
+    } else {
+        Condition::Up
+    }
+}

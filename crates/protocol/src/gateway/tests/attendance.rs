@@ -1,0 +1,52 @@
+//! Which gateways the status names.
+
+use super::*;
+use crate::Condition;
+
+/// Lets `seconds` pass, in which the log does not grow and only those with a presence are heard.
+fn stand_still(rig: &mut Rig, seconds: u64, presence: impl Fn(GatewayId) -> Option<Presence>) -> Status {
+    for _ in 0..seconds {
+        rig.base.ctx.now += 1_000 * MS;
+        for (peer, said) in (0..8).filter_map(|peer| Some((peer, presence(peer)?))) {
+            rig.hear(peer, Message::Presence(Presence { serial: rig.base.ctx.now.ms(), ..said }));
+        }
+    }
+    let mut status = Status::default();
+    rig.gateway.describe(&rig.base, &mut status);
+    status
+}
+
+fn missing(status: &Status) -> Vec<(GatewayId, Condition)> {
+    status.attendance.peers.iter().filter(|peer| peer.missing).map(|peer| (peer.id, peer.condition)).collect()
+}
+
+#[test]
+fn a_stopped_chain_names_those_that_are_down_unheard_or_without_their_disks() {
+    let mut rig = Rig::voting();
+    let others: Vec<GatewayId> = (0..8).filter(|id| *id != rig.me).collect();
+    let (down, unheard, blank) = (others[0], others[1], others[2]);
+    stand_still(&mut rig, 1, |peer| (peer != unheard).then(Presence::default));
+    let status = stand_still(&mut rig, 20, |peer| {
+        let covers_from = if peer == blank { Slot(9) } else { Slot(0) };
+        (peer != down && peer != unheard).then(|| Presence { covers_from, ..Presence::default() })
+    });
+    assert_eq!(
+        missing(&status),
+        [(down, Condition::Down), (unheard, Condition::Unheard), (blank, Condition::LostDisk)]
+    );
+    assert_eq!(status.attendance.peers[0].silent_for, 20_000 * MS);
+}
+
+#[test]
+fn a_running_chain_shows_who_is_down_and_waits_for_nobody() {
+    let mut rig = Rig::voting();
+    let down = (0..8).find(|id| *id != rig.me).unwrap();
+    stand_still(&mut rig, 1, |_| Some(Presence::default()));
+    stand_still(&mut rig, 5, |peer| (peer != down).then(Presence::default));
+    rig.base.chain.progress_at = rig.base.ctx.now;
+    rig.gateway.final_at = rig.base.ctx.now;
+    let status = stand_still(&mut rig, 0, |_| None);
+    let not_up = status.attendance.peers.iter().filter(|peer| peer.condition != Condition::Up);
+    assert_eq!(Vec::from_iter(not_up.map(|peer| (peer.id, peer.condition))), [(down, Condition::Down)]);
+    assert_eq!(missing(&status), []);
+}

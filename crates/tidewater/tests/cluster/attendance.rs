@@ -1,0 +1,88 @@
+//! An operator can see who is down, and is asked before a sign-off.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::Path,
+    process::Output,
+};
+
+use rustix::{
+    process::Signal,
+    pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt},
+};
+use tidewater_client::{Rpc, read_genesis, wire::PeerState};
+use tidewater_inbox::Standing;
+
+use crate::harness::*;
+
+/// Runs `tidewater LINE` with a terminal as its input, on which `answer` is typed.
+fn at_a_terminal(dir: &Path, line: &str, answer: &str) -> Output {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let mut keyboard = File::from(openpt(flags).unwrap());
+    unlockpt(&keyboard).unwrap();
+    let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
+    writeln!(keyboard, "{answer}").unwrap();
+    command(dir, line).stdin(terminal).output().unwrap()
+}
+
+#[tokio::test]
+async fn five_paused_witnesses_are_named_everywhere_and_a_sign_off_asks_first() {
+    let bench = Bench::start(16, 0).await;
+    let dir = bench.folder.path();
+    let api = &bench.node("gateway-0").api;
+    let earlier = ready(api).await.slot;
+    let running = eventually("a slot begins", async || Some(ready(api).await).filter(|now| now.slot > earlier)).await;
+    let mut paused = running.witnesses[..5].to_vec();
+    // It has no duty in the slot, so the chain does not wait for it.
+    let is_idle = |name: &String| !running.witnesses.contains(name) && running.leader.as_ref() != Some(name);
+    let bystander = (0..16).map(|n| format!("gateway-{n}")).find(is_idle).unwrap();
+    paused.iter().chain([&bystander]).for_each(|name| bench.signal(name, Signal::STOP));
+    paused.sort();
+
+    let own = &running.witnesses[5];
+    let (api, folder) = (&bench.node(own).api, dir.join("nodes").join(own));
+    let rpc = Rpc::new(api).unwrap();
+    let has_stood = async || rpc.status().await.ok().filter(|status| status.idle_ms > 5_000);
+    let mut status = eventually("the chain has stood for 5 s", has_stood).await;
+    status.missing.sort();
+    assert_eq!(status.missing, paused);
+    assert_eq!(status.peers.len(), 15);
+    for peer in &status.peers {
+        if paused.contains(&peer.name) || peer.name == bystander {
+            assert!(peer.state == PeerState::Down && peer.silent_ms > 4_000 && peer.loss.is_none(), "{peer:?}");
+        } else {
+            assert!(!peer.is_silent() && peer.round_trip_ms.is_some() && peer.loss.is_some(), "{peer:?}");
+        }
+    }
+    let registration = eventually("it knows its stake", async || rpc.status().await.ok()?.registration).await;
+    let stake = read_genesis(&bench.cluster.genesis).unwrap().stake;
+    assert_eq!((registration.stake, registration.standing), (stake, Standing::Active));
+
+    let sign_off = format!("sign-off --config config.toml --slot {}", running.slot);
+    let refused = at_a_terminal(&folder, &sign_off, "no");
+    let asked = String::from_utf8(refused.stderr).unwrap();
+    assert!(!refused.status.success() && asked.contains("cannot be taken back"), "{asked}");
+    succeeds(&folder, &format!("{sign_off} --dry-run"));
+    let log = || fs::read_to_string(folder.join("node.log")).unwrap();
+    let printed = succeeds(dir, &format!("status --node {api}"));
+    let (readiness, metrics) = (get(api, "/readyz").await.unwrap(), get(api, "/metrics").await.unwrap());
+    let names_it = |text: &str, name: &str, with: &str| text.lines().any(|l| l.contains(name) && l.contains(with));
+    for name in &paused {
+        assert!(names_it(&asked, &format!("missing: {name} "), "silent for"), "{asked}");
+        assert!(names_it(&printed, &format!("{name} "), "the chain waits for it"), "{printed}");
+        assert!(readiness.contains(&format!("{name} (silent for")), "{readiness}");
+        assert!(names_it(&metrics, &format!("tidewater_peer_missing{{peer=\"{name}\""), "} 1"), "{metrics}");
+        eventually("the log names it", async || names_it(&log(), &format!("{name} ("), "waits").then_some(())).await;
+    }
+    assert!(metrics.contains(&format!("tidewater_stake {stake}\n")), "{metrics}");
+
+    paused.iter().chain([&bystander]).for_each(|name| bench.signal(name, Signal::CONT));
+    let has_resumed = async || Some(ready(api).await).filter(|now| now.slot > running.slot && now.missing.is_empty());
+    let resumed = eventually("the chain goes on", has_resumed).await;
+    fails(&folder, &format!("sign-off --config config.toml --slot {}", resumed.slot + 10), "add --yes");
+    assert!(!log().contains("signed a slot off"), "{}", log());
+
+    assert!(at_a_terminal(&folder, &sign_off, "yes").status.success());
+    eventually("the log has the sign-off", async || log().contains("signed a slot off").then_some(())).await;
+}
