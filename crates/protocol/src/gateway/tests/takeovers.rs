@@ -193,7 +193,8 @@ fn repeated_attempts_come_to_last_two_seconds_whatever_the_clock_says() {
     let mut rig = Rig::stopped();
     let wishes: Vec<Slot> = (20..140).map(|n| rig.wish_after(n * 100..(n + 1) * 100, |_| Some(Slot(0)))).collect();
     let longest_ms = 100 * wishes.chunk_by(|a, b| a == b).map(<[Slot]>::len).max().unwrap() as u64;
-    assert!(longest_ms >= 2_000, "{wishes:?}");
+    // An attempt that the next slot's start cut short would last 2 s at most.
+    assert!(longest_ms > 2_000, "{wishes:?}");
 }
 
 /// Six of 24 have no record of slot 1, and five have sealed for slot 9. The other 13 are one short of a quorum.

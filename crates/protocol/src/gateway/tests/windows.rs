@@ -2,6 +2,26 @@
 
 use super::*;
 
+/// A new leader's window after a slot in which it was kept full, on a line of 800 Mbit/s where saving takes `trip` at least.
+fn window_after_a_slot(trip: Span) -> usize {
+    const BYTES_PER_MS: usize = 100_000;
+    let mut rig = Rig::voting();
+    let (ctx, mut grant) = (&mut rig.base.ctx, Grant::new(0));
+    let end = ctx.now + 2_000 * MS;
+    while ctx.now < end {
+        let (bytes, signed_at) = (grant.bytes(ctx, Slot(1), Span::ZERO), ctx.now);
+        ctx.now += trip.max(MS * (bytes / BYTES_PER_MS) as u64);
+        grant.saved(ctx, Slot(1), signed_at, bytes);
+    }
+    grant.bytes(ctx, Slot(1), Span::ZERO)
+}
+
+#[test]
+fn a_leaders_window_opens_on_a_fast_line_however_far_its_witnesses_are() {
+    let windows = [10, 250, 450].map(|trip_ms| window_after_a_slot(trip_ms * MS));
+    assert!(windows[0] >= 2 << 20 && windows[1] >= 2 << 20 && windows[2] > 1 << 20, "{windows:?}");
+}
+
 #[test]
 fn a_leader_slows_down_only_while_most_gateways_off_duty_are_behind() {
     let mut rig = Rig::among(64);
