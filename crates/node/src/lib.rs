@@ -23,6 +23,7 @@ mod locator;
 mod logging;
 mod metrics;
 mod outlets;
+mod parcels;
 mod peers;
 mod process;
 mod promises;

@@ -253,6 +253,7 @@ fn add_relay(sheet: &mut Sheet, stats: tidewater_relay::Stats) {
     sheet.counter("relay_incomplete", "Bundles of which too few shards came", stats.incomplete);
     sheet.counter("relay_sent_bytes", "Bytes that the relay has sent", stats.bytes_sent);
     sheet.counter("relay_received_bytes", "Bytes that the relay has received", stats.bytes_received);
+    sheet.counter("relay_top_ups_asked", "Requests for the rest of a parcel sent", stats.top_ups_asked);
     sheet.counter("relay_repairs_asked", "Requests for missing shards sent", stats.repairs_asked);
     sheet.counter("relay_repairs_served", "Requests for missing shards answered", stats.repairs_served);
     sheet.counter("relay_junk", "Malformed or forged relay messages", stats.junk);

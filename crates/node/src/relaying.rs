@@ -1,19 +1,21 @@
 //! Drives the relay, which takes the leader's stream to every node.
 
 use std::{
+    io,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use tidewater_protocol::{Input, Message, Now};
-use tidewater_relay::{Output, Relay};
+use tidewater_relay::{Datagrams, Output, Relay};
 use tidewater_rules::{GatewayId, PublicKey, Schedule, Segment, Slot, encode};
 use tidewater_runtime::{Priority, Work};
 
 use crate::{
     DecodeBundle, WrapRelayed,
     lane::{Lane, Spec},
+    parcels::ParcelSender,
     pump::Turns,
     queue::Bounds,
     shared::Shared,
@@ -38,15 +40,17 @@ pub struct Relayer {
     refresh_at: u64,
     /// Most turns are taken on the receiving thread, where reading a bundle would hold up votes, shards and proofs.
     unread: Arc<Lane<Bytes>>,
+    parcels: ParcelSender,
 }
 
 impl Relayer {
-    pub fn new(shared: Arc<Shared>, relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> Relayer {
+    pub fn new(shared: Arc<Shared>, relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> io::Result<Relayer> {
         let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
         let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
         let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, priority };
         let unread = Lane::new(shared.runtime, spec, move |bundles| read(&reader, &decode, bundles));
-        Relayer { shared, relay, wrap, refresh_at: 0, unread }
+        let parcels = ParcelSender::start(shared.clone())?;
+        Ok(Relayer { shared, relay, wrap, refresh_at: 0, unread, parcels })
     }
 
     pub fn stats(&self) -> tidewater_relay::Stats {
@@ -93,6 +97,16 @@ impl Relayer {
                     if let Some(message) = (self.wrap)(message) {
                         shared.network().send(&to, wire::class(delivery), message);
                     }
+                }
+                Output::Parcel(mut parcel) => {
+                    let Some(message) = (self.wrap)(parcel.message) else { continue };
+                    parcel.message = message;
+                    if !self.parcels.push(shared.runtime.micros(), parcel) {
+                        shared.metrics.overflowed("parcels");
+                    }
+                }
+                Output::Plain(Datagrams { to, contents, each_bytes }) => {
+                    shared.network().send_plain(&to, &contents, each_bytes);
                 }
                 Output::Address(key, address) => shared.peers.set_follower(shared.network(), key, address),
                 Output::Peers(sample) => _ = shared.offer([Input::Peers(sample)], 0),

@@ -113,6 +113,7 @@ impl Unconnected {
         }
         let mut relay = tidewater_relay::Config::new(key.clone(), entropy.u64());
         relay.gateway_fanout = config.network.relay_fanout;
+        relay.datagram_bytes = config.network.datagram_bytes.saturating_sub(tidewater_net::PLAIN_OVERHEAD_BYTES);
         let protocol = tidewater_protocol::Config {
             key,
             gateway,
@@ -137,7 +138,7 @@ impl Unconnected {
         self.core.locate_peers();
         shared.protocol.start("protocol", self.driver)?;
         let relay = Relay::new(self.relay, (*shared.schedule()).clone(), shared.clocks.now());
-        shared.relay.start("relay", Relayer::new(shared.clone(), relay, self.relayed, self.decode_bundle))?;
+        shared.relay.start("relay", Relayer::new(shared.clone(), relay, self.relayed, self.decode_bundle)?)?;
         Ok(self.core)
     }
 }

@@ -1,202 +1,236 @@
 //! How a bundle is cut into shards, signed and put together again.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_rules::{ChainId, GatewayId, Hash, MAX_GATEWAYS, PublicKey, Purpose, SecretKey, Signature, Slot, merkle};
+use tidewater_rules::{ChainId, GatewayId, Hash, MAX_GATEWAYS, PublicKey, Purpose, SecretKey, Signature, Slot};
 
-use crate::wire::Message;
+use crate::parcel::Topic;
 
 /// The largest bundle that can be published.
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
 /// A bundle up to this size goes whole, since shards would be under a datagram each.
 const MAX_WHOLE_BYTES: usize = 3_000;
-/// Up to this size it is cut in two, not in four: while the stream is thin, messages cost more than bytes.
-const MAX_HALVED_BYTES: usize = 96 << 10;
+/// Up to this size it is cut in two: while the stream is thin, sends cost more than bytes.
+const MAX_HALVED_BYTES: usize = 64 << 10;
+/// A larger one is cut into shards of about this size. Each is one send, and a gateway can soon pass it to all the rest.
+const SHARD_BYTES: usize = 28 << 10;
+const MAX_DATA_SHARDS: usize = 32;
+/// Even a bundle of two data shards has this many in all, so that it outlives the sudden death of many gateways.
+const LEAST_SHARDS: usize = 8;
 
-/// The number of a shard, and of the tree that carries it.
+/// The number of a tree of followers.
 pub(crate) type Stripe = u8;
-/// Any this many shards make a large bundle.
-pub(crate) const DATA_SHARDS: usize = 4;
-/// The data shards and their exclusive or.
-pub(crate) const STRIPES: Stripe = DATA_SHARDS as Stripe + 1;
+/// The shards of any this many stripes make a large bundle.
+pub(crate) const DATA_STRIPES: usize = 4;
+pub(crate) const STRIPES: Stripe = DATA_STRIPES as Stripe + 1;
 
 /// The one stripe in which a follower relays. Since it is a leaf in the others, no two stripes share a follower.
 pub(crate) fn home_stripe(key: &PublicKey) -> Stripe {
     (u16::from_le_bytes([key.0[0], key.0[1]]) % u16::from(STRIPES)) as Stripe
 }
 
-/// What the leader says of a bundle. Every shard carries it, so each can be checked alone.
+/// The stripe that a follower can do without while the other four are sound. It is never its home.
+pub(crate) fn standby_stripe(key: &PublicKey) -> Stripe {
+    (home_stripe(key) + 1 + key.0[2] % (STRIPES - 1)) % STRIPES
+}
+
+/// How many data shards a bundle is cut into, if so many gateways can spread them.
+pub(crate) fn data_shards_for(length: usize, spreaders: usize) -> usize {
+    match length {
+        ..=MAX_WHOLE_BYTES => 1,
+        _ if length <= MAX_HALVED_BYTES => 2,
+        _ => {
+            let wanted = (length / SHARD_BYTES + DATA_STRIPES / 2).min(spreaders / 2);
+            (wanted - wanted % DATA_STRIPES).clamp(DATA_STRIPES, MAX_DATA_SHARDS)
+        }
+    }
+}
+
+/// The start of a shard's hash. Only the leader could gain by a collision, and it may sign what it likes anyway.
+pub(crate) type Leaf = [u8; 16];
+
+/// Every node hashes the whole stream for this, and BLAKE3 is four times as fast as SHA-256 there.
+pub(crate) fn leaf(shard: &[u8]) -> Leaf {
+    *blake3::hash(shard).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// What the leader says of a bundle. It travels with every shard, so each can be checked alone.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     pub slot: Slot,
     pub length: u32,
-    /// The leader's bundle before this one, by which a gateway notices one of which it got no shard.
-    pub previous: Option<Hash>,
+    /// Any this many shards make the bundle.
+    pub data_shards: u8,
+    /// How many shards the leader has spread among the gateways. The rest are for repair.
+    pub spread_shards: u8,
     /// Gateways that need no delivery.
     pub holders: Vec<GatewayId>,
-    /// The hash of each shard. They take little more room than a Merkle path, and let a node relay one that it rebuilt.
-    pub leaves: Vec<Hash>,
+    /// One for each shard. They let a node check, and so pass on, a shard that it has rebuilt.
+    pub leaves: Vec<Leaf>,
     pub signature: Signature,
 }
 
 impl Manifest {
     pub fn id(&self) -> Hash {
-        Hash::tagged("bundle", &(self.slot, self.length, self.previous, &self.holders, merkle::root(&self.leaves)))
+        let shape = (self.length, self.data_shards, self.spread_shards);
+        Hash::tagged("bundle", &(self.slot, shape, &self.holders, &self.leaves))
     }
 
     pub fn is_whole(&self) -> bool {
-        self.length as usize <= MAX_WHOLE_BYTES
+        self.data_shards == 1
     }
 
-    /// How many shards it takes to read the bundle.
-    pub fn data_shards(&self) -> usize {
-        match self.length as usize {
-            ..=MAX_WHOLE_BYTES => 1,
-            length if length <= MAX_HALVED_BYTES => 2,
-            _ => DATA_SHARDS,
-        }
+    /// Whether each stripe carries a quarter of it.
+    pub fn is_large(&self) -> bool {
+        usize::from(self.data_shards) >= DATA_STRIPES
     }
 
-    /// How many shards there are, and the length of each.
-    fn shape(&self) -> (usize, usize) {
-        let data = self.data_shards();
-        (data + usize::from(!self.is_whole()), (self.length as usize).div_ceil(data))
+    /// How many shards there are, parity included.
+    fn shards(&self) -> usize {
+        if self.is_whole() { 1 } else { LEAST_SHARDS.max(2 * usize::from(self.data_shards)) }
     }
 
-    /// Whether the manifest is within the limits and has a shard of this index and length.
-    pub fn admits(&self, index: Stripe, length: usize) -> bool {
-        (1..=MAX_BUNDLE_BYTES).contains(&(self.length as usize))
+    pub fn shard_bytes(&self) -> usize {
+        (self.length as usize).div_ceil(self.data_shards.into())
+    }
+
+    /// How many shards a stripe carries, if it carries any.
+    pub fn stripe_shards(&self) -> usize {
+        usize::from(self.data_shards).div_ceil(DATA_STRIPES)
+    }
+
+    /// Whether the manifest is within the limits, and has up to a stripe's worth of shards with these indices and bytes.
+    pub fn admits(&self, indices: &[u8], bytes: usize) -> bool {
+        let (length, data_shards) = (self.length as usize, usize::from(self.data_shards));
+        (1..=MAX_BUNDLE_BYTES).contains(&length)
+            && data_shards == data_shards_for(length, 2 * data_shards)
             && self.holders.len() <= MAX_GATEWAYS
-            && self.shape() == (self.leaves.len(), length)
-            && usize::from(index) < self.leaves.len()
+            && self.leaves.len() == self.shards()
+            && (data_shards..=self.shards()).contains(&self.spread_shards.into())
+            && (1..=self.stripe_shards()).contains(&indices.len())
+            && indices.iter().all(|index| usize::from(*index) < self.shards())
+            && bytes == indices.len() * self.shard_bytes()
     }
 }
 
-/// A shard's message, and the part of it that is the shard.
-#[derive(Clone)]
-pub(crate) struct Shard {
-    pub message: Bytes,
-    pub data: Bytes,
-}
-
-impl Shard {
-    fn new(manifest: &Manifest, index: Stripe, data: &[u8]) -> Shard {
-        let message = Message::Shard { manifest: manifest.clone(), index }.encode(data);
-        Shard { data: message.slice(message.len() - data.len()..), message }
-    }
-}
-
-/// The shards of one bundle that a node holds. Each matches its leaf.
+/// The shards of one bundle that a node holds.
 pub(crate) struct Bundle {
     pub id: Hash,
     pub manifest: Manifest,
-    shards: Vec<Option<Shard>>,
-    /// The leader's parity is wrong, so the missing shard cannot be rebuilt.
+    /// Each matches its leaf.
+    shards: Vec<Option<Bytes>>,
+    /// The data shards end to end, once enough shards have come.
+    data: Option<Bytes>,
+    /// The leader's parity is wrong, so missing shards cannot be rebuilt.
     inconsistent: bool,
+}
+
+/// What the leader decides of a bundle.
+pub(crate) struct Cut<'a> {
+    pub slot: Slot,
+    pub data_shards: usize,
+    pub spread_shards: usize,
+    pub holders: &'a [GatewayId],
 }
 
 impl Bundle {
     pub fn empty(id: Hash, manifest: Manifest) -> Bundle {
-        Bundle { id, shards: vec![None; manifest.leaves.len()], manifest, inconsistent: false }
-    }
-
-    #[cfg(test)]
-    pub fn cut(key: &SecretKey, chain: &ChainId, slot: Slot, bytes: &Bytes, holders: &[GatewayId]) -> Bundle {
-        Bundle::cut_after(None, key, chain, slot, bytes, holders)
+        Bundle { id, shards: vec![None; manifest.shards()], manifest, data: None, inconsistent: false }
     }
 
     /// Cuts and signs from 1 to [`MAX_BUNDLE_BYTES`] bytes.
-    pub fn cut_after(
-        previous: Option<Hash>,
-        key: &SecretKey,
-        chain: &ChainId,
-        slot: Slot,
-        bytes: &Bytes,
-        holders: &[GatewayId],
-    ) -> Bundle {
-        let (length, holders) = (bytes.len() as u32, holders.to_vec());
-        let mut manifest =
-            Manifest { slot, length, previous, holders, leaves: Vec::new(), signature: Signature([0; 64]) };
-        let size = manifest.shape().1;
-        let mut parts: Vec<Bytes> = bytes.chunks(size).map(|part| bytes.slice_ref(part)).collect();
-        if !manifest.is_whole() {
-            let mut last = parts.pop().expect("a bundle is not empty").to_vec();
-            last.resize(size, 0);
-            parts.push(last.into());
-            parts.push(parity(size, parts.iter()).into());
-        }
-        manifest.leaves = parts.iter().map(|part| leaf(part)).collect();
+    pub fn cut(key: &SecretKey, chain: &ChainId, bytes: &[u8], cut: Cut) -> Bundle {
+        let mut manifest = Manifest {
+            slot: cut.slot,
+            length: bytes.len() as u32,
+            data_shards: cut.data_shards as u8,
+            spread_shards: 0,
+            holders: cut.holders.to_vec(),
+            leaves: Vec::new(),
+            signature: Signature([0; 64]),
+        };
+        manifest.spread_shards = cut.spread_shards.min(manifest.shards()) as u8;
+        let padding = vec![0; manifest.shard_bytes() * cut.data_shards - bytes.len()];
+        let data = Bytes::from([bytes, &padding].concat());
+        let shards = Vec::from_iter((0..manifest.shards()).map(|index| make_shard(&manifest, &data, index)));
+        manifest.leaves = shards.iter().map(|shard| leaf(shard)).collect();
         let id = manifest.id();
         manifest.signature = key.sign(Purpose::Relay, chain, &id.0);
-        let shards = parts.iter().zip(0..).map(|(part, index)| Some(Shard::new(&manifest, index, part))).collect();
-        Bundle { id, manifest, shards, inconsistent: false }
+        Bundle { id, manifest, shards: shards.into_iter().map(Some).collect(), data: Some(data), inconsistent: false }
     }
 
-    /// The shard that travels on `stripe`, if any. A smaller bundle takes two or three, drawn from its id.
-    pub fn index_on(&self, stripe: Stripe) -> Option<Stripe> {
+    pub fn topic(&self) -> Topic {
+        *self.id.0.first_chunk().expect("a hash has 32 bytes")
+    }
+
+    /// The shards that travel on `stripe`. A small bundle takes only two or three stripes, drawn from its id.
+    pub fn on_stripe(&self, stripe: Stripe) -> Range<u8> {
         let drawn = (stripe + self.id.0[0] % STRIPES) % STRIPES;
-        match self.manifest.data_shards() {
-            DATA_SHARDS => Some(stripe),
-            1 => (drawn < 2).then_some(0),
-            data => (usize::from(drawn) <= data).then_some(drawn),
+        let each = self.manifest.stripe_shards() as u8;
+        match self.manifest.data_shards {
+            1 if drawn < 2 => 0..1,
+            2 if drawn < 3 => drawn..drawn + 1,
+            1 | 2 => 0..0,
+            _ => stripe * each..(stripe + 1) * each,
         }
     }
 
-    pub fn insert(&mut self, index: Stripe, shard: Shard) {
-        self.shards[usize::from(index)].get_or_insert(shard);
+    pub fn has(&self, index: u8) -> bool {
+        self.data.is_some() || self.shards[usize::from(index)].is_some()
     }
 
-    pub fn missing(&self) -> impl Iterator<Item = Stripe> {
-        self.shards.iter().zip(0..).filter(|(shard, _)| shard.is_none()).map(|(_, index)| index)
+    /// Takes a shard that matches its leaf.
+    pub fn insert(&mut self, index: u8, shard: Bytes) {
+        if self.has(index) {
+            return;
+        }
+        self.shards[usize::from(index)] = Some(shard);
+        if self.needs() == 0 {
+            let held = self.shards.iter().zip(0..).filter_map(|(shard, index)| Some((index, &shard.as_ref()?[..])));
+            let (indices, shards): (Vec<u8>, Vec<&[u8]>) = held.unzip();
+            let data = Bytes::from(tidewater_erasure::decode(&indices, shards.concat()));
+            // The data shards then take no memory of their own.
+            for index in indices.into_iter().filter(|index| *index < self.manifest.data_shards).map(usize::from) {
+                self.shards[index] = Some(make_shard(&self.manifest, &data, index));
+            }
+            self.data = Some(data);
+        }
+    }
+
+    pub fn missing(&self) -> impl Iterator<Item = u8> {
+        (0..self.shards.len() as u8).filter(|index| !self.has(*index))
     }
 
     /// How many more shards it takes to read the bundle.
     pub fn needs(&self) -> usize {
-        self.missing().count().saturating_sub(usize::from(!self.manifest.is_whole()))
+        usize::from(self.manifest.data_shards).saturating_sub(self.shards.iter().flatten().count())
     }
 
-    fn rebuild(&self) -> Vec<u8> {
-        parity(self.manifest.shape().1, self.shards.iter().flatten().map(|shard| &shard.data))
-    }
-
-    /// The message for a shard that is held or can be rebuilt.
-    pub fn message(&mut self, index: Stripe) -> Option<Bytes> {
+    /// A shard that is held or can be rebuilt.
+    pub fn shard(&mut self, index: u8) -> Option<Bytes> {
         let at = usize::from(index);
-        if self.shards.get(at)?.is_none() && self.needs() == 0 && !self.inconsistent {
-            let data = self.rebuild();
-            self.inconsistent = leaf(&data) != self.manifest.leaves[at];
-            self.shards[at] = (!self.inconsistent).then(|| Shard::new(&self.manifest, index, &data));
+        if self.shards.get(at)?.is_none() && !self.inconsistent {
+            let shard = make_shard(&self.manifest, self.data.as_ref()?, at);
+            self.inconsistent = leaf(&shard) != self.manifest.leaves[at];
+            self.shards[at] = Some(shard).filter(|_| !self.inconsistent);
         }
-        self.shards[at].as_ref().map(|shard| shard.message.clone())
+        self.shards[at].clone()
     }
 
-    /// The bytes that were published. [`Bundle::needs`] must be zero.
-    pub fn read(&self) -> Bytes {
-        if let [Some(whole)] = &self.shards[..] {
-            return whole.data.clone();
-        }
-        let data = self.manifest.data_shards();
-        let mut bytes = Vec::with_capacity(self.manifest.shape().1 * data);
-        for shard in &self.shards[..data] {
-            match shard {
-                Some(shard) => bytes.extend_from_slice(&shard.data),
-                None => bytes.append(&mut self.rebuild()),
-            }
-        }
-        bytes.truncate(self.manifest.length as usize);
-        bytes.into()
+    /// The bytes that were published, once [`Bundle::needs`] is zero.
+    pub fn read(&self) -> Option<Bytes> {
+        Some(self.data.as_ref()?.slice(..self.manifest.length as usize))
     }
 }
 
-fn parity<'a>(size: usize, parts: impl Iterator<Item = &'a Bytes>) -> Vec<u8> {
-    let mut sum = vec![0; size];
-    for part in parts {
-        sum.iter_mut().zip(&part[..]).for_each(|(sum, byte)| *sum ^= byte);
+fn make_shard(manifest: &Manifest, data: &Bytes, index: usize) -> Bytes {
+    let size = manifest.shard_bytes();
+    if index < manifest.data_shards.into() {
+        return data.slice(index * size..(index + 1) * size);
     }
-    sum
-}
-
-/// The hash of a shard. Every node hashes the whole stream for this, and BLAKE3 is four times as fast as SHA-256 there.
-pub fn leaf(shard: &[u8]) -> Hash {
-    Hash(blake3::hash(shard).into())
+    let mut parity = vec![0; size];
+    tidewater_erasure::encode(data, index as u8, &mut parity);
+    parity.into()
 }

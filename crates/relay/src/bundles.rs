@@ -4,11 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewater_rules::{Hash, PublicKey, Slot};
 
-use crate::{
-    MS,
-    bundle::{Bundle, Stripe},
-    io::Io,
-};
+use crate::{MS, bundle::Bundle, io::Io, loss::Loss, parcel::Topic};
 
 /// How long shards are kept for repair. The protocol has fetched what is missing by then.
 const KEEP: u64 = 1_000 * MS;
@@ -24,8 +20,11 @@ const MAX_PER_SLOT: usize = 8_192;
 /// time limits grow by twice the usual wait, less the first of these and at most by the second.
 const CALM_WAIT: u64 = 20 * MS;
 const MAX_SLACK: u64 = 500 * MS;
+/// A parent is late if its shards come this long after the bundle's first.
+pub(crate) const LATE: u64 = 80 * MS;
 
-/// A bundle and what the node has done about it. The `u8` fields hold one bit for each stripe.
+/// A bundle and what the node has done about it. The `u8` fields hold a bit for each stripe, and the masks of
+/// type `u64` one for each shard.
 pub(crate) struct Passing {
     pub bundle: Bundle,
     pub first_seen: u64,
@@ -35,8 +34,10 @@ pub(crate) struct Passing {
     pub delivered: bool,
     /// Sent on to the children.
     pub pushed: u8,
-    /// Sent on to a group of gateways.
-    pub spread: u8,
+    /// Sent on to the other gateways, or by the leader to a further spreader.
+    pub spread: u64,
+    /// Came without being asked for.
+    arrived: u64,
     /// The parent sent its shard in time.
     pub punctual: u8,
     pub judged: bool,
@@ -45,12 +46,12 @@ pub(crate) struct Passing {
     /// Peers that sent a shard, and so are alive and likely to have the rest soon.
     pub sources: Vec<PublicKey>,
     /// Peers that wait for a shard which this node lacks.
-    pub waiting: Vec<(PublicKey, Stripe)>,
+    pub waiting: Vec<(PublicKey, Vec<u8>)>,
     /// When to ask for what is missing, and how often that has been done.
     pub ask_at: Option<u64>,
-    pub asked: usize,
-    /// When a gateway asks for the bundle before this one, if it has not seen that by then.
-    pub look_back_at: Option<u64>,
+    pub tries: usize,
+    /// Peers that have been asked.
+    pub helpers: Vec<PublicKey>,
 }
 
 impl Passing {
@@ -67,7 +68,6 @@ struct Seen {
     spent_until: u64,
 }
 
-#[derive(Default)]
 pub(crate) struct Bundles {
     /// Oldest first.
     pub passing: VecDeque<Passing>,
@@ -75,23 +75,42 @@ pub(crate) struct Bundles {
     /// The stream's rate. It rises at once and halves in about 7 s, so that places at gateways do not come and go.
     pub bytes_per_s: usize,
     seen: BTreeMap<Slot, Seen>,
-    /// A moving average of the time from a bundle's first shard until a second parent's. Waiting for more would let a
-    /// few slow parents pass for a slow network, and keep their places.
+    /// A moving average of the time from a bundle's first shard until half of those needed. Waiting for more would let
+    /// a few slow parents pass for a slow network, and keep their places.
     usual_wait: u64,
+    /// Of the shards that leaders have spread. A gateway takes its own to meet the same.
+    pub path_loss: Loss,
 }
 
 impl Bundles {
+    pub fn new() -> Bundles {
+        let (passing, seen) = Default::default();
+        Bundles { passing, bytes: 0, bytes_per_s: 0, seen, usual_wait: 0, path_loss: Loss::assume(0.05) }
+    }
+
     pub fn find(&self, id: &Hash) -> Option<usize> {
         self.passing.iter().rposition(|passing| passing.bundle.id == *id)
     }
 
-    /// Notes that the parents in `stripes` have sent their shard of a bundle.
-    pub fn fed(&mut self, now: u64, at: usize, stripes: u8) {
+    pub fn is_complete(&self, topic: Topic) -> bool {
+        self.passing.iter().any(|passing| passing.bundle.topic() == topic && passing.bundle.needs() == 0)
+    }
+
+    pub fn has_asked(&self, helper: &PublicKey) -> bool {
+        self.passing.iter().any(|passing| passing.helpers.contains(helper))
+    }
+
+    /// Notes that shards have come unasked, and from the parents in `stripes` if from any.
+    pub fn note_push(&mut self, io: &Io, at: usize, indices: &[u8], stripes: u8) {
         let passing = &mut self.passing[at];
-        let before = passing.fed.count_ones();
         passing.fed |= stripes;
-        if before < 2 && passing.fed.count_ones() >= 2 {
-            self.usual_wait = (7 * self.usual_wait + now - passing.first_seen) / 8;
+        if io.read_until() <= passing.first_seen + passing.allow(LATE) {
+            passing.punctual |= stripes;
+        }
+        let (before, half) = (passing.arrived.count_ones(), u32::from(passing.bundle.manifest.data_shards / 2).max(2));
+        passing.arrived |= indices.iter().fold(0, |mask, index| mask | 1 << index);
+        if before < half && passing.arrived.count_ones() >= half {
+            self.usual_wait = (7 * self.usual_wait + io.now - passing.first_seen) / 8;
         }
     }
 
@@ -120,14 +139,15 @@ impl Bundles {
             delivered: false,
             pushed: 0,
             spread: 0,
+            arrived: 0,
             punctual: 0,
             judged: false,
             fed: 0,
             sources: Vec::new(),
             waiting: Vec::new(),
             ask_at: None,
-            asked: 0,
-            look_back_at: None,
+            tries: 0,
+            helpers: Vec::new(),
         });
         self.passing.len() - 1
     }
@@ -139,6 +159,11 @@ impl Bundles {
                 || self.bytes > MAX_KEPT_BYTES)
         {
             io.stats.incomplete += u64::from(!oldest.delivered);
+            if !oldest.held && !oldest.bundle.manifest.is_whole() {
+                let spread = oldest.bundle.manifest.spread_shards;
+                let lost = (0..spread).filter(|index| oldest.arrived & 1 << index == 0).count();
+                self.path_loss.add(spread.into(), lost, lost);
+            }
             self.bytes -= oldest.bundle.manifest.length as usize;
             self.passing.pop_front();
         }

@@ -9,17 +9,20 @@ use crate::{
     MS,
     bundle::{Stripe, home_stripe},
     io::Io,
-    wire::{Contact, MAX_CONTACTS, Message},
+    wire::{Contact, MAX_CONTACTS, Message, Part},
 };
 
 /// A follower's children. Each costs up to 0.3 of the stream, which leaves half a stream for repair.
-pub(crate) const FOLLOWER_FANOUT: usize = 8;
+const FOLLOWER_FANOUT: usize = 8;
 /// How long a child is fed after it last asked.
 pub(crate) const LEASE: u64 = 3_500 * MS;
+/// A follower that has lost a child for being late opens one more place after each such time.
+const REOPEN: u64 = 5_000 * MS;
 
 struct Child {
     contact: Contact,
     stripe: Stripe,
+    part: Part,
     expires: u64,
     /// What it was last told of the followers above it.
     path: Vec<PublicKey>,
@@ -27,7 +30,7 @@ struct Child {
 
 impl Child {
     fn relays(&self) -> bool {
-        home_stripe(&self.contact.key) == self.stripe
+        self.part == Part::Relay && home_stripe(&self.contact.key) == self.stripe
     }
 }
 
@@ -36,6 +39,34 @@ pub(crate) struct Offer {
     /// Zero renews the leases that there are and grants no new one.
     pub fanout: usize,
     pub path: Vec<PublicKey>,
+}
+
+/// How many children a follower takes. One whose line or processor is too slow learns it from those that leave.
+pub(crate) struct Capacity {
+    pub places: usize,
+    reopen_at: u64,
+}
+
+impl Capacity {
+    pub fn new() -> Capacity {
+        Capacity { places: FOLLOWER_FANOUT, reopen_at: 0 }
+    }
+
+    /// Whether it is worth a place high in its tree.
+    pub fn is_ample(&self) -> bool {
+        self.places >= FOLLOWER_FANOUT / 2
+    }
+
+    /// A child has left for lateness. Those that remain are as many as can be fed.
+    pub fn close(&mut self, now: u64, children: usize) {
+        (self.places, self.reopen_at) = (children, now + REOPEN);
+    }
+
+    pub fn review(&mut self, now: u64) {
+        if now >= self.reopen_at {
+            (self.places, self.reopen_at) = (FOLLOWER_FANOUT.min(self.places + 1), now + REOPEN);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -58,14 +89,22 @@ impl Children {
         self.0.iter().filter(move |child| child.stripe == stripe).map(|child| child.contact.key)
     }
 
+    /// Who gets a stripe's shards of a bundle unasked, and whether each relays them. Those that do come first.
+    pub fn to_feed(&self, stripe: Stripe, is_large: bool) -> impl Iterator<Item = (PublicKey, bool)> {
+        let fed =
+            self.0.iter().filter(move |child| child.stripe == stripe && !(is_large && child.part == Part::Standby));
+        let (relays, leaves) = (fed.clone().filter(|child| child.relays()), fed.filter(|child| !child.relays()));
+        relays.chain(leaves).map(|child| (child.contact.key, child.relays()))
+    }
+
     fn find(&self, key: &PublicKey, stripe: Stripe) -> Option<usize> {
         self.0.iter().position(|child| child.contact.key == *key && child.stripe == stripe)
     }
 
     /// Extends a lease whose terms are the same, and says whether there was one.
-    pub fn renew(&mut self, now: u64, key: &PublicKey, stripe: Stripe, offer: &Offer) -> bool {
+    pub fn renew(&mut self, now: u64, key: &PublicKey, stripe: Stripe, part: Part, offer: &Offer) -> bool {
         let same = self.find(key, stripe).filter(|at| self.0[*at].path == offer.path);
-        same.inspect(|at| self.0[*at].expires = now + LEASE).is_some()
+        same.inspect(|at| (self.0[*at].expires, self.0[*at].part) = (now + LEASE, part)).is_some()
     }
 
     /// Answers a subscription. A follower that relays the stripe takes the place of one that does not, which keeps
@@ -76,15 +115,17 @@ impl Children {
         key: PublicKey,
         address: impl FnOnce() -> Option<SocketAddr>,
         stripe: Stripe,
+        part: Part,
         offer: Offer,
     ) {
         let expires = io.now + LEASE;
         if let Some(at) = self.find(&key, stripe) {
-            (self.0[at].expires, self.0[at].path) = (expires, offer.path.clone());
+            let child = &mut self.0[at];
+            (child.expires, child.part, child.path) = (expires, part, offer.path.clone());
             return io.tell(key, Message::Accept { stripe, path: offer.path });
         }
         let Some(address) = address() else { return };
-        let child = Child { contact: Contact { key, address }, stripe, expires, path: offer.path.clone() };
+        let child = Child { contact: Contact { key, address }, stripe, part, expires, path: offer.path.clone() };
         if self.of(stripe).count() < offer.fanout {
             self.0.push(child);
         } else if offer.fanout > 0
@@ -115,10 +156,9 @@ impl Children {
         }
     }
 
-    pub fn leave(&mut self, key: &PublicKey, stripe: Stripe) {
-        if let Some(at) = self.find(key, stripe) {
-            self.0.remove(at);
-        }
+    /// Ends a lease, and says whether there was one.
+    pub fn leave(&mut self, key: &PublicKey, stripe: Stripe) -> bool {
+        self.find(key, stripe).map(|at| self.0.remove(at)).is_some()
     }
 
     pub fn remove(&mut self, key: &PublicKey) {

@@ -1,22 +1,19 @@
-//! Who the gateways are, and how the leader gets a bundle to them.
+//! Who the gateways are, which of them need a bundle, and which stripes they feed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use tidewater_protocol::Delivery;
 use tidewater_rules::{GatewayId, PublicKey, Schedule, Slot};
 
 use crate::{
     MS,
-    bundle::{Bundle, DATA_SHARDS, STRIPES, Stripe},
+    bundle::{DATA_STRIPES, STRIPES, Stripe},
     io::Io,
-    wire::{MAX_GROUP, Message},
+    wire::Message,
 };
 
 /// A gateway with followers reminds all the others in this time for each of them, so eight messages a second.
 const REMIND_EACH: u64 = 125 * MS;
-/// The leader sends each shard of a larger bundle only once. That adds a leg, on which a gateway can fail.
-const LARGE_BYTES: u32 = 64 << 10;
 /// With this many gateways for every stripe, each feeds followers in only one.
 const FEEDERS: usize = 4;
 /// They then share this many followers in each stripe.
@@ -24,7 +21,8 @@ const ROOTS: usize = 12;
 /// One of fewer gateways feeds a second follower in a stripe only while all its followers' shards come to less than this.
 const FEED_BYTES_PER_S: usize = 4_000_000;
 
-fn stripe_of(id: GatewayId) -> Stripe {
+/// The stripe that a gateway feeds, if it is one of many.
+pub(crate) fn stripe_of(id: GatewayId) -> Stripe {
     (id % GatewayId::from(STRIPES)) as Stripe
 }
 
@@ -48,7 +46,8 @@ pub(crate) struct Gateways {
     /// Until when each gateway is known to have followers.
     feeding: BTreeMap<PublicKey, u64>,
     remind_at: u64,
-    turn: usize,
+    /// How many shards this node has given out as leader. Spreaders take turns by it.
+    pub turn: usize,
 }
 
 impl Gateways {
@@ -88,7 +87,7 @@ impl Gateways {
     pub fn fanout(&self, stripe: Stripe, most: usize, bytes_per_s: usize) -> usize {
         let fanout = match self.many {
             true => ROOTS.div_ceil(self.feeders[usize::from(stripe)].len() + 1),
-            false => FEED_BYTES_PER_S / (bytes_per_s / DATA_SHARDS * usize::from(STRIPES)).max(1),
+            false => FEED_BYTES_PER_S / (bytes_per_s / DATA_STRIPES * usize::from(STRIPES)).max(1),
         };
         if self.id.is_some_and(|id| self.feeds(id, stripe)) { fanout.max(1).min(most) } else { 0 }
     }
@@ -138,55 +137,8 @@ impl Gateways {
     }
 
     /// The live gateways that lack a bundle, or need its shards for their followers.
-    pub fn targets(&self, now: u64, holders: &[GatewayId]) -> Vec<(GatewayId, PublicKey)> {
+    pub fn targets(&self, now: u64, holders: &[GatewayId]) -> Vec<GatewayId> {
         let feeds = |key: &PublicKey| self.feeding.get(key).is_some_and(|until| *until > now);
-        self.alive().filter(|(id, key)| !holders.contains(id) || feeds(key)).collect()
-    }
-
-    /// Sends a whole bundle straight to each target, as urgent since it has no second path. Otherwise targets take
-    /// turns to spread a shard to the rest. Holders are busy with the voting path, and come last
-    /// but for the weak.
-    pub fn send(&mut self, io: &mut Io, bundle: &mut Bundle, targets: &[(GatewayId, PublicKey)]) {
-        let shards: Vec<_> = (0..STRIPES).filter_map(|index| bundle.message(index)).collect();
-        if let [whole] = &shards[..] {
-            return io.send(targets.iter().map(|(_, key)| *key).collect(), Delivery::Urgent, whole.clone());
-        }
-        let (mut busy, mut free): (Vec<_>, Vec<_>) =
-            targets.iter().map(|(id, _)| *id).partition(|id| bundle.manifest.holders.contains(id));
-        if free.len() < shards.len() {
-            free.append(&mut busy);
-        }
-        // Three shards still take five paths, since a group that gets none cannot ask for the rest.
-        let paths = free.len().clamp(shards.len(), STRIPES.into());
-        for (index, shard) in shards.iter().cycle().take(paths).enumerate() {
-            // Far enough apart that, among many, no gateway spreads two shards of a bundle.
-            let first = self.turn + index * free.len() / paths;
-            let order = free.iter().cycle().skip(first % free.len().max(1)).take(free.len());
-            // Of a large bundle, a holder gets only what its followers need.
-            let needs = |id: &&GatewayId| shards.len() < STRIPES.into() || self.feeds(**id, index as Stripe);
-            let mut order: Vec<_> = order.chain(busy.iter().filter(needs)).copied().collect();
-            order.sort_by_key(|id| self.weak.contains(id));
-            self.delegate(io, shard, &order, if bundle.manifest.length > LARGE_BYTES { usize::MAX } else { MAX_GROUP });
-        }
-        self.turn += 1;
-    }
-
-    /// Deals `to` into groups of at most `size`, and has the first of each spread a shard to the others.
-    fn delegate(&self, io: &mut Io, shard: &Bytes, to: &[GatewayId], size: usize) {
-        let groups = to.len().div_ceil(size);
-        for mut group in (0..groups).map(|group| to.iter().skip(group).step_by(groups).copied()) {
-            if let Some(first) = group.find_map(|id| self.key(id)) {
-                io.send(vec![first], Delivery::Bulk, Message::Spread { to: group.collect() }.encode(shard));
-            }
-        }
-    }
-
-    /// Passes a shard to a few gateways directly, and to many through one member of each group.
-    pub fn spread(&self, io: &mut Io, shard: &Bytes, to: &[GatewayId]) {
-        if to.len() < MAX_GROUP {
-            // On the last leg a loss costs one gateway one shard, which the others make up for.
-            return io.send(to.iter().filter_map(|id| self.key(*id)).collect(), Delivery::Gossip, shard.clone());
-        }
-        self.delegate(io, shard, to, MAX_GROUP);
+        self.alive().filter(|(id, key)| !holders.contains(id) || feeds(key)).map(|(id, _)| id).collect()
     }
 }

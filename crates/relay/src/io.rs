@@ -8,7 +8,10 @@ use serde::Serialize;
 use tidewater_protocol::Delivery;
 use tidewater_rules::{PublicKey, SecretKey};
 
-use crate::wire::{Contact, Message};
+use crate::{
+    Datagrams, Parcel,
+    wire::{Contact, Message},
+};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -19,11 +22,13 @@ pub struct Config {
     pub seeds: Vec<(PublicKey, SocketAddr)>,
     /// The most followers that a gateway feeds in a stripe.
     pub gateway_fanout: usize,
+    /// The most that a plain datagram holds: from 300 to 65,000 bytes.
+    pub datagram_bytes: usize,
 }
 
 impl Config {
     pub fn new(key: SecretKey, seed: u64) -> Config {
-        Config { key, seed, seeds: Vec::new(), gateway_fanout: 3 }
+        Config { key, seed, seeds: Vec::new(), gateway_fanout: 3, datagram_bytes: 1_170 }
     }
 }
 
@@ -34,6 +39,10 @@ pub enum Output {
         delivery: Delivery,
         message: Bytes,
     },
+    /// Shards, to be coded and then sent as plain datagrams when the line has room.
+    Parcel(Parcel),
+    /// Short requests, to be sent at once.
+    Plain(Datagrams),
     /// A bundle that the leader of a recent slot has signed. What it holds is unchecked.
     Deliver(Bytes),
     /// Where a follower is said to be. A message for it follows.
@@ -49,8 +58,10 @@ pub struct Stats {
     pub delivered: u64,
     /// Bundles of which some shards came, but too few.
     pub incomplete: u64,
+    /// Before they are coded for a link.
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    pub top_ups_asked: u64,
     pub repairs_asked: u64,
     pub repairs_served: u64,
     /// Malformed or forged messages.

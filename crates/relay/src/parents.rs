@@ -3,15 +3,17 @@
 //! A search starts at a random gateway and follows the leads in each refusal down the tree. The old parent is kept
 //! until a new one has accepted.
 
+use std::ops::RangeInclusive;
+
 use rand::seq::{IteratorRandom, SliceRandom};
 use tidewater_rules::PublicKey;
 
 use crate::{
     MS,
-    bundle::{STRIPES, Stripe, home_stripe},
+    bundle::{STRIPES, Stripe, home_stripe, standby_stripe},
     children::LEASE,
     io::{Io, Shunned},
-    wire::{Contact, MAX_CONTACTS, MAX_PATH, Message},
+    wire::{Contact, MAX_CONTACTS, MAX_PATH, Message, Part},
 };
 
 const RENEW: u64 = 1_000 * MS;
@@ -28,8 +30,14 @@ const PATIENCE: u64 = 120 * MS;
 /// After this many tries a search slows down, and takes a parent that it has shunned or has in another stripe.
 const EAGER_TRIES: usize = 16;
 const SLOW_TRY: u64 = 500 * MS;
-/// How often a follower tries to move up in its own stripe, since repairs only ever push it down.
-const CLIMB: u64 = 20_000 * MS;
+/// Repairs only ever push a follower down, so it tries to move up: soon after a move, and then ever less often.
+const CLIMB: RangeInclusive<u64> = 2_000 * MS..=60_000 * MS;
+/// A leaf tries only from below this many followers.
+const DEEP: usize = 3;
+/// The standby is pushed while another parent's score is this high: after two late shards, until a few are punctual.
+const SUSPECT: u32 = 110;
+/// It may take this long until a parent that was woken pushes.
+const WAKING: u64 = 100 * MS;
 
 struct Parent {
     key: PublicKey,
@@ -38,11 +46,36 @@ struct Parent {
     heard: u64,
     renewed: u64,
     lateness: u32,
+    /// What it was last asked for, and since when it has been asked to push.
+    part: Part,
+    pushing_since: u64,
+    climb_at: u64,
+    climb_every: u64,
 }
 
 impl Parent {
     fn is_failing(&self, now: u64) -> bool {
         now >= self.heard + 3 * QUIET || (self.lateness >= TOO_LATE && now >= self.since + TENURE)
+    }
+
+    fn is_too_low(&self) -> bool {
+        self.path.len() >= if self.part == Part::Relay { 1 } else { DEEP }
+    }
+
+    /// Extends the lease when that is due, and at once if this node wants another `part`.
+    fn renew(&mut self, io: &mut Io, stripe: Stripe, part: Part) {
+        let before = std::mem::replace(&mut self.part, part);
+        if before == Part::Standby {
+            self.pushing_since = io.now + WAKING;
+        }
+        let due = (self.renewed + RENEW).min(self.renewed.max(self.heard) + QUIET + io.read_delay);
+        if before != part || (io.now >= due && io.read_until() >= self.heard + QUIET) {
+            self.renewed = io.now;
+            io.tell(self.key, Message::Subscribe { stripe, part });
+        } else if io.now >= due {
+            self.renewed = io.now;
+            io.mention(self.key, Message::Renew { stripe, part });
+        }
     }
 }
 
@@ -56,6 +89,8 @@ struct Search {
     next_at: u64,
     /// The parent is sound, and only a higher one will do.
     climbing: bool,
+    /// What the latest node was asked for.
+    part: Option<Part>,
 }
 
 #[derive(Default)]
@@ -86,7 +121,8 @@ pub(crate) struct Entries<'a> {
 pub(crate) struct Parents {
     feeds: [Feed; STRIPES as usize],
     shunned: Shunned,
-    climb_at: u64,
+    /// This node has too few places to be worth a high one itself.
+    pub is_weak: bool,
 }
 
 impl Parents {
@@ -96,6 +132,29 @@ impl Parents {
 
     pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
         self.all().map(|parent| parent.key)
+    }
+
+    pub fn of(&self, stripe: Stripe) -> Option<PublicKey> {
+        self.feeds[usize::from(stripe)].parent.as_ref().map(|parent| parent.key)
+    }
+
+    /// Whether a stripe's parent owes the shards of a large bundle that was first seen at `seen`.
+    pub fn is_pushing(&self, stripe: Stripe, seen: u64) -> bool {
+        let parent = self.feeds[usize::from(stripe)].parent.as_ref();
+        parent.is_some_and(|parent| parent.part != Part::Standby && parent.pushing_since < seen)
+    }
+
+    /// What this node wants in a stripe. Four sound stripes are enough, so the fifth then rests.
+    fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
+        let is_sound = |feed: &Feed| feed.parent.as_ref().is_some_and(|parent| parent.lateness < SUSPECT);
+        let mut others = self.feeds.iter().zip(0..).filter(|(_, other)| *other != stripe);
+        if stripe == home_stripe(me) && !self.is_weak {
+            Part::Relay
+        } else if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) {
+            Part::Standby
+        } else {
+            Part::Leaf
+        }
     }
 
     pub fn depth(&self) -> usize {
@@ -137,6 +196,9 @@ impl Parents {
         let sound = stripe != home_stripe(&io.me) || (path.len() < MAX_PATH && !path.contains(&io.me));
         if let Some(parent) = feed.parent_named(&from) {
             if sound {
+                if path.len() > parent.path.len() {
+                    (parent.climb_at, parent.climb_every) = (io.in_about(*CLIMB.start()), *CLIMB.start());
+                }
                 (parent.path, parent.heard) = (path, io.now);
                 return;
             }
@@ -147,15 +209,27 @@ impl Parents {
         let wanted =
             feed.search.as_ref().is_some_and(|search| search.asked.contains(&from) && (higher || !search.climbing));
         if !(sound && wanted) {
-            return io.tell(from, Message::Leave { stripe });
+            return io.tell(from, Message::Leave { stripe, was_late: false });
         }
         let now = io.now;
-        let new = Parent { key: from, path, since: now, heard: now, renewed: now, lateness: 0 };
+        let new = Parent {
+            key: from,
+            path,
+            since: now,
+            heard: now,
+            renewed: now,
+            lateness: 0,
+            part: feed.search.as_ref().and_then(|search| search.part).unwrap_or(Part::Leaf),
+            pushing_since: now,
+            climb_at: io.in_about(*CLIMB.start()),
+            climb_every: *CLIMB.start(),
+        };
         if let Some(old) = feed.parent.replace(new) {
-            if old.is_failing(io.read_until()) {
+            let was_late = old.is_failing(io.read_until());
+            if was_late {
                 self.shunned.insert(old.key, now + SHUN);
             }
-            io.tell(old.key, Message::Leave { stripe });
+            io.tell(old.key, Message::Leave { stripe, was_late });
         }
         feed.search = None;
         io.stats.parent_changes += 1;
@@ -182,32 +256,25 @@ impl Parents {
         self.shunned.insert(*key, io.now + SHUN);
         for (feed, stripe) in self.feeds.iter_mut().zip(0..).filter(|(feed, _)| feed.involves(key)) {
             feed.parent.take_if(|parent| parent.key == *key);
-            io.tell(*key, Message::Leave { stripe });
+            io.tell(*key, Message::Leave { stripe, was_late: false });
         }
     }
 
     /// Renews the leases, and starts and stops searches.
     pub fn review(&mut self, io: &mut Io) {
         self.shunned.expire(io.now);
-        let climb = io.now >= self.climb_at;
-        if climb {
-            self.climb_at = io.in_about(CLIMB);
-        }
-        for (feed, stripe) in self.feeds.iter_mut().zip(0..) {
+        for stripe in 0..STRIPES {
+            let part = self.part(&io.me, stripe);
+            let feed = &mut self.feeds[usize::from(stripe)];
             feed.parent.take_if(|parent| io.read_until() >= parent.heard + LEASE);
-            if let Some(parent) = &mut feed.parent
-                && io.now >= (parent.renewed + RENEW).min(parent.renewed.max(parent.heard) + QUIET + io.read_delay)
-            {
-                parent.renewed = io.now;
-                if io.read_until() >= parent.heard + QUIET {
-                    io.tell(parent.key, Message::Subscribe { stripe });
-                } else {
-                    io.mention(parent.key, Message::Renew { stripe });
-                }
+            if let Some(parent) = &mut feed.parent {
+                parent.renew(io, stripe, part);
             }
-            match feed.parent.as_ref().filter(|parent| !parent.is_failing(io.read_until())) {
+            match feed.parent.as_mut().filter(|parent| !parent.is_failing(io.read_until())) {
                 None => feed.search.get_or_insert_default().climbing = false,
-                Some(parent) if climb && stripe == home_stripe(&io.me) && !parent.path.is_empty() => {
+                Some(parent) if io.now >= parent.climb_at && parent.is_too_low() => {
+                    parent.climb_every = (2 * parent.climb_every).min(*CLIMB.end());
+                    parent.climb_at = io.in_about(parent.climb_every);
                     feed.search = Some(Search { climbing: true, ..Search::default() });
                 }
                 Some(_) => drop(feed.search.take_if(|search| !search.climbing)),
@@ -231,7 +298,8 @@ impl Parents {
             }
             if let Some(key) = self.next_to_ask(io, stripe, &mut search, entries) {
                 search.asked.push(key);
-                io.tell(key, Message::Subscribe { stripe });
+                let part = *search.part.insert(self.part(&io.me, stripe));
+                io.tell(key, Message::Subscribe { stripe, part });
             }
             search.tries += 1;
             search.asked.drain(..search.asked.len().saturating_sub(6));

@@ -8,11 +8,13 @@ use tidewater_rules::{GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slo
 
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
-    bundle::{Bundle, STRIPES, Stripe, home_stripe},
-    bundles::Bundles,
-    children::{Children, FOLLOWER_FANOUT, Offer},
+    asking::AskDebt,
+    bundle::{STRIPES, Stripe, home_stripe},
+    bundles::{Bundles, LATE},
+    children::{Capacity, Children, Offer},
     gateways::Gateways,
     io::{Io, Shunned},
+    parcel::{Inbox, Outbox, Record},
     parents::{Entries, Parents},
     sample::Sample,
     shards::Budget,
@@ -57,8 +59,10 @@ pub struct Relay {
     pub(crate) sample: Sample,
     pub(crate) for_followers: Budget,
     pub(crate) for_gateways: Budget,
-    /// A follower's requests for shards.
-    pub(crate) asks: Budget,
+    pub(crate) ask_debt: AskDebt,
+    pub(crate) inbox: Inbox,
+    pub(crate) outbox: Outbox,
+    capacity: Capacity,
     banned: Shunned,
     review_at: u64,
 }
@@ -69,13 +73,16 @@ impl Relay {
             present: Present { running: None, clock: schedule.genesis().slot_at(now.unix_ms) },
             io: Io::new(config.key.public(), config.seed, now.at.micros()),
             gateways: Gateways::default(),
-            bundles: Bundles::default(),
+            bundles: Bundles::new(),
             parents: Parents::default(),
             children: Children::default(),
             sample: Sample::new(&config.seeds),
             for_followers: Budget::default(),
             for_gateways: Budget::default(),
-            asks: Budget::of_asks(),
+            ask_debt: AskDebt::default(),
+            inbox: Inbox::new(),
+            outbox: Outbox::new(config.datagram_bytes, config.seed as u16),
+            capacity: Capacity::new(),
             banned: Shunned::default(),
             review_at: now.at.micros(),
             config,
@@ -133,12 +140,7 @@ impl Relay {
         if targets.is_empty() && self.children.is_empty() {
             return Ok(());
         }
-        // A whole bundle goes straight to each gateway, so only one in shards can pass a group by.
-        let last = self.bundles.passing.back().map(|passing| &passing.bundle);
-        let previous = last.filter(|last| !last.manifest.is_whole()).map(|last| last.id);
-        let mut bundle = Bundle::cut_after(previous, &self.config.key, self.schedule.chain(), slot, &bytes, holders);
-        self.gateways.send(&mut self.io, &mut bundle, &targets);
-        let at = self.admit(bundle);
+        let at = self.launch(slot, &bytes, holders, targets);
         self.bundles.passing[at].delivered = true;
         self.pass_on(at);
         Ok(())
@@ -163,22 +165,23 @@ impl Relay {
         bytes: Bytes,
         address: impl FnOnce() -> Option<SocketAddr>,
     ) -> Result<(), Junk> {
+        if Record::begins(&bytes) {
+            return self.on_plain(from, &bytes);
+        }
         let (message, tail) = Message::decode(&bytes).ok_or(Junk)?;
         let io = &mut self.io;
         match message {
-            Message::Shard { manifest, index } => return self.on_shard(from, manifest, index, bytes, tail, None),
-            Message::Spread { to } => {
-                let Some((Message::Shard { manifest, index }, data)) = Message::decode(&tail) else { return Err(Junk) };
-                return self.on_shard(from, manifest, index, tail, data, Some(to));
+            Message::Shards { manifest, indices, errand } => {
+                return self.on_shards(from, manifest, &indices, errand, tail);
             }
-            Message::Want { bundle, index } => self.on_want(from, &bundle, index),
+            Message::Want { bundle, indices } => self.on_want(from, &bundle, indices),
             Message::Feeding => self.gateways.is_feeding(io.now, from),
-            Message::Subscribe { stripe } | Message::Renew { stripe } => {
+            Message::Subscribe { stripe, part } | Message::Renew { stripe, part } => {
                 let offer = self.offer(stripe);
                 if !(matches!(message, Message::Renew { .. })
-                    && self.children.renew(self.io.now, &from, stripe, &offer))
+                    && self.children.renew(self.io.now, &from, stripe, part, &offer))
                 {
-                    self.children.subscribe(&mut self.io, from, address, stripe, offer);
+                    self.children.subscribe(&mut self.io, from, address, stripe, part, offer);
                 }
                 if !self.children.is_empty() {
                     self.gateways.remind(&mut self.io);
@@ -186,7 +189,11 @@ impl Relay {
             }
             Message::Accept { stripe, path } => self.parents.accepted(io, from, stripe, path),
             Message::Refuse { stripe, leads } => self.parents.refused(io, from, stripe, leads),
-            Message::Leave { stripe } => self.children.leave(&from, stripe),
+            Message::Leave { stripe, was_late } => {
+                if self.children.leave(&from, stripe) && was_late {
+                    self.capacity.close(io.now, self.children.len());
+                }
+            }
             Message::Hello { introduce } => {
                 self.sample.hello(io, &self.gateways, from, introduce.then(address).flatten())
             }
@@ -200,6 +207,25 @@ impl Relay {
         Ok(())
     }
 
+    /// Takes plain datagrams. Only a peer that may send shards can make this node keep symbols.
+    fn on_plain(&mut self, from: PublicKey, mut datagrams: &[u8]) -> Result<(), Junk> {
+        let is_source = self.gateways.contains(&from) || self.parents.expects(&from) || self.bundles.has_asked(&from);
+        while !datagrams.is_empty() {
+            match Record::take(&mut datagrams).ok_or(Junk)? {
+                (Record::TopUp(request), _) => self.outbox.top_up(&mut self.io, from, request),
+                (Record::Symbol { label, block, index }, symbol) if is_source => {
+                    let Some(bytes) = self.inbox.add(self.io.now, from, label, block, index, symbol) else { continue };
+                    let Some((Message::Shards { manifest, indices, errand }, shards)) = Message::decode(&bytes) else {
+                        return Err(Junk);
+                    };
+                    self.on_shards(from, manifest, &indices, errand, shards)?;
+                }
+                (Record::Symbol { .. }, _) => {}
+            }
+        }
+        Ok(())
+    }
+
     fn offer(&self, stripe: Stripe) -> Offer {
         if self.gateways.seated() {
             let fanout = self.gateways.fanout(stripe, self.config.gateway_fanout, self.bundles.bytes_per_s);
@@ -207,7 +233,7 @@ impl Relay {
         }
         let above = self.parents.path(stripe).filter(|_| stripe == home_stripe(&self.io.me));
         let path = [above.unwrap_or_default(), &[self.io.me]].concat();
-        Offer { fanout: if above.is_some() { FOLLOWER_FANOUT } else { 0 }, path }
+        Offer { fanout: if above.is_some() { self.capacity.places } else { 0 }, path }
     }
 
     /// When [`Relay::tick`] is next due, in microseconds on the clock of [`Now::at`].
@@ -215,7 +241,7 @@ impl Relay {
         let asks = self.bundles.passing.iter().filter_map(|passing| passing.ask_at);
         // While bundles pass, their shards bring calls enough, and a review needs no wake-up of its own.
         let review_at = self.review_at + if self.bundles.passing.is_empty() { 0 } else { REVIEW };
-        let asks = asks.chain(self.bundles.passing.iter().filter_map(|passing| passing.look_back_at));
+        let asks = asks.chain(self.inbox.deadline());
         let overdue = asks.map(|due| due + self.io.read_delay);
         overdue.chain(self.parents.deadline()).fold(review_at, u64::min).max(self.io.now)
     }
@@ -228,7 +254,7 @@ impl Relay {
             self.review();
         }
         self.ask_for_missing();
-        self.ask_for_previous();
+        self.inbox.ask_for_top_ups(&mut self.io, |topic| self.bundles.is_complete(topic));
         if self.parents.deadline().is_some_and(|due| due <= self.io.now) {
             let followers: Vec<Contact> = self.sample.followers().collect();
             self.parents.search(&mut self.io, &Entries { gateways: self.gateways.feeders(), followers: &followers });
@@ -240,6 +266,8 @@ impl Relay {
         let (io, present) = (&mut self.io, self.present);
         self.banned.expire(io.now);
         self.bundles.expire(io);
+        self.inbox.expire(io.read_until());
+        self.outbox.expire(io.read_until());
         self.bundles.gauge();
         self.bundles.retain_slots(|slot| present.is_near(slot));
         self.children.expire(io.read_until());
@@ -251,7 +279,24 @@ impl Relay {
                 self.children.shed(&mut self.io, stripe, fanout);
             }
         } else {
+            self.capacity.review(io.now);
+            self.parents.is_weak = !self.capacity.is_ample();
             self.parents.review(io);
+        }
+    }
+
+    /// Scores the parents on each bundle whose shards should all have come.
+    fn judge_parents(&mut self) {
+        for passing in &mut self.bundles.passing {
+            if passing.judged || self.io.read_until() <= passing.first_seen + passing.allow(LATE) {
+                continue;
+            }
+            passing.judged = true;
+            for stripe in (0..STRIPES).filter(|stripe| !passing.bundle.on_stripe(*stripe).is_empty()) {
+                if !passing.bundle.manifest.is_large() || self.parents.is_pushing(stripe, passing.first_seen) {
+                    self.parents.judge(stripe, passing.first_seen, passing.punctual & 1 << stripe != 0);
+                }
+            }
         }
     }
 

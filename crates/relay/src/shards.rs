@@ -1,76 +1,93 @@
-//! What a node does with a shard: check it, pass it on, deliver its bundle, and ask for or serve what is missing.
+//! What a node does with shards: check them, pass them on, deliver their bundle, and serve those who lack them.
 
 use bytes::Bytes;
-use rand::seq::{IteratorRandom, SliceRandom};
 use tidewater_protocol::Delivery;
-use tidewater_rules::{GatewayId, Hash, PublicKey, Purpose, Slot};
+use tidewater_rules::{Hash, PublicKey, Purpose, Slot};
 
 use crate::{
-    MS, Output, Relay,
-    bundle::{Bundle, DATA_SHARDS, Manifest, STRIPES, Shard, Stripe},
+    Output, Relay,
+    bundle::{Bundle, DATA_STRIPES, Manifest, STRIPES, leaf},
+    loss::Margin,
+    parcel::Recipient,
     relay::Junk,
-    wire::{MAX_GROUP, Message},
+    wire::{Errand, Message},
 };
 
-/// How long after a bundle's first shard a node asks for the rest, and how long between tries.
-const ASK_AFTER: u64 = 40 * MS;
-const MAX_ASKS: usize = 4;
-/// Where every machine is overloaded, most shards are late, and fetching them again would keep it so. A follower may
-/// ask this often at once, which bridges the loss of two parents, and then once in so many bundles.
-const ASK_BURST: u64 = 96;
-const BUNDLES_PER_ASK: usize = 4;
 const MAX_WAITING: usize = 32;
-/// How many shards of a bundle any gateway can make another spread. It cannot make a holder spread at all.
-const MAX_DELEGATED: u32 = 2;
-/// A parent is late if its shard comes this long after the bundle's first.
-const LATE: u64 = 100 * MS;
 /// What a follower may send, in streams, and what a gateway may send to repair other gateways.
-const FOLLOWER_STREAMS: u64 = 3;
-const GATEWAY_REPAIR_STREAMS: u64 = 8;
+const FOLLOWER_STREAMS: usize = 3;
+const GATEWAY_REPAIR_STREAMS: usize = 2;
 /// What a gateway may send to repair followers, in quarters of the stream.
-const GATEWAY_SPARE_SHARDS: usize = 4;
+const GATEWAY_SPARE_QUARTERS: usize = 2;
+/// A top-up delays all who are below its receiver, so one that passes its shards on gets enough parity to need few.
+pub(crate) const RELAY_MARGIN: Margin = Margin(2.0);
+/// Most parcels go to a leaf, which has the time for a top-up. This margin takes about the fewest bytes.
+const LEAF_MARGIN: Margin = Margin(0.3);
 
-/// Bytes that may be sent, or requests made. Each bundle earns some, pushes always spend, and repairs get what is left.
+/// Bytes that may be sent. Each bundle earns some, pushes always spend, and repairs get what is left.
 #[derive(Default)]
-pub(crate) struct Budget(u64);
+pub(crate) struct Budget(usize);
 
 impl Budget {
-    pub fn of_asks() -> Budget {
-        Budget(ASK_BURST * BUNDLES_PER_ASK as u64)
-    }
-
-    fn earn(&mut self, bytes: u64) {
+    fn earn(&mut self, bytes: usize) {
         self.0 = (self.0 + bytes).min(8 * bytes);
     }
 
     fn spend(&mut self, bytes: usize) {
-        self.0 = self.0.saturating_sub(bytes as u64);
+        self.0 = self.0.saturating_sub(bytes);
     }
 
     fn try_spend(&mut self, bytes: usize) -> bool {
-        self.0.checked_sub(bytes as u64).map(|left| self.0 = left).is_some()
+        self.0.checked_sub(bytes).map(|left| self.0 = left).is_some()
     }
 }
 
 impl Relay {
-    fn leader(&self, slot: Slot) -> Option<PublicKey> {
+    pub(crate) fn leader(&self, slot: Slot) -> Option<PublicKey> {
         self.schedule.key(self.schedule.duty(slot).ok()?.leader).ok()
     }
 
-    /// `group` is there if the sender wants the shard passed on to those gateways.
-    pub(crate) fn on_shard(
+    pub(crate) fn on_shards(
         &mut self,
         from: PublicKey,
         manifest: Manifest,
-        index: Stripe,
-        message: Bytes,
-        data: Bytes,
-        group: Option<Vec<GatewayId>>,
+        indices: &[u8],
+        errand: Errand,
+        shards: Bytes,
     ) -> Result<(), Junk> {
         let parent_of = self.parents.heard(self.io.now, &from);
+        let Some(at) = self.check(from, manifest, indices, &errand, &shards)? else { return Ok(()) };
+        let passing = &mut self.bundles.passing[at];
+        if !passing.sources.contains(&from) && indices.iter().any(|index| !passing.bundle.has(*index)) {
+            passing.sources.push(from);
+        }
+        for (index, shard) in indices.iter().zip(shards.chunks(passing.bundle.manifest.shard_bytes())) {
+            passing.bundle.insert(*index, shards.slice_ref(shard));
+        }
+        if errand != Errand::Answer {
+            let carries = |stripe: &u8| passing.bundle.on_stripe(*stripe).eq(indices.iter().copied());
+            let stripes = parent_of & (0..STRIPES).filter(carries).map(|stripe| 1 << stripe).sum::<u8>();
+            self.bundles.note_push(&self.io, at, indices, stripes);
+        }
+        if let Errand::Spread { to } = errand {
+            self.spread(at, indices[0], &to);
+        }
+        self.pass_on(at);
+        Ok(())
+    }
+
+    /// Gives the place of the shards' bundle among those passing, unless they are not wanted.
+    fn check(
+        &mut self,
+        from: PublicKey,
+        manifest: Manifest,
+        indices: &[u8],
+        errand: &Errand,
+        shards: &[u8],
+    ) -> Result<Option<usize>, Junk> {
         let Some(leader) = self.leader(manifest.slot).filter(|_| self.present.is_near(manifest.slot)) else {
             self.io.stats.refused += 1;
-            return Ok(());
+            return Ok(None);
         };
         let id = manifest.id();
         let known = self.bundles.find(&id);
@@ -79,11 +96,11 @@ impl Relay {
             if self.bundles.has_seen(manifest.slot, &id)
                 || !(self.gateways.contains(&from) || self.parents.expects(&from))
             {
-                return Ok(());
+                return Ok(None);
             }
             if !self.bundles.has_room(self.io.now, manifest.slot) {
                 self.io.stats.refused += 1;
-                return Ok(());
+                return Ok(None);
             }
         }
         let vouched = match known {
@@ -91,179 +108,113 @@ impl Relay {
             // The link vouches for the leader, which is enough for a bundle that goes no further.
             None => from == leader && manifest.is_whole() && self.children.is_empty(),
         };
-        // Only the leader may ask for a further leg, so a request cannot travel on.
-        let may_ask = |group: &Vec<_>| from == leader || (group.len() < MAX_GROUP && self.gateways.contains(&from));
-        if group.as_ref().is_some_and(|group| !may_ask(group) || manifest.is_whole())
+        let matches = |(index, shard): (&u8, &[u8])| leaf(shard) == manifest.leaves[usize::from(*index)];
+        if (matches!(errand, Errand::Spread { .. }) && (from != leader || manifest.is_whole()))
             || !(vouched || leader.verify(Purpose::Relay, self.schedule.chain(), &id.0, &manifest.signature))
-            || crate::bundle::leaf(&data) != manifest.leaves[usize::from(index)]
+            || !indices.iter().zip(shards.chunks(manifest.shard_bytes())).all(matches)
         {
             return Err(Junk);
         }
-
-        let at = known.unwrap_or_else(|| self.admit(Bundle::empty(id, manifest)));
-        let passing = &mut self.bundles.passing[at];
-        if let Some(group) = group
-            && passing.spread & 1 << index == 0
-            && (from == leader || (!passing.held && passing.spread.count_ones() < MAX_DELEGATED))
-        {
-            passing.spread |= 1 << index;
-            self.gateways.spread(&mut self.io, &message, &group);
-        }
-        let carried = (0..STRIPES).filter(|stripe| passing.bundle.index_on(*stripe) == Some(index));
-        let fed = parent_of & carried.map(|stripe| 1 << stripe).sum::<u8>();
-        if self.io.read_until() <= passing.first_seen + passing.allow(LATE) {
-            passing.punctual |= fed;
-        }
-        self.bundles.fed(self.io.now, at, fed);
-        let passing = &mut self.bundles.passing[at];
-        if passing.bundle.missing().any(|missing| missing == index) {
-            passing.sources.push(from);
-            passing.bundle.insert(index, Shard { message, data });
-            self.pass_on(at);
-        }
-        Ok(())
+        Ok(Some(known.unwrap_or_else(|| self.admit(Bundle::empty(id, manifest)))))
     }
 
     /// Starts on a new bundle, and gives its place among those passing.
     pub(crate) fn admit(&mut self, bundle: Bundle) -> usize {
-        let length = u64::from(bundle.manifest.length);
+        let length = bundle.manifest.length as usize;
         if !bundle.manifest.is_whole() {
-            let shards = (self.children.len() + GATEWAY_SPARE_SHARDS) as u64;
-            let seated = self.gateways.seated();
-            self.for_followers.earn(if seated {
-                shards * length / DATA_SHARDS as u64
-            } else {
-                FOLLOWER_STREAMS * length
+            self.for_followers.earn(match self.gateways.seated() {
+                true => (self.children.len() + GATEWAY_SPARE_QUARTERS) * length / DATA_STRIPES,
+                false => FOLLOWER_STREAMS * length,
             });
             self.for_gateways.earn(GATEWAY_REPAIR_STREAMS * length);
         }
         let held = self.gateways.id.is_some_and(|id| bundle.manifest.holders.contains(&id));
-        let unseen = bundle.manifest.previous.is_some_and(|previous| self.bundles.find(&previous).is_none());
-        let looks_back = unseen && self.gateways.seated() && !held && !self.bundles.passing.is_empty();
-        self.asks.0 = (self.asks.0 + 1).min(Budget::of_asks().0);
         let at = self.bundles.insert(&mut self.io, bundle);
         let passing = &mut self.bundles.passing[at];
-        passing.look_back_at = looks_back.then(|| self.io.now + passing.allow(ASK_AFTER));
         (passing.held, passing.delivered) = (held, held);
-        passing.ask_at = (!(held && self.gateways.many)).then(|| self.io.now + passing.allow(ASK_AFTER));
+        self.await_shards(at);
         at
     }
 
-    /// Does whatever the shards now held allow. A shard whose parent has failed is rebuilt from the others, so one
+    /// Does whatever the shards now held allow. Those whose parent has failed are rebuilt from the others, so one
     /// failure does not starve the tree below it.
     pub(crate) fn pass_on(&mut self, at: usize) {
-        let passing = &mut self.bundles.passing[at];
-        let whole = passing.bundle.manifest.is_whole();
         for stripe in 0..STRIPES {
-            if passing.pushed & 1 << stripe == 0
-                && self.children.of(stripe).next().is_some()
-                && let Some(message) = passing.bundle.index_on(stripe).and_then(|index| passing.bundle.message(index))
-            {
-                passing.pushed |= 1 << stripe;
-                let to: Vec<_> = self.children.of(stripe).collect();
-                self.for_followers.spend(if whole { 0 } else { to.len() * message.len() });
-                // The other stripes make up for a lost shard, which is cheaper than acknowledging every one.
-                self.io.send(to, if whole { Delivery::Bulk } else { Delivery::Gossip }, message);
-            }
+            self.feed_children(at, stripe);
         }
-        if passing.bundle.needs() == 0 {
-            passing.ask_at = None;
-            if !std::mem::replace(&mut passing.delivered, true) {
-                self.io.stats.delivered += 1;
-                self.io.outputs.push_back(Output::Deliver(passing.bundle.read()));
-            }
-        }
-        for (peer, index) in std::mem::take(&mut passing.waiting) {
-            self.serve(at, peer, index);
-        }
-    }
-
-    pub(crate) fn on_want(&mut self, from: PublicKey, id: &Hash, index: Stripe) {
-        if let Some(at) = self.bundles.find(id).filter(|at| !self.bundles.passing[*at].bundle.manifest.is_whole()) {
-            self.serve(at, from, index);
-        }
-    }
-
-    fn serve(&mut self, at: usize, peer: PublicKey, index: Stripe) {
         let passing = &mut self.bundles.passing[at];
-        if passing.held && self.gateways.many && !self.gateways.contains(&peer) {
+        if let Some(bytes) = passing.bundle.read()
+            && !std::mem::replace(&mut passing.delivered, true)
+        {
+            self.io.stats.delivered += 1;
+            self.io.outputs.push_back(Output::Deliver(bytes));
+        }
+        for (peer, indices) in std::mem::take(&mut passing.waiting) {
+            self.serve(at, peer, indices);
+        }
+        if self.lacking(at) == 0 {
+            self.bundles.passing[at].ask_at = None;
+        }
+    }
+
+    fn feed_children(&mut self, at: usize, stripe: u8) {
+        let passing = &mut self.bundles.passing[at];
+        let indices = Vec::from_iter(passing.bundle.on_stripe(stripe));
+        if passing.pushed & 1 << stripe != 0 || indices.is_empty() {
             return;
         }
-        let Some(message) = passing.bundle.message(index) else {
-            if passing.waiting.len() < MAX_WAITING && !passing.waiting.contains(&(peer, index)) {
-                passing.waiting.push((peer, index));
+        let margin = |relays| if relays { RELAY_MARGIN } else { LEAF_MARGIN };
+        let children = self.children.to_feed(stripe, passing.bundle.manifest.is_large());
+        let to = Vec::from_iter(children.map(|(key, relays)| Recipient { key, margin: margin(relays) }));
+        if !to.is_empty()
+            && let Some(message) = Message::shards(&mut passing.bundle, indices, Errand::Push)
+        {
+            passing.pushed |= 1 << stripe;
+            if passing.bundle.manifest.is_whole() {
+                // A child that lost all of it could not know, so the transport has to repair it.
+                return self.io.send(to.iter().map(|child| child.key).collect(), Delivery::Bulk, message);
+            }
+            self.for_followers.spend(to.len() * message.len());
+            self.send_parcel(at, message, &to, false);
+        }
+    }
+
+    /// Sends shards to some gateways, or to some followers. `is_spare` if they get more than they need.
+    pub(crate) fn send_parcel(&mut self, at: usize, message: Bytes, to: &[Recipient], is_spare: bool) {
+        let Some(first) = to.first() else { return };
+        let topic = self.bundles.passing[at].bundle.topic();
+        let parcel = self.outbox.wrap(message, topic, self.gateways.contains(&first.key), is_spare);
+        self.outbox.send(&mut self.io, &self.inbox.loss, parcel, to);
+    }
+
+    pub(crate) fn on_want(&mut self, from: PublicKey, id: &Hash, indices: Vec<u8>) {
+        let Some(at) = self.bundles.find(id) else { return };
+        let manifest = &self.bundles.passing[at].bundle.manifest;
+        if self.gateways.contains(&from) && self.leader(manifest.slot) == Some(self.io.me) {
+            self.spread_again(at, from, &indices);
+        } else if !manifest.is_whole() && manifest.admits(&indices, indices.len() * manifest.shard_bytes()) {
+            self.serve(at, from, indices);
+        }
+    }
+
+    fn serve(&mut self, at: usize, peer: PublicKey, indices: Vec<u8>) {
+        let (passing, is_gateway) = (&mut self.bundles.passing[at], self.gateways.contains(&peer));
+        if passing.held && self.gateways.many && !is_gateway && !self.children.contains(&peer) {
+            return;
+        }
+        if !indices.iter().all(|index| passing.bundle.has(*index)) {
+            let wish = (peer, indices);
+            if passing.waiting.len() < MAX_WAITING && !passing.waiting.contains(&wish) {
+                passing.waiting.push(wish);
             }
             return;
-        };
-        let budget = if self.gateways.contains(&peer) { &mut self.for_gateways } else { &mut self.for_followers };
-        if budget.try_spend(message.len()) {
+        }
+        let budget = if is_gateway { &mut self.for_gateways } else { &mut self.for_followers };
+        if budget.try_spend(indices.len() * passing.bundle.manifest.shard_bytes())
+            && let Some(message) = Message::shards(&mut passing.bundle, indices, Errand::Answer)
+        {
             self.io.stats.repairs_served += 1;
-            self.io.send(vec![peer], Delivery::Bulk, message);
-        }
-    }
-
-    /// Asks for the shards of each overdue bundle: first for just enough, then for all that are missing.
-    pub(crate) fn ask_for_missing(&mut self) {
-        for at in 0..self.bundles.passing.len() {
-            if self.bundles.passing[at].ask_at.is_none_or(|due| due > self.io.read_until()) {
-                continue;
-            }
-            let helpers = self.helpers(at);
-            let passing = &mut self.bundles.passing[at];
-            let count = passing.bundle.needs() + usize::from(passing.asked > 0);
-            let wanted = passing.bundle.missing().sample(&mut self.io.rng, count);
-            let affordable = self.gateways.seated() || self.asks.try_spend(wanted.len() * BUNDLES_PER_ASK);
-            for (index, helper) in wanted.into_iter().zip(helpers.into_iter().cycle()).filter(|_| affordable) {
-                self.io.stats.repairs_asked += 1;
-                self.io.tell(helper, Message::Want { bundle: passing.bundle.id, index });
-            }
-            passing.asked += 1;
-            passing.ask_at = (passing.asked < MAX_ASKS).then(|| self.io.now + passing.allow(ASK_AFTER));
-        }
-    }
-
-    /// Asks for a first shard of each bundle that has passed this gateway by, from those that sent the next one.
-    pub(crate) fn ask_for_previous(&mut self) {
-        for at in 0..self.bundles.passing.len() {
-            let passing = &mut self.bundles.passing[at];
-            let due =
-                passing.look_back_at.take_if(|due| *due <= self.io.read_until()).and(passing.bundle.manifest.previous);
-            if let Some(bundle) = due.filter(|previous| self.bundles.find(previous).is_none()) {
-                for (helper, index) in self.bundles.passing[at].sources.iter().zip(0..2) {
-                    self.io.stats.repairs_asked += 1;
-                    self.io.tell(*helper, Message::Want { bundle, index });
-                }
-            }
-        }
-    }
-
-    /// Whom to ask for a bundle, best first.
-    fn helpers(&mut self, at: usize) -> Vec<PublicKey> {
-        let passing = &self.bundles.passing[at];
-        let mut helpers = passing.sources.clone();
-        helpers.shuffle(&mut self.io.rng);
-        if self.gateways.seated() {
-            // Many lack the same shards. At first only those that spread one ask the leader, and the rest ask them.
-            if (passing.spread != 0) == passing.asked.is_multiple_of(2) {
-                return self.leader(passing.bundle.manifest.slot).into_iter().collect();
-            }
-        } else if passing.asked > 0 {
-            // Parents are busy and may be short too, while half of all followers have no child and bytes to spare.
-            let strangers = self.sample.followers().map(|contact| contact.key).sample(&mut self.io.rng, 2);
-            helpers.splice(1.min(helpers.len())..1.min(helpers.len()), strangers);
-        }
-        helpers
-    }
-
-    /// Scores the parents on each bundle whose shards should all have come.
-    pub(crate) fn judge_parents(&mut self) {
-        for passing in &mut self.bundles.passing {
-            if !passing.judged && self.io.read_until() > passing.first_seen + passing.allow(LATE) {
-                passing.judged = true;
-                for stripe in (0..STRIPES).filter(|stripe| passing.bundle.index_on(*stripe).is_some()) {
-                    self.parents.judge(stripe, passing.first_seen, passing.punctual & 1 << stripe != 0);
-                }
-            }
+            self.send_parcel(at, message, &[Recipient { key: peer, margin: RELAY_MARGIN }], false);
         }
     }
 }

@@ -6,14 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_rules::{GatewayId, Hash, MAX_GATEWAYS, PublicKey, encode};
 
-use crate::bundle::{Manifest, STRIPES, Stripe};
+use crate::bundle::{Bundle, Manifest, STRIPES, Stripe};
 
 /// The first byte of every relay message, by which a node tells them from the protocol's.
 pub const CHANNEL: u8 = 0x52;
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
-/// The most gateways in a group, one of which passes a shard to the rest.
-pub(crate) const MAX_GROUP: usize = 16;
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
 /// The most addresses in one message.
@@ -21,7 +19,7 @@ pub(crate) const MAX_CONTACTS: usize = 4;
 
 /// Whether a relay's message ends with the bytes of a shard.
 pub fn carries_shard(message: &Bytes) -> bool {
-    matches!(Message::decode(message), Some((Message::Shard { .. } | Message::Spread { .. }, _)))
+    matches!(Message::decode(message), Some((Message::Shards { .. }, _)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,27 +35,46 @@ impl Contact {
     }
 }
 
+/// Why shards are sent.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Errand {
+    /// As a matter of course, by a spreader or a parent.
+    Push,
+    /// They were asked for.
+    Answer,
+    /// By the leader, so that the receiver sends the first of them to these gateways.
+    Spread { to: Vec<GatewayId> },
+}
+
+/// What a child wants of its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Part {
+    /// It can feed children of its own in this stripe.
+    Relay,
+    Leaf,
+    /// It wants the shards of a large bundle only when it asks.
+    Standby,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Message {
-    /// The tail is the shard. The message is the same on every hop, so relaying it copies nothing.
-    Shard {
+    /// The tail is the shards, end to end.
+    Shards {
         manifest: Manifest,
-        index: Stripe,
+        indices: Vec<u8>,
+        errand: Errand,
     },
-    /// Between gateways: the tail is a whole shard message, for the receiver and for these gateways.
-    Spread {
-        to: Vec<GatewayId>,
-    },
-    /// Send me this shard once you have it.
+    /// Send me these shards once you have them.
     Want {
         bundle: Hash,
-        index: Stripe,
+        indices: Vec<u8>,
     },
     /// Between gateways: I have followers, so send me even the bundles that I hold.
     Feeding,
     /// Starts or renews a lease on a stripe.
     Subscribe {
         stripe: Stripe,
+        part: Part,
     },
     /// `path` names the followers from below the gateway down to the sender.
     Accept {
@@ -69,8 +86,10 @@ pub(crate) enum Message {
         stripe: Stripe,
         leads: Vec<Contact>,
     },
+    /// Ends a lease. `was_late` if the receiver has fed the sender too slowly.
     Leave {
         stripe: Stripe,
+        was_late: bool,
     },
     /// Asks for [`Message::Peers`]. With `introduce`, the sender also offers itself for the receiver's sample.
     Hello {
@@ -84,10 +103,18 @@ pub(crate) enum Message {
     /// As [`Message::Subscribe`], from a child that is being fed. It is answered only if something has changed.
     Renew {
         stripe: Stripe,
+        part: Part,
     },
 }
 
 impl Message {
+    /// The message for some shards of a bundle, if they are held or can be rebuilt.
+    pub fn shards(bundle: &mut Bundle, indices: Vec<u8>, errand: Errand) -> Option<Bytes> {
+        let shards = indices.iter().map(|index| bundle.shard(*index)).collect::<Option<Vec<_>>>()?;
+        let head = Message::Shards { manifest: bundle.manifest.clone(), indices, errand }.encode(&[]);
+        Some([&[head], &shards[..]].concat().concat().into())
+    }
+
     pub fn encode(&self, tail: &[u8]) -> Bytes {
         [&[CHANNEL, VERSION], &encode(self)[..], tail].concat().into()
     }
@@ -103,13 +130,13 @@ impl Message {
         let known = |stripe: &Stripe| *stripe < STRIPES;
         let few = |contacts: &[Contact]| contacts.len() <= MAX_CONTACTS && contacts.iter().all(Contact::is_one_host);
         match self {
-            Message::Shard { manifest, index } => manifest.admits(*index, tail),
-            Message::Spread { to } => to.len() < 2 * MAX_GATEWAYS,
+            Message::Shards { errand: Errand::Spread { to }, .. } if to.len() >= 2 * MAX_GATEWAYS => false,
+            Message::Shards { manifest, indices, .. } => manifest.admits(indices, tail),
             _ if tail > 0 => false,
-            Message::Want { index: stripe, .. }
-            | Message::Subscribe { stripe }
-            | Message::Renew { stripe }
-            | Message::Leave { stripe } => known(stripe),
+            Message::Want { indices, .. } => indices.len() <= u64::BITS as usize,
+            Message::Subscribe { stripe, .. } | Message::Renew { stripe, .. } | Message::Leave { stripe, .. } => {
+                known(stripe)
+            }
             Message::Accept { stripe, path } => known(stripe) && path.len() <= MAX_PATH,
             Message::Refuse { stripe, leads } => known(stripe) && few(leads),
             Message::Peers { contacts } => few(contacts),

@@ -317,6 +317,10 @@ impl<'a> World<'a> {
                 tidewater_relay::Output::Send { to, message, .. } => {
                     self.transmit(index, &to, Traffic::Relayed, |to| Happening::Relayed(index, to, message.clone()));
                 }
+                tidewater_relay::Output::Parcel(parcel) => {
+                    parcel.code().into_iter().for_each(|datagrams| self.transmit_plain(index, datagrams));
+                }
+                tidewater_relay::Output::Plain(datagrams) => self.transmit_plain(index, datagrams),
                 tidewater_relay::Output::Deliver(bytes) => {
                     if let Some(segment) = self.bundles.decode(bytes) {
                         self.at(self.time, Happening::Message(index, index, Letter::new(Message::Log(segment))));
@@ -338,6 +342,12 @@ impl<'a> World<'a> {
             self.at(deadline, Happening::Wake(index));
         }
         self.hosts[index].process = Some(process);
+    }
+
+    /// The datagrams of one send share their fate here.
+    fn transmit_plain(&mut self, from: usize, datagrams: tidewater_relay::Datagrams) {
+        let tidewater_relay::Datagrams { to, contents, .. } = datagrams;
+        self.transmit(from, &[to], Traffic::Relayed, |to| Happening::Relayed(from, to, contents.clone()));
     }
 
     fn carry_out(&mut self, index: usize, output: Output) {

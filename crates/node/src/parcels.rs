@@ -1,0 +1,94 @@
+//! The thread that codes the relay's parcels and sends them.
+//!
+//! A gateway's votes must not wait behind them, on its cores or on its line. So they leave as the line has room, and those
+//! for followers only once none for a gateway is left.
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use parking_lot::Mutex;
+use tidewater_relay::{Datagrams, Parcel};
+use tidewater_runtime::{Micros, Next, Priority, Thread};
+
+use crate::shared::Shared;
+
+const MAX_WAITING_BYTES: usize = 16 << 20;
+/// A gigabit line sends what the budget lets ahead in twice this time.
+const LOOK_AGAIN_MICROS: Micros = 500;
+/// By then those for gateways, and those for followers, have been asked of someone else.
+const PATIENCE_MICROS: [Micros; 2] = [400_000, 150_000];
+
+/// Parcels with the time at which each came, oldest first.
+#[derive(Default)]
+struct Queue {
+    parcels: VecDeque<(Micros, Parcel)>,
+    bytes: usize,
+}
+
+/// For gateways, and for followers.
+type Queues = [Mutex<Queue>; 2];
+
+pub struct ParcelSender {
+    queues: Arc<Queues>,
+    thread: Arc<dyn Thread>,
+}
+
+impl ParcelSender {
+    pub fn start(shared: Arc<Shared>) -> io::Result<ParcelSender> {
+        let (queues, runtime) = (Arc::new(Queues::default()), shared.runtime);
+        let mut worker = Worker { shared, queues: queues.clone(), coded: Default::default() };
+        Ok(ParcelSender { queues, thread: runtime.spawn("parcels", Priority::Lengthy, move || worker.step())? })
+    }
+
+    /// Never waits. Returns whether there was room.
+    #[must_use]
+    pub fn push(&self, now: Micros, parcel: Parcel) -> bool {
+        let mut queue = self.queues[usize::from(!parcel.for_gateways)].lock();
+        if queue.bytes >= MAX_WAITING_BYTES {
+            return false;
+        }
+        queue.bytes += parcel.message.len();
+        queue.parcels.push_back((now, parcel));
+        drop(queue);
+        self.thread.wake();
+        true
+    }
+}
+
+struct Worker {
+    shared: Arc<Shared>,
+    queues: Arc<Queues>,
+    /// What is left of the parcel that was last taken from each queue, and when that came.
+    coded: [(Micros, VecDeque<Datagrams>); 2],
+}
+
+impl Worker {
+    fn step(&mut self) -> Next {
+        let now = self.shared.runtime.micros();
+        let Some(queue) = (0..self.queues.len()).find(|queue| self.refill(*queue, now)) else { return Next::WhenWoken };
+        let network = self.shared.network();
+        if self.shared.gateway && !network.is_line_free() {
+            return Next::At(now + LOOK_AGAIN_MICROS);
+        }
+        if let Some(Datagrams { to, contents, each_bytes }) = self.coded[queue].1.pop_front() {
+            network.send_plain(&to, &contents, each_bytes);
+        }
+        Next::Now
+    }
+
+    /// Codes a queue's next parcel if the last has left or waited too long, and says whether there is anything to send.
+    fn refill(&mut self, queue: usize, now: Micros) -> bool {
+        let is_fresh = |came_at: Micros| now < came_at + PATIENCE_MICROS[queue];
+        let (came_at, datagrams) = &mut self.coded[queue];
+        while datagrams.is_empty() || !is_fresh(*came_at) {
+            datagrams.clear();
+            let mut waiting = self.queues[queue].lock();
+            let Some((next_came_at, parcel)) = waiting.parcels.pop_front() else { return false };
+            waiting.bytes -= parcel.message.len();
+            drop(waiting);
+            if is_fresh(next_came_at) {
+                (*came_at, *datagrams) = (next_came_at, parcel.code().into());
+            }
+        }
+        true
+    }
+}

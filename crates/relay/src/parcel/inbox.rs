@@ -1,0 +1,182 @@
+//! Puts parcels together, asks for their top-ups, and measures the loss.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidewater_rules::PublicKey;
+
+use super::{Datagrams, Label, Record, TopUp, Topic};
+use crate::{
+    MS, Output,
+    io::Io,
+    loss::{Loss, Margin},
+};
+
+/// A parcel's symbols leave together, so after this pause no more are coming.
+const QUIET: u64 = 2 * MS;
+/// A spare parcel waits this long, since the others may yet make up for it.
+const SPARE_QUIET: u64 = 15 * MS;
+const MAX_ATTEMPTS: u8 = 4;
+/// A further attempt costs a round trip, and these few symbols next to nothing.
+const TOP_UP_MARGIN: Margin = Margin(1.7);
+const REQUEST_MARGIN: Margin = Margin(2.5);
+/// A parcel is remembered for this long, so that stray symbols do not start it anew.
+const KEEP: u64 = 500 * MS;
+/// What one sender can make a node remember, and hold unfinished. Beyond that it loses its own oldest parcels.
+const MAX_PARCELS_EACH: usize = 256;
+const MAX_UNFINISHED_BYTES_EACH: usize = 6 << 20;
+const FIRST_ROUND_TRIP: u64 = 20 * MS;
+
+#[derive(Default)]
+struct Block {
+    /// Those of the symbols that have come. The block is complete when they are as many as its data symbols.
+    indices: Vec<u8>,
+    /// The symbols in the same order, and once the block is complete its data.
+    bytes: Vec<u8>,
+}
+
+impl Block {
+    /// Counts the gaps below the highest index. What a full queue cuts from the end is no loss that parity would mend.
+    fn count_loss(&self, loss: &mut Loss) {
+        let mut indices = self.indices.clone();
+        indices.sort_unstable();
+        let Some(&highest) = indices.last() else { return };
+        let runs = indices.chunk_by(|one, next| *one == next - 1).count() - usize::from(indices[0] == 0);
+        let sent = usize::from(highest) + 1;
+        loss.add(sent, sent - indices.len(), runs);
+    }
+}
+
+struct Arrival {
+    from: PublicKey,
+    label: Label,
+    began_at: u64,
+    /// Empty once the parcel has been delivered.
+    blocks: Vec<Block>,
+    top_up_at: Option<u64>,
+    attempts: u8,
+    /// When the first request that has no answer was sent.
+    asked_at: Option<u64>,
+}
+
+impl Arrival {
+    fn needs(&self, block: u8) -> usize {
+        self.label.symbols_of(block).len() - self.blocks[usize::from(block)].indices.len()
+    }
+
+    fn unfinished_bytes(&self) -> usize {
+        if self.blocks.is_empty() { 0 } else { self.label.message_bytes as usize }
+    }
+
+    fn take_message(&mut self) -> Bytes {
+        let mut blocks = std::mem::take(&mut self.blocks).into_iter().map(|block| block.bytes);
+        let mut message = blocks.next().unwrap_or_default();
+        blocks.for_each(|block| message.extend_from_slice(&block));
+        message.truncate(self.label.message_bytes as usize);
+        message.into()
+    }
+}
+
+pub(crate) struct Inbox {
+    /// Oldest first.
+    arrivals: VecDeque<Arrival>,
+    /// Of symbols, on all links together. The node takes its own parcels to meet the same.
+    pub loss: Loss,
+    /// How long top-ups have lately taken. It rises quickly and falls slowly, since peers are at different distances.
+    round_trip: u64,
+}
+
+impl Inbox {
+    pub fn new() -> Inbox {
+        Inbox { arrivals: VecDeque::new(), loss: Loss::assume(0.2), round_trip: FIRST_ROUND_TRIP }
+    }
+
+    /// Takes a symbol, and gives the message that it completes.
+    pub fn add(&mut self, now: u64, from: PublicKey, label: Label, at: u8, index: u8, symbol: &[u8]) -> Option<Bytes> {
+        let known = self.arrivals.iter().rposition(|arrival| arrival.label == label && arrival.from == from);
+        let place = known.unwrap_or_else(|| self.begin(now, from, label));
+        let arrival = &mut self.arrivals[place];
+        if let Some(asked_at) = arrival.asked_at.take() {
+            let (took, weight) = (now - asked_at, if now - asked_at > self.round_trip { 4 } else { 32 });
+            self.round_trip = ((weight - 1) * self.round_trip + took) / weight;
+        }
+        let (block, needed) = (arrival.blocks.get_mut(usize::from(at))?, label.symbols_of(at).len());
+        if block.indices.len() == needed || block.indices.contains(&index) {
+            return None;
+        }
+        arrival.top_up_at = Some(now + if label.is_spare { SPARE_QUIET } else { QUIET });
+        block.bytes.reserve_exact(needed * symbol.len() - block.bytes.len());
+        block.bytes.extend_from_slice(symbol);
+        block.indices.push(index);
+        if block.indices.len() < needed {
+            return None;
+        }
+        if arrival.attempts == 0 {
+            block.count_loss(&mut self.loss);
+        }
+        block.bytes = tidewater_erasure::decode(&block.indices, std::mem::take(&mut block.bytes));
+        (0..label.blocks() as u8).all(|block| arrival.needs(block) == 0).then(|| {
+            arrival.top_up_at = None;
+            arrival.take_message()
+        })
+    }
+
+    fn begin(&mut self, now: u64, from: PublicKey, label: Label) -> usize {
+        let (mut parcels, mut bytes) = (1, label.message_bytes as usize);
+        let excess = self.arrivals.iter().rposition(|older| {
+            parcels += usize::from(older.from == from);
+            bytes += if older.from == from { older.unfinished_bytes() } else { 0 };
+            parcels > MAX_PARCELS_EACH || bytes > MAX_UNFINISHED_BYTES_EACH
+        });
+        if let Some(last) = excess {
+            let mut places = 0..;
+            self.arrivals.retain(|older| places.next() > Some(last) || older.from != from);
+        }
+        let blocks = (0..label.blocks()).map(|_| Block::default()).collect();
+        let arrival = Arrival { from, label, began_at: now, blocks, top_up_at: None, attempts: 0, asked_at: None };
+        self.arrivals.push_back(arrival);
+        self.arrivals.len() - 1
+    }
+
+    pub fn deadline(&self) -> Option<u64> {
+        self.arrivals.iter().filter_map(|arrival| arrival.top_up_at).min()
+    }
+
+    /// Asks for what each overdue parcel lacks, unless it is spare and its bundle `is_complete`.
+    pub fn ask_for_top_ups(&mut self, io: &mut Io, is_complete: impl Fn(Topic) -> bool) {
+        for arrival in &mut self.arrivals {
+            if arrival.top_up_at.take_if(|due| *due <= io.read_until()).is_none() {
+                continue;
+            }
+            let short = Vec::from_iter((0..arrival.blocks.len() as u8).filter(|block| arrival.needs(*block) > 0));
+            if arrival.attempts == 0 {
+                short.iter().for_each(|block| arrival.blocks[usize::from(*block)].count_loss(&mut self.loss));
+            }
+            if arrival.attempts == MAX_ATTEMPTS || (arrival.label.is_spare && is_complete(arrival.label.topic)) {
+                continue;
+            }
+            arrival.attempts += 1;
+            arrival.asked_at.get_or_insert(io.now);
+            arrival.top_up_at = Some(io.now + self.round_trip * 5 / 4 + QUIET);
+            let request = |block: u8| {
+                // The indices above the highest that has come are sure to be new.
+                let highest = arrival.blocks[usize::from(block)].indices.iter().max();
+                let first = highest.map_or(0, |highest| highest.wrapping_add(1));
+                let count = self.loss.enough_for(arrival.needs(block), TOP_UP_MARGIN) as u8;
+                Record::TopUp(TopUp { serial: arrival.label.serial, block, first, count, attempt: arrival.attempts })
+            };
+            let requests = Vec::from_iter(short.iter().map(|block| request(*block).encode()));
+            let contents = requests.concat().repeat(self.loss.enough_for(1, REQUEST_MARGIN)).into();
+            io.stats.top_ups_asked += 1;
+            io.outputs.push_back(Output::Plain(Datagrams {
+                to: arrival.from,
+                contents,
+                each_bytes: requests[0].len(),
+            }));
+        }
+    }
+
+    pub fn expire(&mut self, now: u64) {
+        while self.arrivals.pop_front_if(|oldest| oldest.began_at + KEEP <= now).is_some() {}
+    }
+}

@@ -1,0 +1,114 @@
+//! How a bundle gets from the leader to the gateways: each shard goes to one, its *spreader*, which sends it to the rest.
+//!
+//! Any so many shards will do, and each takes a path of its own. So it does not matter which sends are lost, or which
+//! gateways are slow or dead, and the leader sends each shard only once.
+
+use tidewater_protocol::Delivery;
+use tidewater_rules::{GatewayId, PublicKey, Slot};
+
+use crate::{
+    Relay,
+    bundle::{Bundle, Cut, DATA_STRIPES, STRIPES, data_shards_for},
+    gateways::stripe_of,
+    loss::Margin,
+    parcel::Recipient,
+    shards::RELAY_MARGIN,
+    wire::{Errand, Message},
+};
+
+/// For a shard on its way from a spreader. The spare shards make up for the few that fail.
+const SPREAD_MARGIN: Margin = Margin(1.5);
+/// For the number of shards that are spread. The few gateways that get too few ask the others.
+const PATHS_MARGIN: Margin = Margin(1.5);
+/// So many shards are spread however small the bundle, since many gateways may have died unnoticed.
+const LEAST_PATHS: usize = 6;
+
+impl Relay {
+    /// Cuts a bundle, sends it on its way, and gives its place among those passing.
+    pub(crate) fn launch(&mut self, slot: Slot, bytes: &[u8], holders: &[GatewayId], targets: Vec<GatewayId>) -> usize {
+        let spreaders = self.choose_spreaders(holders, &targets);
+        let data_shards = data_shards_for(bytes.len(), spreaders.len());
+        // Every stripe's shards are spread, for the holders that feed it.
+        let least = LEAST_PATHS.min(spreaders.len()).max(data_shards + data_shards.div_ceil(DATA_STRIPES));
+        let spread_shards = self.bundles.path_loss.enough_for(data_shards, PATHS_MARGIN).max(least);
+        let cut = Cut { slot, data_shards, spread_shards, holders };
+        let at = self.admit(Bundle::cut(&self.config.key, self.schedule.chain(), bytes, cut));
+        let bundle = &mut self.bundles.passing[at].bundle;
+        if bundle.manifest.is_whole() {
+            // It has no second path, so it goes as urgent.
+            let to = Vec::from_iter(targets.iter().filter_map(|id| self.gateways.key(*id)));
+            let whole = Message::shards(bundle, vec![0], Errand::Push).expect("the leader has every shard");
+            self.io.send(to, Delivery::Urgent, whole);
+            return at;
+        }
+        let in_turn = spreaders.iter().cycle().skip(self.gateways.turn % spreaders.len().max(1));
+        for (index, spreader) in (0..bundle.manifest.spread_shards).zip(in_turn) {
+            self.gateways.turn += 1;
+            self.delegate(at, index, *spreader, &targets);
+        }
+        at
+    }
+
+    /// Holders are busy with the voting path, and the weak cannot keep up, so each are spared if enough others remain.
+    fn choose_spreaders(&self, holders: &[GatewayId], targets: &[GatewayId]) -> Vec<GatewayId> {
+        let sound = Vec::from_iter(targets.iter().copied().filter(|id| !self.gateways.weak.contains(id)));
+        let free = Vec::from_iter(sound.iter().copied().filter(|id| !holders.contains(id)));
+        match (free.len() >= STRIPES.into(), sound.is_empty()) {
+            (true, _) => free,
+            (false, false) => sound,
+            (false, true) => targets.to_vec(),
+        }
+    }
+
+    /// Has `spreader` send a shard to the other `targets`. Among many, a holder gets only what its followers need.
+    fn delegate(&mut self, at: usize, index: u8, spreader: GatewayId, targets: &[GatewayId]) {
+        let bundle = &mut self.bundles.passing[at].bundle;
+        let is_spared = |id: &GatewayId| self.gateways.many && bundle.manifest.holders.contains(id);
+        let needs =
+            |id: &GatewayId| *id != spreader && (!is_spared(id) || bundle.on_stripe(stripe_of(*id)).contains(&index));
+        let mut to = Vec::from_iter(targets.iter().copied().filter(needs));
+        // Each spreader starts at another place, so that a gateway's shards do not all meet on its line.
+        let start =
+            to.len() * usize::from(index % bundle.manifest.spread_shards) / usize::from(bundle.manifest.spread_shards);
+        to.rotate_left(start);
+        if let Some(key) = self.gateways.key(spreader)
+            && let Some(message) = Message::shards(bundle, vec![index], Errand::Spread { to })
+        {
+            self.send_parcel(at, message, &[Recipient { key, margin: RELAY_MARGIN }], false);
+        }
+    }
+
+    /// As a spreader, sends a shard on, but only once.
+    pub(crate) fn spread(&mut self, at: usize, index: u8, to: &[GatewayId]) {
+        let passing = &mut self.bundles.passing[at];
+        if passing.spread & 1 << index == 0
+            && let Some(message) = Message::shards(&mut passing.bundle, vec![index], Errand::Push)
+        {
+            passing.spread |= 1 << index;
+            let mut keys = Vec::new();
+            for key in to.iter().filter_map(|id| self.gateways.key(*id)) {
+                keys.extend((!keys.contains(&key)).then_some(key));
+            }
+            let to = Vec::from_iter(keys.into_iter().map(|key| Recipient { key, margin: SPREAD_MARGIN }));
+            self.send_parcel(at, message, &to, true);
+        }
+    }
+
+    /// As leader, answers a gateway that lacks the shards with these indices. If it has had to ask here, so do others, and
+    /// it is evidently alive. So it gets one more shard to spread. All requests together cost at most one more bundle.
+    pub(crate) fn spread_again(&mut self, at: usize, asker: PublicKey, indices: &[u8]) {
+        let passing = &mut self.bundles.passing[at];
+        let manifest = &passing.bundle.manifest;
+        let is_fresh = |index: &u8| usize::from(*index) < manifest.leaves.len() && passing.spread & 1 << index == 0;
+        if !manifest.is_whole()
+            && passing.spread.count_ones() < manifest.data_shards.into()
+            && let Some(index) = indices.iter().copied().filter(is_fresh).max()
+            && let Some(spreader) = self.schedule.id_of(&asker).filter(|id| !self.gateways.weak.contains(id))
+        {
+            passing.spread |= 1 << index;
+            self.io.stats.repairs_served += 1;
+            let targets = self.gateways.targets(self.io.now, &manifest.holders);
+            self.delegate(at, index, spreader, &targets);
+        }
+    }
+}
