@@ -146,7 +146,7 @@ impl Driver {
                 self.last_sync = self.sync_base + number;
                 journal.sync(self.last_sync);
             }
-            Output::Serve { to, after } => server.request(to, after),
+            Output::Serve { to, after, bytes } => server.request(to, after, bytes),
             Output::Publish { slot, segment, holders } => {
                 let (bytes, alive) = (segment.size(), self.machine.alive(now));
                 if !self.publisher.push(shared.me, Job::Publish { slot, segment, holders, alive }, bytes) {

@@ -24,6 +24,8 @@ use crate::{
 
 /// How often the relay is told what the protocol knows.
 const REFRESH_MICROS: u64 = 200_000;
+/// 15 s of the peak. By the time that a follower has fetched more, the relay has brought more than it can keep.
+const FAR_BEHIND_ENTRIES: u64 = 600_000;
 const MAX_UNREAD_BYTES: usize = 24 << 20;
 
 pub enum Job {
@@ -66,6 +68,8 @@ impl Relayer {
             if self.shared.gateway {
                 self.relay.set_alive(&alive);
                 self.relay.set_weak(status.declining);
+            } else {
+                self.relay.set_far_behind(status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
             }
         }
     }
@@ -74,6 +78,11 @@ impl Relayer {
         match job {
             Job::Receive(from, bytes) => {
                 self.shared.runtime.note(Work::Shard, bytes.len());
+                if self.relay.awaits_round_trip(&from)
+                    && let Some(link) = self.shared.network().link_stats(&from)
+                {
+                    self.relay.set_round_trip(&from, link.round_trip.as_micros() as u64);
+                }
                 self.relay.receive(now, from, bytes, || self.shared.network().address_of(&from))
             }
             Job::Publish { slot, segment, holders, alive } => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_net::Class;
-use tidewater_protocol::{Message, SMALL_PAGE_BYTES};
+use tidewater_protocol::Message;
 use tidewater_rules::{Position, PublicKey};
 use tidewater_runtime::Priority;
 
@@ -14,14 +14,13 @@ use crate::{
     wire,
 };
 
-const PAGE_BYTES: usize = 2 << 20;
 /// What a request weighs in its queue. A peer has one waiting at most, so peers take turns.
 const REQUEST_BYTES: usize = 1 << 10;
 
 pub struct Server {
     shared: Arc<Shared>,
-    gateways: Arc<Lane<Position>>,
-    strangers: Arc<Lane<Position>>,
+    gateways: Arc<Lane<(Position, usize)>>,
+    strangers: Arc<Lane<(Position, usize)>>,
 }
 
 impl Server {
@@ -30,28 +29,23 @@ impl Server {
             let (bounds, shared) = (Bounds { bytes: 64 * REQUEST_BYTES, sender_bytes: REQUEST_BYTES }, shared.clone());
             let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
             Lane::new(shared.runtime, Spec { name, threads: 1, bounds, batch_bytes: 0, priority }, move |requests| {
-                requests.into_iter().for_each(|(to, after)| serve(&shared, to, after));
+                requests.into_iter().for_each(|(to, (after, bytes))| serve(&shared, to, after, bytes));
             })
         };
         let (gateways, strangers) = (lane("serve-gateways"), lane("serve-strangers"));
         Server { shared: shared.clone(), gateways, strangers }
     }
 
-    pub fn request(&self, to: PublicKey, after: Position) {
+    pub fn request(&self, to: PublicKey, after: Position, bytes: usize) {
         let lane = if self.shared.peers.is_gateway(&to) { &self.gateways } else { &self.strangers };
-        if !lane.push(to, after, REQUEST_BYTES) {
+        if !lane.push(to, (after, bytes), REQUEST_BYTES) {
             self.shared.metrics.overflowed(lane.name());
         }
     }
 }
 
 /// A peer that gets nothing asks another, or the ledger.
-fn serve(shared: &Shared, to: PublicKey, after: Position) {
-    let bytes = match (shared.gateway, shared.peers.is_gateway(&to)) {
-        (_, true) => PAGE_BYTES,
-        (false, false) => PAGE_BYTES / 2,
-        (true, false) => SMALL_PAGE_BYTES,
-    };
+fn serve(shared: &Shared, to: PublicKey, after: Position, bytes: usize) {
     let Ok(segment) = shared.log.read_after(after, bytes) else { return };
     let message = wire::encode(&Message::Log(segment));
     shared.metrics.served_bytes.inc_by(message.len() as u64);

@@ -20,7 +20,7 @@ const MAX_LOOSE_BYTES: usize = 384 << 20;
 /// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
 const MAX_LOOSE_FRAGMENTS: usize = 32_768;
 /// A follower that cannot close a gap drops what lies above it at this size already, and fetches it later.
-const MAX_AHEAD_BYTES: usize = 128 << 20;
+const MAX_AHEAD_BYTES: usize = 48 << 20;
 /// Certificates kept for fragments that have not arrived.
 const MAX_WAITING_CERTIFICATES: usize = 1_024;
 /// Slots whose arming votes are kept after the final log has passed their openings over.

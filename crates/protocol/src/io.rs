@@ -112,6 +112,8 @@ pub enum Output {
     Serve {
         to: PublicKey,
         after: Position,
+        /// About how much to send.
+        bytes: usize,
     },
     /// As leader of `slot`, relay this to every node. Each gets it as a [`Message::Log`] from itself.
     Publish {

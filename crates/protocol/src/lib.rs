@@ -26,5 +26,4 @@ pub use io::{Client, Config, Delivery, Event, Input, Machine, Now, Output, Promi
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
-pub use repair::SMALL_PAGE_BYTES;
 pub use time::{Moment, Span};

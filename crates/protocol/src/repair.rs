@@ -4,6 +4,7 @@
 //! log has one request under way, only the answer to that request prompts the next, and each answer that is late or
 //! brings nothing makes the node wait longer.
 
+mod pages;
 mod sources;
 
 use std::{
@@ -13,7 +14,10 @@ use std::{
 
 use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
 
-use self::sources::{Sources, is_excused, is_on_duty};
+use self::{
+    pages::Pages,
+    sources::{Sources, is_excused, is_on_duty},
+};
 use crate::{
     Delivery, Message, Moment, Output, Span,
     chain::Chain,
@@ -24,7 +28,7 @@ use crate::{
 /// An answer stops after the fragment that takes it past this size.
 pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 /// A gateway's answer to a follower stops at this size, so that it never holds the gateway's link for long.
-pub const SMALL_PAGE_BYTES: usize = 512 << 10;
+const SMALL_PAGE_BYTES: usize = 512 << 10;
 /// About the last 10 ms of the log at peak.
 const RECENT_BYTES: usize = 96 << 10;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
@@ -48,9 +52,9 @@ const CAUTION_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
 /// Bytes a microsecond that are served to followers, and to gateways.
-const SERVING_RATES: [u64; 2] = [24, 250];
+const SERVING_RATES: [u64; 2] = [72, 250];
 /// A gateway serves followers this many times more slowly: off duty, and as leader or witness.
-const SLOWDOWNS: [u64; 2] = [5, 8];
+const SLOWDOWNS: [u64; 2] = [15, 24];
 /// A gateway that has lacked a saved fragment for this long serves no follower. A follower then serves as little as a
 /// gateway, but not nothing: if all lack the same stretch, the gateways alone cannot serve them.
 const TOO_BUSY: Span = Span::from_ms(300);
@@ -95,6 +99,7 @@ pub(crate) struct Repair {
     /// By the tip wanted; `None` stands for the end of the log.
     wants: BTreeMap<Option<Hash>, Want>,
     sources: Sources,
+    pages: Pages,
     /// Where the next request starts, if not at the end of the log.
     resume: Option<Position>,
     /// The end of a follower's last answer, if that fitted and lies below a saved fragment. It passes that much on, even if
@@ -118,6 +123,8 @@ pub(crate) struct Repair {
     awaited: Option<(Position, Moment)>,
     /// The end of the log, and since when it has stood there.
     held: (Position, Moment),
+    /// When the relay last brought fragments that lead on from the log.
+    relayed_at: Moment,
     usual_lag: Span,
     started: bool,
     /// When the bytes served so far will have been paid for.
@@ -169,7 +176,8 @@ impl Repair {
             (self.caution(ctx), if is_new { Moment::START } else { chain.progress_at + SILENCE });
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
         let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
-        let overdue_at = stuck_at.min(silent_at) + self.usual_lag.max(caution) + self.read_delay;
+        let overdue_at =
+            stuck_at.min(silent_at).max(self.relayed_at + RELAY_WAIT) + self.usual_lag.max(caution) + self.read_delay;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging = (self.paging || is_new) && (is_old || best > held);
@@ -258,6 +266,12 @@ impl Repair {
         }
     }
 
+    /// Notes that the relay has brought fragments that lead on from the log. An adopted tail has no certificates, so the
+    /// log does not grow while the relay carries one.
+    pub fn relay_is_working(&mut self, ctx: &Context) {
+        self.relayed_at = ctx.now;
+    }
+
     /// Notes that the relay has brought only what the node had fetched already.
     pub fn overtook_relay(&mut self, ctx: &Context) {
         self.set_caution(ctx, self.caution(ctx) + RETRY / 2);
@@ -300,10 +314,14 @@ impl Repair {
         }
         let sparing = class == 0 && (ctx.me.is_some() || behind);
         let rate = SERVING_RATES[class] / if sparing { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
-        let page = if sparing { SMALL_PAGE_BYTES } else { SEGMENT_BYTES };
+        let page = match (sparing, class) {
+            (true, _) => SMALL_PAGE_BYTES,
+            (false, 0) => self.pages.next_bytes(ctx.now, to),
+            (false, _) => SEGMENT_BYTES,
+        };
         let mut bytes = page;
         if after < chain.root().position {
-            ctx.outputs.push(Output::Serve { to, after });
+            ctx.outputs.push(Output::Serve { to, after, bytes: if class == 1 { 2 * page } else { page } });
         } else {
             let answer = match tip.filter(|tip| chain.link(tip).is_some()) {
                 Some(tip) => {

@@ -30,6 +30,13 @@ const BUNDLES_PER_ASK: usize = 4;
 #[derive(Default)]
 pub(crate) struct AskDebt(usize);
 
+impl AskDebt {
+    /// Stripes that were lost, and not merely late, have added nothing to the load.
+    pub fn forgive(&mut self, stripes: usize) {
+        self.0 = self.0.saturating_sub(stripes * BUNDLES_PER_ASK);
+    }
+}
+
 impl Relay {
     fn wait(&self) -> u64 {
         if self.gateways.seated() { GATEWAY_WAIT } else { FOLLOWER_WAIT }
@@ -50,7 +57,7 @@ impl Relay {
     pub(crate) fn lacking(&self, at: usize) -> usize {
         let passing = &self.bundles.passing[at];
         match self.only_stripe(at) {
-            _ if passing.held && self.children.is_empty() => 0,
+            _ if (passing.held && self.children.is_empty()) || self.parents.own.is_far_behind => 0,
             Some(stripe) => passing.bundle.on_stripe(stripe).filter(|index| !passing.bundle.has(*index)).count(),
             None => passing.bundle.needs(),
         }

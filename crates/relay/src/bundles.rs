@@ -80,12 +80,22 @@ pub(crate) struct Bundles {
     usual_wait: u64,
     /// Of the shards that leaders have spread. A gateway takes its own to meet the same.
     pub path_loss: Loss,
+    /// How many stripes had to be asked for and never came by themselves, since this was last taken.
+    pub lost_stripes: usize,
 }
 
 impl Bundles {
     pub fn new() -> Bundles {
         let (passing, seen) = Default::default();
-        Bundles { passing, bytes: 0, bytes_per_s: 0, seen, usual_wait: 0, path_loss: Loss::assume(0.05) }
+        Bundles {
+            passing,
+            bytes: 0,
+            bytes_per_s: 0,
+            seen,
+            usual_wait: 0,
+            path_loss: Loss::assume(0.05),
+            lost_stripes: 0,
+        }
     }
 
     pub fn find(&self, id: &Hash) -> Option<usize> {
@@ -164,6 +174,9 @@ impl Bundles {
                 let lost = (0..spread).filter(|index| oldest.arrived & 1 << index == 0).count();
                 self.path_loss.add(spread.into(), lost, lost);
             }
+            let manifest = &oldest.bundle.manifest;
+            let short = usize::from(manifest.data_shards).saturating_sub(oldest.arrived.count_ones() as usize);
+            self.lost_stripes += if oldest.delivered { short.div_ceil(manifest.stripe_shards()) } else { 0 };
             self.bytes -= oldest.bundle.manifest.length as usize;
             self.passing.pop_front();
         }

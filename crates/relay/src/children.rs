@@ -30,7 +30,16 @@ struct Child {
 
 impl Child {
     fn relays(&self) -> bool {
-        self.part == Part::Relay && home_stripe(&self.contact.key) == self.stripe
+        self.part.relays() && home_stripe(&self.contact.key) == self.stripe
+    }
+
+    fn feeds(&self) -> bool {
+        self.relays() && self.part == Part::Feeder
+    }
+
+    /// Its claim to a high place.
+    fn rank(&self) -> u8 {
+        u8::from(self.relays()) + u8::from(self.feeds())
     }
 }
 
@@ -89,12 +98,12 @@ impl Children {
         self.0.iter().filter(move |child| child.stripe == stripe).map(|child| child.contact.key)
     }
 
-    /// Who gets a stripe's shards of a bundle unasked, and whether each relays them. Those that do come first.
+    /// Who gets a stripe's shards of a bundle unasked, and whether each passes them on. Those that do come first.
     pub fn to_feed(&self, stripe: Stripe, is_large: bool) -> impl Iterator<Item = (PublicKey, bool)> {
         let fed =
             self.0.iter().filter(move |child| child.stripe == stripe && !(is_large && child.part == Part::Standby));
-        let (relays, leaves) = (fed.clone().filter(|child| child.relays()), fed.filter(|child| !child.relays()));
-        relays.chain(leaves).map(|child| (child.contact.key, child.relays()))
+        let (feeders, leaves) = (fed.clone().filter(|child| child.feeds()), fed.filter(|child| !child.feeds()));
+        feeders.chain(leaves).map(|child| (child.contact.key, child.feeds()))
     }
 
     fn find(&self, key: &PublicKey, stripe: Stripe) -> Option<usize> {
@@ -129,11 +138,12 @@ impl Children {
         if self.of(stripe).count() < offer.fanout {
             self.0.push(child);
         } else if offer.fanout > 0
-            && child.relays()
-            && let Some(leaf) = self.0.iter_mut().rfind(|other| other.stripe == stripe && !other.relays())
+            && let Some(lowest) =
+                self.0.iter_mut().rev().filter(|other| other.stripe == stripe).min_by_key(|other| other.rank())
+            && lowest.rank() < child.rank()
         {
-            let leaf = std::mem::replace(leaf, child);
-            self.refuse(io, leaf.contact.key, stripe);
+            let lowest = std::mem::replace(lowest, child);
+            self.refuse(io, lowest.contact.key, stripe);
         } else {
             return self.refuse(io, key, stripe);
         }
@@ -150,7 +160,9 @@ impl Children {
     pub fn shed(&mut self, io: &mut Io, stripe: Stripe, fanout: usize) {
         while self.of(stripe).count() > fanout {
             let children = self.0.iter().filter(|child| child.stripe == stripe);
-            let Some(key) = children.max_by_key(|child| !child.relays()).map(|child| child.contact.key) else { return };
+            let Some(key) = children.rev().min_by_key(|child| child.rank()).map(|child| child.contact.key) else {
+                return;
+            };
             self.leave(&key, stripe);
             self.refuse(io, key, stripe);
         }

@@ -10,6 +10,7 @@ use crate::{
     bundle::{DATA_STRIPES, STRIPES, Stripe},
     io::Io,
     wire::Message,
+    zones::Zones,
 };
 
 /// A gateway with followers reminds all the others in this time for each of them, so eight messages a second.
@@ -37,6 +38,7 @@ pub(crate) struct Gateways {
     entries: Vec<PublicKey>,
     /// Those of `entries` that feed followers in each stripe.
     feeders: [Vec<PublicKey>; STRIPES as usize],
+    pub zones: Zones,
     /// There are enough to share the stripes out, and to spare the leader and the witnesses.
     pub many: bool,
     /// Until the first word of it, all count as alive.
@@ -67,6 +69,8 @@ impl Gateways {
         self.feeders = std::array::from_fn(|stripe| {
             all.iter().filter(|(_, id)| self.feeds(**id, stripe as Stripe)).map(|(key, _)| *key).collect()
         });
+        let zone = |(key, id): (&PublicKey, &GatewayId)| Some((*key, schedule.member(*id)?.zone.clone()));
+        self.zones.set_gateways(all.iter().filter_map(zone).collect());
         self.feeding.retain(|key, _| self.keys.contains(key));
     }
 

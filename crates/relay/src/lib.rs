@@ -24,6 +24,7 @@ mod spreading;
 #[cfg(test)]
 mod tests;
 mod wire;
+mod zones;
 
 pub use bundle::MAX_BUNDLE_BYTES;
 pub use io::{Config, Output, Stats};

@@ -14,6 +14,7 @@ use crate::{
     children::LEASE,
     io::{Io, Shunned},
     wire::{Contact, MAX_CONTACTS, MAX_PATH, Message, Part},
+    zones::Zones,
 };
 
 const RENEW: u64 = 1_000 * MS;
@@ -29,6 +30,8 @@ const SHUN: u64 = 10_000 * MS;
 const PATIENCE: u64 = 120 * MS;
 /// After this many tries a search slows down, and takes a parent that it has shunned or has in another stripe.
 const EAGER_TRIES: usize = 16;
+/// After this many, near gateways are no longer preferred.
+const NEAR_TRIES: usize = 10;
 const SLOW_TRY: u64 = 500 * MS;
 /// Repairs only ever push a follower down, so it tries to move up: soon after a move, and then ever less often.
 const CLIMB: RangeInclusive<u64> = 2_000 * MS..=60_000 * MS;
@@ -59,7 +62,7 @@ impl Parent {
     }
 
     fn is_too_low(&self) -> bool {
-        self.path.len() >= if self.part == Part::Relay { 1 } else { DEEP }
+        self.path.len() >= if self.part.relays() { 1 } else { DEEP }
     }
 
     /// Extends the lease when that is due, and at once if this node wants another `part`.
@@ -114,15 +117,25 @@ impl Feed {
 pub(crate) struct Entries<'a> {
     /// By stripe.
     pub gateways: &'a [Vec<PublicKey>],
+    pub zones: &'a Zones,
     pub followers: &'a [Contact],
+}
+
+/// What a follower's own state means for its parents.
+#[derive(Default)]
+pub(crate) struct Own {
+    /// It has too few places to be worth a high one itself.
+    pub is_weak: bool,
+    pub has_children: bool,
+    /// See [`crate::Relay::set_far_behind`].
+    pub is_far_behind: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Parents {
     feeds: [Feed; STRIPES as usize],
     shunned: Shunned,
-    /// This node has too few places to be worth a high one itself.
-    pub is_weak: bool,
+    pub own: Own,
 }
 
 impl Parents {
@@ -148,12 +161,15 @@ impl Parents {
     fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
         let is_sound = |feed: &Feed| feed.parent.as_ref().is_some_and(|parent| parent.lateness < SUSPECT);
         let mut others = self.feeds.iter().zip(0..).filter(|(_, other)| *other != stripe);
-        if stripe == home_stripe(me) && !self.is_weak {
-            Part::Relay
-        } else if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) {
-            Part::Standby
-        } else {
-            Part::Leaf
+        let Own { is_weak, has_children, is_far_behind } = self.own;
+        let is_home = stripe == home_stripe(me);
+        match () {
+            () if is_home && has_children && !is_weak => Part::Feeder,
+            () if is_home && has_children => Part::Leaf,
+            () if is_far_behind => Part::Standby,
+            () if is_home && !is_weak => Part::Reserve,
+            () if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) => Part::Standby,
+            () => Part::Leaf,
         }
     }
 
@@ -328,6 +344,10 @@ impl Parents {
         {
             return Some(io.dial(*known));
         }
-        entries.gateways[usize::from(stripe)].iter().copied().filter(fit).choose(&mut io.rng)
+        let mut gateways = Vec::from_iter(entries.gateways[usize::from(stripe)].iter().copied().filter(fit));
+        if search.tries < NEAR_TRIES {
+            entries.zones.keep_nearest(&mut gateways);
+        }
+        gateways.into_iter().choose(&mut io.rng)
     }
 }

@@ -120,6 +120,21 @@ impl Relay {
         self.io.read_delay = delay;
     }
 
+    /// Whether the relay wants to be told the round trip to a peer that has just sent something.
+    pub fn awaits_round_trip(&self, peer: &PublicKey) -> bool {
+        self.gateways.zones.has_called(peer)
+    }
+
+    pub fn set_round_trip(&mut self, peer: &PublicKey, micros: u64) {
+        self.gateways.zones.answered(peer, micros);
+    }
+
+    /// Whether this follower is so far behind that it could not keep what the relay brings. It then takes only what its
+    /// children need.
+    pub fn set_far_behind(&mut self, is_far_behind: bool) {
+        self.parents.own.is_far_behind = is_far_behind;
+    }
+
     /// The gateways that have said that they cannot keep up. As leader it asks them to spread nothing.
     pub fn set_weak(&mut self, ids: Vec<GatewayId>) {
         self.gateways.weak = ids;
@@ -243,7 +258,7 @@ impl Relay {
         let review_at = self.review_at + if self.bundles.passing.is_empty() { 0 } else { REVIEW };
         let asks = asks.chain(self.inbox.deadline());
         let overdue = asks.map(|due| due + self.io.read_delay);
-        overdue.chain(self.parents.deadline()).fold(review_at, u64::min).max(self.io.now)
+        overdue.chain(self.search_at()).fold(review_at, u64::min).max(self.io.now)
     }
 
     /// Does what is due. It is cheap when nothing is, so call it after each batch of messages too.
@@ -255,10 +270,15 @@ impl Relay {
         }
         self.ask_for_missing();
         self.inbox.ask_for_top_ups(&mut self.io, |topic| self.bundles.is_complete(topic));
-        if self.parents.deadline().is_some_and(|due| due <= self.io.now) {
+        if self.search_at().is_some_and(|due| due <= self.io.now) {
             let followers: Vec<Contact> = self.sample.followers().collect();
-            self.parents.search(&mut self.io, &Entries { gateways: self.gateways.feeders(), followers: &followers });
+            let (gateways, zones) = (self.gateways.feeders(), &self.gateways.zones);
+            self.parents.search(&mut self.io, &Entries { gateways, zones, followers: &followers });
         }
+    }
+
+    fn search_at(&self) -> Option<u64> {
+        Some(self.parents.deadline()?.max(self.gateways.zones.ready_at()))
     }
 
     fn review(&mut self) {
@@ -266,6 +286,7 @@ impl Relay {
         let (io, present) = (&mut self.io, self.present);
         self.banned.expire(io.now);
         self.bundles.expire(io);
+        self.ask_debt.forgive(std::mem::take(&mut self.bundles.lost_stripes));
         self.inbox.expire(io.read_until());
         self.outbox.expire(io.read_until());
         self.bundles.gauge();
@@ -280,7 +301,9 @@ impl Relay {
             }
         } else {
             self.capacity.review(io.now);
-            self.parents.is_weak = !self.capacity.is_ample();
+            self.gateways.zones.scout(io);
+            self.parents.own.is_weak = !self.capacity.is_ample();
+            self.parents.own.has_children = !self.children.is_empty();
             self.parents.review(io);
         }
     }

@@ -163,9 +163,9 @@ impl Relay {
         if passing.pushed & 1 << stripe != 0 || indices.is_empty() {
             return;
         }
-        let margin = |relays| if relays { RELAY_MARGIN } else { LEAF_MARGIN };
+        let margin = |feeds| if feeds { RELAY_MARGIN } else { LEAF_MARGIN };
         let children = self.children.to_feed(stripe, passing.bundle.manifest.is_large());
-        let to = Vec::from_iter(children.map(|(key, relays)| Recipient { key, margin: margin(relays) }));
+        let to = Vec::from_iter(children.map(|(key, feeds)| Recipient { key, margin: margin(feeds) }));
         if !to.is_empty()
             && let Some(message) = Message::shards(&mut passing.bundle, indices, Errand::Push)
         {

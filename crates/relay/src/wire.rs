@@ -46,14 +46,22 @@ pub(crate) enum Errand {
     Spread { to: Vec<GatewayId> },
 }
 
-/// What a child wants of its parent.
+/// What a child is in a stripe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Part {
-    /// It can feed children of its own in this stripe.
-    Relay,
-    Leaf,
     /// It wants the shards of a large bundle only when it asks.
     Standby,
+    Leaf,
+    /// It could feed children of its own, and has none yet.
+    Reserve,
+    /// It feeds children.
+    Feeder,
+}
+
+impl Part {
+    pub fn relays(self) -> bool {
+        matches!(self, Part::Reserve | Part::Feeder)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

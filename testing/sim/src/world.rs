@@ -389,7 +389,7 @@ impl<'a> World<'a> {
                 let synced = Happening::Synced(index, host.life, sync, host.disk.len());
                 self.at(self.time + takes, synced);
             }
-            Output::Serve { to, after } => {
+            Output::Serve { to, after, .. } => {
                 let message = Message::Log(host.disk.read_after(after, 3));
                 self.oracle.count("fetch from disk");
                 self.send(index, &[to], message);

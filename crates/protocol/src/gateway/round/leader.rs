@@ -7,9 +7,16 @@ use tidewater_rules::{
     Basis, Duty, Fragment, GatewayId, Header, MAX_REPORT_HEADERS, Opening, Position, Slot, Transaction,
 };
 
-use super::{collector::Routes, grant::Grant, intake::Intake, outliner::Outliner, tally::Tally};
+use super::{
+    collector::Routes,
+    grant::Grant,
+    intake::Intake,
+    outliner::Outliner,
+    publisher::{Haste, Publisher},
+    tally::Tally,
+};
 use crate::{
-    Delivery, Message, Moment, Origin, Output, Share, Span,
+    Delivery, Message, Moment, Origin, Share, Span,
     chain::Chain,
     context::{Context, Every, MS},
     gateway::seen::Seen,
@@ -20,9 +27,6 @@ use crate::{
 
 /// An idle leader signs an empty fragment this often, and any leader shows what is saved this often.
 const BEAT: Span = Span::from_ms(25);
-/// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
-const PUBLISH_EVERY: Span = Span::from_ms(115);
-const PUBLISH_BYTES: usize = 256 * 1024;
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -32,7 +36,7 @@ const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
 /// For this long before the end, the next leader and its witnesses get each fragment without waiting for the relay.
 pub(in crate::gateway) const SUCCESSOR_LEAD_MS: u64 = 120;
-/// How much of the log before a takeover is sent on. The witnesses have mostly fetched it by then, and a
+/// How much of the log before a takeover is sent to the witnesses. They have mostly fetched it by then, and a
 /// copy of more for each would overflow the link.
 const TAIL_BYTES: usize = 64 * 1024;
 
@@ -68,28 +72,25 @@ pub(in crate::gateway) struct Leader {
     resent_at: Moment,
     /// When it last cut a fragment that the successor needs at once.
     handing_over_at: Moment,
-    published: Position,
-    published_checkpoint: Position,
+    publisher: Publisher,
     shown: Position,
     beat: Every,
     checkpoint: Every,
-    publish: Every,
 }
 
 impl Leader {
     pub fn new(base: &mut Base, slot: Slot, duty: Duty, parent: Header, opening: Opening, save_time: Span) -> Leader {
         let Base { ctx, chain, .. } = base;
-        let (mut published, mut checkpoint) = (parent.position(), Every::default());
-        if matches!(opening.basis, Basis::Takeover { .. }) {
+        let mut checkpoint = Every::default();
+        let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
+        if is_takeover {
             let (mut tail, mut bytes) = (Vec::new(), 0);
             for link in chain.ancestry(&parent.hash()) {
-                published = link.fragment.id().position;
                 bytes += link.fragment.size();
                 if bytes > TAIL_BYTES {
                     break;
                 }
                 tail.push(&link.fragment);
-                published = chain.connected(&link.fragment.header().parent).map_or(published, Header::position);
             }
             ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
         } else {
@@ -110,11 +111,9 @@ impl Leader {
             next_cut: ctx.now,
             resent_at: ctx.now,
             handing_over_at: Moment::START,
-            published,
-            published_checkpoint: Position::default(),
+            publisher: Publisher::new(chain, slot, duty, &parent, is_takeover),
             shown: parent.position(),
             beat: Every::default(),
-            publish: Every::default(),
             checkpoint,
         }
     }
@@ -270,23 +269,8 @@ impl Leader {
             ctx.send(audience.iter().copied(), delivery, Message::Certified { certificate: held.clone(), vote });
         }
         // Voters need the log at once, and so do the successor and its witnesses.
-        let unpublished: usize = chain.log_after(self.published).map(|fragment| fragment.size()).sum();
         let ending = self.successor.is_some() && ctx.since(self.handing_over_at) < 2 * BEAT;
-        let pressing = last_time || vote || ending || unpublished >= PUBLISH_BYTES;
-        if !self.publish.due(ctx.now, if pressing { Span::ZERO } else { PUBLISH_EVERY }) {
-            return;
-        }
-        loop {
-            let mut segment =
-                segment(chain, chain.log_after(self.published).take_while(|f| f.header().slot <= self.slot));
-            let Some(last) = segment.fragments.last() else { return };
-            self.published = last.id().position;
-            if chain.checkpoint.position() > self.published_checkpoint {
-                self.published_checkpoint = chain.checkpoint.position();
-                segment.certificates.insert(0, chain.checkpoint.clone());
-            }
-            let holders = self.duty.witnesses.into_iter().chain([self.duty.leader]).collect();
-            ctx.outputs.push(Output::Publish { slot: self.slot, segment, holders });
-        }
+        let haste = if vote || ending { Haste::Pressing } else { Haste::None };
+        self.publisher.publish(ctx, chain, if last_time { Haste::Last } else { haste });
     }
 }

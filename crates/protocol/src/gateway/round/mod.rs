@@ -15,6 +15,7 @@ pub(super) mod grant;
 pub(super) mod intake;
 pub(super) mod leader;
 mod outliner;
+mod publisher;
 pub(super) mod tally;
 
 use std::collections::BTreeMap;

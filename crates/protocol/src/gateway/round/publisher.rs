@@ -1,0 +1,85 @@
+//! What a leader hands to the relay, and when.
+
+use tidewater_rules::{Duty, Header, Position, Slot};
+
+use crate::{
+    Output, Span,
+    chain::Chain,
+    context::{Context, Every},
+    repair::segment,
+};
+
+/// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
+const PUBLISH_EVERY: Span = Span::from_ms(100);
+const PUBLISH_BYTES: usize = 128 << 10;
+/// A leader that was taken over from may not have relayed this much of what it had saved.
+const UNRELAYED_BYTES: usize = 512 << 10;
+/// An adopted tail is relayed by this much at a time, beyond what is new. That is three times the peak's stream in all.
+const CATCH_UP_BYTES: usize = 448 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Haste {
+    None,
+    /// Some gateways need the log now.
+    Pressing,
+    /// The leader will publish no more.
+    Last,
+}
+
+pub(super) struct Publisher {
+    slot: Slot,
+    duty: Duty,
+    published: Position,
+    published_checkpoint: Position,
+    /// What was left over when it last published.
+    backlog_bytes: usize,
+    every: Every,
+}
+
+impl Publisher {
+    /// For a slot that builds on `parent`. After a takeover all nodes would otherwise fetch the same stretch, so the
+    /// relay gets the whole adopted tail, and what lies just below it.
+    pub fn new(chain: &Chain, slot: Slot, duty: Duty, parent: &Header, is_takeover: bool) -> Publisher {
+        let (mut published, mut backlog_bytes, mut saved_bytes) = (parent.position(), 0, 0);
+        for link in chain.ancestry(&parent.hash()).take_while(|_| is_takeover) {
+            let (header, bytes) = (link.fragment.header(), link.fragment.size());
+            saved_bytes += if header.position() <= chain.held.position() { bytes } else { 0 };
+            if saved_bytes > UNRELAYED_BYTES {
+                break;
+            }
+            backlog_bytes += bytes;
+            published = chain.connected(&header.parent).map_or(header.position(), Header::position);
+        }
+        let (published_checkpoint, every) = Default::default();
+        Publisher { slot, duty, published, published_checkpoint, backlog_bytes, every }
+    }
+
+    /// Relays the saved log, if it is time.
+    pub fn publish(&mut self, ctx: &mut Context, chain: &Chain, haste: Haste) {
+        let slot = self.slot;
+        let log_after = |after| chain.log_after(after).take_while(move |fragment| fragment.header().slot <= slot);
+        let mut unpublished_bytes: usize = log_after(self.published).map(|fragment| fragment.size()).sum();
+        let is_pressing = haste != Haste::None || unpublished_bytes >= PUBLISH_BYTES;
+        if !self.every.due(ctx.now, if is_pressing { Span::ZERO } else { PUBLISH_EVERY }) {
+            return;
+        }
+        let kept_bytes = if haste == Haste::Last { 0 } else { self.backlog_bytes.saturating_sub(CATCH_UP_BYTES) };
+        while unpublished_bytes > kept_bytes {
+            let due = log_after(self.published).take_while(|fragment| {
+                let is_due = unpublished_bytes > kept_bytes;
+                unpublished_bytes -= if is_due { fragment.size() } else { 0 };
+                is_due
+            });
+            let mut segment = segment(chain, due);
+            let Some(last) = segment.fragments.last() else { break };
+            self.published = last.id().position;
+            if chain.checkpoint.position() > self.published_checkpoint {
+                self.published_checkpoint = chain.checkpoint.position();
+                segment.certificates.insert(0, chain.checkpoint.clone());
+            }
+            let holders = self.duty.witnesses.into_iter().chain([self.duty.leader]).collect();
+            ctx.outputs.push(Output::Publish { slot, segment, holders });
+        }
+        self.backlog_bytes = unpublished_bytes;
+    }
+}
