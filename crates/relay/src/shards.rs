@@ -22,7 +22,7 @@ const GATEWAY_SPARE_QUARTERS: usize = 2;
 /// A top-up delays all who are below its receiver, so one that passes its shards on gets enough parity to need few.
 pub(crate) const RELAY_MARGIN: Margin = Margin(2.0);
 /// Most parcels go to a leaf, which has the time for a top-up. This margin takes about the fewest bytes.
-const LEAF_MARGIN: Margin = Margin(0.3);
+const LEAF_MARGIN: Margin = Margin(0.15);
 
 /// Bytes that may be sent. Each bundle earns some, pushes always spend, and repairs get what is left.
 #[derive(Default)]

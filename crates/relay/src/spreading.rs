@@ -3,6 +3,8 @@
 //! Any so many shards will do, and each takes a path of its own. So it does not matter which sends are lost, or which
 //! gateways are slow or dead, and the leader sends each shard only once.
 
+use std::collections::BTreeSet;
+
 use tidewater_protocol::Delivery;
 use tidewater_rules::{GatewayId, PublicKey, Slot};
 
@@ -17,7 +19,7 @@ use crate::{
 };
 
 /// For a shard on its way from a spreader. The spare shards make up for the few that fail.
-const SPREAD_MARGIN: Margin = Margin(1.5);
+const SPREAD_MARGIN: Margin = Margin(1.7);
 /// For the number of shards that are spread. The few gateways that get too few ask the others.
 const PATHS_MARGIN: Margin = Margin(1.5);
 /// So many shards are spread however small the bundle, since many gateways may have died unnoticed.
@@ -85,12 +87,19 @@ impl Relay {
             && let Some(message) = Message::shards(&mut passing.bundle, vec![index], Errand::Push)
         {
             passing.spread |= 1 << index;
-            let mut keys = Vec::new();
-            for key in to.iter().filter_map(|id| self.gateways.key(*id)) {
-                keys.extend((!keys.contains(&key)).then_some(key));
+            let (mut seen, holders) = (BTreeSet::new(), &passing.bundle.manifest.holders);
+            let (mut exact, mut spare) = (Vec::new(), Vec::new());
+            for (id, key) in
+                to.iter().filter(|id| seen.insert(**id)).filter_map(|id| Some((id, self.gateways.key(*id)?)))
+            {
+                // A holder among many gets no shard to spare.
+                match self.gateways.many && holders.contains(id) {
+                    true => exact.push(Recipient { key, margin: RELAY_MARGIN }),
+                    false => spare.push(Recipient { key, margin: SPREAD_MARGIN }),
+                }
             }
-            let to = Vec::from_iter(keys.into_iter().map(|key| Recipient { key, margin: SPREAD_MARGIN }));
-            self.send_parcel(at, message, &to, true);
+            self.send_parcel(at, message.clone(), &exact, false);
+            self.send_parcel(at, message, &spare, true);
         }
     }
 

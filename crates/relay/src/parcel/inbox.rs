@@ -17,8 +17,10 @@ const QUIET: u64 = 2 * MS;
 /// A spare parcel waits this long, since the others may yet make up for it.
 const SPARE_QUIET: u64 = 15 * MS;
 const MAX_ATTEMPTS: u8 = 4;
-/// A further attempt costs a round trip, and these few symbols next to nothing.
-const TOP_UP_MARGIN: Margin = Margin(1.7);
+/// A further attempt costs a round trip, so a top-up has more to spare where that is long.
+const NEAR_MARGIN: Margin = Margin(1.0);
+const FAR_MARGIN: Margin = Margin(1.8);
+const FAR: u64 = 10 * MS;
 const REQUEST_MARGIN: Margin = Margin(2.5);
 /// A parcel is remembered for this long, so that stray symbols do not start it anew.
 const KEEP: u64 = 500 * MS;
@@ -144,6 +146,7 @@ impl Inbox {
 
     /// Asks for what each overdue parcel lacks, unless it is spare and its bundle `is_complete`.
     pub fn ask_for_top_ups(&mut self, io: &mut Io, is_complete: impl Fn(Topic) -> bool) {
+        let margin = if self.round_trip < FAR { NEAR_MARGIN } else { FAR_MARGIN };
         for arrival in &mut self.arrivals {
             if arrival.top_up_at.take_if(|due| *due <= io.read_until()).is_none() {
                 continue;
@@ -162,7 +165,7 @@ impl Inbox {
                 // The indices above the highest that has come are sure to be new.
                 let highest = arrival.blocks[usize::from(block)].indices.iter().max();
                 let first = highest.map_or(0, |highest| highest.wrapping_add(1));
-                let count = self.loss.enough_for(arrival.needs(block), TOP_UP_MARGIN) as u8;
+                let count = self.loss.enough_for(arrival.needs(block), margin) as u8;
                 Record::TopUp(TopUp { serial: arrival.label.serial, block, first, count, attempt: arrival.attempts })
             };
             let requests = Vec::from_iter(short.iter().map(|block| request(*block).encode()));
