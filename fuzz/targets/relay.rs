@@ -23,8 +23,12 @@ static SAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     leader.set_slot(slot);
     leader.set_alive(&Vec::from_iter(0..8));
     [100, 4_000].into_iter().for_each(|size| leader.publish(at(0), slot, vec![1; size].into(), &[]).unwrap());
-    let sent = |output| if let Output::Send { message, .. } = output { Some(message.to_vec()) } else { None };
-    let mut samples: Vec<_> = std::iter::from_fn(|| leader.poll()).filter_map(sent).collect();
+    let sent = |output| match output {
+        Output::Send { message, .. } => vec![message.to_vec()],
+        Output::Parcel(parcel) => vec![parcel.message.to_vec(), parcel.code()[0].contents.to_vec()],
+        _ => Vec::new(),
+    };
+    let mut samples: Vec<_> = std::iter::from_fn(|| leader.poll()).flat_map(sent).collect();
     let version = samples[0][1];
     samples.extend(
         (0..11).flat_map(|tag| [0, 1, 4, 5, 33].map(|zeros| [&[CHANNEL, version, tag][..], &vec![0; zeros]].concat())),

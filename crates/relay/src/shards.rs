@@ -199,7 +199,7 @@ impl Relay {
 
     fn serve(&mut self, at: usize, peer: PublicKey, indices: Vec<u8>) {
         let (passing, is_gateway) = (&mut self.bundles.passing[at], self.gateways.contains(&peer));
-        if passing.held && self.gateways.many && !is_gateway && !self.children.contains(&peer) {
+        if passing.held && self.gateways.many && !is_gateway {
             return;
         }
         if !indices.iter().all(|index| passing.bundle.has(*index)) {

@@ -12,7 +12,7 @@ use crate::{Tasks, Update, scatter};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Followers are many and replicas few. So one that is within this many slots leaves the work to its peers, for as long
 /// as its log grows.
-const NEAR_SLOTS: u64 = 4;
+const NEAR_SLOTS: u64 = 16;
 
 impl Tasks<'_> {
     fn has(&self, position: Position) -> bool {

@@ -20,7 +20,7 @@ use super::{
 };
 
 /// A follower within this many slots of the settled log leaves catching up to its peers, while its log grows.
-const NEAR_SLOTS: u64 = 4;
+const NEAR_SLOTS: u64 = 16;
 /// How long a node has to take in a batch.
 const PATIENCE: Nanos = 5_000 * MS;
 

@@ -13,7 +13,7 @@ use crate::{
 const PUBLISH_EVERY: Span = Span::from_ms(100);
 const PUBLISH_BYTES: usize = 128 << 10;
 /// A leader that was taken over from may not have relayed this much of what it had saved.
-const UNRELAYED_BYTES: usize = 512 << 10;
+const UNRELAYED_BYTES: usize = 384 << 10;
 /// An adopted tail is relayed by this much at a time, beyond what is new. That is three times the peak's stream in all.
 const CATCH_UP_BYTES: usize = 448 << 10;
 
@@ -57,6 +57,10 @@ impl Publisher {
     /// Relays the saved log, if it is time.
     pub fn publish(&mut self, ctx: &mut Context, chain: &Chain, haste: Haste) {
         let slot = self.slot;
+        // Until the opening is saved, the log may still end on a branch that the takeover has left.
+        if chain.held.header.slot < slot {
+            return;
+        }
         let log_after = |after| chain.log_after(after).take_while(move |fragment| fragment.header().slot <= slot);
         let mut unpublished_bytes: usize = log_after(self.published).map(|fragment| fragment.size()).sum();
         let is_pressing = haste != Haste::None || unpublished_bytes >= PUBLISH_BYTES;

@@ -1,0 +1,97 @@
+//! Finding and keeping places in the trees.
+
+use super::*;
+
+#[test]
+fn a_renewal_is_answered_only_if_the_lease_is_unknown() {
+    let (mut bench, child) = Bench::gateway();
+    for _ in 0..5 {
+        bench.wait(1_000);
+        assert!(
+            bench.tell(child, Message::Renew { stripe: 0, part: Part::Leaf }).sent.iter().all(|(to, _)| *to != child)
+        );
+    }
+    assert_eq!(bench.relay.stats().children, 1);
+    let sent = bench.tell(child, Message::Renew { stripe: 1, part: Part::Leaf }).sent;
+    assert_eq!(sent, [(child, Message::Accept { stripe: 1, path: Vec::new() })]);
+}
+
+#[test]
+fn a_gateway_serves_a_bounded_number_and_prefers_relays() {
+    let mut bench = Bench::new(0);
+    for leaf in followers(2, false).take(20) {
+        bench.tell(leaf, subscribe(2));
+    }
+    assert_eq!(bench.relay.stats().children, 3);
+    let relay = followers(2, true).next().unwrap();
+    let seen = bench.tell(relay, Message::Subscribe { stripe: 2, part: Part::Reserve });
+    let put_out = Message::Refuse { stripe: 2, leads: vec![Contact { key: relay, address: ADDRESS }] };
+    let accepted = Message::Accept { stripe: 2, path: Vec::new() };
+    assert_eq!(seen.sent, [(followers(2, false).nth(2).unwrap(), put_out), (relay, accepted)]);
+    bench.wait(3_500);
+    assert_eq!(bench.relay.stats().children, 0, "leases end");
+}
+
+#[test]
+fn a_follower_with_children_takes_the_place_of_one_without() {
+    let (mut bench, relays) = (Bench::new(0), Vec::from_iter(followers(2, true).take(5)));
+    let parts = [Part::Feeder, Part::Reserve, Part::Feeder, Part::Feeder, Part::Feeder];
+    let refused = relays.iter().zip(parts).flat_map(|(relay, part)| {
+        let sent = bench.tell(*relay, Message::Subscribe { stripe: 2, part }).sent.into_iter();
+        sent.filter(|(_, message)| matches!(message, Message::Refuse { .. })).map(|(to, _)| to)
+    });
+    assert!(refused.eq([relays[1], relays[4]]));
+}
+
+#[test]
+fn a_follower_that_loses_children_for_being_late_takes_fewer_and_gives_up_its_claim() {
+    let (mut bench, home) = (Bench::follower().0, home_stripe(&key(100).public()));
+    let children = Vec::from_iter(followers(home, false).take(3));
+    children[..2].iter().for_each(|child| drop(bench.tell(*child, subscribe(home))));
+    bench.tell(children[2], Message::Leave { stripe: home, was_late: true });
+    assert!(matches!(bench.wait(100).subscriptions()[..], [(_, _, Part::Feeder)]), "only a child may complain");
+    bench.tell(children[0], Message::Leave { stripe: home, was_late: true });
+    assert!(matches!(bench.tell(children[2], subscribe(home)).sent[..], [(_, Message::Refuse { .. })]));
+    assert!(matches!(bench.wait(100).subscriptions()[..], [(_, _, Part::Leaf)]));
+}
+
+#[test]
+fn a_new_follower_calls_at_every_zone_and_starts_its_searches_in_the_nearest() {
+    let mut bench = Bench::within(100, schedule_of(64));
+    assert_eq!(bench.wait(0).subscriptions(), []);
+    let called = Vec::from_iter((0..64).filter(|id| bench.relay.awaits_round_trip(&key(*id).public())));
+    assert_eq!(called.len(), 4);
+    for id in called {
+        bench.relay.set_round_trip(&key(id).public(), if id % 4 == 2 { 9 * MS } else { 30 * MS });
+    }
+    let (asked, near) = (bench.wait(0).subscriptions(), Vec::from_iter((2..64).step_by(4).map(|id| key(id).public())));
+    assert!(asked.len() == 5 && asked.iter().all(|(gateway, ..)| near.contains(gateway)));
+}
+
+#[test]
+fn a_follower_leaves_a_parent_that_sends_junk_or_closes_a_loop() {
+    let (mut bench, parents) = Bench::follower();
+    let (me, home) = (key(100).public(), home_stripe(&key(100).public()));
+    let (above, other) = (parents[usize::from(home)], (home + 1) % STRIPES);
+    let seen = bench.tell(above, Message::Accept { stripe: home, path: vec![me, above] });
+    assert_eq!(seen.sent, [(above, Message::Leave { stripe: home, was_late: false })]);
+    let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x03\xff")]);
+    assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other, was_late: false })]);
+    let asked = bench.wait(100).sent.into_iter().filter(|(_, message)| matches!(message, Message::Subscribe { .. }));
+    assert_eq!(asked.filter(|(to, _)| !parents.contains(to)).count(), 2);
+}
+
+#[test]
+fn hearsay_moves_no_gateway_and_strangers_cause_no_dialling() {
+    let (mut bench, parents) = Bench::follower();
+    let at = |key| Contact { key, address: "127.0.0.2:9".parse().unwrap() };
+    let gateway = (0..8).map(|n| key(n).public()).find(|key| !parents.contains(key)).unwrap();
+    let stripe = home_stripe(&gateway);
+    let contacts: Vec<Contact> = followers(stripe, true).take(4).map(at).collect();
+    bench.tell(key(200).public(), Message::Peers { contacts: contacts.clone() });
+    bench.tell(key(200).public(), Message::Refuse { stripe, leads: contacts });
+    bench.tell(parents[usize::from(stripe)], Message::Refuse { stripe, leads: vec![at(gateway)] });
+    let seen = bench.wait(0);
+    assert!(matches!(seen.sent[..], [(to, Message::Subscribe { .. })] if to == gateway) && seen.dialled.is_empty());
+    assert!((0..50).all(|_| bench.wait(100).dialled.is_empty()));
+}
