@@ -48,7 +48,7 @@ fn gateways_that_are_away_for_the_first_window_claim_in_the_late_one() {
         let plan = Plan { claim_blocks: 1, heal_ms: 12_000, ..busy(seed, 3, 24) };
         plan.with(3_000, Leader, Lie(L::Equivocate), Some(2_000)).with(3_150, Bystanders(8), PowerLoss, Some(8_000))
     };
-    assert!(count(&each_seed(6, plan), "claim left waiting") > 0);
+    assert!(count(&each_seed(16, plan), "claim left waiting") > 0);
 }
 
 /// In these, an old chain's only window ran out before a sound gateway's own final log had passed its promise.

@@ -154,12 +154,13 @@ fn a_leader_that_dies_just_before_the_number_of_witnesses_changes_is_taken_over(
 }
 
 /// They answer the roll call and then die, with the first successor. A slot soon after has under six witnesses left.
+/// That successor's own are spared, since its slot is armed by then and the chain would rightly wait for them.
 #[test]
 fn a_repeated_takeover_arms_no_slot_whose_witnesses_have_died_since_the_first() {
-    let outcomes = each_seed(3, |n| {
-        let plan = Plan { heal_ms: 12_000, ..Plan::calm([4, 5, 9][n as usize], 64) };
+    let outcomes = each_seed(10, |seed| {
+        let plan = Plan { heal_ms: 12_000, ..Plan::calm(seed, 64) };
         let plan = plan.with(3_000, Leader, PowerLoss, None);
-        plan.with(3_080, Successors(1), PowerLoss, None).with(3_080, Bystanders(23), PowerLoss, None)
+        plan.with(3_080, Successors(1), PowerLoss, None).with(3_080, Outsiders(23), PowerLoss, None)
     });
     assert!(longest_gap(&outcomes) < 4_000, "{} ms", longest_gap(&outcomes));
 }
