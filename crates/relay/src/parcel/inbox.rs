@@ -1,6 +1,6 @@
 //! Puts parcels together, asks for their top-ups, and measures the loss.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
@@ -16,7 +16,7 @@ use crate::{
 const QUIET: u64 = 2 * MS;
 /// A spare parcel waits this long, since the others may yet make up for it.
 const SPARE_QUIET: u64 = 15 * MS;
-const MAX_ATTEMPTS: u8 = 4;
+const MAX_ATTEMPTS: u8 = 6;
 /// A further attempt costs a round trip, so a top-up has more to spare where that is long.
 const NEAR_MARGIN: Margin = Margin(1.0);
 const FAR_MARGIN: Margin = Margin(1.8);
@@ -28,6 +28,7 @@ const KEEP: u64 = 500 * MS;
 const MAX_PARCELS_EACH: usize = 256;
 const MAX_UNFINISHED_BYTES_EACH: usize = 6 << 20;
 const FIRST_ROUND_TRIP: u64 = 20 * MS;
+const MAX_ROUND_TRIPS: usize = 512;
 
 #[derive(Default)]
 struct Block {
@@ -84,13 +85,13 @@ pub(crate) struct Inbox {
     arrivals: VecDeque<Arrival>,
     /// Of symbols, on all links together. The node takes its own parcels to meet the same.
     pub loss: Loss,
-    /// How long top-ups have lately taken. It rises quickly and falls slowly, since peers are at different distances.
-    round_trip: u64,
+    /// How long each peer's top-ups take. It falls at once and rises slowly, since a lost request makes one seem slow.
+    round_trips: BTreeMap<PublicKey, u64>,
 }
 
 impl Inbox {
     pub fn new() -> Inbox {
-        Inbox { arrivals: VecDeque::new(), loss: Loss::assume(0.2), round_trip: FIRST_ROUND_TRIP }
+        Inbox { arrivals: VecDeque::new(), loss: Loss::assume(0.2), round_trips: BTreeMap::new() }
     }
 
     /// Takes a symbol, and gives the message that it completes.
@@ -99,8 +100,11 @@ impl Inbox {
         let place = known.unwrap_or_else(|| self.begin(now, from, label));
         let arrival = &mut self.arrivals[place];
         if let Some(asked_at) = arrival.asked_at.take() {
-            let (took, weight) = (now - asked_at, if now - asked_at > self.round_trip { 4 } else { 32 });
-            self.round_trip = ((weight - 1) * self.round_trip + took) / weight;
+            if self.round_trips.len() == MAX_ROUND_TRIPS {
+                self.round_trips.clear();
+            }
+            let round_trip = self.round_trips.entry(from).or_insert(FIRST_ROUND_TRIP);
+            *round_trip = (now - asked_at).min(*round_trip + *round_trip / 4 + MS / 4);
         }
         let (block, needed) = (arrival.blocks.get_mut(usize::from(at))?, label.symbols_of(at).len());
         if block.indices.len() == needed || block.indices.contains(&index) {
@@ -146,7 +150,6 @@ impl Inbox {
 
     /// Asks for what each overdue parcel lacks, unless it is spare and its bundle `is_complete`.
     pub fn ask_for_top_ups(&mut self, io: &mut Io, is_complete: impl Fn(Topic) -> bool) {
-        let margin = if self.round_trip < FAR { NEAR_MARGIN } else { FAR_MARGIN };
         for arrival in &mut self.arrivals {
             if arrival.top_up_at.take_if(|due| *due <= io.read_until()).is_none() {
                 continue;
@@ -160,7 +163,9 @@ impl Inbox {
             }
             arrival.attempts += 1;
             arrival.asked_at.get_or_insert(io.now);
-            arrival.top_up_at = Some(io.now + self.round_trip * 5 / 4 + QUIET);
+            let round_trip = self.round_trips.get(&arrival.from).copied().unwrap_or(FIRST_ROUND_TRIP);
+            arrival.top_up_at = Some(io.now + round_trip * 5 / 4 + (1 + u64::from(arrival.attempts)) * QUIET);
+            let margin = if round_trip < FAR { NEAR_MARGIN } else { FAR_MARGIN };
             let request = |block: u8| {
                 // The indices above the highest that has come are sure to be new.
                 let highest = arrival.blocks[usize::from(block)].indices.iter().max();
