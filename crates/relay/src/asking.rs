@@ -15,8 +15,10 @@ use crate::{
 };
 
 /// How long after a bundle's first shard a gateway and a follower ask for the rest, and how long between tries.
-const GATEWAY_WAIT: u64 = 22 * MS;
-const FOLLOWER_WAIT: u64 = 35 * MS;
+const GATEWAY_WAIT: u64 = 28 * MS;
+const FOLLOWER_WAIT: u64 = 45 * MS;
+/// A spreader has its first shard a leg earlier than the others.
+pub(crate) const HEAD_START: u64 = 10 * MS;
 const MAX_TRIES: usize = 4;
 const ASK_MARGIN: Margin = Margin(1.0);
 /// Each gateway that is still short at a later try turns to the leader with this chance. A few are enough for all.

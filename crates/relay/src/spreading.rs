@@ -10,6 +10,7 @@ use tidewater_rules::{GatewayId, PublicKey, Slot};
 
 use crate::{
     Relay,
+    asking::HEAD_START,
     bundle::{Bundle, Cut, DATA_STRIPES, STRIPES, data_shards_for},
     gateways::stripe_of,
     loss::Margin,
@@ -86,6 +87,7 @@ impl Relay {
         if passing.spread & 1 << index == 0
             && let Some(message) = Message::shards(&mut passing.bundle, vec![index], Errand::Push)
         {
+            passing.ask_at = passing.ask_at.map(|due| due + if passing.spread == 0 { HEAD_START } else { 0 });
             passing.spread |= 1 << index;
             let (mut seen, holders) = (BTreeSet::new(), &passing.bundle.manifest.holders);
             let (mut exact, mut spare) = (Vec::new(), Vec::new());

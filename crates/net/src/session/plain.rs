@@ -17,6 +17,7 @@ impl Session {
         let datagrams = contents.len().div_ceil(each_bytes);
         let sealed_bytes = contents.len() + datagrams * PLAIN_OVERHEAD_BYTES;
         let line_bytes = sealed_bytes + datagrams * UDP_IP_HEADER_BYTES;
+        step.shared.counters.payload_bytes_sent.add(contents.len());
         self.unconfirmed_bytes += line_bytes;
         step.shared.budget.lock().settle(now, line_bytes, 0, step.path.priority);
         step.out.exempt_from_ration(sealed_bytes);

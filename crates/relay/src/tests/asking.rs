@@ -17,7 +17,7 @@ fn a_gateway_that_lacks_shards_asks_others_that_are_off_duty_and_not_the_leader(
     let shards = messages(bundle(duty.leader, SLOT, &payload(1, 220_000), &holders, 64));
     let mut bench = Bench::within(free[0], schedule);
     bench.give(key(free[1]).public(), &shards[..5]);
-    let wants = bench.wait(35).wants();
+    let wants = bench.wait(40).wants();
     assert!((3..=4).contains(&wants.len()), "{wants:?}");
     for (helper, indices) in wants {
         assert!(free.iter().any(|id| key(*id).public() == helper) && matches!(indices[..], [5..16]));
