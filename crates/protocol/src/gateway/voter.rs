@@ -45,6 +45,8 @@ pub(super) struct Voter {
     pub votes: Votes,
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fit_from: Slot,
+    /// What the journal was last given.
+    stored: Votes,
     arm_vote: Option<ArmVote>,
     /// The slot that a quorum last gave up for. It is below `votes.sealed` if this gateway has gone further than the rest.
     agreed: Slot,
@@ -59,8 +61,9 @@ impl Voter {
         let horizon = votes.armed.iter().copied().chain([horizon, votes.sealed]).max().unwrap_or(horizon);
         votes.wished = votes.wished.max(horizon);
         votes.signed_off_below = votes.signed_off_below.max(signed_off_below);
-        let voter = Voter {
+        let mut voter = Voter {
             me,
+            stored: votes.clone(),
             votes,
             fit_from: horizon + 1,
             arm_vote: None,
@@ -73,7 +76,19 @@ impl Voter {
         voter
     }
 
-    fn store(&self, ctx: &mut Context) {
+    /// A gateway that went back on a vote could be slashed, so it stops instead.
+    fn store(&mut self, ctx: &mut Context) {
+        let (old, new) = (&self.stored, &self.votes);
+        assert!(new.armed.is_sorted_by(|a, b| a < b), "slots are armed in order: {new:?}");
+        assert!(
+            new.armed.last() >= old.armed.last()
+                && new.sealed >= old.sealed
+                && new.wished >= old.wished
+                && new.covers_from >= old.covers_from
+                && new.signed_off_below >= old.signed_off_below,
+            "votes never go back: {old:?}, then {new:?}"
+        );
+        self.stored.clone_from(&self.votes);
         ctx.store(Record::Votes(self.votes.clone()));
     }
 
@@ -182,6 +197,7 @@ impl Voter {
         chain: &Chain,
         receipts: &BTreeMap<Slot, FragmentId>,
     ) -> Seal {
+        assert!(slot <= self.stored.sealed, "a seal for slot {slot} is journalled before it is signed");
         let is_open = |tip: &FragmentId| tip.position > floor.position() && tip.position.slot < slot;
         let mut covers_from = self.votes.covers_from;
         let mut reports = Vec::new();
