@@ -6,6 +6,7 @@
 mod address_book;
 mod attendance;
 mod backend;
+mod blame;
 mod claiming;
 mod clock_watch;
 pub mod cluster;

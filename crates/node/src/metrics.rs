@@ -13,6 +13,7 @@ use tidewater_client::wire::Registration;
 use tidewater_ledger_client::ClockOffsets;
 use tidewater_names::Names;
 use tidewater_protocol::Event;
+use tidewater_rules::Member;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
@@ -88,6 +89,7 @@ pub struct Metrics {
     turns: Histogram,
     events: IntCounterVec,
     dropped: IntCounterVec,
+    invalid: IntCounterVec,
     overflowed: IntCounterVec,
     lost_turns: IntCounterVec,
     takeovers: IntCounter,
@@ -113,6 +115,7 @@ impl Metrics {
         let counters = |name, help, label| enrol(&registry, IntCounterVec::new(Opts::new(name, help), &[label]));
         let stages = HistogramVec::new(durations("stage_seconds", "Time taken by each stage of saving"), &["stage"]);
         let turns = Histogram::with_opts(durations("turn_seconds", "Time taken by each turn of the protocol"));
+        let invalid = Opts::new("peer_invalid_messages_total", "Messages of a gateway that no honest one sends");
         let overflowed = counters("queue_overflows_total", "Work dropped because its queue was full", "queue");
         // A family with no series is not exported, and an alert on it could not be told from a misspelt one.
         overflowed.with_label_values(&["protocol"]);
@@ -121,6 +124,7 @@ impl Metrics {
             turns: enrol(&registry, turns),
             events: counters("events_total", "Events of the protocol", "event"),
             dropped: counters("dropped_messages_total", "Peers' messages that were not used", "reason"),
+            invalid: enrol(&registry, IntCounterVec::new(invalid, &["peer", "peer_id"])),
             overflowed,
             lost_turns: counters("lost_turns_total", "Turns that this gateway did not lead to their end", "reason"),
             takeovers: counter("takeovers_total", "Slots that began without a clean handoff"),
@@ -134,6 +138,13 @@ impl Metrics {
 
     pub fn dropped(&self, reason: &str) {
         self.dropped.with_label_values(&[reason]).inc();
+    }
+
+    /// Counts one, and returns how many that gateway has sent.
+    pub fn invalid_from(&self, gateway: &Member) -> u64 {
+        let counter = self.invalid.with_label_values(&[&gateway.name, &gateway.id.to_string()]);
+        counter.inc();
+        counter.get()
     }
 
     pub fn overflowed(&self, queue: &str) {

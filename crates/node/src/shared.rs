@@ -7,11 +7,12 @@ use parking_lot::RwLock;
 use tidewater_names::Names;
 use tidewater_net::Network;
 use tidewater_protocol::{Input, Message, Status, check};
-use tidewater_rules::{Invalid, PublicKey, Schedule};
+use tidewater_rules::{PublicKey, Schedule};
 use tidewater_runtime::Runtime;
 use tokio::sync::mpsc;
 
 use crate::{
+    blame,
     driver::{Command, Driver},
     environment::Clocks,
     metrics::Metrics,
@@ -62,14 +63,11 @@ impl Shared {
     /// Checks messages of `bytes` in all on the calling thread, and gives the protocol those that pass.
     pub fn admit(&self, messages: Vec<(PublicKey, Message)>, bytes: usize) {
         let mut inputs = Vec::with_capacity(messages.len());
-        for outcome in check(&self.schedule(), &self.me, messages) {
+        let senders: Vec<PublicKey> = messages.iter().map(|(sender, _)| *sender).collect();
+        for (sender, outcome) in senders.iter().zip(check(&self.schedule(), &self.me, messages)) {
             match outcome {
                 Ok(checked) => inputs.push(Input::Message(checked)),
-                Err(Invalid::UnknownSlot(_)) => self.metrics.dropped("unknown_slot"),
-                Err(error) => {
-                    tracing::debug!(%error, "dropped an invalid message");
-                    self.metrics.dropped("invalid");
-                }
+                Err(error) => blame::note_invalid(self, sender, &error),
             }
         }
         self.offer(inputs, bytes);

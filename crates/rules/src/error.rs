@@ -7,6 +7,9 @@ pub enum Invalid {
     /// Not a fault of the data: the checker lacks the epoch that holds this slot.
     #[error("the schedule for slot {0} is not known")]
     UnknownSlot(Slot),
+    /// The data may be sound: the checker may have forgotten that gateway, or not have heard of it yet.
+    #[error("gateway {0} is in no known epoch")]
+    UnknownGateway(GatewayId),
     #[error("gateway {0} may not sign this")]
     WrongSigner(GatewayId),
     #[error("a signature is wrong")]
@@ -17,6 +20,21 @@ pub enum Invalid {
     Takeover(#[from] Unresolved),
     #[error("{0}")]
     Malformed(&'static str),
+}
+
+impl Invalid {
+    /// Whether every checker would refuse the data, so that no honest node sends it. Otherwise the verdict may change as
+    /// the checker learns more of the schedule, and must be neither remembered nor held against the sender.
+    pub fn is_senders_fault(&self) -> bool {
+        match self {
+            Invalid::UnknownSlot(_) | Invalid::UnknownGateway(_) => false,
+            Invalid::WrongSigner(_)
+            | Invalid::Signature
+            | Invalid::TooFewSignatures { .. }
+            | Invalid::Takeover(_)
+            | Invalid::Malformed(_) => true,
+        }
+    }
 }
 
 impl From<Invalid> for std::io::Error {

@@ -105,7 +105,7 @@ impl Fragment {
             return verdict.clone();
         }
         let verdict = self.judge_contents(schedule, entry_signatures);
-        if !matches!(verdict, Err(Invalid::UnknownSlot(_) | Invalid::WrongSigner(_))) {
+        if verdict.as_ref().err().is_none_or(Invalid::is_senders_fault) {
             self.verdict.get_or_init(|| verdict.clone());
         }
         verdict

@@ -237,7 +237,7 @@ impl Schedule {
     }
 
     pub fn key(&self, id: GatewayId) -> Result<PublicKey, Invalid> {
-        self.member(id).map(|member| member.key).ok_or(Invalid::WrongSigner(id))
+        self.member(id).map(|member| member.key).ok_or(Invalid::UnknownGateway(id))
     }
 
     pub fn id_of(&self, key: &PublicKey) -> Option<GatewayId> {

@@ -198,3 +198,16 @@ fn a_promise_holds_if_the_leader_signed_its_header_twice() {
     let (backing, path) = (Backing::Certificate { links: Vec::new(), certificate }, second.tree().path(0..1));
     no_damage_verifies(&schedule, &Promise { id: transactions[3].id(), index: 3, fragment, path, backing });
 }
+
+#[test]
+fn only_a_verdict_that_more_of_the_schedule_could_not_change_is_the_senders_fault() {
+    let schedule = sample().schedule;
+    let blames = |signer, signing_key, slot| {
+        let vote = ArmVote::sign(schedule.chain(), &key(signing_key), signer, slot, Slot(0));
+        vote.verify(&schedule).unwrap_err().is_senders_fault()
+    };
+    assert!(blames(1, 2, Slot(1)), "a forged signature");
+    assert!(blames(1, 1, Slot(0)), "a vote that names no earlier slot");
+    assert!(!blames(1, 1, schedule.end_slot()), "a slot of the next epoch");
+    assert!(!blames(8, 8, Slot(1)), "a gateway that joins in the next epoch");
+}
