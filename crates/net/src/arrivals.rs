@@ -28,6 +28,8 @@ pub struct Arrivals {
     /// would only fill it more, so that is not counted.
     queued: Bits,
     follows_queued: bool,
+    /// Those that were not the first of their send.
+    inside: Bits,
     /// One more than the highest number received, and when that came.
     pub seen: u32,
     pub seen_at: Micros,
@@ -45,6 +47,7 @@ impl Arrivals {
             arrived: Bits([0; _]),
             queued: Bits([0; _]),
             follows_queued: false,
+            inside: Bits([0; _]),
             seen: 0,
             seen_at: now,
             counts: LossCounts::default(),
@@ -59,7 +62,7 @@ impl Arrivals {
     }
 
     /// Records an authentic datagram for which `is_new` held.
-    pub fn record(&mut self, now: Micros, number: u32, queued: bool) {
+    pub fn record(&mut self, now: Micros, number: u32, queued: bool, is_inside_send: bool) {
         if let Some(gap) = number.checked_sub(self.seen) {
             if gap >= WINDOW {
                 self.settle(self.seen);
@@ -73,6 +76,7 @@ impl Arrivals {
         }
         self.arrived.set(number, true);
         self.queued.set(number, queued);
+        self.inside.set(number, is_inside_send);
         if now >= self.mark.1 + SETTLE_AFTER {
             self.settle(self.mark.0);
             self.mark = (self.seen, now);
@@ -88,6 +92,7 @@ impl Arrivals {
                     self.counts.datagrams += lost + 1;
                     self.counts.lost += lost;
                     self.counts.bursts += u32::from(lost > 0);
+                    self.counts.ended_inside += u32::from(lost > 0 && self.inside.get(self.settled));
                 }
                 self.follows_queued = queued;
                 self.run = 0;

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
-    sync::{Arc, atomic::AtomicU64},
+    sync::Arc,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -39,9 +39,6 @@ pub struct Shared {
     pub budget: Mutex<Budget>,
     /// The loss on all links to configured peers, for links with too little traffic to tell.
     pub prior_loss: Mutex<Tally>,
-    /// Until then, losses are taken to come in runs on every link. Sends of one datagram cannot show that whole sends are
-    /// lost, so the node would otherwise forget it as soon as it had adapted.
-    pub runs_until: AtomicU64,
     pub ration: Ration,
     pub pool: Pool,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
@@ -56,17 +53,21 @@ impl Shared {
             config,
             counters: Counters::default(),
             prior_loss: Mutex::default(),
-            runs_until: AtomicU64::new(0),
             pool: Pool::default(),
             feeders: RwLock::default(),
         }
+    }
+
+    /// The loss on a typical link to a configured peer.
+    pub fn usual_loss(&self, now: Micros) -> Loss {
+        Loss::estimate(Tally::default(), self.prior_loss.lock().aged(now))
     }
 
     /// The size of the datagrams for a message. Under loss a message in one large datagram needs four copies, and one in
     /// eight pieces about two.
     pub fn datagram_bytes(&self, now: Micros, message_bytes: usize) -> usize {
         let smaller = (message_bytes / LOSSY_SHARDS + 2 * SHARD_OVERHEAD_BYTES).max(PLAIN_DATAGRAM_BYTES);
-        let is_lossy = || Loss::estimate(Tally::default(), self.prior_loss.lock().aged(now)).rate > HEAVY_RATE;
+        let is_lossy = || self.usual_loss(now).rate > HEAVY_RATE;
         if smaller < self.config.datagram_bytes && is_lossy() { smaller } else { self.config.datagram_bytes }
     }
 }

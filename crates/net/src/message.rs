@@ -31,10 +31,12 @@ pub enum Class {
     Gossip,
     /// Sent like `Urgent`, but never acknowledged or repaired.
     Fleeting,
+    /// The caller's own parity for an urgent message. It goes once and at once, if the line has room.
+    Parity,
 }
 
 impl Class {
-    pub(crate) const ALL: [Class; 4] = [Class::Urgent, Class::Bulk, Class::Gossip, Class::Fleeting];
+    pub(crate) const ALL: [Class; 5] = [Class::Urgent, Class::Bulk, Class::Gossip, Class::Fleeting, Class::Parity];
     pub(crate) const REPAIRED: [Class; 2] = [Class::Urgent, Class::Bulk];
 
     pub(crate) fn is_repaired(self) -> bool {
@@ -42,7 +44,7 @@ impl Class {
     }
 
     pub(crate) fn is_urgent(self) -> bool {
-        matches!(self, Class::Urgent | Class::Fleeting)
+        matches!(self, Class::Urgent | Class::Fleeting | Class::Parity)
     }
 }
 

@@ -7,7 +7,7 @@ use tidewater_rules::PublicKey;
 use tidewater_runtime::Thread;
 
 use crate::{
-    Class, Config, LinkStats, Socket, Stats,
+    Class, Config, LinkStats, Socket, Stats, UsualLoss,
     driver::{Driver, Job},
     message::Outgoing,
 };
@@ -104,6 +104,12 @@ impl Network {
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.
     pub fn line_bytes_per_s(&self) -> Option<u64> {
         self.driver.endpoint.shared.budget.lock().line_bytes_per_s()
+    }
+
+    /// The loss on a typical link to a configured peer.
+    pub fn usual_loss(&self) -> UsualLoss {
+        let loss = self.driver.endpoint.shared.usual_loss(self.driver.now());
+        UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - loss.stay), fleeting: loss.fleeting_failure() }
     }
 
     /// Whether long messages of a class to a peer still wait to leave, or are overdue there. A repeat would only add to them.

@@ -1,7 +1,5 @@
 //! What is known of the way to one peer, and what may be sent on it. It outlives sessions.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use crate::{
     Class, Config, MS, Micros, SECOND,
     budget::{Evidence, QUEUED},
@@ -24,9 +22,6 @@ const SHARE_RECOVERY: Micros = SECOND;
 const LEAST_WHOLE_SHARE: f32 = 0.3;
 /// A link is quiet if a report covers fewer datagrams than this.
 const QUIET_DATAGRAMS: f32 = 10.0;
-/// A link with this many losses that come in runs makes the node expect runs for this long.
-const RUNS_PROVEN_BY_LOSSES: f32 = 150.0;
-const RUNS_REMEMBERED_FOR: Micros = 10 * SECOND;
 /// How often a link adds to the node's prior and consults it, and the most that it adds. No one link can dominate.
 const PRIOR_EVERY: Micros = 100 * MS;
 const PRIOR_SHARE_DATAGRAMS: f32 = 32.0;
@@ -211,10 +206,6 @@ impl Path {
             let prior = *shared.prior_loss.lock();
             let own = self.own.aged(now);
             self.loss = Loss::estimate(own, prior.aged(now));
-            if self.priority && !self.loss.is_independent && own.lost >= RUNS_PROVEN_BY_LOSSES {
-                shared.runs_until.store(now + RUNS_REMEMBERED_FOR, Relaxed);
-            }
-            self.loss.is_independent &= now >= shared.runs_until.load(Relaxed);
             self.estimate_at = now + PRIOR_EVERY;
         }
         self.loss
@@ -223,7 +214,9 @@ impl Path {
     /// Plans the shards of a block of which `needed` must arrive, as reliably as for `class`.
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
-        let plan = if class.is_urgent() || (self.priority && is_whole) {
+        let plan = if class == Class::Parity {
+ Plan::at_once(needed, needed)
+} else if class.is_urgent() || (self.priority && is_whole) {
             loss.spread(class, needed, is_whole)
         } else {
             loss.plan_unhurried(class, needed)

@@ -36,7 +36,7 @@ impl Queue {
         let (bytes, patience) = match class {
             Class::Urgent => (16 << 20, SECOND),
             Class::Bulk => (32 << 20, 5 * SECOND),
-            Class::Gossip | Class::Fleeting => (5 << 20, SECOND),
+            Class::Gossip | Class::Fleeting | Class::Parity => (5 << 20, SECOND),
         };
         Self { lines: Default::default(), account: Account::new(bytes, pool), patience }
     }

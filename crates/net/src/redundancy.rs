@@ -5,6 +5,8 @@
 
 use std::sync::OnceLock;
 
+use tidewater_rules::knob;
+
 use crate::{
     Class, Micros, SECOND,
     code::{MAX_DATA_SHARDS, MAX_SHARDS},
@@ -30,8 +32,8 @@ const CODED_AT_ONCE: usize = 4;
 /// as much on 1% of loss in bursts as on 20%.
 const WORTHWHILE_GAIN: f64 = 0.003;
 pub const HEAVY_RATE: f32 = 0.05;
-/// Losses count as independent while one makes the next no more than this much likelier.
-const INDEPENDENT_WITHIN: f32 = 0.12;
+/// Losses spare parts of sends if their runs end inside one at least this share as often as chance would have it.
+const SPARING_SHARE: f32 = 0.5;
 /// How many datagrams of its own evidence the node-wide prior is worth to a link.
 const PRIOR_WEIGHT: f32 = 1000.0;
 const MEMORY_DATAGRAMS: f32 = 4000.0;
@@ -45,6 +47,9 @@ pub struct Tally {
     pub bursts: f32,
     /// About how many sends the lost datagrams made up.
     pub lost_sends: f32,
+    /// The runs that ended inside a send, and how many would have if losses took no notice of sends.
+    pub ended_inside: f32,
+    pub inside_by_chance: f32,
     pub at: Micros,
 }
 
@@ -55,6 +60,8 @@ impl Tally {
             lost: self.lost * factor,
             bursts: self.bursts * factor,
             lost_sends: self.lost_sends * factor,
+            ended_inside: self.ended_inside * factor,
+            inside_by_chance: self.inside_by_chance * factor,
             ..self
         }
     }
@@ -75,6 +82,8 @@ impl Tally {
             lost,
             bursts: self.bursts + other.bursts,
             lost_sends: self.lost_sends + other.lost_sends,
+            ended_inside: self.ended_inside + other.ended_inside,
+            inside_by_chance: self.inside_by_chance + other.inside_by_chance,
             ..self
         }
     }
@@ -90,8 +99,8 @@ pub struct Loss {
     pub stay: f32,
     /// The same for whole sends: the chance that a run of losses reaches into the next.
     pub send_stay: f32,
-    /// Whether a loss makes the next no likelier, so that copies may as well leave together.
-    pub is_independent: bool,
+    /// Whether datagrams are lost one by one, so that copies may as well leave together. If not, a loss takes a whole send.
+    pub is_by_datagram: bool,
 }
 
 /// How the shards of a block are spread over sends.
@@ -137,15 +146,15 @@ impl Loss {
         let rate = (rate * (1.0 + ((1.0 - rate) / all.bursts).sqrt())).min(0.95);
         let stay = stay + (stay.max(0.0) * (1.0 - stay) / all.lost).sqrt();
         let send_stay = 1.0 - all.bursts / all.lost_sends;
-        let is_independent = stay < rate + INDEPENDENT_WITHIN;
-        Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_independent }
+        let is_by_datagram = all.ended_inside > SPARING_SHARE * all.inside_by_chance;
+        Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_by_datagram }
     }
 
     /// Plans a block that is not urgent. It goes at once, since each send wakes the receiver. But where heavy loss comes
     /// in runs, one of which could take all of it, it goes in four sends of which any two will do.
     pub fn plan_unhurried(self, class: Class, needed: usize) -> Plan {
         let shards = self.shards(class, needed);
-        if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_independent {
+        if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_by_datagram {
             return Plan::at_once(needed, shards);
         }
         let half = needed.div_ceil(2);
@@ -162,8 +171,16 @@ impl Loss {
         let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
         let shards = if needed == 1 { wanted } else { self.shards(class, needed) };
         let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
-        if self.is_independent {
-            let first_send = self.shards(Class::Gossip, needed).max(needed + 1);
+        if self.is_by_datagram {
+            let light = self.shards(Class::Gossip, needed).max(needed + 1);
+            let (first_send, shards) = if class == Class::Urgent {
+                let most = needed * knob!("UF", 3) as usize + knob!("UX", 7) as usize;
+                let all = self.shards(class, needed).min(most_for(needed)).min(most);
+                (all, all)
+            } else {
+                let first = light.min(needed + needed.div_ceil(2) + knob!("FX", 2) as usize);
+                (first, if knob!("RIDE", 1) > 0.0 { shards.max(first) } else { first })
+            };
             return Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards) };
         }
         let sends = if most_for(1) > MAX_FACTOR { wanted } else { wanted.min(most_for(1)) };
@@ -180,10 +197,20 @@ impl Loss {
         }
     }
 
+    /// The chance that a `Fleeting` message of one datagram is lost in every copy that leaves at once.
+    pub fn fleeting_failure(self) -> f32 {
+        let plan = self.spread(Class::Fleeting, 1, true);
+        let (copies, stay) = match self.is_by_datagram {
+            true => (plan.first_send.min(plan.shards), self.stay),
+            false => (plan.shards, self.send_stay),
+        };
+        self.rate * stay.powi(copies as i32 - 1)
+    }
+
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.
     pub fn shards(self, class: Class, needed: usize) -> usize {
         type Table = OnceLock<Box<[u16; MAX_DATA_SHARDS + 1]>>;
-        static TABLES: [[[Table; 4]; STAY_STEPS + 1]; RATES.len()] =
+        static TABLES: [[[Table; Class::ALL.len()]; STAY_STEPS + 1]; RATES.len()] =
             [const { [const { [const { OnceLock::new() }; _] }; _] }; _];
 
         if self.rate < 0.0002 {
@@ -207,6 +234,7 @@ impl Loss {
                 Class::Urgent | Class::Fleeting => (needed..=(MAX_FACTOR * needed).max(MAX_SENDS))
                     .min_by(|one, other| cost(one).total_cmp(&cost(other)))
                     .unwrap_or(needed),
+                Class::Parity => needed,
                 Class::Bulk => within(1.0 / 20.0),
                 Class::Gossip => within(1.0 / 50.0),
             };

@@ -10,7 +10,7 @@ use crate::{
     message::SMALL_BYTES,
     on_tick,
     transit::Transit,
-    wire::{Progress, Report, Shard, Stamp},
+    wire::{Body, Progress, Report, Shard},
 };
 
 /// A hole is reported once it has lasted this long.
@@ -71,9 +71,9 @@ impl Reporter {
     }
 
     /// Takes an authentic datagram for which `is_new` held, from a peer with `priority` or without.
-    pub fn on_datagram(&mut self, now: Micros, number: u32, stamp: Stamp, line_bytes: usize, priority: bool) {
+    pub fn on_datagram(&mut self, now: Micros, number: u32, body: &Body, line_bytes: usize, priority: bool) {
         let queued_from = if priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
-        self.arrivals.record(now, number, self.transit.record(now, stamp) >= queued_from);
+        self.arrivals.record(now, number, self.transit.record(now, body.stamp) >= queued_from, body.follows);
         self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
         self.heard_at = now;
     }
@@ -114,7 +114,7 @@ impl Reporter {
 
     /// Notes whether blocks that can be repaired are missing, after a batch of datagrams.
     pub fn set_holes(&mut self, now: Micros, has_holes: bool) {
-        self.holes_at = if has_holes { self.holes_at.min(now + HOLE_DELAY) } else { NEVER };
+        self.holes_at = if has_holes { self.holes_at.min(now + tidewater_rules::knob!("HOLE", HOLE_DELAY) as u64) } else { NEVER };
     }
 
     /// When a report has to leave, alone if need be.

@@ -100,7 +100,7 @@ pub struct Session {
     pub retired: bool,
 
     next_number: u32,
-    outbound: [Outbound; 4],
+    outbound: [Outbound; Class::ALL.len()],
     transmissions: Transmissions,
     departures: VecDeque<Departure>,
     /// Since the peer last reported new counts.
@@ -115,7 +115,7 @@ pub struct Session {
     probe_at: Micros,
     probes: u32,
 
-    inbound: [Inbound; 4],
+    inbound: [Inbound; Class::ALL.len()],
     reporter: Reporter,
 }
 
@@ -246,9 +246,10 @@ impl Session {
             self.depart(step, ask);
             let mut line_bytes = 0;
             packer.drain(|frames, padding| {
+                let follows = line_bytes > 0;
                 line_bytes += frames.len() + padding + DATAGRAM_OVERHEAD_BYTES + UDP_IP_HEADER_BYTES;
                 self.seal(step.out, |body| {
-                    Body::encode_header(body, ask, Stamp::at(now));
+                    Body::encode_header(body, ask, follows, Stamp::at(now));
                     body.extend_from_slice(frames);
                     body.resize(body.len() + padding, 0);
                 });
@@ -321,7 +322,7 @@ impl Session {
         let line_bytes = datagram.len() + UDP_IP_HEADER_BYTES;
         let Some(body) = unseal(&self.keys, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
-        self.reporter.on_datagram(now, number, body.stamp, line_bytes, step.path.priority);
+        self.reporter.on_datagram(now, number, &body, line_bytes, step.path.priority);
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
         if body.ask {
             self.reporter.on_ask(now);
@@ -405,11 +406,15 @@ impl Session {
             let datagrams = new.datagrams - old.datagrams;
             let lost = new.lost.saturating_sub(old.lost).min(datagrams);
             let bursts = new.bursts.saturating_sub(old.bursts).min(lost);
-            let [datagrams, lost, bursts] = [datagrams, lost, bursts].map(|count| count as f32);
+            let ended_inside = new.ended_inside.saturating_sub(old.ended_inside).min(bursts);
+            let [datagrams, lost, bursts, ended_inside] =
+                [datagrams, lost, bursts, ended_inside].map(|count| count as f32);
             let sends_per_datagram =
                 std::mem::take(&mut self.sends).max(1) as f32 / std::mem::take(&mut self.datagrams).max(1) as f32;
             let lost_sends = (bursts / 2.0).max(lost * sends_per_datagram);
-            step.path.on_counts(step.shared, Tally { datagrams, lost, bursts, lost_sends, at: step.now });
+            let inside_by_chance = bursts * (1.0 - sends_per_datagram).max(0.0);
+            let tally = Tally { datagrams, lost, bursts, lost_sends, ended_inside, inside_by_chance, at: step.now };
+            step.path.on_counts(step.shared, tally);
             self.reported_counts = new;
         }
     }

@@ -85,3 +85,13 @@ pub struct LinkStats {
     /// The estimated mean number of datagrams lost in a row.
     pub burst: f32,
 }
+
+/// What a typical link loses.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct UsualLoss {
+    /// The share of datagrams, and the mean number that are lost in a row.
+    pub datagrams: f32,
+    pub run: f32,
+    /// The share of short `Fleeting` messages that are lost, or come late.
+    pub fleeting: f32,
+}

@@ -34,13 +34,14 @@ pub const WHOLE_BLOCK: u8 = u8::MAX;
 
 /// In a body's flags.
 const ASK: u8 = 1;
+const FOLLOWS: u8 = 2;
 /// The first byte of a frame. Those of a whole message and of a shard have the class in their low bits.
 const PADDING: u8 = 0;
 const REPORT: u8 = 1;
 pub const PLAIN: u8 = 2;
-const WHOLE: u8 = 4;
-const SHARD: u8 = 8;
-const CLASS_MASK: u8 = 0b11;
+const WHOLE: u8 = 8;
+const SHARD: u8 = 16;
+const CLASS_MASK: u8 = 0b111;
 
 /// The sender's clock when a datagram left, in steps of 16 µs. It wraps after 268 s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +119,8 @@ pub struct LossCounts {
     pub lost: u32,
     /// Runs of lost datagrams.
     pub bursts: u32,
+    /// The runs that ended inside a send, and so did not take all of it.
+    pub ended_inside: u32,
 }
 
 /// What a receiver tells the sender.
@@ -141,8 +144,8 @@ impl Report {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(64);
         out.put_u8(REPORT);
-        let LossCounts { datagrams, lost, bursts } = self.counts;
-        for word in [self.seen, self.held, self.queueing, self.bytes, datagrams, lost, bursts] {
+        let LossCounts { datagrams, lost, bursts, ended_inside } = self.counts;
+        for word in [self.seen, self.held, self.queueing, self.bytes, datagrams, lost, bursts, ended_inside] {
             out.put_u32_le(word);
         }
         for progress in &self.progress {
@@ -159,7 +162,7 @@ impl Report {
     fn decode(input: &mut &[u8]) -> Option<Self> {
         let mut word = || input.try_get_u32_le().ok();
         let (seen, held, queueing, bytes) = (word()?, word()?, word()?, word()?);
-        let counts = LossCounts { datagrams: word()?, lost: word()?, bursts: word()? };
+        let counts = LossCounts { datagrams: word()?, lost: word()?, bursts: word()?, ended_inside: word()? };
         let mut progress = || {
             let next = input.try_get_u32_le().ok()?;
             let count = usize::from(input.try_get_u8().ok()?);
@@ -205,7 +208,7 @@ impl ShardHeader {
 
 impl<'a> Shard<'a> {
     fn decode(first: u8, input: &mut &'a [u8]) -> Option<Self> {
-        let class = Class::ALL[usize::from(first & CLASS_MASK)];
+        let class = *Class::ALL.get(usize::from(first & CLASS_MASK))?;
         let sequence = input.try_get_u32_le().ok().filter(|sequence| *sequence < u32::MAX)?;
         let behind = input.try_get_u16_le().ok().filter(|behind| usize::from(*behind) < WINDOW_BLOCKS)?;
         let length = input.try_get_u16_le().ok()?;
@@ -241,6 +244,8 @@ impl<'a> Shard<'a> {
 pub struct Body<'a> {
     /// The sender wants a report at once.
     pub ask: bool,
+    /// It is not the first datagram of its send.
+    pub follows: bool,
     pub stamp: Stamp,
     pub report: Option<Report>,
     pub shards: Vec<Shard<'a>>,
@@ -250,15 +255,16 @@ pub struct Body<'a> {
 
 impl<'a> Body<'a> {
     /// Writes what comes before the frames. Zeros after them are padding.
-    pub fn encode_header(out: &mut Vec<u8>, ask: bool, stamp: Stamp) {
-        out.put_u8(if ask { ASK } else { 0 });
+    pub fn encode_header(out: &mut Vec<u8>, ask: bool, follows: bool, stamp: Stamp) {
+        out.put_u8((u8::from(ask) * ASK) | (u8::from(follows) * FOLLOWS));
         out.put_uint_le(stamp.0.into(), 3);
     }
 
     pub fn decode(mut input: &'a [u8]) -> Option<Self> {
-        let ask = input.try_get_u8().ok().filter(|flags| flags & !ASK == 0)? == ASK;
+        let flags = input.try_get_u8().ok().filter(|flags| flags & !(ASK | FOLLOWS) == 0)?;
+        let (ask, follows) = (flags & ASK != 0, flags & FOLLOWS != 0);
         let stamp = Stamp(input.try_get_uint_le(3).ok()? as u32);
-        let mut body = Self { ask, stamp, report: None, shards: Vec::new(), plain: &[] };
+        let mut body = Self { ask, follows, stamp, report: None, shards: Vec::new(), plain: &[] };
         while let Ok(first) = input.try_get_u8() {
             match first {
                 PADDING => break,

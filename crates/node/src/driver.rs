@@ -6,8 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tidewater_net::{Class, Entropy};
-use tidewater_protocol::{Config, Delivery, Event, Input, Machine, Node, Now, Output, Span};
+use tidewater_net::{Class, Entropy, UsualLoss};
+use tidewater_protocol::{Config, Delivery, Event, Input, Loss, Machine, Node, Now, Output, Span};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
@@ -210,6 +210,8 @@ impl Turns for Driver {
             self.backlog_at = started.at.micros() + BACKLOG_MICROS;
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
             self.machine.handle(started, Input::Line { bytes_per_s: self.shared.network().line_bytes_per_s() });
+            let UsualLoss { datagrams, run, fleeting } = self.shared.network().usual_loss();
+            self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
         }
         if !self.shared.gateway {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));

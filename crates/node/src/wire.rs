@@ -34,7 +34,7 @@ impl Channel {
             | Message::Outline(_)
             | Message::Supply { .. } => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
-            Message::Presence(_) | Message::Armed { .. } | Message::Working { .. } | Message::Tail { .. } => {
+            Message::Presence(_) | Message::Parity { .. } | Message::Armed { .. } | Message::Working { .. } | Message::Tail { .. } => {
                 Channel::Notes
             }
             _ => Channel::Votes,
@@ -67,6 +67,7 @@ pub fn class(delivery: Delivery) -> Class {
     match delivery {
         Delivery::Urgent | Delivery::Repeat => Class::Urgent,
         Delivery::Fleeting => Class::Fleeting,
+        Delivery::Parity => Class::Parity,
         Delivery::Bulk => Class::Bulk,
         Delivery::Gossip => Class::Gossip,
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
-use crate::{Delivery, Event, Message, Moment, Now, Output, Span};
+use crate::{Delivery, Event, Loss, Message, Moment, Now, Output, Span};
 
 pub(crate) use crate::time::MS;
 
@@ -28,6 +28,7 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Message>,
     /// Its line is too slow to lead, so it sends no copies of its pieces either.
     pub line_is_thin: bool,
+    pub loss: Loss,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Each with the number of the sync that releases it, and when it began to wait.
@@ -49,6 +50,7 @@ impl Context {
             outputs,
             loopback,
             line_is_thin: false,
+            loss: Loss::default(),
             synced_wish: Slot(0),
             deferred,
             syncs: 0,

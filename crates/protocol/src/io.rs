@@ -77,12 +77,24 @@ pub enum Input {
     Line {
         bytes_per_s: Option<u64>,
     },
+    /// What the links to other gateways lose.
+    Loss(Loss),
     /// A fresh random sample of nodes that can be reached, to compare headers with and to fetch from.
     Peers(Vec<PublicKey>),
     /// The node is about to stop: take no new duty and no new transaction. See [`Status::safe_to_stop`].
     Drain,
     /// The operator accepts that the missing witnesses of this slot and of earlier ones are gone for good.
     SignOff(Slot),
+}
+
+/// What a typical link between gateways loses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Loss {
+    /// The share of datagrams, and the mean number that are lost in a row.
+    pub datagrams: f32,
+    pub run: f32,
+    /// The share of short [`Delivery::Fleeting`] messages that are lost, or come late.
+    pub fleeting: f32,
 }
 
 /// How hard the network should try.
@@ -93,6 +105,8 @@ pub enum Delivery {
     Repeat,
     /// As quick and as redundant as `Urgent`, but never repaired: a later message supersedes it, or its sender retries.
     Fleeting,
+    /// Sent once and at once, if the line has room.
+    Parity,
     Bulk,
     Gossip,
 }

@@ -13,6 +13,7 @@ mod message;
 mod node;
 mod outline;
 mod pace;
+mod parity;
 mod recent;
 mod repair;
 mod time;
@@ -22,7 +23,7 @@ pub use gateway::{
     attendance::{Attendance, Attendee, Condition},
     furthest_wish,
 };
-pub use io::{Client, Config, Delivery, Event, Input, Machine, Now, Output, Promised, Status, Submission, Ticket};
+pub use io::{Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket};
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};

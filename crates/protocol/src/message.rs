@@ -9,7 +9,7 @@ use tidewater_rules::{
     Vote, VoteKind,
 };
 
-use crate::Outline;
+use crate::{Outline, parity};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
@@ -169,6 +169,12 @@ pub enum Message {
         slot: Slot,
         entries: Entries,
     },
+    /// Leader to witnesses, with an outline: one row of parity over its copied shares.
+    Parity {
+        position: Position,
+        number: u8,
+        row: Vec<u8>,
+    },
 }
 
 impl Message {
@@ -182,6 +188,7 @@ impl Message {
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
             Message::Outline(outline) => Some(outline.header.slot),
             Message::Lacking { position, .. } | Message::Supply { position, .. } => Some(position.slot),
+            Message::Parity { position, .. } => Some(position.slot),
             Message::Vote(vote) => Some(vote.fragment.position.slot),
             Message::Certified { certificate, .. } => Some(certificate.header.slot),
             _ => None,
@@ -236,6 +243,7 @@ impl Verify for Message {
                 bounded(later.len() <= MAX_HEADERS)?;
                 self.placed_backing().collect(header, schedule, batch)
             }
+            Message::Parity { row, .. } => bounded(row.len() <= parity::MAX_ROW_BYTES),
             Message::Lacking { shares, .. } => bounded(shares.len() <= MAX_GATEWAYS),
             Message::Supply { shares, entries: supplied, .. } => {
                 bounded(shares.len() <= MAX_GATEWAYS && supplied.bytes().len() <= MAX_FRAGMENT_BYTES)?;

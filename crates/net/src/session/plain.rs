@@ -7,9 +7,9 @@ impl Session {
     pub fn send_plain(&mut self, step: &mut Step, contents: &[u8], each_bytes: usize) {
         let now = step.now;
         self.depart(step, false);
-        for content in contents.chunks(each_bytes) {
+        for (place, content) in contents.chunks(each_bytes).enumerate() {
             self.seal(step.out, |body| {
-                Body::encode_header(body, false, Stamp::at(now));
+                Body::encode_header(body, false, place > 0, Stamp::at(now));
                 body.push(PLAIN);
                 body.extend_from_slice(content);
             });

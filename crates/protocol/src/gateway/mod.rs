@@ -212,6 +212,7 @@ impl Gateway {
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s }, _) => self.strain.line_bytes_per_s = bytes_per_s,
+            (Input::Loss(loss), _) => base.ctx.loss = loss,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::SignOff(slot), Standing::Voting(voter)) => voter.sign_off(&mut base.ctx, slot.saturating_add(1)),
             (Input::SignOff(slot), Standing::Rejoining { signed_off_below, .. }) => {

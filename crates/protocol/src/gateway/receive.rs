@@ -71,6 +71,9 @@ impl Gateway {
             Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.expect(ctx, outline)
             }
+            Message::Parity { position, number, row } if is_open && from_leader && ctx.witnesses(slot) => {
+                round.copies.add_parity(position.sequence, number, row)
+            }
             Message::Lacking { position, shares } if round.duty.involves(from) => {
                 if let Some(leader) = &mut round.leader {
                     leader.outliner.lacking(ctx, &round.duty, from, position, &shares);
@@ -102,9 +105,9 @@ impl Gateway {
                     self.outbox.taken(ctx, slot, own.taken);
                 }
                 if ctx.witnesses(slot) {
-                    round.proposals.add(&round.duty, fragment.id(), &origins);
+                    round.proposals.add(ctx, &round.duty, fragment.id(), &origins);
                 }
-                round.collector.propose(ctx, fragment, origins);
+                round.collector.propose(ctx, &round.duty, fragment, origins);
             }
             // A witness passes its slot's last fragments on to those of the next.
             Message::Propose { fragment, .. } if round.duty.involves(from) => chain.insert(ctx, fragment, false),

@@ -12,7 +12,7 @@ use tidewater_rules::{
 
 use super::{
     roster::{ALIVE_FOR, Roster},
-    round::leader::SUCCESSOR_LEAD_MS,
+    round::{collector::collectors_of, leader::SUCCESSOR_LEAD_MS},
     seen::{Seen, Validity},
     voter::Voter,
 };
@@ -34,8 +34,9 @@ const SHARE_EVERY: u32 = 8;
 pub(super) struct Proposals(BTreeMap<u32, (FragmentId, Vec<GatewayId>)>);
 
 impl Proposals {
-    pub fn add(&mut self, duty: &Duty, id: FragmentId, origins: &[Origin]) {
-        let collects = |id: &GatewayId| origins.iter().any(|origin| origin.collector == *id);
+    pub fn add(&mut self, ctx: &Context, duty: &Duty, id: FragmentId, origins: &[Origin]) {
+        let collectors: Vec<GatewayId> = origins.iter().flat_map(|origin| collectors_of(ctx, duty, origin)).collect();
+ let collects = |id: &GatewayId| collectors.contains(id);
         self.0.entry(id.position.sequence).or_insert((id, duty.witnesses.into_iter().filter(collects).collect()));
         if self.0.len() > MAX_PROPOSALS {
             self.0.pop_first();

@@ -76,6 +76,17 @@ fn pick_for(gateway: GatewayId, mut among: impl Iterator<Item = GatewayId> + Clo
     among.nth((hash as usize).checked_rem(among.clone().count())?)
 }
 
+/// The collector that the leader has named for `origin`, and the witness that stands by it: the next in its zone, or else the next.
+pub(in crate::gateway) fn collectors_of(ctx: &Context, duty: &Duty, origin: &Origin) -> impl Iterator<Item = GatewayId> {
+    let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
+    let second = || {
+        let place = duty.witnesses.iter().position(|id| *id == origin.collector && *id != origin.gateway)?;
+        let mut others = duty.witnesses[place + 1..].iter().chain(&duty.witnesses[..place]).copied();
+        others.clone().find(|id| zone(*id) == zone(origin.collector)).or(others.next())
+    };
+    [origin.collector].into_iter().chain((tidewater_rules::knob!("TWO", 0) > 0.0).then(second).flatten())
+}
+
 /// The fragments for whose origins this node collects.
 #[derive(Default)]
 pub(in crate::gateway) struct Collector {
@@ -83,8 +94,9 @@ pub(in crate::gateway) struct Collector {
 }
 
 impl Collector {
-    pub fn propose(&mut self, ctx: &Context, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
-        origins.retain(|origin| Some(origin.collector) == ctx.me && Some(origin.gateway) != ctx.me);
+    pub fn propose(&mut self, ctx: &Context, duty: &Duty, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
+        let is_mine = |origin: &Origin| collectors_of(ctx, duty, origin).any(|id| Some(id) == ctx.me);
+        origins.retain(|origin| is_mine(origin) && Some(origin.gateway) != ctx.me);
         // Runs that overlap would let a leader have each id sent hundreds of times.
         origins.dedup_by(|next, kept| next.first < kept.first.saturating_add(kept.count));
         if !origins.is_empty() {
@@ -106,7 +118,7 @@ impl Collector {
                 for origin in origins {
                     let placed =
                         Message::placed(&fragment, &origin, certificate.signatures.clone(), later.clone().into());
-                    placed.into_iter().for_each(|placed| ctx.send([origin.gateway], Delivery::Urgent, placed));
+                    placed.into_iter().for_each(|placed| ctx.send([origin.gateway], if tidewater_rules::knob!("PF", 0) > 0.0 { Delivery::Fleeting } else { Delivery::Urgent }, placed));
                 }
             }
             later.push_front(saved);

@@ -8,16 +8,18 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Entries, GatewayId, Header, MAX_FRAGMENT_BYTES, MAX_REPORT_HEADERS, Transaction};
+use tidewater_rules::{Batch, Entries, GatewayId, Header, MAX_FRAGMENT_BYTES, MAX_REPORT_HEADERS, Transaction};
 
 use crate::{
     Delivery, Message, Moment, Outline, Share, Span, chain::Chain, context::Context, gateway::outbox::WINDOW_BYTES,
     outline::checksum,
+    parity::{Grid, MAX_PARITY_ROWS},
 };
 
 /// A copy has had the leader's detour to arrive in. One that is still missing after this long has been lost in each of its sends.
 const PATIENCE: Span = Span::from_ms(8);
 const MAX_PIECES: usize = 512;
+const FRAGMENTS_WITH_PARITY: usize = 16;
 
 /// One gateway's pieces by the offset of their start, each with the offset of its end.
 #[derive(Default)]
@@ -65,12 +67,14 @@ struct Waiting {
     ask_at: Option<Moment>,
     /// What was found did not make the fragment, so it relies on no copy any more.
     has_failed: bool,
+    /// Parity has had its one attempt.
+    is_mended: bool,
 }
 
 impl Waiting {
     fn new(outline: Arc<Outline>, ask_at: Moment) -> Waiting {
         let lacking = (0..outline.shares.len()).filter(|place| outline.shares[*place].copied > 0).collect();
-        Waiting { outline, found: BTreeMap::new(), found_bytes: 0, lacking, ask_at: Some(ask_at), has_failed: false }
+        Waiting { outline, found: BTreeMap::new(), found_bytes: 0, lacking, ask_at: Some(ask_at), has_failed: false, is_mended: false }
     }
 
     /// Takes what `find` has for the shares that it lacks, up to the size of a fragment.
@@ -86,6 +90,32 @@ impl Waiting {
         });
     }
 
+    /// Rebuilds the shares that it lacks, once there is enough parity.
+    fn mend(&mut self, ctx: &Context, parity: &[(u8, Vec<u8>)]) {
+        let outline = self.outline.clone();
+        let fits = |grid: &Grid| parity.iter().all(|(_, row)| row.len() == grid.row_bytes);
+        let Some(grid) = outline.grid().filter(fits) else { return };
+        let lacking = outline.copied_spans().filter(|(place, _)| self.lacking.contains(place));
+        let gaps: Vec<_> = lacking.map(|(_, span)| span).collect();
+        if grid.rows_needed(&gaps) > parity.len() {
+            return;
+        }
+        self.is_mended = true;
+        let mut data = Vec::new();
+        for (place, span) in outline.copied_spans() {
+            self.found.get(&place).into_iter().flatten().for_each(|entry| data.extend_from_slice(entry.bytes()));
+            data.resize(span.end, 0);
+        }
+        grid.mend(&mut data, &gaps, parity);
+        let mended: Vec<u8> = gaps.into_iter().flat_map(|gap| &data[gap]).copied().collect();
+        let (chain, mut signatures) = (ctx.schedule.chain(), Batch::default());
+        let Ok(entries) = Entries::parse(mended.into()) else { return };
+        if entries.collect(chain, &mut signatures).and_then(|()| signatures.verify(chain)).is_ok() {
+            let mut entries = entries.transactions();
+            self.gather(|_, share| Some(entries.by_ref().take(share.count as usize).collect()));
+        }
+    }
+
     fn gather_copies(&mut self, gateway: GatewayId, pieces: &mut Pieces) {
         let header = self.outline.header.header;
         if !self.has_failed {
@@ -99,6 +129,8 @@ pub(in crate::gateway) struct Copies {
     by_gateway: BTreeMap<GatewayId, Pieces>,
     /// By sequence number.
     waiting: BTreeMap<u32, Waiting>,
+    /// The leader's rows for the newest fragments, each with its number.
+    parity: BTreeMap<u32, Vec<(u8, Vec<u8>)>>,
 }
 
 impl Copies {
@@ -121,11 +153,21 @@ impl Copies {
     pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
         let Entry::Vacant(vacant) = self.waiting.entry(outline.header.sequence) else { return };
         let header = outline.header.header;
-        let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE));
+        let waiting = vacant.insert(Waiting::new(outline, ctx.now + Span::from_micros(tidewater_rules::knob!("PAT", PATIENCE.micros()) as u64)));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
             self.waiting.pop_first();
+        }
+    }
+
+    pub fn add_parity(&mut self, sequence: u32, number: u8, row: Vec<u8>) {
+        let rows = self.parity.entry(sequence).or_default();
+        if usize::from(number) < MAX_PARITY_ROWS && rows.iter().all(|(known, _)| *known != number) {
+            rows.push((number, row));
+        }
+        if self.parity.len() > FRAGMENTS_WITH_PARITY {
+            self.parity.pop_first();
         }
     }
 
@@ -149,7 +191,11 @@ impl Copies {
     /// The proposals that are complete now, each with its leader.
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain) -> Vec<(GatewayId, Message)> {
         let mut complete = Vec::new();
-        self.waiting.retain(|_, waiting| {
+        self.waiting.retain(|sequence, waiting| {
+            let may_mend = !(waiting.lacking.is_empty() || waiting.is_mended || waiting.has_failed);
+            if let Some(parity) = self.parity.get(sequence).filter(|_| may_mend) {
+                waiting.mend(ctx, parity);
+            }
             let outline = waiting.outline.clone();
             let position = outline.header.position();
             let Some(leader) = ctx.leader(position.slot) else { return false };

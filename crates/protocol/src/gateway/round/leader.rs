@@ -44,6 +44,9 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
 /// or where so little is ready that the fragment would be mostly cost.
 fn cut_period(save_time: Span, ready_bytes: usize) -> Span {
+    if tidewater_rules::knob!("CUT", 0) > 0.0 {
+        return Span::from_micros(tidewater_rules::knob!("CUT", 0) as u64);
+    }
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
     (save_time / 5).max(half).clamp(Span::from_micros(400), BEAT)
 }
@@ -215,6 +218,7 @@ impl Leader {
                 count: (chosen.len() - start) as u32,
                 taken: taken.end,
                 copied: copied_from.map_or(0, |from| taken.end - from),
+                bytes: 0,
                 checksum: [0; 2],
                 skipped: if copied_from.is_some() { skipped } else { Vec::new() },
             });
@@ -225,8 +229,7 @@ impl Leader {
         let entries = chosen.iter().collect();
         let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing));
         if shares.iter().any(|share| share.copied > 0) {
-            let outline = self.outliner.outline(&fragment, shares);
-            ctx.send(self.duty.witnesses, Delivery::Urgent, outline);
+            self.outliner.send(ctx, &self.duty, &fragment, shares);
             to.retain(|id| !self.duty.witnesses.contains(id));
         }
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
