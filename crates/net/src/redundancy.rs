@@ -183,6 +183,10 @@ impl Loss {
             };
             return Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards) };
         }
+        if class == Class::Fleeting && knob!("FS", 3) > 0.0 {
+            let shards = shards.min(needed * knob!("FS", 3) as usize);
+            return Plan { first_send: needed, widening: knob!("FW", 2000) as Micros, only_rides: knob!("FR", 0) > 0.0, ..Plan::at_once(needed, shards) };
+        }
         let sends = if most_for(1) > MAX_FACTOR { wanted } else { wanted.min(most_for(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
         let independent = Self { stay: self.rate, ..self };
@@ -197,6 +201,12 @@ impl Loss {
         }
     }
 
+    /// The caller's parity makes up for lost datagrams by itself, but not for a lost send.
+    pub fn plan_parity(self, needed: usize) -> Plan {
+        let sends = if self.is_by_datagram || self.rate < HEAVY_RATE { 1 } else { knob!("PS", 2) as usize };
+        Plan { first_send: needed, widening: knob!("FW", 2000) as Micros, ..Plan::at_once(needed, sends * needed) }
+    }
+
     /// The chance that a `Fleeting` message of one datagram is lost in every copy that leaves at once.
     pub fn fleeting_failure(self) -> f32 {
         let plan = self.spread(Class::Fleeting, 1, true);
@@ -204,6 +214,7 @@ impl Loss {
             true => (plan.first_send.min(plan.shards), self.stay),
             false => (plan.shards, self.send_stay),
         };
+        if knob!("Q", 0) > 0.0 { return knob!("Q", 0) as f32 }
         self.rate * stay.powi(copies as i32 - 1)
     }
 

@@ -61,7 +61,7 @@ impl Transmission {
     }
 
     fn is_stale(&self, now: Micros) -> bool {
-        let is_urgent_redundancy = self.tier() == Tier::Redundancy;
+        let is_urgent_redundancy = self.header.class == Class::Parity || (self.header.class.is_urgent() && !self.is_unfinished());
         now > self.due_at.max(self.served_at) + if is_urgent_redundancy { REDUNDANCY_PATIENCE } else { PATIENCE }
     }
 
@@ -71,6 +71,7 @@ impl Transmission {
             Class::Parity => Tier::Redundancy,
             _ if shape.message_bytes <= SMALL_BYTES && self.is_unfinished() => Tier::Small,
             Class::Urgent | Class::Fleeting if self.is_unfinished() => Tier::Urgent,
+            Class::Urgent if shape.message_bytes <= SMALL_BYTES && tidewater_rules::knob!("ST", 1) > 0.0 => Tier::Urgent,
             Class::Urgent | Class::Fleeting => Tier::Redundancy,
             Class::Bulk if shape.message_bytes > MAX_RELAY_BYTES => Tier::CatchUp,
             Class::Bulk | Class::Gossip => Tier::Relay,
@@ -157,7 +158,7 @@ impl Transmissions {
 
     /// Whether a long block of this class has yet to leave in full.
     pub fn is_waiting(&self, class: Class) -> bool {
-        let waits = |entry: &Transmission| entry.is_unfinished() && entry.tier() != Tier::Small;
+        let waits = |entry: &Transmission| entry.is_unfinished() && entry.message.shape.message_bytes > SMALL_BYTES;
         self.list.iter().any(|entry| entry.header.class == class && waits(entry))
     }
 

@@ -51,11 +51,8 @@ fn cost(piece: &Piece) -> usize {
 /// What one gateway contributes to a fragment.
 pub(in crate::gateway) struct Taken {
     pub origin: GatewayId,
-    pub pieces: Vec<Piece>,
-    /// The offset in its stream after the last piece.
-    pub end: u64,
-    /// The offset at which the first piece starts, if the witnesses were sent just these pieces from there on.
-    pub copied_from: Option<u64>,
+    /// Each with the offsets of its start and its end in the stream.
+    pub pieces: Vec<(Range<u64>, Piece)>,
     pub wants_signed: bool,
 }
 
@@ -132,7 +129,7 @@ impl Intake {
         let mut bytes = 0;
         let ready = self.streams.iter_mut().filter(|(_, stream)| !stream.queue.is_empty());
         let share = |(origin, stream): (&GatewayId, _)| {
-            (Taken { origin: *origin, pieces: Vec::new(), end: 0, copied_from: None, wants_signed: false }, stream)
+            (Taken { origin: *origin, pieces: Vec::new(), wants_signed: false }, stream)
         };
         let mut streams: Vec<(Taken, &mut Stream)> = ready.map(share).collect();
         let first = streams.partition_point(|(share, _)| share.origin < self.turn);
@@ -151,10 +148,7 @@ impl Intake {
             stream.ready_bytes -= piece.entries.bytes().len();
             stream.bytes -= cost(&piece);
             stream.served += cost(&piece);
-            let copied_from = if share.pieces.is_empty() { Some(span.start) } else { share.copied_from };
-            share.copied_from = copied_from.filter(|_| piece.copied);
-            share.pieces.push(piece);
-            share.end = span.end;
+            share.pieces.push((span, piece));
             share.wants_signed = stream.wants_signed;
         }
         streams.into_iter().map(|(share, _)| share).filter(|share| !share.pieces.is_empty()).collect()

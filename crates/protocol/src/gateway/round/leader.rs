@@ -172,17 +172,20 @@ impl Leader {
         if left_ms <= SUCCESSOR_LEAD_MS {
             self.handing_over_at = ctx.now;
         }
-        if let Some(next) = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| left_ms <= SUCCESSOR_LEAD_MS)
-        {
-            // Its own witnesses pass the other fragments on to these.
-            let witnesses = next.witnesses.into_iter().filter(|_| closing);
-            to.extend(witnesses.chain([next.leader]).filter(|id| *id != self.duty.leader));
-        }
+        let next = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| left_ms <= SUCCESSOR_LEAD_MS);
+        to.extend(next.map(|next| next.leader).filter(|id| *id != self.duty.leader));
         if self.opening.is_some() && intake.has_copies() {
             // An opening goes whole, so the pieces that the witnesses have follow it in an outline.
             self.cut(base, seen, None, false, to.clone());
         }
-        self.cut(base, seen, takes_more.then_some((intake, room)), closing, to);
+        if busy || !closing {
+            self.cut(base, seen, takes_more.then_some((intake, room)), false, to.clone());
+        }
+        if closing {
+            // The next witnesses get it from the leader, so it is empty. Its own witnesses pass the rest on to them.
+            to.extend(next.into_iter().flat_map(|next| next.witnesses).filter(|id| *id != self.duty.leader));
+            self.cut(base, seen, None, true, to);
+        }
         self.next_cut = self.cut_at + period;
     }
 
@@ -200,9 +203,15 @@ impl Leader {
         let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
         for taken in intake.map(|(intake, room)| intake.take(room, seen)).unwrap_or_default() {
             let (gateway, start, mut skipped) = (taken.origin, chosen.len(), Vec::new());
-            for (transaction, place) in taken.pieces.iter().flat_map(|piece| piece.entries.transactions()).zip(0..) {
-                let (id, fields) = (transaction.id(), transaction.fields());
-                if fields.is_valid_in(self.slot) && seen.index_of(&id, fields.expiry()).is_none() && ids.insert(id) {
+            let is_new = |transaction: &Transaction| {
+                let fields = transaction.fields();
+                fields.is_valid_in(self.slot) && seen.index_of(&transaction.id(), fields.expiry()).is_none()
+            };
+            // A slot's first pieces went to the leader before too, and mostly hold nothing new.
+            let first = taken.pieces.iter().position(|(_, piece)| piece.entries.transactions().any(|t| is_new(&t)));
+            let pieces = &taken.pieces[first.unwrap_or(taken.pieces.len())..];
+            for (transaction, place) in pieces.iter().flat_map(|(_, piece)| piece.entries.transactions()).zip(0..) {
+                if is_new(&transaction) && ids.insert(transaction.id()) {
                     chosen.push(transaction);
                 } else {
                     skipped.push(place);
@@ -211,16 +220,19 @@ impl Leader {
             if chosen.len() == start {
                 continue;
             }
-            let copied_from = taken.copied_from.filter(|_| self.opening.is_none() && self.outliner.relies_on(gateway));
+            let span = pieces[0].0.start..pieces[pieces.len() - 1].0.end;
+            let is_copied = pieces.iter().all(|(_, piece)| piece.copied)
+                && self.opening.is_none()
+                && self.outliner.relies_on(gateway);
             shares.push(Share {
                 gateway,
                 collector: self.routes.collector(ctx, gateway, self.save_time),
                 count: (chosen.len() - start) as u32,
-                taken: taken.end,
-                copied: copied_from.map_or(0, |from| taken.end - from),
+                taken: span.end,
+                copied: if is_copied { span.end - span.start } else { 0 },
                 bytes: 0,
                 checksum: [0; 2],
-                skipped: if copied_from.is_some() { skipped } else { Vec::new() },
+                skipped: if is_copied { skipped } else { Vec::new() },
             });
             want_signed.push(taken.wants_signed);
         }
