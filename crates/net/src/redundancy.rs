@@ -169,7 +169,7 @@ impl Loss {
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
         let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
         let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
-        let shards = if needed == 1 { wanted } else { self.shards(class, needed) };
+        let shards = if self.is_by_datagram { self.shards(class, needed) } else { wanted * needed };
         let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
         if self.is_by_datagram {
             let light = self.shards(Class::Gossip, needed).max(needed + 1);
@@ -189,11 +189,10 @@ impl Loss {
         }
         let sends = if most_for(1) > MAX_FACTOR { wanted } else { wanted.min(most_for(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
-        let independent = Self { stay: self.rate, ..self };
         Plan {
             needed,
             shards,
-            first_send: if needed < CODED_AT_ONCE { needed } else { independent.shards(Class::Gossip, needed) },
+            first_send: needed,
             later_send: needed,
             widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },

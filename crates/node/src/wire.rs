@@ -32,9 +32,10 @@ impl Channel {
             | Message::Appeal { .. }
             | Message::Propose { .. }
             | Message::Outline(_)
+            | Message::Lend { .. }
             | Message::Supply { .. } => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
-            Message::Presence(_) | Message::Parity { .. } | Message::Armed { .. } | Message::Working { .. } | Message::Tail { .. } => {
+            Message::Presence(_) | Message::Parity { .. } | Message::Borrow { .. } | Message::Armed { .. } | Message::Working { .. } | Message::Tail { .. } => {
                 Channel::Notes
             }
             _ => Channel::Votes,

@@ -24,7 +24,7 @@ pub use gateway::{
     furthest_wish,
 };
 pub use io::{Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket};
-pub use message::{Checked, Message, Origin, Presence, check};
+pub use message::{Checked, Message, Origin, Presence, Stretch, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use time::{Moment, Span};

@@ -68,6 +68,14 @@ pub struct Origin {
     pub collector: GatewayId,
 }
 
+/// The part of a gateway's stream from offset `from` up to `to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stretch {
+    pub gateway: GatewayId,
+    pub from: u64,
+    pub to: u64,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Gateway to leader: the part of its stream for `slot` from offset `from` up to `to`. With `signed`, it wants
@@ -175,6 +183,16 @@ pub enum Message {
         number: u8,
         row: Vec<u8>,
     },
+    /// Witness to the witnesses in its zone: it lacks the copies of these parts of an outline.
+    Borrow {
+        slot: Slot,
+        stretches: Vec<Stretch>,
+    },
+    /// The answer: those of them that the sender has.
+    Lend {
+        slot: Slot,
+        pieces: Vec<(Stretch, Entries)>,
+    },
 }
 
 impl Message {
@@ -183,7 +201,7 @@ impl Message {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
-            Message::Appeal { slot, .. } => Some(*slot),
+            Message::Appeal { slot, .. } | Message::Borrow { slot, .. } | Message::Lend { slot, .. } => Some(*slot),
             Message::Placed { header, .. } => Some(header.slot),
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
             Message::Outline(outline) => Some(outline.header.slot),
@@ -242,6 +260,12 @@ impl Verify for Message {
             Message::Placed { header, later, .. } => {
                 bounded(later.len() <= MAX_HEADERS)?;
                 self.placed_backing().collect(header, schedule, batch)
+            }
+            Message::Borrow { stretches, .. } => bounded(stretches.len() <= MAX_GATEWAYS),
+            Message::Lend { pieces, .. } => {
+                let bytes: usize = pieces.iter().map(|(_, entries)| entries.bytes().len()).sum();
+                bounded(bytes <= MAX_PIECE_BYTES && pieces.iter().all(|(_, entries)| !entries.is_empty()))?;
+                pieces.iter().try_for_each(|(_, entries)| entries.collect(schedule.chain(), batch))
             }
             Message::Parity { row, .. } => bounded(row.len() <= parity::MAX_ROW_BYTES),
             Message::Lacking { shares, .. } => bounded(shares.len() <= MAX_GATEWAYS),

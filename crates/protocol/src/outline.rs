@@ -28,6 +28,13 @@ pub struct Share {
     pub skipped: Vec<u32>,
 }
 
+impl Share {
+    /// Where its copies start in the gateway's stream.
+    pub(crate) fn start(&self) -> Option<u64> {
+        self.taken.checked_sub(self.copied)
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Outline {
     pub header: SignedHeader,

@@ -52,7 +52,7 @@ impl Grid {
         // The rows themselves are lost too, in runs.
         variance += needed.max(1.0) * loss.datagrams * (2.0 * loss.run - 1.0);
         let rows = (mean + margin * variance.sqrt()) / (1.0 - loss.datagrams);
-        (rows.ceil() as usize).min(self.rows + 2).min(MAX_PARITY_ROWS)
+        (rows.ceil() as usize).min((self.rows as f64 * knob!("CAP", 0.15)) as usize + 2).min(MAX_PARITY_ROWS)
     }
 
     /// Stretches of columns, each with the rows that `gaps` cover in all of it, as bits.

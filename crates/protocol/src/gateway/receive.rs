@@ -74,6 +74,12 @@ impl Gateway {
             Message::Parity { position, number, row } if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.add_parity(position.sequence, number, row)
             }
+            Message::Borrow { stretches, .. } if round.duty.involves(from) => {
+                round.copies.lend(ctx, slot, from, &stretches)
+            }
+            Message::Lend { pieces, .. } if round.duty.involves(from) => {
+                pieces.into_iter().for_each(|(stretch, piece)| round.copies.add_lent(stretch, piece))
+            }
             Message::Lacking { position, shares } if round.duty.involves(from) => {
                 if let Some(leader) = &mut round.leader {
                     leader.outliner.lacking(ctx, &round.duty, from, position, &shares);

@@ -8,53 +8,17 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Batch, Entries, GatewayId, Header, MAX_FRAGMENT_BYTES, MAX_REPORT_HEADERS, Transaction};
+use tidewater_rules::{Batch, Entries, GatewayId, MAX_FRAGMENT_BYTES, MAX_REPORT_HEADERS, Slot, Transaction};
 
+use super::pieces::Pieces;
 use crate::{
-    Delivery, Message, Moment, Outline, Share, Span, chain::Chain, context::Context, gateway::outbox::WINDOW_BYTES,
-    outline::checksum,
+    Delivery, Message, Moment, Outline, Share, Stretch, Span, chain::Chain, context::Context, message::MAX_PIECE_BYTES,
     parity::{Grid, MAX_PARITY_ROWS},
 };
 
 /// A copy has had the leader's detour to arrive in. One that is still missing after this long has been lost in each of its sends.
 const PATIENCE: Span = Span::from_ms(8);
-const MAX_PIECES: usize = 512;
 const FRAGMENTS_WITH_PARITY: usize = 16;
-
-/// One gateway's pieces by the offset of their start, each with the offset of its end.
-#[derive(Default)]
-struct Pieces {
-    by_start: BTreeMap<u64, (u64, Entries)>,
-    bytes: usize,
-}
-
-impl Pieces {
-    fn remove(&mut self, start: u64) -> Option<(u64, Entries)> {
-        self.by_start.remove(&start).inspect(|(_, piece)| self.bytes -= piece.bytes().len())
-    }
-
-    fn has(&self, share: &Share) -> bool {
-        let next = |start: &u64| self.by_start.get(start).map(|(end, _)| *end);
-        let mut ends = std::iter::successors(share.taken.checked_sub(share.copied), next);
-        ends.find(|end| *end >= share.taken) == Some(share.taken)
-    }
-
-    /// The entries of a share, if its pieces are here and are the leader's. A piece serves one attempt, so that short
-    /// messages cannot have it hashed again.
-    fn take(&mut self, header: &Header, share: &Share) -> Option<Vec<Transaction>> {
-        let mut start = self.has(share).then(|| share.taken - share.copied)?;
-        let mut pieces = Vec::new();
-        while start < share.taken {
-            let (end, piece) = self.remove(start)?;
-            pieces.push(piece);
-            start = end;
-        }
-        let placed = pieces.iter().flat_map(Entries::transactions).zip(0..);
-        let kept = placed.filter(|(_, place)| share.skipped.binary_search(place).is_err());
-        let entries: Vec<Transaction> = kept.map(|(transaction, _)| transaction).collect();
-        (checksum(header, &entries) == share.checksum).then_some(entries)
-    }
-}
 
 struct Waiting {
     outline: Arc<Outline>,
@@ -65,6 +29,8 @@ struct Waiting {
     lacking: Vec<usize>,
     /// When to ask the leader for those, unless that is done.
     ask_at: Option<Moment>,
+    /// When to ask the witnesses nearby.
+    borrow_at: Option<Moment>,
     /// What was found did not make the fragment, so it relies on no copy any more.
     has_failed: bool,
     /// Parity has had its one attempt.
@@ -74,7 +40,7 @@ struct Waiting {
 impl Waiting {
     fn new(outline: Arc<Outline>, ask_at: Moment) -> Waiting {
         let lacking = (0..outline.shares.len()).filter(|place| outline.shares[*place].copied > 0).collect();
-        Waiting { outline, found: BTreeMap::new(), found_bytes: 0, lacking, ask_at: Some(ask_at), has_failed: false, is_mended: false }
+        Waiting { outline, found: BTreeMap::new(), found_bytes: 0, lacking, ask_at: Some(ask_at), borrow_at: None, has_failed: false, is_mended: false }
     }
 
     /// Takes what `find` has for the shares that it lacks, up to the size of a fragment.
@@ -139,14 +105,34 @@ impl Copies {
             return;
         }
         let pieces = self.by_gateway.entry(gateway).or_default();
-        pieces.remove(start);
-        pieces.bytes += piece.bytes().len();
-        pieces.by_start.insert(start, (end, piece));
+        pieces.add(start, end, piece);
         self.waiting.values_mut().for_each(|waiting| waiting.gather_copies(gateway, pieces));
-        while (pieces.bytes > WINDOW_BYTES || pieces.by_start.len() > MAX_PIECES)
-            && let Some(oldest) = pieces.by_start.keys().next().copied()
-        {
-            pieces.remove(oldest);
+        pieces.trim();
+    }
+
+    /// Answers another witness with what it has of the stretches that that one lacks.
+    pub fn lend(&mut self, ctx: &mut Context, slot: Slot, borrower: GatewayId, stretches: &[Stretch]) {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        for wanted in stretches {
+            for piece in self.by_gateway.get_mut(&wanted.gateway).into_iter().flat_map(|held| held.lend(borrower, *wanted)) {
+                bytes += piece.1.bytes().len();
+                if bytes <= MAX_PIECE_BYTES && !piece.1.is_empty() {
+                    pieces.push(piece);
+                }
+            }
+        }
+        if !pieces.is_empty() {
+            ctx.send([borrower], Delivery::Urgent, Message::Lend { slot, pieces });
+        }
+    }
+
+    /// Takes a piece from another witness, only where an outline shows one to be missing. So a liar displaces none.
+    pub fn add_lent(&mut self, Stretch { gateway, from, to }: Stretch, piece: Entries) {
+        let covers = |share: &Share| share.gateway == gateway && share.start() <= Some(from) && to <= share.taken;
+        let lacks = |waiting: &Waiting| waiting.lacking.iter().any(|place| covers(&waiting.outline.shares[*place]));
+        let is_here = self.by_gateway.get(&gateway).is_some_and(|pieces| pieces.starts_at(from));
+        if !is_here && self.waiting.values().any(lacks) {
+            self.add(gateway, (from, to), piece);
         }
     }
 
@@ -154,6 +140,7 @@ impl Copies {
         let Entry::Vacant(vacant) = self.waiting.entry(outline.header.sequence) else { return };
         let header = outline.header.header;
         let waiting = vacant.insert(Waiting::new(outline, ctx.now + Span::from_micros(tidewater_rules::knob!("PAT", PATIENCE.micros()) as u64)));
+        waiting.borrow_at = Some(ctx.now + Span::from_micros(tidewater_rules::knob!("BW", 1000) as u64));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
@@ -185,7 +172,7 @@ impl Copies {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.waiting.values().filter_map(|waiting| waiting.ask_at).min().unwrap_or(Moment::NEVER)
+        self.waiting.values().flat_map(|waiting| [waiting.ask_at, waiting.borrow_at]).flatten().min().unwrap_or(Moment::NEVER)
     }
 
     /// The proposals that are complete now, each with its leader.
@@ -199,6 +186,15 @@ impl Copies {
             let outline = waiting.outline.clone();
             let position = outline.header.position();
             let Some(leader) = ctx.leader(position.slot) else { return false };
+            if waiting.borrow_at.take_if(|at| ctx.now >= *at).is_some() && !waiting.lacking.is_empty() {
+                let rest = |share: &Share| {
+                    let (gateway, start, to) = (share.gateway, share.start()?, share.taken);
+                    let from = self.by_gateway.get(&gateway).map_or(start, |pieces| pieces.whole_until(start, to));
+                    Some(Stretch { gateway, from, to })
+                };
+                let stretches = waiting.lacking.iter().filter_map(|place| rest(&outline.shares[*place])).collect();
+                ctx.send(neighbours(ctx, position.slot), Delivery::Urgent, Message::Borrow { slot: position.slot, stretches });
+            }
             let is_due = waiting.ask_at.is_some_and(|at| ctx.now >= at);
             if !waiting.lacking.is_empty() && !is_due && position > chain.held.position() {
                 return true;
@@ -226,4 +222,11 @@ impl Copies {
         });
         complete
     }
+}
+
+/// The other witnesses of `slot` in this gateway's zone, as far as two.
+fn neighbours(ctx: &Context, slot: Slot) -> Vec<GatewayId> {
+    let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
+    let (Some(me), Some(duty)) = (ctx.me, ctx.duty(slot)) else { return Vec::new() };
+    duty.witnesses.into_iter().filter(|id| *id != me && zone(*id) == zone(me)).take(tidewater_rules::knob!("NB", 2) as usize).collect()
 }

@@ -16,6 +16,7 @@ pub(super) mod intake;
 pub(super) mod leader;
 mod outliner;
 mod publisher;
+mod pieces;
 pub(super) mod tally;
 
 use std::collections::BTreeMap;
