@@ -33,6 +33,8 @@ pub enum Class {
     Fleeting,
     /// The caller's own parity for an urgent message. It goes once and at once, if the line has room.
     Parity,
+    /// `Urgent`, with the redundancy of `Fleeting`.
+    Seconded,
 }
 
 impl Class {
@@ -44,7 +46,7 @@ impl Class {
     }
 
     pub(crate) fn is_urgent(self) -> bool {
-        matches!(self, Class::Urgent | Class::Fleeting | Class::Parity)
+        matches!(self, Class::Urgent | Class::Fleeting | Class::Parity | Class::Seconded)
     }
 }
 
@@ -99,6 +101,7 @@ impl Shape {
 /// A message on its way out, shared by all its receivers. Parity is made when the first of them needs it.
 pub struct Outgoing {
     pub class: Class,
+    pub effort: Class,
     pub shape: Shape,
     bytes: Bytes,
     parity: Box<[RwLock<Vec<u8>>]>,
@@ -109,7 +112,9 @@ impl Outgoing {
     pub fn new(class: Class, bytes: Bytes, datagram_bytes: usize) -> Option<Self> {
         let shape = Shape::fitting(bytes.len(), datagram_bytes).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?;
         let coded_blocks = if shape.shards == 1 { 0 } else { shape.blocks() };
-        Some(Self { class, shape, bytes, parity: (0..coded_blocks).map(|_| RwLock::default()).collect() })
+        let effort = class;
+        let class = if class == Class::Seconded { Class::Urgent } else { class };
+        Some(Self { class, effort, shape, bytes, parity: (0..coded_blocks).map(|_| RwLock::default()).collect() })
     }
 
     /// Calls `each(index, shard)` for the given shards of a block. Indices wrap, and the last data shard is unpadded.

@@ -109,7 +109,7 @@ impl Network {
     /// The loss on a typical link to a configured peer.
     pub fn usual_loss(&self) -> UsualLoss {
         let loss = self.driver.endpoint.shared.usual_loss(self.driver.now());
-        UsualLoss { datagrams: if loss.is_by_datagram { loss.rate } else { 0.0 }, run: 1.0 / (1.0 - loss.stay), fleeting: loss.fleeting_failure() }
+        UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - loss.stay), fleeting: loss.fleeting_failure() }
     }
 
     /// Whether long messages of a class to a peer still wait to leave, or are overdue there. A repeat would only add to them.

@@ -215,8 +215,8 @@ impl Path {
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
         let plan = if class == Class::Parity {
- loss.plan_parity(needed)
-} else if class.is_urgent() || (self.priority && is_whole) {
+            loss.plan_parity(needed)
+        } else if class.is_urgent() || (self.priority && is_whole) {
             loss.spread(class, needed, is_whole)
         } else {
             loss.plan_unhurried(class, needed)

@@ -34,7 +34,7 @@ pub struct Queue {
 impl Queue {
     pub fn new(class: Class, pool: &Pool) -> Self {
         let (bytes, patience) = match class {
-            Class::Urgent => (16 << 20, SECOND),
+            Class::Urgent | Class::Seconded => (16 << 20, SECOND),
             Class::Bulk => (32 << 20, 5 * SECOND),
             Class::Gossip | Class::Fleeting | Class::Parity => (5 << 20, SECOND),
         };

@@ -167,6 +167,9 @@ impl Loss {
     ///
     /// Where datagrams are lost independently, later sends would gain nothing, and a send costs far more than a datagram.
     pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
+        let (extra, sends) =
+            if class == Class::Seconded { (knob!("SX", 2), knob!("SS", 3)) } else { (knob!("FX", 2), knob!("FS", 3)) };
+        let class = if class == Class::Seconded { Class::Fleeting } else { class };
         let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
         let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
         let shards = if self.is_by_datagram { self.shards(class, needed) } else { wanted * needed };
@@ -178,14 +181,19 @@ impl Loss {
                 let all = self.shards(class, needed).min(most_for(needed)).min(most);
                 (all, all)
             } else {
-                let first = light.min(needed + needed.div_ceil(2) + knob!("FX", 2) as usize);
+                let first = light.min(needed + needed.div_ceil(2) + extra as usize);
                 (first, if knob!("RIDE", 1) > 0.0 { shards.max(first) } else { first })
             };
             return Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards) };
         }
         if class == Class::Fleeting && knob!("FS", 3) > 0.0 {
-            let shards = shards.min(needed * knob!("FS", 3) as usize);
-            return Plan { first_send: needed, widening: knob!("FW", 2000) as Micros, only_rides: knob!("FR", 0) > 0.0, ..Plan::at_once(needed, shards) };
+            let shards = shards.min(needed * sends as usize);
+            return Plan {
+                first_send: needed,
+                widening: knob!("FW", 2000) as Micros,
+                only_rides: knob!("FR", 0) > 0.0,
+                ..Plan::at_once(needed, shards)
+            };
         }
         let sends = if most_for(1) > MAX_FACTOR { wanted } else { wanted.min(most_for(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
@@ -213,7 +221,9 @@ impl Loss {
             true => (plan.first_send.min(plan.shards), self.stay),
             false => (plan.shards, self.send_stay),
         };
-        if knob!("Q", 0) > 0.0 { return knob!("Q", 0) as f32 }
+        if knob!("Q", 0) > 0.0 {
+            return knob!("Q", 0) as f32;
+        }
         self.rate * stay.powi(copies as i32 - 1)
     }
 
@@ -244,7 +254,7 @@ impl Loss {
                 Class::Urgent | Class::Fleeting => (needed..=(MAX_FACTOR * needed).max(MAX_SENDS))
                     .min_by(|one, other| cost(one).total_cmp(&cost(other)))
                     .unwrap_or(needed),
-                Class::Parity => needed,
+                Class::Parity | Class::Seconded => needed,
                 Class::Bulk => within(1.0 / 20.0),
                 Class::Gossip => within(1.0 / 50.0),
             };

@@ -200,7 +200,7 @@ impl Session {
             step.shared.counters.messages_sent.add(1);
             step.shared.counters.payload_bytes_sent.add(shape.message_bytes);
         }
-        let plan = step.path.plan(step.now, step.shared, class, shape, block.data_shards());
+        let plan = step.path.plan(step.now, step.shared, block.message.effort, shape, block.data_shards());
         let departure = self.departure(step.now);
         let burst = self.outbound[class as usize].push(block, plan.shards, departure);
         self.transmissions.add(step.now, burst, plan);

@@ -61,17 +61,20 @@ impl Transmission {
     }
 
     fn is_stale(&self, now: Micros) -> bool {
-        let is_urgent_redundancy = self.header.class == Class::Parity || (self.header.class.is_urgent() && !self.is_unfinished());
+        let is_urgent_redundancy =
+            self.header.class == Class::Parity || (self.header.class.is_urgent() && !self.is_unfinished());
         now > self.due_at.max(self.served_at) + if is_urgent_redundancy { REDUNDANCY_PATIENCE } else { PATIENCE }
     }
 
     fn tier(&self) -> Tier {
         let shape = self.message.shape;
         match self.header.class {
-            Class::Parity => Tier::Redundancy,
+            Class::Parity | Class::Seconded => Tier::Redundancy,
             _ if shape.message_bytes <= SMALL_BYTES && self.is_unfinished() => Tier::Small,
             Class::Urgent | Class::Fleeting if self.is_unfinished() => Tier::Urgent,
-            Class::Urgent if shape.message_bytes <= SMALL_BYTES && tidewater_rules::knob!("ST", 1) > 0.0 => Tier::Urgent,
+            Class::Urgent if shape.message_bytes <= SMALL_BYTES && tidewater_rules::knob!("ST", 1) > 0.0 => {
+                Tier::Urgent
+            }
             Class::Urgent | Class::Fleeting => Tier::Redundancy,
             Class::Bulk if shape.message_bytes > MAX_RELAY_BYTES => Tier::CatchUp,
             Class::Bulk | Class::Gossip => Tier::Relay,

@@ -33,11 +33,15 @@ impl Channel {
             | Message::Propose { .. }
             | Message::Outline(_)
             | Message::Lend { .. }
+            | Message::Offer { .. }
             | Message::Supply { .. } => Channel::Transactions,
             _ if bytes > MAX_VOTE_BYTES => Channel::Transactions,
-            Message::Presence(_) | Message::Parity { .. } | Message::Borrow { .. } | Message::Armed { .. } | Message::Working { .. } | Message::Tail { .. } => {
-                Channel::Notes
-            }
+            Message::Presence(_)
+            | Message::Parity { .. }
+            | Message::Borrow { .. }
+            | Message::Armed { .. }
+            | Message::Working { .. }
+            | Message::Tail { .. } => Channel::Notes,
             _ => Channel::Votes,
         }
     }
@@ -68,6 +72,7 @@ pub fn class(delivery: Delivery) -> Class {
     match delivery {
         Delivery::Urgent | Delivery::Repeat => Class::Urgent,
         Delivery::Fleeting => Class::Fleeting,
+        Delivery::Seconded => Class::Seconded,
         Delivery::Parity => Class::Parity,
         Delivery::Bulk => Class::Bulk,
         Delivery::Gossip => Class::Gossip,

@@ -105,6 +105,8 @@ pub enum Delivery {
     Repeat,
     /// As quick and as redundant as `Urgent`, but never repaired: a later message supersedes it, or its sender retries.
     Fleeting,
+    /// Urgent, but with fewer copies, since it also has another way to its receiver.
+    Seconded,
     /// Sent once and at once, if the line has room.
     Parity,
     Bulk,

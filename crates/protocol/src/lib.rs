@@ -23,8 +23,10 @@ pub use gateway::{
     attendance::{Attendance, Attendee, Condition},
     furthest_wish,
 };
-pub use io::{Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket};
-pub use message::{Checked, Message, Origin, Presence, Stretch, check};
+pub use io::{
+    Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket,
+};
+pub use message::{Checked, Message, Origin, Presence, Stretch, Vouched, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use time::{Moment, Span};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES,
-    MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify,
-    Vote, VoteKind,
+    MAX_GATEWAYS, Offence, Position, PublicKey, Purpose, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot,
+    Verify, Vote, VoteKind,
 };
 
 use crate::{Outline, parity};
@@ -76,6 +76,22 @@ pub struct Stretch {
     pub to: u64,
 }
 
+impl Stretch {
+    /// What its gateway signs to vouch that this part of its `stream` for `slot` holds `entries`, and relies on no fragment.
+    pub(crate) fn vouched_bytes(self, slot: Slot, stream: u64, entries: &Entries) -> Vec<u8> {
+        Hash::tagged("piece", &(slot, stream, self, entries.ids())).0.to_vec()
+    }
+}
+
+/// A piece with its gateway's signature, which a leader takes from anyone.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Vouched {
+    pub stretch: Stretch,
+    pub stream: u64,
+    pub entries: Entries,
+    pub voucher: Signature,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Gateway to leader: the part of its stream for `slot` from offset `from` up to `to`. With `signed`, it wants
@@ -90,6 +106,8 @@ pub enum Message {
         relies_on: Vec<FragmentId>,
         signed: bool,
         copied: bool,
+        /// On lossy links, so that a witness can pass its copy to the leader.
+        voucher: Option<Signature>,
     },
     /// Leader or collector to gateway: the fragment has these ids from offset `first`, and the gateway's stream has been
     /// taken up to `taken`. A collector adds the receipts, which are for the last of the `later` fragments if there are any.
@@ -193,6 +211,11 @@ pub enum Message {
         slot: Slot,
         pieces: Vec<(Stretch, Entries)>,
     },
+    /// Witness to leader: its copies of pieces that should have been in the last outline.
+    Offer {
+        slot: Slot,
+        pieces: Vec<Vouched>,
+    },
 }
 
 impl Message {
@@ -201,7 +224,10 @@ impl Message {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
-            Message::Appeal { slot, .. } | Message::Borrow { slot, .. } | Message::Lend { slot, .. } => Some(*slot),
+            Message::Appeal { slot, .. }
+            | Message::Borrow { slot, .. }
+            | Message::Lend { slot, .. }
+            | Message::Offer { slot, .. } => Some(*slot),
             Message::Placed { header, .. } => Some(header.slot),
             Message::Propose { fragment, .. } => Some(fragment.header().slot),
             Message::Outline(outline) => Some(outline.header.slot),
@@ -262,6 +288,15 @@ impl Verify for Message {
                 self.placed_backing().collect(header, schedule, batch)
             }
             Message::Borrow { stretches, .. } => bounded(stretches.len() <= MAX_GATEWAYS),
+            Message::Offer { slot, pieces } => {
+                let bytes: usize = pieces.iter().map(|piece| piece.entries.bytes().len()).sum();
+                bounded(bytes <= MAX_PIECE_BYTES && pieces.len() <= MAX_GATEWAYS)?;
+                pieces.iter().try_for_each(|Vouched { stretch, stream, entries, voucher }| {
+                    let signed = stretch.vouched_bytes(*slot, *stream, entries);
+                    batch.push(Purpose::Piece, schedule.key(stretch.gateway)?, signed, *voucher);
+                    entries.collect(schedule.chain(), batch)
+                })
+            }
             Message::Lend { pieces, .. } => {
                 let bytes: usize = pieces.iter().map(|(_, entries)| entries.bytes().len()).sum();
                 bounded(bytes <= MAX_PIECE_BYTES && pieces.iter().all(|(_, entries)| !entries.is_empty()))?;

@@ -44,7 +44,7 @@ impl Grid {
             mean += loss.fleeting * rows;
             variance += loss.fleeting * rows * rows.max(1.0);
         }
-        if mean < knob!("PMIN", 0.02) as f32 {
+        if mean < knob!("PMIN", 99) as f32 {
             return 0;
         }
         let margin = knob!("Z", 2.5) as f32;

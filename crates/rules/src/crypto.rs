@@ -41,6 +41,8 @@ pub enum Purpose {
     Relay,
     /// An operator's command to its own node.
     Operator,
+    /// A piece of a gateway's stream, so that another may bring it to the leader.
+    Piece,
 }
 
 impl Purpose {
@@ -58,6 +60,7 @@ impl Purpose {
             Purpose::Link => "link",
             Purpose::Relay => "relay",
             Purpose::Operator => "operator",
+            Purpose::Piece => "piece",
         }
     }
 

@@ -27,7 +27,16 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
     let header = SignedHeader::sign(stage.chain(), &stage.key, header);
     let checksum = tidewater_protocol::checksum(&header, &Vec::from_iter(entries.transactions()));
     let outline = |copied, rest| {
-        let shares = vec![Share { gateway: me, collector: me, count, taken: 1, copied, bytes: 0, checksum, skipped: Vec::new() }];
+        let shares = vec![Share {
+            gateway: me,
+            collector: me,
+            count,
+            taken: 1,
+            copied,
+            bytes: 0,
+            checksum,
+            skipped: Vec::new(),
+        }];
         Message::Outline(Arc::new(Outline { header, shares, rest }))
     };
     Some(match stage.rng.u32(..4) {
@@ -39,6 +48,7 @@ pub fn smuggle(stage: &mut Stage, to: &[PublicKey], model: &Header) -> Option<Me
         }
         _ => {
             let copy = Message::Forward {
+                voucher: None,
                 slot,
                 stream: 0,
                 from: 0,

@@ -110,13 +110,14 @@ impl Intake {
             }
             // The honest node would forward these to itself.
             Message::Appeal { .. } if stage.leads(stage.running) => return None,
-            &Message::Forward { slot, stream, from, to, ref entries, ref relies_on, signed, copied } => {
+            &Message::Forward { slot, stream, from, to, ref entries, ref relies_on, signed, copied, voucher } => {
                 self.count(stage, senders(entries));
                 let passed: Vec<_> = entries.transactions().filter(|transaction| self.passes(transaction)).collect();
                 if passed.len() < entries.len() {
                     stage.report(Lie::Censor, slot, Vec::new());
                     let (entries, relies_on) = (passed.iter().collect(), relies_on.clone());
-                    let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
+                    let message =
+                        Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied, voucher };
                     let checked = check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), message)]);
                     return checked.into_iter().flatten().next().map(Input::Message);
                 }

@@ -65,14 +65,19 @@ impl Gateway {
                     }
                 }
             }
-            Message::Forward { from: start, to, entries, copied: true, .. } if is_open && ctx.witnesses(slot) => {
-                round.copies.add(from, (start, to), entries);
+            Message::Forward { from: start, to, entries, copied: true, stream, voucher, .. }
+                if is_open && ctx.witnesses(slot) =>
+            {
+                round.copies.add(from, (start, to), entries, voucher.map(|voucher| (stream, voucher, ctx.now)));
             }
             Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.expect(ctx, outline)
             }
             Message::Parity { position, number, row } if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.add_parity(position.sequence, number, row)
+            }
+            Message::Offer { pieces, .. } if is_open && ctx.leads(slot) && round.duty.involves(from) => {
+                pieces.into_iter().for_each(|piece| round.intake.add_offered(piece))
             }
             Message::Borrow { stretches, .. } if round.duty.involves(from) => {
                 round.copies.lend(ctx, slot, from, &stretches)

@@ -36,7 +36,7 @@ pub(super) struct Proposals(BTreeMap<u32, (FragmentId, Vec<GatewayId>)>);
 impl Proposals {
     pub fn add(&mut self, ctx: &Context, duty: &Duty, id: FragmentId, origins: &[Origin]) {
         let collectors: Vec<GatewayId> = origins.iter().flat_map(|origin| collectors_of(ctx, duty, origin)).collect();
- let collects = |id: &GatewayId| collectors.contains(id);
+        let collects = |id: &GatewayId| collectors.contains(id);
         self.0.entry(id.position.sequence).or_insert((id, duty.witnesses.into_iter().filter(collects).collect()));
         if self.0.len() > MAX_PROPOSALS {
             self.0.pop_first();

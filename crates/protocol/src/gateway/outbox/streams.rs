@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use tidewater_rules::Slot;
+use tidewater_rules::{Purpose, Slot};
 
 use super::{Outbox, State};
 use crate::{
-    Delivery, Message, Moment, Span,
+    Delivery, Message, Moment, Span, Stretch,
     context::{Context, MS},
     gateway::clients::most_in_flight,
 };
@@ -149,10 +149,22 @@ impl Outbox {
             && !ctx.line_is_thin
             && bytes >= self.direct_bytes.unwrap_or(tidewater_rules::knob!("DIRECT", 0) as usize);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
-        let relies_on = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
+        let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
-        let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied };
-        let delivery = if matches!(copying, Copying::Repeat) { Delivery::Repeat } else { Delivery::Urgent };
+        let may_be_offered =
+            copied && relies_on.is_empty() && ctx.loss.datagrams > 0.02 && tidewater_rules::knob!("OFF", 1) > 0.0;
+        let voucher = ctx.me.filter(|_| may_be_offered).map(|gateway| {
+            let signed = Stretch { gateway, from, to }.vouched_bytes(slot, stream, &entries);
+            ctx.key.sign(Purpose::Piece, ctx.schedule.chain(), &signed)
+        });
+        let message = Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied, voucher };
+        let delivery = if matches!(copying, Copying::Repeat) {
+            Delivery::Repeat
+        } else if may_be_offered {
+            Delivery::Seconded
+        } else {
+            Delivery::Urgent
+        };
         ctx.send(ctx.leader(slot), delivery, message.clone());
         if let Some(duty) = ctx.duty(slot).filter(|_| copied) {
             ctx.send(duty.witnesses, Delivery::Fleeting, message);

@@ -77,14 +77,18 @@ fn pick_for(gateway: GatewayId, mut among: impl Iterator<Item = GatewayId> + Clo
 }
 
 /// The collector that the leader has named for `origin`, and the witness that stands by it: the next in its zone, or else the next.
-pub(in crate::gateway) fn collectors_of(ctx: &Context, duty: &Duty, origin: &Origin) -> impl Iterator<Item = GatewayId> {
+pub(in crate::gateway) fn collectors_of(
+    ctx: &Context,
+    duty: &Duty,
+    origin: &Origin,
+) -> impl Iterator<Item = GatewayId> {
     let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
     let second = || {
         let place = duty.witnesses.iter().position(|id| *id == origin.collector && *id != origin.gateway)?;
         let mut others = duty.witnesses[place + 1..].iter().chain(&duty.witnesses[..place]).copied();
         others.clone().find(|id| zone(*id) == zone(origin.collector)).or(others.next())
     };
-    [origin.collector].into_iter().chain((tidewater_rules::knob!("TWO", 0) > 0.0).then(second).flatten())
+    [origin.collector].into_iter().chain((tidewater_rules::knob!("TWO", 1) > 0.0).then(second).flatten())
 }
 
 /// The fragments for whose origins this node collects.
@@ -118,7 +122,13 @@ impl Collector {
                 for origin in origins {
                     let placed =
                         Message::placed(&fragment, &origin, certificate.signatures.clone(), later.clone().into());
-                    placed.into_iter().for_each(|placed| ctx.send([origin.gateway], if tidewater_rules::knob!("PF", 0) > 0.0 { Delivery::Fleeting } else { Delivery::Urgent }, placed));
+                    placed.into_iter().for_each(|placed| {
+                        ctx.send(
+                            [origin.gateway],
+                            if tidewater_rules::knob!("PF", 1) > 0.0 { Delivery::Seconded } else { Delivery::Urgent },
+                            placed,
+                        )
+                    });
                 }
             }
             later.push_front(saved);

@@ -12,7 +12,10 @@ use tidewater_rules::{Batch, Entries, GatewayId, MAX_FRAGMENT_BYTES, MAX_REPORT_
 
 use super::pieces::Pieces;
 use crate::{
-    Delivery, Message, Moment, Outline, Share, Stretch, Span, chain::Chain, context::Context, message::MAX_PIECE_BYTES,
+    Delivery, Message, Moment, Outline, Share, Span, Stretch,
+    chain::Chain,
+    context::Context,
+    message::MAX_PIECE_BYTES,
     parity::{Grid, MAX_PARITY_ROWS},
 };
 
@@ -40,7 +43,16 @@ struct Waiting {
 impl Waiting {
     fn new(outline: Arc<Outline>, ask_at: Moment) -> Waiting {
         let lacking = (0..outline.shares.len()).filter(|place| outline.shares[*place].copied > 0).collect();
-        Waiting { outline, found: BTreeMap::new(), found_bytes: 0, lacking, ask_at: Some(ask_at), borrow_at: None, has_failed: false, is_mended: false }
+        Waiting {
+            outline,
+            found: BTreeMap::new(),
+            found_bytes: 0,
+            lacking,
+            ask_at: Some(ask_at),
+            borrow_at: None,
+            has_failed: false,
+            is_mended: false,
+        }
     }
 
     /// Takes what `find` has for the shares that it lacks, up to the size of a fragment.
@@ -95,17 +107,24 @@ pub(in crate::gateway) struct Copies {
     by_gateway: BTreeMap<GatewayId, Pieces>,
     /// By sequence number.
     waiting: BTreeMap<u32, Waiting>,
+    newest: u32,
     /// The leader's rows for the newest fragments, each with its number.
     parity: BTreeMap<u32, Vec<(u8, Vec<u8>)>>,
 }
 
 impl Copies {
-    pub fn add(&mut self, gateway: GatewayId, (start, end): (u64, u64), piece: Entries) {
+    pub fn add(
+        &mut self,
+        gateway: GatewayId,
+        (start, end): (u64, u64),
+        piece: Entries,
+        voucher: Option<(u64, tidewater_rules::Signature, Moment)>,
+    ) {
         if start >= end {
             return;
         }
         let pieces = self.by_gateway.entry(gateway).or_default();
-        pieces.add(start, end, piece);
+        pieces.add(start, end, piece, voucher);
         self.waiting.values_mut().for_each(|waiting| waiting.gather_copies(gateway, pieces));
         pieces.trim();
     }
@@ -114,7 +133,9 @@ impl Copies {
     pub fn lend(&mut self, ctx: &mut Context, slot: Slot, borrower: GatewayId, stretches: &[Stretch]) {
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         for wanted in stretches {
-            for piece in self.by_gateway.get_mut(&wanted.gateway).into_iter().flat_map(|held| held.lend(borrower, *wanted)) {
+            for piece in
+                self.by_gateway.get_mut(&wanted.gateway).into_iter().flat_map(|held| held.lend(borrower, *wanted))
+            {
                 bytes += piece.1.bytes().len();
                 if bytes <= MAX_PIECE_BYTES && !piece.1.is_empty() {
                     pieces.push(piece);
@@ -132,15 +153,39 @@ impl Copies {
         let lacks = |waiting: &Waiting| waiting.lacking.iter().any(|place| covers(&waiting.outline.shares[*place]));
         let is_here = self.by_gateway.get(&gateway).is_some_and(|pieces| pieces.starts_at(from));
         if !is_here && self.waiting.values().any(lacks) {
-            self.add(gateway, (from, to), piece);
+            self.add(gateway, (from, to), piece, None);
         }
     }
 
-    pub fn expect(&mut self, ctx: &Context, outline: Arc<Outline>) {
+    fn offer(&mut self, ctx: &mut Context, outline: &Outline) {
+        for share in &outline.shares {
+            let pieces = self.by_gateway.entry(share.gateway).or_default();
+            pieces.taken = pieces.taken.max(share.taken);
+        }
+        let (slot, sequence) = (outline.header.slot, outline.header.sequence);
+        let follows = std::mem::replace(&mut self.newest, sequence) + 1 == sequence;
+        let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
+        let (Some(me), Some(leader)) = (ctx.me, ctx.leader(slot)) else { return };
+        if !follows || zone(me) != zone(leader) {
+            return;
+        }
+        let time = ctx.now.saturating_sub(Span::from_micros(tidewater_rules::knob!("OM", 3000) as u64));
+        let pieces: Vec<_> =
+            self.by_gateway.iter_mut().flat_map(|(gateway, pieces)| pieces.overdue(*gateway, time)).take(64).collect();
+        if !pieces.is_empty() {
+            ctx.send([leader], Delivery::Fleeting, Message::Offer { slot, pieces });
+        }
+    }
+
+    pub fn expect(&mut self, ctx: &mut Context, outline: Arc<Outline>) {
+        self.offer(ctx, &outline);
         let Entry::Vacant(vacant) = self.waiting.entry(outline.header.sequence) else { return };
         let header = outline.header.header;
-        let waiting = vacant.insert(Waiting::new(outline, ctx.now + Span::from_micros(tidewater_rules::knob!("PAT", PATIENCE.micros()) as u64)));
-        waiting.borrow_at = Some(ctx.now + Span::from_micros(tidewater_rules::knob!("BW", 1000) as u64));
+        let waiting = vacant.insert(Waiting::new(
+            outline,
+            ctx.now + Span::from_micros(tidewater_rules::knob!("PAT", PATIENCE.micros()) as u64),
+        ));
+        waiting.borrow_at = Some(ctx.now + Span::from_micros(tidewater_rules::knob!("BW", 0) as u64));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
@@ -172,7 +217,12 @@ impl Copies {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.waiting.values().flat_map(|waiting| [waiting.ask_at, waiting.borrow_at]).flatten().min().unwrap_or(Moment::NEVER)
+        self.waiting
+            .values()
+            .flat_map(|waiting| [waiting.ask_at, waiting.borrow_at])
+            .flatten()
+            .min()
+            .unwrap_or(Moment::NEVER)
     }
 
     /// The proposals that are complete now, each with its leader.
@@ -193,7 +243,11 @@ impl Copies {
                     Some(Stretch { gateway, from, to })
                 };
                 let stretches = waiting.lacking.iter().filter_map(|place| rest(&outline.shares[*place])).collect();
-                ctx.send(neighbours(ctx, position.slot), Delivery::Urgent, Message::Borrow { slot: position.slot, stretches });
+                ctx.send(
+                    neighbours(ctx, position.slot),
+                    Delivery::Urgent,
+                    Message::Borrow { slot: position.slot, stretches },
+                );
             }
             let is_due = waiting.ask_at.is_some_and(|at| ctx.now >= at);
             if !waiting.lacking.is_empty() && !is_due && position > chain.held.position() {
@@ -228,5 +282,10 @@ impl Copies {
 fn neighbours(ctx: &Context, slot: Slot) -> Vec<GatewayId> {
     let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
     let (Some(me), Some(duty)) = (ctx.me, ctx.duty(slot)) else { return Vec::new() };
-    duty.witnesses.into_iter().filter(|id| *id != me && zone(*id) == zone(me)).take(tidewater_rules::knob!("NB", 2) as usize).collect()
+    let place = duty.witnesses.iter().position(|id| *id == me).unwrap_or(0);
+    let mut others: Vec<GatewayId> =
+        duty.witnesses[place + 1..].iter().chain(&duty.witnesses[..place]).copied().collect();
+    others.sort_by_key(|id| zone(*id) != zone(me));
+    others.truncate(tidewater_rules::knob!("NB", 2) as usize);
+    others
 }

@@ -8,6 +8,7 @@ use std::{
 use tidewater_rules::{Entries, FragmentId, GatewayId};
 
 use crate::{
+    Vouched,
     gateway::{outbox::WINDOW_BYTES, seen::Seen},
     message::MAX_PIECE_BYTES,
 };
@@ -89,6 +90,14 @@ impl Intake {
             stream.received = stream.received.max(to);
             stream.ready_bytes += piece.entries.bytes().len();
             stream.queue.push_back((from..stream.received, piece));
+        }
+    }
+
+    /// Takes a piece that a witness has brought. That may be an old one, so it never starts a stream.
+    pub fn add_offered(&mut self, Vouched { stretch, stream: id, entries, .. }: Vouched) {
+        if let Some(stream) = self.streams.get(&stretch.gateway).filter(|stream| stream.id == id) {
+            let piece = Piece { entries, relies_on: Vec::new(), copied: true };
+            self.add(stretch.gateway, id, (stretch.from, stretch.to), piece, stream.wants_signed);
         }
     }
 

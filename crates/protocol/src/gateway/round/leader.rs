@@ -77,6 +77,8 @@ pub(in crate::gateway) struct Leader {
     handing_over_at: Moment,
     publisher: Publisher,
     shown: Position,
+    /// When a transaction of each gateway was last saved. Its collectors have shown it that fragment.
+    answered_at: std::collections::BTreeMap<GatewayId, Moment>,
     beat: Every,
     checkpoint: Every,
 }
@@ -116,6 +118,7 @@ impl Leader {
             handing_over_at: Moment::START,
             publisher: Publisher::new(chain, slot, duty, &parent, is_takeover),
             shown: parent.position(),
+            answered_at: Default::default(),
             beat: Every::default(),
             checkpoint,
         }
@@ -148,6 +151,7 @@ impl Leader {
                 grant.saved(ctx, self.slot, done.signed_at, unsaved_bytes);
                 self.save_time = (7 * self.save_time + ctx.since(done.signed_at)) / 8;
             }
+            self.answered_at.extend(done.origins.iter().map(|origin| (origin.gateway, ctx.now)));
             unsaved_bytes -= done.fragment.size();
         }
         self.next_cut = Moment::NEVER;
@@ -281,7 +285,16 @@ impl Leader {
             held.header.slot == self.slot && !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
-            ctx.send(audience.iter().copied(), delivery, Message::Certified { certificate: held.clone(), vote });
+            let is_answered = |id: &GatewayId| {
+                let answered_at = self
+                    .answered_at
+                    .get(id)
+                    .filter(|_| delivery == Delivery::Gossip && !held.header.closing && !last_time);
+                answered_at.is_some_and(|at| ctx.since(*at) < tidewater_rules::knob!("SKIP", 12) as u64 * MS)
+                    && Some(*id) != ctx.me
+            };
+            let audience: Vec<GatewayId> = audience.iter().copied().filter(|id| !is_answered(id)).collect();
+            ctx.send(audience, delivery, Message::Certified { certificate: held.clone(), vote });
         }
         // Voters need the log at once, and so do the successor and its witnesses.
         let ending = self.successor.is_some() && ctx.since(self.handing_over_at) < 2 * BEAT;

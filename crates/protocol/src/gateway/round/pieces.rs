@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Entries, GatewayId, Header, Transaction};
+use tidewater_rules::{Entries, GatewayId, Header, Signature, Transaction};
 
-use crate::{Share, Stretch, gateway::outbox::WINDOW_BYTES, outline::checksum};
+use crate::{Moment, Share, Stretch, Vouched, gateway::outbox::WINDOW_BYTES, outline::checksum};
 
 const MAX_PIECES: usize = 512;
 
@@ -15,6 +15,8 @@ struct Held {
     is_used: bool,
     /// Nor is it lent twice to anyone.
     lent_to: Vec<GatewayId>,
+    /// Its stream and its gateway's signature, and when it came, until it has been offered to the leader.
+    voucher: Option<(u64, Signature, Moment)>,
 }
 
 /// One gateway's newest pieces, by the offset of their start.
@@ -22,6 +24,8 @@ struct Held {
 pub(super) struct Pieces {
     by_start: BTreeMap<u64, Held>,
     bytes: usize,
+    /// How far the outlines show the leader to have taken the stream.
+    pub taken: u64,
 }
 
 impl Pieces {
@@ -29,9 +33,9 @@ impl Pieces {
         self.by_start.contains_key(&offset)
     }
 
-    pub fn add(&mut self, start: u64, end: u64, entries: Entries) {
+    pub fn add(&mut self, start: u64, end: u64, entries: Entries, voucher: Option<(u64, Signature, Moment)>) {
         self.bytes += entries.bytes().len();
-        let replaced = self.by_start.insert(start, Held { end, entries, is_used: false, lent_to: Vec::new() });
+        let replaced = self.by_start.insert(start, Held { end, entries, is_used: false, lent_to: Vec::new(), voucher });
         self.bytes -= replaced.map_or(0, |old| old.entries.bytes().len());
     }
 
@@ -62,6 +66,15 @@ impl Pieces {
         let kept = all.into_iter().zip(0..).filter(|(_, place)| share.skipped.binary_search(place).is_err());
         let entries: Vec<Transaction> = kept.map(|(transaction, _)| transaction).collect();
         (checksum(header, &entries) == share.checksum).then_some(entries)
+    }
+
+    /// The pieces that the leader has not taken, though they were here by `time`. Each is given once.
+    pub fn overdue(&mut self, gateway: GatewayId, time: Moment) -> impl Iterator<Item = Vouched> {
+        self.by_start.range_mut(self.taken..).filter_map(move |(start, held)| {
+            let (stream, voucher, _) = held.voucher.take_if(|(_, _, came_at)| *came_at <= time)?;
+            let stretch = Stretch { gateway, from: *start, to: held.end };
+            Some(Vouched { stretch, stream, entries: held.entries.clone(), voucher })
+        })
     }
 
     /// The pieces that start within `wanted` and that `borrower` has not had.
