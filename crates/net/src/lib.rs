@@ -25,6 +25,7 @@ mod output;
 mod packer;
 mod path;
 mod peer;
+mod plan;
 mod queue;
 mod redundancy;
 mod reporter;

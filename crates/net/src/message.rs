@@ -23,30 +23,40 @@ const MIN_SHARD_BYTES: usize = 224;
 /// How hard the network tries for a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Class {
-    /// Sent at once, and again in the next few sends as far as the loss calls for it. The rest is repaired.
+    /// Sent at once, with as much redundancy as the loss calls for. The rest is repaired.
     Urgent,
     /// Paced, lightly coded and repaired.
     Bulk,
     /// Lightly repeated, never acknowledged or repaired.
     Gossip,
-    /// Sent like `Urgent`, but never acknowledged or repaired.
+    /// Sent at once with light redundancy, and never acknowledged or repaired.
     Fleeting,
+    /// Repaired like `Urgent`, but with the redundancy of `Fleeting`, since it has a second way to its receiver.
+    Seconded,
     /// The caller's own parity for an urgent message. It goes once and at once, if the line has room.
     Parity,
-    /// `Urgent`, with the redundancy of `Fleeting`.
-    Seconded,
 }
 
 impl Class {
-    pub(crate) const ALL: [Class; 5] = [Class::Urgent, Class::Bulk, Class::Gossip, Class::Fleeting, Class::Parity];
+    /// Those that have their own numbers and queues, and that a receiver tells apart.
+    pub(crate) const ALL: [Class; 4] = [Class::Urgent, Class::Bulk, Class::Gossip, Class::Fleeting];
     pub(crate) const REPAIRED: [Class; 2] = [Class::Urgent, Class::Bulk];
 
     pub(crate) fn is_repaired(self) -> bool {
         Self::REPAIRED.contains(&self)
     }
 
+    /// The one of [`Class::ALL`] that it travels as.
+    pub(crate) fn carrier(self) -> Class {
+        match self {
+            Class::Seconded => Class::Urgent,
+            Class::Parity => Class::Fleeting,
+            other => other,
+        }
+    }
+
     pub(crate) fn is_urgent(self) -> bool {
-        matches!(self, Class::Urgent | Class::Fleeting | Class::Parity | Class::Seconded)
+        matches!(self.carrier(), Class::Urgent | Class::Fleeting)
     }
 }
 
@@ -100,6 +110,7 @@ impl Shape {
 
 /// A message on its way out, shared by all its receivers. Parity is made when the first of them needs it.
 pub struct Outgoing {
+    /// The class that it travels as, and the one that sets its redundancy.
     pub class: Class,
     pub effort: Class,
     pub shape: Shape,
@@ -112,9 +123,13 @@ impl Outgoing {
     pub fn new(class: Class, bytes: Bytes, datagram_bytes: usize) -> Option<Self> {
         let shape = Shape::fitting(bytes.len(), datagram_bytes).filter(|_| bytes.len() <= MAX_MESSAGE_BYTES)?;
         let coded_blocks = if shape.shards == 1 { 0 } else { shape.blocks() };
-        let effort = class;
-        let class = if class == Class::Seconded { Class::Urgent } else { class };
-        Some(Self { class, effort, shape, bytes, parity: (0..coded_blocks).map(|_| RwLock::default()).collect() })
+        Some(Self {
+            class: class.carrier(),
+            effort: class,
+            shape,
+            bytes,
+            parity: (0..coded_blocks).map(|_| RwLock::default()).collect(),
+        })
     }
 
     /// Calls `each(index, shard)` for the given shards of a block. Indices wrap, and the last data shard is unpadded.

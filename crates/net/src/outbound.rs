@@ -6,7 +6,7 @@ use crate::{
     Micros, SECOND,
     code::MAX_SHARDS,
     message::{Outgoing, SMALL_BYTES},
-    redundancy::Plan,
+    plan::Plan,
     wire::{MAX_HOLES, Progress, ShardHeader, WHOLE_BLOCK, WINDOW_BLOCKS},
 };
 

@@ -7,7 +7,8 @@ use crate::{
     inbound::report_delay,
     limits::Bucket,
     message::Shape,
-    redundancy::{Loss, Plan, Tally},
+    plan::Plan,
+    redundancy::{Loss, Tally},
 };
 
 /// For `Urgent` and `Bulk`.
@@ -214,10 +215,8 @@ impl Path {
     /// Plans the shards of a block of which `needed` must arrive, as reliably as for `class`.
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
-        let plan = if class == Class::Parity {
-            loss.plan_parity(needed)
-        } else if class.is_urgent() || (self.priority && is_whole) {
-            loss.spread(class, needed, is_whole)
+        let plan = if class.is_urgent() || (self.priority && is_whole) {
+            loss.plan_prompt(class, needed, is_whole)
         } else {
             loss.plan_unhurried(class, needed)
         };

@@ -53,7 +53,7 @@ pub struct Peer {
     /// Hellos sent since the peer last answered in a session. A peer that is full finishes the handshake, then resets.
     hellos: usize,
     dial_at: Micros,
-    queues: [Queue; Class::ALL.len()],
+    queues: [Queue; 4],
     unreachable_since: Micros,
     rationed_until: Micros,
     /// Set whenever `ids` changes.
@@ -312,7 +312,6 @@ impl Peer {
     fn resume(&mut self, now: Micros, shared: &Shared, out: &mut Output) {
         self.pump(now, shared, Class::Urgent, out);
         self.pump(now, shared, Class::Fleeting, out);
-        self.pump(now, shared, Class::Parity, out);
         self.pump(now, shared, Class::Gossip, out);
         self.connect(now, shared, out);
     }

@@ -1,16 +1,13 @@
-//! From counts of lost datagrams to the number of shards to send.
+//! From counts of lost datagrams to the number of shards that get a block through.
 //!
 //! A link is modelled as a two-state chain: a share `rate` of datagrams is lost, and one loss is followed by another
 //! with chance `stay`. Independent loss is the case `stay == rate`.
 
 use std::sync::OnceLock;
 
-use tidewater_rules::knob;
-
 use crate::{
-    Class, Micros, SECOND,
+    Micros, SECOND,
     code::{MAX_DATA_SHARDS, MAX_SHARDS},
-    transmissions::SPACING,
 };
 
 /// Estimates are rounded up to these steps, which adds a margin and lets all links share a few tables.
@@ -20,14 +17,10 @@ const RATES: [f32; 21] = [
 ];
 const STAY_STEPS: usize = 38;
 const STAY_STEP: f32 = 0.025;
-/// A block that is spread over sends takes at most this many times its own size, apart from spare room.
-const MAX_FACTOR: usize = 4;
-/// Nor is more than this sent extra for each byte that is lost, since a narrow line has better uses than rare bursts.
-const MAX_EXTRA_PER_LOST: f32 = 50.0;
-/// The most sends that a whole message is in, if there is room to spare.
-const MAX_SENDS: usize = 16;
-/// A block of this many shards would seldom arrive whole, so its first send has enough parity for independent loss.
-const CODED_AT_ONCE: usize = 4;
+/// A long block takes at most this many times its own size.
+pub const MAX_FACTOR: usize = 4;
+/// The most copies of a whole message.
+const MAX_COPIES: usize = 16;
 /// An urgent block is worth sending once more if that lowers its chance of failing by this much. A fixed aim would spend
 /// as much on 1% of loss in bursts as on 20%.
 const WORTHWHILE_GAIN: f64 = 0.003;
@@ -103,32 +96,15 @@ pub struct Loss {
     pub is_by_datagram: bool,
 }
 
-/// How the shards of a block are spread over sends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Plan {
-    /// How many must arrive, how many are sent in all, and how many in the first send and in each later one.
-    pub needed: usize,
-    pub shards: usize,
-    pub first_send: usize,
-    pub later_send: usize,
-    /// Each gap between sends is this much longer than the last.
-    pub widening: Micros,
-    /// For how long a whole message also fills the room that datagrams have to spare.
-    pub linger: Micros,
-    /// What is left after the first send only rides with other messages, and is not worth a send of its own.
-    pub only_rides: bool,
-}
-
-impl Plan {
-    pub fn at_once(needed: usize, shards: usize) -> Self {
-        Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, only_rides: false }
-    }
-
-    /// With only a share of the redundancy.
-    pub fn thinned(self, share: f32) -> Self {
-        let shards = self.needed + ((self.shards - self.needed) as f32 * share).round() as usize;
-        Self { shards, linger: (self.linger as f32 * share) as Micros, ..self }
-    }
+/// How rarely a block should fail to arrive.
+#[derive(Clone, Copy)]
+pub enum Aim {
+    /// As rarely as is worth the bytes.
+    Sure,
+    /// Once in 50.
+    Likely,
+    /// Once in 20.
+    Cheap,
 }
 
 impl Loss {
@@ -150,87 +126,10 @@ impl Loss {
         Self { rate, stay: stay.clamp(rate, 0.95), send_stay: send_stay.clamp(rate, 0.95), is_by_datagram }
     }
 
-    /// Plans a block that is not urgent. It goes at once, since each send wakes the receiver. But where heavy loss comes
-    /// in runs, one of which could take all of it, it goes in four sends of which any two will do.
-    pub fn plan_unhurried(self, class: Class, needed: usize) -> Plan {
-        let shards = self.shards(class, needed);
-        if needed < CODED_AT_ONCE || self.rate < HEAVY_RATE || self.is_by_datagram {
-            return Plan::at_once(needed, shards);
-        }
-        let half = needed.div_ceil(2);
-        let widening = self.spread(Class::Urgent, 1, false).widening;
-        Plan { first_send: half, later_send: half, widening, ..Plan::at_once(needed, 4 * half) }
-    }
-
-    /// Spreads a block over sends, each of which would do by itself. Where a run of losses
-    /// outlasts the sends that may be paid for, the gaps between them widen to span it.
-    ///
-    /// Where datagrams are lost independently, later sends would gain nothing, and a send costs far more than a datagram.
-    pub fn spread(self, class: Class, needed: usize, is_whole: bool) -> Plan {
-        let (extra, sends) =
-            if class == Class::Seconded { (knob!("SX", 2), knob!("SS", 3)) } else { (knob!("FX", 2), knob!("FS", 3)) };
-        let class = if class == Class::Seconded { Class::Fleeting } else { class };
-        let most_for = |needed: usize| needed + (needed as f32 * self.rate * MAX_EXTRA_PER_LOST).ceil() as usize;
-        let wanted = Self { stay: self.send_stay, ..self }.shards(class, 1);
-        let shards = if self.is_by_datagram { self.shards(class, needed) } else { wanted * needed };
-        let shards = shards.min(most_for(needed)).min(MAX_FACTOR * needed);
-        if self.is_by_datagram {
-            let light = self.shards(Class::Gossip, needed).max(needed + 1);
-            let (first_send, shards) = if class == Class::Urgent {
-                let most = needed * knob!("UF", 3) as usize + knob!("UX", 7) as usize;
-                let all = self.shards(class, needed).min(most_for(needed)).min(most);
-                (all, all)
-            } else {
-                let first = light.min(needed + needed.div_ceil(2) + extra as usize);
-                (first, if knob!("RIDE", 1) > 0.0 { shards.max(first) } else { first })
-            };
-            return Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards) };
-        }
-        if class == Class::Fleeting && knob!("FS", 3) > 0.0 {
-            let shards = shards.min(needed * sends as usize);
-            return Plan {
-                first_send: needed,
-                widening: knob!("FW", 2000) as Micros,
-                only_rides: knob!("FR", 0) > 0.0,
-                ..Plan::at_once(needed, shards)
-            };
-        }
-        let sends = if most_for(1) > MAX_FACTOR { wanted } else { wanted.min(most_for(1)) };
-        let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
-        Plan {
-            needed,
-            shards,
-            first_send: needed,
-            later_send: needed,
-            widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
-            linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
-            only_rides: false,
-        }
-    }
-
-    /// The caller's parity makes up for lost datagrams by itself, but not for a lost send.
-    pub fn plan_parity(self, needed: usize) -> Plan {
-        let sends = if self.is_by_datagram || self.rate < HEAVY_RATE { 1 } else { knob!("PS", 2) as usize };
-        Plan { first_send: needed, widening: knob!("FW", 2000) as Micros, ..Plan::at_once(needed, sends * needed) }
-    }
-
-    /// The chance that a `Fleeting` message of one datagram is lost in every copy that leaves at once.
-    pub fn fleeting_failure(self) -> f32 {
-        let plan = self.spread(Class::Fleeting, 1, true);
-        let (copies, stay) = match self.is_by_datagram {
-            true => (plan.first_send.min(plan.shards), self.stay),
-            false => (plan.shards, self.send_stay),
-        };
-        if knob!("Q", 0) > 0.0 {
-            return knob!("Q", 0) as f32;
-        }
-        self.rate * stay.powi(copies as i32 - 1)
-    }
-
     /// How many shards to send so that `needed` of them, at most `MAX_DATA_SHARDS`, are likely to arrive.
-    pub fn shards(self, class: Class, needed: usize) -> usize {
+    pub fn shards(self, aim: Aim, needed: usize) -> usize {
         type Table = OnceLock<Box<[u16; MAX_DATA_SHARDS + 1]>>;
-        static TABLES: [[[Table; Class::ALL.len()]; STAY_STEPS + 1]; RATES.len()] =
+        static TABLES: [[[Table; 3]; STAY_STEPS + 1]; RATES.len()] =
             [const { [const { [const { OnceLock::new() }; _] }; _] }; _];
 
         if self.rate < 0.0002 {
@@ -238,25 +137,24 @@ impl Loss {
         }
         let rate = RATES.partition_point(|step| *step < self.rate).min(RATES.len() - 1);
         let stay = ((self.stay / STAY_STEP).ceil() as usize).min(STAY_STEPS);
-        let table = TABLES[rate][stay][class as usize]
-            .get_or_init(|| Box::new(Self { rate: RATES[rate], stay: stay as f32 * STAY_STEP, ..self }.table(class)));
+        let table = TABLES[rate][stay][aim as usize]
+            .get_or_init(|| Box::new(Self { rate: RATES[rate], stay: stay as f32 * STAY_STEP, ..self }.table(aim)));
         table[needed].into()
     }
 
-    fn table(self, class: Class) -> [u16; MAX_DATA_SHARDS + 1] {
+    fn table(self, aim: Aim) -> [u16; MAX_DATA_SHARDS + 1] {
         let failures = self.failures();
         std::array::from_fn(|needed| {
             let failure = |sent: usize| failures[sent][needed];
             let within =
-                |aim: f64| (needed..2 * needed + 2).find(|sent| failure(*sent) <= aim).unwrap_or(2 * needed + 2);
+                |chance: f64| (needed..2 * needed + 2).find(|sent| failure(*sent) <= chance).unwrap_or(2 * needed + 2);
             let cost = |sent: &usize| failure(*sent) + WORTHWHILE_GAIN * *sent as f64 / needed.max(1) as f64;
-            let sent = match class {
-                Class::Urgent | Class::Fleeting => (needed..=(MAX_FACTOR * needed).max(MAX_SENDS))
+            let sent = match aim {
+                Aim::Sure => (needed..=(MAX_FACTOR * needed).max(MAX_COPIES))
                     .min_by(|one, other| cost(one).total_cmp(&cost(other)))
                     .unwrap_or(needed),
-                Class::Parity | Class::Seconded => needed,
-                Class::Bulk => within(1.0 / 20.0),
-                Class::Gossip => within(1.0 / 50.0),
+                Aim::Likely => within(1.0 / 50.0),
+                Aim::Cheap => within(1.0 / 20.0),
             };
             sent as u16
         })

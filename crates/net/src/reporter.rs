@@ -114,8 +114,7 @@ impl Reporter {
 
     /// Notes whether blocks that can be repaired are missing, after a batch of datagrams.
     pub fn set_holes(&mut self, now: Micros, has_holes: bool) {
-        self.holes_at =
-            if has_holes { self.holes_at.min(now + tidewater_rules::knob!("HOLE", HOLE_DELAY) as u64) } else { NEVER };
+        self.holes_at = if has_holes { self.holes_at.min(now + HOLE_DELAY) } else { NEVER };
     }
 
     /// When a report has to leave, alone if need be.

@@ -16,7 +16,8 @@ use crate::{
     outbound::{Block, Departure, Outbound},
     output::Output,
     path::Path,
-    redundancy::{Plan, Tally},
+    plan::Plan,
+    redundancy::{Aim, Tally},
     reporter::{HOLE_DELAY, Reporter},
     transmissions::Transmissions,
     wire::{
@@ -60,7 +61,7 @@ impl Step<'_> {
 
     /// How many copies of a report or probe to send.
     fn copies(&mut self) -> usize {
-        self.path.loss(self.now, self.shared).shards(Class::Gossip, 1)
+        self.path.loss(self.now, self.shared).shards(Aim::Likely, 1)
     }
 }
 
@@ -100,7 +101,7 @@ pub struct Session {
     pub retired: bool,
 
     next_number: u32,
-    outbound: [Outbound; Class::ALL.len()],
+    outbound: [Outbound; 4],
     transmissions: Transmissions,
     departures: VecDeque<Departure>,
     /// Since the peer last reported new counts.
@@ -115,7 +116,7 @@ pub struct Session {
     probe_at: Micros,
     probes: u32,
 
-    inbound: [Inbound; Class::ALL.len()],
+    inbound: [Inbound; 4],
     reporter: Reporter,
 }
 

@@ -92,6 +92,6 @@ pub struct UsualLoss {
     /// The share of datagrams, and the mean number that are lost in a row.
     pub datagrams: f32,
     pub run: f32,
-    /// The share of short `Fleeting` messages that are lost, or come late.
-    pub fleeting: f32,
+    /// The share of short `Fleeting` messages that are lost. `None` if losses take whole sends, so that copies come late.
+    pub fleeting: Option<f32>,
 }

@@ -1,8 +1,7 @@
 //! The shards that a session has yet to send, and when each may leave.
 //!
-//! A block's first send carries about as many shards as should get it through. The rest of its redundancy follows in later
-//! sends, so that neither a lost send nor a spell of loss takes all of it. Those shards ride with new messages where they
-//! can, and else leave on a timer, unless datagrams are lost independently.
+//! A block's first send carries what its [`Plan`] says. The rest of its redundancy follows in later sends, so that neither a lost
+//! send nor a spell of loss takes all of it. Those shards ride with new messages where they can, and else leave on a timer.
 
 use std::sync::Arc;
 
@@ -14,7 +13,7 @@ use crate::{
     message::{Outgoing, SMALL_BYTES},
     outbound::Burst,
     packer::Packer,
-    redundancy::Plan,
+    plan::Plan,
     wire::{DATAGRAM_OVERHEAD_BYTES, ShardHeader, UDP_IP_HEADER_BYTES},
 };
 
@@ -62,20 +61,20 @@ impl Transmission {
 
     fn is_stale(&self, now: Micros) -> bool {
         let is_urgent_redundancy =
-            self.header.class == Class::Parity || (self.header.class.is_urgent() && !self.is_unfinished());
+            self.message.effort == Class::Parity || (self.header.class.is_urgent() && !self.is_unfinished());
         now > self.due_at.max(self.served_at) + if is_urgent_redundancy { REDUNDANCY_PATIENCE } else { PATIENCE }
     }
 
     fn tier(&self) -> Tier {
         let shape = self.message.shape;
-        match self.header.class {
-            Class::Parity | Class::Seconded => Tier::Redundancy,
-            _ if shape.message_bytes <= SMALL_BYTES && self.is_unfinished() => Tier::Small,
-            Class::Urgent | Class::Fleeting if self.is_unfinished() => Tier::Urgent,
-            Class::Urgent if shape.message_bytes <= SMALL_BYTES && tidewater_rules::knob!("ST", 1) > 0.0 => {
-                Tier::Urgent
-            }
-            Class::Urgent | Class::Fleeting => Tier::Redundancy,
+        let is_small = shape.message_bytes <= SMALL_BYTES;
+        match self.message.effort {
+            Class::Parity => Tier::Redundancy,
+            _ if is_small && self.is_unfinished() => Tier::Small,
+            // The copies of an outline must not wait behind its parity.
+            Class::Urgent | Class::Seconded if is_small => Tier::Urgent,
+            Class::Urgent | Class::Seconded | Class::Fleeting if self.is_unfinished() => Tier::Urgent,
+            Class::Urgent | Class::Seconded | Class::Fleeting => Tier::Redundancy,
             Class::Bulk if shape.message_bytes > MAX_RELAY_BYTES => Tier::CatchUp,
             Class::Bulk | Class::Gossip => Tier::Relay,
         }

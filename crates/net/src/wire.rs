@@ -39,9 +39,9 @@ const FOLLOWS: u8 = 2;
 const PADDING: u8 = 0;
 const REPORT: u8 = 1;
 pub const PLAIN: u8 = 2;
-const WHOLE: u8 = 8;
-const SHARD: u8 = 16;
-const CLASS_MASK: u8 = 0b111;
+const WHOLE: u8 = 4;
+const SHARD: u8 = 8;
+const CLASS_MASK: u8 = 0b11;
 
 /// The sender's clock when a datagram left, in steps of 16 µs. It wraps after 268 s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -208,7 +208,7 @@ impl ShardHeader {
 
 impl<'a> Shard<'a> {
     fn decode(first: u8, input: &mut &'a [u8]) -> Option<Self> {
-        let class = *Class::ALL.get(usize::from(first & CLASS_MASK))?;
+        let class = Class::ALL[usize::from(first & CLASS_MASK)];
         let sequence = input.try_get_u32_le().ok().filter(|sequence| *sequence < u32::MAX)?;
         let behind = input.try_get_u16_le().ok().filter(|behind| usize::from(*behind) < WINDOW_BLOCKS)?;
         let length = input.try_get_u16_le().ok()?;

@@ -95,6 +95,21 @@ impl Context {
         self.duty(slot).zip(self.me).is_some_and(|(duty, me)| duty.witnesses.contains(&me))
     }
 
+    /// Gateways in one zone are taken to be near each other. That only ever bears on speed.
+    pub fn share_a_zone(&self, one: GatewayId, other: GatewayId) -> bool {
+        let zone = |id: GatewayId| self.schedule.member(id).map(|member| &member.zone);
+        zone(one) == zone(other)
+    }
+
+    /// The other witnesses of `duty`: those in the zone of `witness` first, and each kind from the one after it on.
+    pub fn neighbours(&self, duty: &Duty, witness: GatewayId) -> impl Iterator<Item = GatewayId> {
+        let place = duty.witnesses.iter().position(|id| *id == witness);
+        let others =
+            place.into_iter().flat_map(|place| duty.witnesses[place + 1..].iter().chain(&duty.witnesses[..place]));
+        let is_near = move |id: &GatewayId| self.share_a_zone(*id, witness);
+        others.clone().copied().filter(is_near).chain(others.copied().filter(move |id| !is_near(id)))
+    }
+
     pub fn keys(&self, gateways: impl IntoIterator<Item = GatewayId>) -> Vec<PublicKey> {
         let others = gateways.into_iter().filter(|id| Some(*id) != self.me);
         others.filter_map(|id| self.schedule.key(id).ok()).collect()

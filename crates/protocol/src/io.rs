@@ -93,8 +93,8 @@ pub struct Loss {
     /// The share of datagrams, and the mean number that are lost in a row.
     pub datagrams: f32,
     pub run: f32,
-    /// The share of short [`Delivery::Fleeting`] messages that are lost, or come late.
-    pub fleeting: f32,
+    /// The share of short [`Delivery::Fleeting`] messages that are lost. `None` if losses take whole sends.
+    pub fleeting: Option<f32>,
 }
 
 /// How hard the network should try.
@@ -103,9 +103,9 @@ pub enum Delivery {
     Urgent,
     /// Urgent, unless earlier messages to the peer are still on their way. Its sender will try again.
     Repeat,
-    /// As quick and as redundant as `Urgent`, but never repaired: a later message supersedes it, or its sender retries.
+    /// As quick as `Urgent`, with fewer copies, and never repaired: a later message supersedes it, or its sender retries.
     Fleeting,
-    /// Urgent, but with fewer copies, since it also has another way to its receiver.
+    /// Repaired, but with the copies of `Fleeting`, since it has a second way to its receiver.
     Seconded,
     /// Sent once and at once, if the line has room.
     Parity,

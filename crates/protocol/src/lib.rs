@@ -16,6 +16,7 @@ mod pace;
 mod parity;
 mod recent;
 mod repair;
+mod stretch;
 mod time;
 mod watch;
 
@@ -26,7 +27,8 @@ pub use gateway::{
 pub use io::{
     Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket,
 };
-pub use message::{Checked, Message, Origin, Presence, Stretch, Vouched, check};
+pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;
 pub use outline::{Outline, Share, checksum};
+pub use stretch::{Stretch, Vouched};
 pub use time::{Moment, Span};

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES,
-    MAX_GATEWAYS, Offence, Position, PublicKey, Purpose, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot,
-    Verify, Vote, VoteKind,
+    MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify,
+    Vote, VoteKind,
 };
 
-use crate::{Outline, parity};
+use crate::{Outline, Stretch, Vouched, parity};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
 /// The most transaction bytes in a [`Message::Appeal`], unless it has only one.
 pub(crate) const APPEAL_BYTES: usize = 8 << 10;
+/// The most pieces in a [`Message::Lend`] or a [`Message::Offer`].
+pub(crate) const MAX_PASSED_PIECES: usize = 256;
 /// More transactions than a fragment can have.
 const MAX_SKIPPED: usize = MAX_FRAGMENT_BYTES / 100;
 /// The most headers in one [`Message::Headers`] or [`Message::Placed`].
@@ -66,30 +68,6 @@ pub struct Origin {
     pub taken: u64,
     /// The leader or witness that gathers the receipts for it.
     pub collector: GatewayId,
-}
-
-/// The part of a gateway's stream from offset `from` up to `to`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stretch {
-    pub gateway: GatewayId,
-    pub from: u64,
-    pub to: u64,
-}
-
-impl Stretch {
-    /// What its gateway signs to vouch that this part of its `stream` for `slot` holds `entries`, and relies on no fragment.
-    pub(crate) fn vouched_bytes(self, slot: Slot, stream: u64, entries: &Entries) -> Vec<u8> {
-        Hash::tagged("piece", &(slot, stream, self, entries.ids())).0.to_vec()
-    }
-}
-
-/// A piece with its gateway's signature, which a leader takes from anyone.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Vouched {
-    pub stretch: Stretch,
-    pub stream: u64,
-    pub entries: Entries,
-    pub voucher: Signature,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -271,9 +249,22 @@ impl Message {
     }
 }
 
+fn bounded(fits: bool) -> Result<(), Invalid> {
+    if fits { Ok(()) } else { Err(Invalid::Malformed("the message is too large")) }
+}
+
+fn collect_pieces<'a>(
+    mut pieces: impl ExactSizeIterator<Item = &'a Entries> + Clone,
+    schedule: &Schedule,
+    batch: &mut Batch,
+) -> Result<(), Invalid> {
+    let bytes: usize = pieces.clone().map(|entries| entries.bytes().len()).sum();
+    bounded(pieces.len() <= MAX_PASSED_PIECES && bytes <= MAX_PIECE_BYTES)?;
+    pieces.try_for_each(|entries| entries.collect(schedule.chain(), batch))
+}
+
 impl Verify for Message {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
-        let bounded = |fits: bool| if fits { Ok(()) } else { Err(Invalid::Malformed("the message is too large")) };
         match self {
             Message::Forward { entries, .. } => {
                 bounded(entries.bytes().len() <= MAX_PIECE_BYTES)?;
@@ -288,20 +279,8 @@ impl Verify for Message {
                 self.placed_backing().collect(header, schedule, batch)
             }
             Message::Borrow { stretches, .. } => bounded(stretches.len() <= MAX_GATEWAYS),
-            Message::Offer { slot, pieces } => {
-                let bytes: usize = pieces.iter().map(|piece| piece.entries.bytes().len()).sum();
-                bounded(bytes <= MAX_PIECE_BYTES && pieces.len() <= MAX_GATEWAYS)?;
-                pieces.iter().try_for_each(|Vouched { stretch, stream, entries, voucher }| {
-                    let signed = stretch.vouched_bytes(*slot, *stream, entries);
-                    batch.push(Purpose::Piece, schedule.key(stretch.gateway)?, signed, *voucher);
-                    entries.collect(schedule.chain(), batch)
-                })
-            }
-            Message::Lend { pieces, .. } => {
-                let bytes: usize = pieces.iter().map(|(_, entries)| entries.bytes().len()).sum();
-                bounded(bytes <= MAX_PIECE_BYTES && pieces.iter().all(|(_, entries)| !entries.is_empty()))?;
-                pieces.iter().try_for_each(|(_, entries)| entries.collect(schedule.chain(), batch))
-            }
+            Message::Lend { pieces, .. } => collect_pieces(pieces.iter().map(|(_, entries)| entries), schedule, batch),
+            Message::Offer { pieces, .. } => collect_pieces(pieces.iter().map(|piece| &piece.entries), schedule, batch),
             Message::Parity { row, .. } => bounded(row.len() <= parity::MAX_ROW_BYTES),
             Message::Lacking { shares, .. } => bounded(shares.len() <= MAX_GATEWAYS),
             Message::Supply { shares, entries: supplied, .. } => {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_liars::{Liar, Lie};
-use tidewater_protocol::{Config, Input, Machine, Moment, Node, Now};
+use tidewater_protocol::{Config, Input, Loss, Machine, Moment, Node, Now};
 use tidewater_relay::Relay;
 use tidewater_rules::{PublicKey, Schedule, SecretKey, Slot};
 
@@ -148,6 +148,10 @@ impl Host {
             machine.handle(now, Input::Replay(fragment.clone()));
         }
         machine.handle(now, Input::WantSigned(seed.is_multiple_of(4)));
+        // The protocol is only told of loss, so this reaches parity and offers on any network.
+        if !seed.is_multiple_of(5) {
+            machine.handle(now, Input::Loss(Loss { datagrams: 0.2, run: 4.0, fleeting: Some(0.1) }));
+        }
         let relay = Relay::new(tidewater_relay::Config::new(self.key.clone(), seed), self.schedule.clone(), now);
         self.life += 1;
         self.process = Some(Box::new(Process {

@@ -3,13 +3,13 @@
 use crate::{
     Class, MAX_MESSAGE_BYTES, code,
     message::{Outgoing, Shape},
-    redundancy::Loss,
+    redundancy::{Aim, Loss},
     wire::{Body, LossCounts, Progress, Report, Shard, ShardHeader, Stamp},
 };
 
 fn encode(body: &Body) -> Vec<u8> {
     let mut out = Vec::new();
-    Body::encode_header(&mut out, body.ask, body.stamp);
+    Body::encode_header(&mut out, body.ask, body.follows, body.stamp);
     out.extend(body.report.iter().flat_map(Report::encode));
     body.shards.iter().for_each(|shard| shard.header.encode(shard.shape, shard.data, &mut out));
     if !body.plain.is_empty() {
@@ -21,7 +21,7 @@ fn encode(body: &Body) -> Vec<u8> {
 
 fn sample() -> Vec<u8> {
     let progress = [Progress { next: 9, holes: vec![(7, 2)] }, Progress::default()];
-    let counts = LossCounts { datagrams: 5, lost: 6, bursts: 7 };
+    let counts = LossCounts { datagrams: 5, lost: 6, bursts: 7, ended_inside: 8 };
     let report = Report { seen: 1, held: 2, queueing: 3, bytes: 4, counts, progress };
     let whole =
         ShardHeader { class: Class::Bulk, sequence: 6, behind: 1, message: 6, message_bytes: 2, block: 0, index: 0 };
@@ -30,14 +30,14 @@ fn sample() -> Vec<u8> {
         Shard { header: whole, shape: Shape::new(2, 2).unwrap(), data: b"hi" },
         Shard { header: part, shape: Shape::new(400, 224).unwrap(), data: &[0xaa; 224] },
     ];
-    encode(&Body { ask: true, stamp: Stamp::at(0x80), report: Some(report), shards, plain: &[] })
+    encode(&Body { ask: true, follows: true, stamp: Stamp::at(0x80), report: Some(report), shards, plain: &[] })
 }
 
 #[test]
 fn the_body_format_is_pinned() {
     let hex: String = sample().iter().map(|byte| format!("{byte:02x}")).collect();
-    let expected = "01 080000 \
-                    01 01000000 02000000 03000000 04000000 05000000 06000000 07000000 09000000 01 020002 00000000 00 \
+    let expected = "03 080000 \
+                    01 01000000 02000000 03000000 04000000 05000000 06000000 07000000 08000000 09000000 01 020002 00000000 00 \
                     05 06000000 0100 0200 6869 \
                     0b 06000000 0100 e000 050000 900100 0000 03";
     assert_eq!(hex, expected.replace(' ', "") + &"aa".repeat(224));
@@ -116,17 +116,17 @@ fn any_shards_of_the_right_number_rebuild_a_block() {
 
 #[test]
 fn shard_counts_match_the_closed_forms() {
-    assert_eq!(Loss::default().shards(Class::Urgent, 14), 14);
-    let chain = |rate, stay| Loss { rate, stay, send_stay: stay, is_independent: false };
+    assert_eq!(Loss::default().shards(Aim::Sure, 14), 14);
+    let chain = |rate, stay| Loss { rate, stay, send_stay: stay, is_by_datagram: false };
     // The estimate rounds up to a rate of 0.25. A fifth copy would gain 0.75 * 0.25^4, which is under 0.003.
-    assert_eq!(chain(0.24, 0.24).shards(Class::Urgent, 1), 4);
+    assert_eq!(chain(0.24, 0.24).shards(Aim::Sure, 1), 4);
     // Copy n gains 0.25 * 0.5^(n - 1), which is under 0.003 from n = 8.
-    assert_eq!(chain(0.24, 0.49).shards(Class::Urgent, 1), 7);
+    assert_eq!(chain(0.24, 0.49).shards(Aim::Sure, 1), 7);
     // 0.25^3 is the first power below 1/50.
-    assert_eq!(chain(0.24, 0.24).shards(Class::Gossip, 1), 3);
-    for class in Class::ALL {
+    assert_eq!(chain(0.24, 0.24).shards(Aim::Likely, 1), 3);
+    for aim in [Aim::Sure, Aim::Likely, Aim::Cheap] {
         for needed in 1..=code::MAX_DATA_SHARDS {
-            assert!((needed..=code::MAX_SHARDS).contains(&chain(1.0, 1.0).shards(class, needed)));
+            assert!((needed..=code::MAX_SHARDS).contains(&chain(1.0, 1.0).shards(aim, needed)));
         }
     }
 }

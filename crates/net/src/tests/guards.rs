@@ -153,7 +153,12 @@ fn a_lying_peer_cannot_break_a_session() {
                 }
             };
             let progress = [progress(), progress()];
-            let counts = LossCounts { datagrams: near(round), lost: near(round / 2), bursts: near(round / 9) };
+            let counts = LossCounts {
+                datagrams: near(round),
+                lost: near(round / 2),
+                bursts: near(round / 9),
+                ended_inside: near(round / 20),
+            };
             let report = Report {
                 seen: near(round * 2),
                 held: near(0),
@@ -173,7 +178,7 @@ fn a_lying_peer_cannot_break_a_session() {
                 index: (near(3) as u8).wrapping_sub(2),
             };
             let mut body = Vec::new();
-            Body::encode_header(&mut body, round % 5 == 0, Stamp::at(u64::from(near(round)) * 3 * MS));
+            Body::encode_header(&mut body, round % 5 == 0, round % 3 == 0, Stamp::at(u64::from(near(round)) * 3 * MS));
             body.extend(report.encode());
             header.encode(Shape::new(header.message_bytes.max(256) as usize, 256).unwrap(), &[1; 256], &mut body);
             let head = [&wire::prefix(wire::Kind::Sealed, 1)[..], &number.to_le_bytes()].concat();

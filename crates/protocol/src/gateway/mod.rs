@@ -267,8 +267,10 @@ impl Gateway {
 
     /// The outlines that have become whole, as the proposals that their leaders would have sent.
     pub fn fill_outlines(&mut self, Base { ctx, chain, .. }: &mut Base) -> Vec<(PublicKey, Message)> {
-        let filled =
-            Vec::from_iter(self.rounds.iter_mut().flat_map(|(_, round)| round.copies.poll(ctx, chain))).into_iter();
+        let filled = Vec::from_iter(
+            self.rounds.iter_mut().flat_map(|(slot, round)| round.copies.poll(ctx, chain, slot, &round.duty)),
+        )
+        .into_iter();
         filled.filter_map(|(leader, proposal)| Some((ctx.schedule.key(leader).ok()?, proposal))).collect()
     }
 

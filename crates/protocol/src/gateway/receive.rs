@@ -6,8 +6,12 @@ use std::sync::Arc;
 
 use tidewater_rules::{Certificate, GatewayId, PublicKey, Slot, VoteKind};
 
-use super::{Gateway, Standing, round::intake::Piece, voter::Voter};
-use crate::{Delivery, Message, Presence, chain::Chain, context::Context, node::Base};
+use super::{
+    Gateway, Standing,
+    round::{intake::Piece, pieces::Voucher},
+    voter::Voter,
+};
+use crate::{Delivery, Message, Presence, Stretch, chain::Chain, context::Context, node::Base};
 
 impl Gateway {
     pub fn receive(&mut self, base: &mut Base, from: &PublicKey, message: Message) {
@@ -68,7 +72,8 @@ impl Gateway {
             Message::Forward { from: start, to, entries, copied: true, stream, voucher, .. }
                 if is_open && ctx.witnesses(slot) =>
             {
-                round.copies.add(from, (start, to), entries, voucher.map(|voucher| (stream, voucher, ctx.now)));
+                let voucher = voucher.map(|signature| Voucher { stream, signature, came_at: ctx.now });
+                round.copies.add(ctx, &round.duty, Stretch { gateway: from, from: start, to }, entries, voucher);
             }
             Message::Outline(outline) if is_open && from_leader && ctx.witnesses(slot) => {
                 round.copies.expect(ctx, outline)
@@ -77,7 +82,7 @@ impl Gateway {
                 round.copies.add_parity(position.sequence, number, row)
             }
             Message::Offer { pieces, .. } if is_open && ctx.leads(slot) && round.duty.involves(from) => {
-                pieces.into_iter().for_each(|piece| round.intake.add_offered(piece))
+                pieces.into_iter().for_each(|piece| round.intake.add_offered(ctx, slot, from, piece))
             }
             Message::Borrow { stretches, .. } if round.duty.involves(from) => {
                 round.copies.lend(ctx, slot, from, &stretches)
@@ -192,7 +197,7 @@ impl Gateway {
                 let message = Message::Certified { certificate: certificate.clone(), vote: false };
                 ctx.send_keys(ctx.keys(self.roster.audience.iter().copied()), Delivery::Urgent, message);
             }
-            (VoteKind::Receipt, Some(round)) => round.collector.certified(ctx, chain, &certificate),
+            (VoteKind::Receipt, Some(round)) => round.collector.certified(ctx, &round.duty, chain, &certificate),
             (VoteKind::Receipt, None) => {}
         }
         self.stirred |= certificate.header.closing;

@@ -17,6 +17,8 @@ const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
 const PIECE_BYTES: usize = 32 * 1024;
+/// From this much loss on, a piece is signed, so that the witnesses near the leader can offer it their copies.
+const VOUCH_FROM_LOSS: f32 = 0.02;
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -147,12 +149,14 @@ impl Outbox {
         let copied = matches!(copying, Copying::Large)
             && !has_adopted
             && !ctx.line_is_thin
-            && bytes >= self.direct_bytes.unwrap_or(tidewater_rules::knob!("DIRECT", 0) as usize);
+            && bytes >= self.direct_bytes.unwrap_or(0);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);
-        let may_be_offered =
-            copied && relies_on.is_empty() && ctx.loss.datagrams > 0.02 && tidewater_rules::knob!("OFF", 1) > 0.0;
+        let may_be_offered = copied
+            && relies_on.is_empty()
+            && ctx.loss.datagrams >= VOUCH_FROM_LOSS
+            && ctx.duty(slot).is_some_and(|duty| duty.witnesses.iter().any(|id| ctx.share_a_zone(*id, duty.leader)));
         let voucher = ctx.me.filter(|_| may_be_offered).map(|gateway| {
             let signed = Stretch { gateway, from, to }.vouched_bytes(slot, stream, &entries);
             ctx.key.sign(Purpose::Piece, ctx.schedule.chain(), &signed)

@@ -1,7 +1,8 @@
 //! How receipts reach the users' gateways.
 //!
 //! Witnesses that each wrote to every gateway in a fragment would send hundreds of messages for it. So each
-//! gateway is given a collector in its own zone, which gathers the receipts and passes them on in one message.
+//! gateway is given a collector in its own zone, which gathers the receipts and passes them on in one message. The collector's
+//! neighbour does the same, so that no one witness or link can hold an answer up.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -56,14 +57,13 @@ impl Routes {
     }
 
     pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: Span) -> GatewayId {
-        let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
         let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
         if save_time < NEARBY || gateway == self.leader {
             return self.leader;
         }
         let sound = || working().filter(|id| !self.weak.contains(id));
-        let near = || sound().filter(|id| zone(*id) == zone(gateway));
+        let near = || sound().filter(|id| ctx.share_a_zone(*id, gateway));
         // The answers are much of a collector's packets, so the witnesses share them.
         let other = || pick_for(gateway, near()).or_else(|| pick_for(gateway, sound()));
         working().find(|id| *id == gateway).or_else(other).unwrap_or(self.leader)
@@ -76,19 +76,14 @@ fn pick_for(gateway: GatewayId, mut among: impl Iterator<Item = GatewayId> + Clo
     among.nth((hash as usize).checked_rem(among.clone().count())?)
 }
 
-/// The collector that the leader has named for `origin`, and the witness that stands by it: the next in its zone, or else the next.
+/// The collector that the leader has named for `origin` and, unless that is the leader or the gateway itself, its neighbour.
 pub(in crate::gateway) fn collectors_of(
     ctx: &Context,
     duty: &Duty,
     origin: &Origin,
 ) -> impl Iterator<Item = GatewayId> {
-    let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
-    let second = || {
-        let place = duty.witnesses.iter().position(|id| *id == origin.collector && *id != origin.gateway)?;
-        let mut others = duty.witnesses[place + 1..].iter().chain(&duty.witnesses[..place]).copied();
-        others.clone().find(|id| zone(*id) == zone(origin.collector)).or(others.next())
-    };
-    [origin.collector].into_iter().chain((tidewater_rules::knob!("TWO", 1) > 0.0).then(second).flatten())
+    let second = ctx.neighbours(duty, origin.collector).next().filter(|_| origin.collector != origin.gateway);
+    [origin.collector].into_iter().chain(second)
 }
 
 /// The fragments for whose origins this node collects.
@@ -112,7 +107,7 @@ impl Collector {
     }
 
     /// Receipts vouch for a fragment's ancestors too, so this also answers for those whose own receipts were lost.
-    pub fn certified(&mut self, ctx: &mut Context, chain: &Chain, certificate: &Certificate) {
+    pub fn certified(&mut self, ctx: &mut Context, duty: &Duty, chain: &Chain, certificate: &Certificate) {
         let mut later = VecDeque::new();
         let mut header = Some(certificate.header);
         while let Some(saved) = header.filter(|_| later.len() <= MAX_HEADERS)
@@ -122,13 +117,8 @@ impl Collector {
                 for origin in origins {
                     let placed =
                         Message::placed(&fragment, &origin, certificate.signatures.clone(), later.clone().into());
-                    placed.into_iter().for_each(|placed| {
-                        ctx.send(
-                            [origin.gateway],
-                            if tidewater_rules::knob!("PF", 1) > 0.0 { Delivery::Seconded } else { Delivery::Urgent },
-                            placed,
-                        )
-                    });
+                    let delivery = if origin.collector == duty.leader { Delivery::Urgent } else { Delivery::Seconded };
+                    placed.into_iter().for_each(|placed| ctx.send([origin.gateway], delivery, placed));
                 }
             }
             later.push_front(saved);

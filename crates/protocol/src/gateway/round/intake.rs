@@ -5,10 +5,11 @@ use std::{
     ops::Range,
 };
 
-use tidewater_rules::{Entries, FragmentId, GatewayId};
+use tidewater_rules::{Entries, FragmentId, GatewayId, Slot};
 
 use crate::{
-    Vouched,
+    Stretch, Vouched,
+    context::Context,
     gateway::{outbox::WINDOW_BYTES, seen::Seen},
     message::MAX_PIECE_BYTES,
 };
@@ -43,6 +44,8 @@ struct Stream {
     ready_bytes: usize,
     /// What has been taken from its gateway in this slot.
     served: usize,
+    /// The witnesses that have offered a piece of it with a bad signature. Either party may be to blame.
+    distrusted: Vec<GatewayId>,
 }
 
 fn cost(piece: &Piece) -> usize {
@@ -93,12 +96,20 @@ impl Intake {
         }
     }
 
-    /// Takes a piece that a witness has brought. That may be an old one, so it never starts a stream.
-    pub fn add_offered(&mut self, Vouched { stretch, stream: id, entries, .. }: Vouched) {
-        if let Some(stream) = self.streams.get(&stretch.gateway).filter(|stream| stream.id == id) {
-            let piece = Piece { entries, relies_on: Vec::new(), copied: true };
-            self.add(stretch.gateway, id, (stretch.from, stretch.to), piece, stream.wants_signed);
+    /// Takes a piece that `witness` has brought, if it is missing and its gateway has signed it. It may be an old one, so it
+    /// never starts a stream.
+    pub fn add_offered(&mut self, ctx: &Context, slot: Slot, witness: GatewayId, offered: Vouched) {
+        let Stretch { gateway, from, to } = offered.stretch;
+        let Some(stream) = self.streams.get_mut(&gateway).filter(|stream| stream.id == offered.stream) else { return };
+        if from < stream.received || stream.early.contains_key(&from) || stream.distrusted.contains(&witness) {
+            return;
         }
+        if !offered.is_signed(&ctx.schedule, slot) {
+            return stream.distrusted.push(witness);
+        }
+        let (piece, signed) =
+            (Piece { entries: offered.entries, relies_on: Vec::new(), copied: true }, stream.wants_signed);
+        self.add(gateway, offered.stream, (from, to), piece, signed);
     }
 
     /// The first parts of a stream below `sent` that have not arrived.

@@ -1,6 +1,9 @@
 //! Leading a slot: cutting fragments, showing progress, asking for checkpoints, and closing.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use foldhash::HashSet;
 use tidewater_rules::{
@@ -44,9 +47,6 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
 /// or where so little is ready that the fragment would be mostly cost.
 fn cut_period(save_time: Span, ready_bytes: usize) -> Span {
-    if tidewater_rules::knob!("CUT", 0) > 0.0 {
-        return Span::from_micros(tidewater_rules::knob!("CUT", 0) as u64);
-    }
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
     (save_time / 5).max(half).clamp(Span::from_micros(400), BEAT)
 }
@@ -77,8 +77,8 @@ pub(in crate::gateway) struct Leader {
     handing_over_at: Moment,
     publisher: Publisher,
     shown: Position,
-    /// When a transaction of each gateway was last saved. Its collectors have shown it that fragment.
-    answered_at: std::collections::BTreeMap<GatewayId, Moment>,
+    /// When a transaction of each gateway was last saved. Its collectors have shown it that fragment, so it needs no beat.
+    answered_at: BTreeMap<GatewayId, Moment>,
     beat: Every,
     checkpoint: Every,
 }
@@ -118,7 +118,7 @@ impl Leader {
             handing_over_at: Moment::START,
             publisher: Publisher::new(chain, slot, duty, &parent, is_takeover),
             shown: parent.position(),
-            answered_at: Default::default(),
+            answered_at: BTreeMap::new(),
             beat: Every::default(),
             checkpoint,
         }
@@ -206,14 +206,14 @@ impl Leader {
         let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
         let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
         for taken in intake.map(|(intake, room)| intake.take(room, seen)).unwrap_or_default() {
-            let (gateway, start, mut skipped) = (taken.origin, chosen.len(), Vec::new());
             let is_new = |transaction: &Transaction| {
                 let fields = transaction.fields();
                 fields.is_valid_in(self.slot) && seen.index_of(&transaction.id(), fields.expiry()).is_none()
             };
-            // A slot's first pieces went to the leader before too, and mostly hold nothing new.
+            // A slot's first pieces went to the leader before it too, and mostly hold nothing new.
             let first = taken.pieces.iter().position(|(_, piece)| piece.entries.transactions().any(|t| is_new(&t)));
             let pieces = &taken.pieces[first.unwrap_or(taken.pieces.len())..];
+            let (gateway, start, mut skipped) = (taken.origin, chosen.len(), Vec::new());
             for (transaction, place) in pieces.iter().flat_map(|(_, piece)| piece.entries.transactions()).zip(0..) {
                 if is_new(&transaction) && ids.insert(transaction.id()) {
                     chosen.push(transaction);
@@ -285,15 +285,10 @@ impl Leader {
             held.header.slot == self.slot && !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
-            let is_answered = |id: &GatewayId| {
-                let answered_at = self
-                    .answered_at
-                    .get(id)
-                    .filter(|_| delivery == Delivery::Gossip && !held.header.closing && !last_time);
-                answered_at.is_some_and(|at| ctx.since(*at) < tidewater_rules::knob!("SKIP", 12) as u64 * MS)
-                    && Some(*id) != ctx.me
-            };
-            let audience: Vec<GatewayId> = audience.iter().copied().filter(|id| !is_answered(id)).collect();
+            let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time;
+            let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
+            let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;
+            let audience: Vec<GatewayId> = audience.iter().copied().filter(needs_it).collect();
             ctx.send(audience, delivery, Message::Certified { certificate: held.clone(), vote });
         }
         // Voters need the log at once, and so do the successor and its witnesses.

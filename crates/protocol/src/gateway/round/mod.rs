@@ -15,9 +15,10 @@ pub(super) mod grant;
 pub(super) mod intake;
 pub(super) mod leader;
 mod outliner;
+pub(super) mod pieces;
 mod publisher;
-mod pieces;
 pub(super) mod tally;
+mod waiting;
 
 use std::collections::BTreeMap;
 

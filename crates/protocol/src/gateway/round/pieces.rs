@@ -1,4 +1,4 @@
-//! The pieces that a witness has from the users' gateways, for its own outlines and to lend to the witnesses near it.
+//! The pieces that a witness has from the users' gateways, for its own outlines and for the others on duty.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,13 @@ use crate::{Moment, Share, Stretch, Vouched, gateway::outbox::WINDOW_BYTES, outl
 
 const MAX_PIECES: usize = 512;
 
+/// What a leader needs to take a piece from a witness, and when that came.
+pub(in crate::gateway) struct Voucher {
+    pub stream: u64,
+    pub signature: Signature,
+    pub came_at: Moment,
+}
+
 struct Held {
     end: u64,
     entries: Entries,
@@ -15,8 +22,8 @@ struct Held {
     is_used: bool,
     /// Nor is it lent twice to anyone.
     lent_to: Vec<GatewayId>,
-    /// Its stream and its gateway's signature, and when it came, until it has been offered to the leader.
-    voucher: Option<(u64, Signature, Moment)>,
+    /// Until it has been offered to the leader.
+    voucher: Option<Voucher>,
 }
 
 /// One gateway's newest pieces, by the offset of their start.
@@ -33,7 +40,7 @@ impl Pieces {
         self.by_start.contains_key(&offset)
     }
 
-    pub fn add(&mut self, start: u64, end: u64, entries: Entries, voucher: Option<(u64, Signature, Moment)>) {
+    pub fn add(&mut self, start: u64, end: u64, entries: Entries, voucher: Option<Voucher>) {
         self.bytes += entries.bytes().len();
         let replaced = self.by_start.insert(start, Held { end, entries, is_used: false, lent_to: Vec::new(), voucher });
         self.bytes -= replaced.map_or(0, |old| old.entries.bytes().len());
@@ -68,12 +75,16 @@ impl Pieces {
         (checksum(header, &entries) == share.checksum).then_some(entries)
     }
 
+    pub fn may_offer(&self) -> bool {
+        self.by_start.range(self.taken..).any(|(_, held)| held.voucher.is_some())
+    }
+
     /// The pieces that the leader has not taken, though they were here by `time`. Each is given once.
     pub fn overdue(&mut self, gateway: GatewayId, time: Moment) -> impl Iterator<Item = Vouched> {
         self.by_start.range_mut(self.taken..).filter_map(move |(start, held)| {
-            let (stream, voucher, _) = held.voucher.take_if(|(_, _, came_at)| *came_at <= time)?;
+            let Voucher { stream, signature, .. } = held.voucher.take_if(|voucher| voucher.came_at <= time)?;
             let stretch = Stretch { gateway, from: *start, to: held.end };
-            Some(Vouched { stretch, stream, entries: held.entries.clone(), voucher })
+            Some(Vouched { stretch, stream, entries: held.entries.clone(), voucher: signature })
         })
     }
 

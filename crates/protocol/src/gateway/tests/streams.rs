@@ -14,7 +14,7 @@ fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
         }
     }
     let shares = intake.take(usize::MAX, &leader.gateway.seen);
-    shares.iter().flat_map(|share| &share.pieces).flat_map(|piece| piece.entries.transactions()).collect()
+    shares.iter().flat_map(|share| &share.pieces).flat_map(|piece| piece.1.entries.transactions()).collect()
 }
 
 /// Has a fragment saved, that opens `slot` on `parent`.
@@ -88,5 +88,5 @@ fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
     }
     let shares = intake.take(usize::MAX, &leader.gateway.seen);
     let pieces = shares.iter().flat_map(|share| &share.pieces);
-    assert_eq!(pieces.flat_map(|piece| piece.entries.transactions()).collect::<Vec<_>>(), all);
+    assert_eq!(pieces.flat_map(|piece| piece.1.entries.transactions()).collect::<Vec<_>>(), all);
 }

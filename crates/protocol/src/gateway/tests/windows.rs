@@ -46,7 +46,7 @@ fn gateways_share_a_small_window_evenly_whatever_the_size_of_their_pieces() {
         intake.add(origin, 0, (n, n + 1), Piece { entries, relies_on: Vec::new(), copied: false }, false);
     }
     for share in (0..40).flat_map(|_| intake.take(32_000, seen)) {
-        taken[share.origin as usize] += share.pieces.iter().map(|piece| piece.entries.len()).sum::<usize>();
+        taken[share.origin as usize] += share.pieces.iter().map(|piece| piece.1.entries.len()).sum::<usize>();
     }
     assert!(taken.iter().all(|count| (9..=11).contains(count)), "{taken:?}");
 }

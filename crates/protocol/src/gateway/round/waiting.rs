@@ -1,0 +1,101 @@
+//! An outline at a witness, with the shares of it that have been found so far.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tidewater_rules::{Batch, Entries, GatewayId, MAX_FRAGMENT_BYTES, Transaction};
+
+use super::pieces::Pieces;
+use crate::{Moment, Outline, Share, context::Context, parity::Grid};
+
+pub(super) struct Waiting {
+    pub outline: Arc<Outline>,
+    /// The entries of the copied shares, by their places.
+    pub found: BTreeMap<usize, Vec<Transaction>>,
+    found_bytes: usize,
+    /// The places of the others.
+    pub lacking: Vec<usize>,
+    pub has_borrowed: bool,
+    /// When to ask the leader for those, unless that is done.
+    pub ask_at: Option<Moment>,
+    /// What was found did not make the fragment, so it relies on no copy any more.
+    pub has_failed: bool,
+    /// How many shares it lacked and how many rows of parity it had, when those were last found too few.
+    tried: Option<(usize, usize)>,
+    /// Parity has had its one attempt.
+    is_mended: bool,
+}
+
+impl Waiting {
+    pub fn new(outline: Arc<Outline>, ask_at: Moment) -> Waiting {
+        Waiting {
+            lacking: outline.copied_spans().map(|(place, _)| place).collect(),
+            outline,
+            found: BTreeMap::new(),
+            found_bytes: 0,
+            has_borrowed: false,
+            ask_at: Some(ask_at),
+            has_failed: false,
+            tried: None,
+            is_mended: false,
+        }
+    }
+
+    /// Starts over, to ask the leader for everything at once.
+    pub fn fail(&mut self, now: Moment) {
+        *self = Waiting { has_failed: true, has_borrowed: true, ..Waiting::new(self.outline.clone(), now) };
+    }
+
+    pub fn lacking_shares(&self) -> impl Iterator<Item = &Share> {
+        self.lacking.iter().map(|place| &self.outline.shares[*place])
+    }
+
+    /// Takes what `find` has for the shares that it lacks, up to the size of a fragment.
+    pub fn gather(&mut self, mut find: impl FnMut(usize, &Share) -> Option<Vec<Transaction>>) {
+        self.lacking.retain(|place| {
+            let has_room = self.found_bytes <= MAX_FRAGMENT_BYTES;
+            let Some(entries) = has_room.then(|| find(*place, &self.outline.shares[*place])).flatten() else {
+                return true;
+            };
+            self.found_bytes += entries.iter().map(|entry| entry.bytes().len()).sum::<usize>();
+            self.found.insert(*place, entries);
+            false
+        });
+    }
+
+    /// Rebuilds the shares that it lacks, once there is enough parity.
+    pub fn mend(&mut self, ctx: &Context, parity: &[(u8, Vec<u8>)]) {
+        let inputs = (self.lacking.len(), parity.len());
+        if self.lacking.is_empty() || self.has_failed || self.is_mended || self.tried.replace(inputs) == Some(inputs) {
+            return;
+        }
+        let outline = self.outline.clone();
+        let fits = |grid: &Grid| parity.iter().all(|(_, row)| row.len() == grid.row_bytes);
+        let Some(grid) = outline.grid().filter(fits) else { return };
+        let lacking = outline.copied_spans().filter(|(place, _)| self.lacking.contains(place));
+        let gaps: Vec<_> = lacking.map(|(_, span)| span).collect();
+        if grid.rows_needed(&gaps) > parity.len() {
+            return;
+        }
+        self.is_mended = true;
+        let mut data = Vec::new();
+        for (place, span) in outline.copied_spans() {
+            self.found.get(&place).into_iter().flatten().for_each(|entry| data.extend_from_slice(entry.bytes()));
+            data.resize(span.end, 0);
+        }
+        grid.mend(&mut data, &gaps, parity);
+        let mended: Vec<u8> = gaps.into_iter().flat_map(|gap| &data[gap]).copied().collect();
+        let (chain, mut signatures) = (ctx.schedule.chain(), Batch::default());
+        let Ok(entries) = Entries::parse(mended.into()) else { return };
+        if entries.collect(chain, &mut signatures).and_then(|()| signatures.verify(chain)).is_ok() {
+            let mut entries = entries.transactions();
+            self.gather(|_, share| Some(entries.by_ref().take(share.count as usize).collect()));
+        }
+    }
+
+    pub fn gather_copies(&mut self, gateway: GatewayId, pieces: &mut Pieces) {
+        let header = self.outline.header.header;
+        if !self.has_failed {
+            self.gather(|_, share| if share.gateway == gateway { pieces.take(&header, share) } else { None });
+        }
+    }
+}
