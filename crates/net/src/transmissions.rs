@@ -67,12 +67,9 @@ impl Transmission {
 
     fn tier(&self) -> Tier {
         let shape = self.message.shape;
-        let is_small = shape.message_bytes <= SMALL_BYTES;
         match self.message.effort {
             Class::Parity => Tier::Redundancy,
-            _ if is_small && self.is_unfinished() => Tier::Small,
-            // The copies of an outline must not wait behind its parity.
-            Class::Urgent | Class::Seconded if is_small => Tier::Urgent,
+            _ if shape.message_bytes <= SMALL_BYTES && self.is_unfinished() => Tier::Small,
             Class::Urgent | Class::Seconded | Class::Fleeting if self.is_unfinished() => Tier::Urgent,
             Class::Urgent | Class::Seconded | Class::Fleeting => Tier::Redundancy,
             Class::Bulk if shape.message_bytes > MAX_RELAY_BYTES => Tier::CatchUp,

@@ -48,28 +48,54 @@ fn lossy(loss_unit: LossUnit, rate: f64, burst: f64) -> World {
 }
 
 #[test]
-fn small_messages_pass_every_kind_of_loss_in_few_datagrams() {
+fn small_urgent_messages_pass_every_kind_of_loss_in_few_sends() {
     for (unit, burst, delay_ceiling, datagrams_ceiling) in [
-        (LossUnit::Datagram, 1.0, 2 * MS, 3.2),
+        (LossUnit::Datagram, 1.0, 0, 4.2),
         (LossUnit::Send, 1.0, SPREAD, 1.3),
-        (LossUnit::Datagram, 4.0, 32 * MS, 2.0),
-        (LossUnit::Millisecond, 4.0, 20 * MS, 2.2),
+        (LossUnit::Datagram, 4.0, 20 * MS, 10.5),
+        (LossUnit::Millisecond, 4.0, 20 * MS, 1.5),
     ] {
-        for (class, most_missing) in [(Class::Urgent, 0), (Class::Fleeting, 50)] {
+        let outcome = stream(&mut lossy(unit, 0.2, burst), Class::Urgent, 250, 2 * MS);
+        let is_cheap = outcome.sends_per_message < 1.3 && outcome.datagrams_per_message < datagrams_ceiling;
+        let is_prompt = outcome.missing == 0 && outcome.p99_delay <= delay_ceiling;
+        assert!(is_cheap && is_prompt, "lost by {unit:?} in runs of {burst}: {outcome:?}");
+    }
+}
+
+/// What is still lost, another path makes up for.
+#[test]
+fn light_redundancy_halves_any_loss_at_least_and_only_seconded_messages_are_repaired() {
+    for (unit, burst, most_lost) in [
+        (LossUnit::Datagram, 1.0, 25),
+        (LossUnit::Send, 1.0, 75),
+        (LossUnit::Datagram, 4.0, 500),
+        (LossUnit::Millisecond, 4.0, 300),
+    ] {
+        for (class, most_missing) in [(Class::Fleeting, most_lost), (Class::Seconded, 0)] {
             let outcome = stream(&mut lossy(unit, 0.2, burst), class, 250, 2 * MS);
-            let is_cheap = outcome.datagrams_per_message < datagrams_ceiling && outcome.bytes_per_byte < 10.0;
-            let is_prompt = outcome.missing <= most_missing && outcome.p99_delay <= delay_ceiling;
-            assert!(is_cheap && is_prompt, "{class:?}, lost by {unit:?} in runs of {burst}: {outcome:?}");
+            let is_cheap = outcome.sends_per_message < 1.3 && outcome.bytes_per_byte < 6.5;
+            assert!(
+                is_cheap && outcome.missing <= most_missing,
+                "{class:?} by {unit:?} in runs of {burst}: {outcome:?}"
+            );
         }
     }
 }
 
 #[test]
-fn independent_loss_costs_no_further_sends() {
-    for bytes in [250, 2400] {
-        let outcome = stream(&mut lossy(LossUnit::Datagram, 0.2, 1.0), Class::Fleeting, bytes, 8 * MS);
-        assert!(outcome.sends_per_message < 1.3 && outcome.missing < 25, "{bytes} bytes: {outcome:?}");
+fn the_loss_of_single_datagrams_costs_no_further_sends_even_in_runs() {
+    for (burst, most_missing) in [(1.0, 25), (4.0, 500)] {
+        for bytes in [250, 2400] {
+            let outcome = stream(&mut lossy(LossUnit::Datagram, 0.2, burst), Class::Fleeting, bytes, 8 * MS);
+            assert!(outcome.sends_per_message < 1.3 && outcome.missing < most_missing, "{bytes} bytes: {outcome:?}");
+        }
     }
+}
+
+#[test]
+fn the_caller_s_parity_goes_once() {
+    let outcome = stream(&mut lossy(LossUnit::Datagram, 0.2, 4.0), Class::Parity, 1_000, 2 * MS);
+    assert!(outcome.bytes_per_byte < 1.2 && (800..1_200).contains(&outcome.missing), "{outcome:?}");
 }
 
 #[test]
