@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewater_net::{Class, Entropy, UsualLoss};
 use tidewater_protocol::{Config, Delivery, Event, Input, Loss, Machine, Node, Now, Output, Span};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
@@ -49,17 +49,10 @@ pub struct Builder {
 }
 
 impl Builder {
-    fn build(&self, shared: &Shared, recovered: Recovered) -> Result<Box<dyn Machine>> {
+    fn build(&self, shared: &Shared, recovered: Recovered) -> Box<dyn Machine> {
         let (config, schedule) = (Config { seed: self.entropy.u64(), ..self.config.clone() }, shared.schedule());
         let node = Node::new(config.clone(), (*schedule).clone(), recovered, shared.clocks.now());
-        let mut machine = (self.wrap)(node, &config, &schedule);
-        if config.gateway {
-            for fragment in shared.log.replay() {
-                let fragment = fragment.context("cannot read the last minute of the log; restart the node")?;
-                machine.handle(shared.clocks.now(), Input::Replay(fragment));
-            }
-        }
-        Ok(machine)
+        (self.wrap)(node, &config, &schedule)
     }
 }
 
@@ -78,7 +71,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(shared: Arc<Shared>, builder: Builder, recovered: Recovered, outlets: Outlets) -> Result<Driver> {
-        let machine = builder.build(&shared, recovered)?;
+        let machine = builder.build(&shared, recovered);
         let bounds = Bounds { bytes: MAX_UNPUBLISHED_BYTES, sender_bytes: MAX_UNPUBLISHED_BYTES };
         let relay = shared.relay.clone();
         let publisher = Lane::new(
@@ -116,7 +109,7 @@ impl Driver {
             outcome => outcome?,
         };
         tracing::info!(slot = slot.0, index, "far behind, so going on from a settled checkpoint");
-        self.machine = self.builder.build(&self.shared, recovered)?;
+        self.machine = self.builder.build(&self.shared, recovered);
         self.sync_base = self.last_sync + 1;
         Ok(())
     }

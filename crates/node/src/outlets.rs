@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_api::Answers;
 use tidewater_protocol::{Event, Output};
-use tidewater_rules::{Certificate, Fragment, Offence, Position, Record, Recovered, Segment};
+use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment};
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
 
@@ -20,7 +20,6 @@ pub trait Journal: Send {
 
 /// What the core reads of the journal, as in [`Log`].
 pub trait StoredLog: Send + Sync {
-    fn replay(&self) -> Box<dyn Iterator<Item = Result<Arc<Fragment>, ReadError>>>;
     fn backlog_bytes(&self) -> u64;
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError>;
 }
@@ -53,10 +52,6 @@ impl Journal for Writer {
 }
 
 impl StoredLog for Log {
-    fn replay(&self) -> Box<dyn Iterator<Item = Result<Arc<Fragment>, ReadError>>> {
-        Box::new(Log::replay(self))
-    }
-
     fn backlog_bytes(&self) -> u64 {
         Log::backlog_bytes(self)
     }

@@ -6,10 +6,11 @@ use anyhow::{Error, Result, anyhow};
 use tidewater_api::{Answers, Identity};
 use tidewater_names::Changes;
 use tidewater_net::{Entropy, UdpSocket};
+use tidewater_protocol::RecentIds;
 use tidewater_rules::{Genesis, SecretKey};
 use tidewater_runtime::Runtime;
 use tidewater_settle::{Settler, Update};
-use tidewater_store::Options;
+use tidewater_store::{Log, Options};
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
@@ -121,6 +122,7 @@ fn start(
         journal: Box::new(writer),
         log: Box::new(log.clone()),
         recovered,
+        recent_ids: if gateway { recent_ids(log.clone())? } else { RecentIds::default() },
         audience: Box::new(ApiAndLedger {
             answers: answers.clone(),
             settler: settler.clone(),
@@ -183,4 +185,10 @@ async fn follow_ledger(core: Core, mut updates: mpsc::Receiver<Update>, mut chan
             () = changed_addresses.next() => core.locate_peers(),
         }
     }
+}
+
+fn recent_ids(log: Log) -> Result<RecentIds> {
+    let (done, replayed) = std::sync::mpsc::channel();
+    crate::replay(Runtime::system(), move |share| log.replay(share), move |ids| _ = done.send(ids))?;
+    replayed.recv()?
 }

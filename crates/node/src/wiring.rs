@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tidewater_ledger_client::Clock;
 use tidewater_names::Names;
 use tidewater_net::{Entropy, Network, Socket};
-use tidewater_protocol::{Client, Input, Message, Status, Submission};
+use tidewater_protocol::{Client, Input, Message, RecentIds, Status, Submission};
 use tidewater_relay::Relay;
 use tidewater_rules::{Offence, Recovered, Refusal, Schedule, SecretKey, Segment, Transaction};
 use tidewater_runtime::Runtime;
@@ -51,6 +51,8 @@ pub struct Parts {
     pub journal: Box<dyn Journal>,
     pub log: Box<dyn StoredLog>,
     pub recovered: Recovered,
+    /// What [`crate::replay`] has read of the log. A follower needs none.
+    pub recent_ids: RecentIds,
     pub audience: Box<dyn Audience>,
     pub machine: WrapMachine,
     pub relayed: WrapRelayed,
@@ -124,7 +126,8 @@ impl Unconnected {
 
         let builder = Builder { config: protocol, entropy, wrap: parts.machine };
         let outlets = Outlets { journal: parts.journal, audience: parts.audience, server: Server::new(&shared) };
-        let driver = Driver::new(shared.clone(), builder, parts.recovered, outlets)?;
+        let mut driver = Driver::new(shared.clone(), builder, parts.recovered, outlets)?;
+        driver.machine().handle(shared.clocks.now(), Input::Replay(parts.recent_ids.into()));
         let core = Core { shared, locator: Arc::new(Locator::new(&config.network)) };
         Ok(Unconnected { core, driver, network, relay, relayed: parts.relayed, decode_bundle: parts.decode_bundle })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, Backing, Fragment, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
+    ArmVote, Backing, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
     SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
@@ -66,9 +66,8 @@ pub enum Input {
     Synced(u64),
     /// A newer schedule. It must keep the epochs from the last final slot on.
     Schedule(Schedule),
-    /// A final fragment from the disk. Before any other input, a gateway must be given those of the last
-    /// `VALIDITY_SLOTS + 1` slots up to its checkpoint, oldest first.
-    Replay(Arc<Fragment>),
+    /// Before any other input, a gateway must be given the ids of the last `VALIDITY_SLOTS + 1` slots up to its checkpoint.
+    Replay(Box<crate::RecentIds>),
     /// How many bytes of the log are saved but not settled.
     Backlog(u64),
     /// About how late the node reads what arrives, for want of a core. It fetches that much later.

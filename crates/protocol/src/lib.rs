@@ -21,6 +21,7 @@ mod time;
 mod watch;
 
 pub use gateway::{
+    RecentIds,
     attendance::{Attendance, Attendee, Condition},
     furthest_wish,
 };

@@ -31,7 +31,7 @@ use tidewater_rules::{Certificate, Record, Recovered, Votes};
 pub use crate::{
     claim::claim_folder,
     disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Mode, OsDisk},
-    log::Log,
+    log::{Log, Share},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
 use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};

@@ -141,11 +141,12 @@ impl Log {
         self.reading(|cursor| find(cursor, id))
     }
 
-    /// The final fragments of the last `VALIDITY_SLOTS + 1` slots up to the checkpoint, oldest first.
-    pub fn replay(&self) -> impl Iterator<Item = Result<Arc<Fragment>, ReadError>> + Send + use<> {
+    /// A share of the final fragments of the last `VALIDITY_SLOTS + 1` slots up to the checkpoint, oldest first. The shares
+    /// make up the whole only while nothing is appended.
+    pub fn replay(&self, share: Share) -> impl Iterator<Item = Result<Arc<Fragment>, ReadError>> + Send + use<> {
         let mut cursor = Cursor::cached(&self.journal);
         let (numbers, failure) = match cursor.seek_replay() {
-            Ok(first) => (first..cursor.finalized.rows, None),
+            Ok(first) => (share.of_range(first..cursor.finalized.rows), None),
             Err(fault) => (0..0, Some(Err(fault.into()))),
         };
         failure.into_iter().chain(numbers.map(move |number| {
@@ -156,6 +157,21 @@ impl Log {
             }
             Ok(fragment)
         }))
+    }
+}
+
+/// One of several equal parts, counted from 0.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub number: usize,
+    pub of: usize,
+}
+
+impl Share {
+    pub fn of_range(self, whole: Range<u64>) -> Range<u64> {
+        let start =
+            |number: usize| whole.start + whole.end.saturating_sub(whole.start) * number as u64 / self.of as u64;
+        start(self.number)..start(self.number + 1)
     }
 }
 

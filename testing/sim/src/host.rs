@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_liars::{Liar, Lie};
-use tidewater_protocol::{Config, Input, Loss, Machine, Moment, Node, Now};
+use tidewater_protocol::{Config, Input, Loss, Machine, Moment, Node, Now, RecentIds};
 use tidewater_relay::Relay;
 use tidewater_rules::{PublicKey, Schedule, SecretKey, Slot};
 
@@ -144,9 +144,9 @@ impl Host {
             Config { key: self.key.clone(), gateway: self.gateway, seed, max_backlog_bytes: u64::MAX, direct_bytes };
         let node = Node::new(config.clone(), self.schedule.clone(), self.disk.recover(), now);
         let mut machine = Liar::new(node, &config, &self.schedule);
-        for fragment in &self.disk.log {
-            machine.handle(now, Input::Replay(fragment.clone()));
-        }
+        // In shares, as a node's threads read it.
+        let shares = self.disk.log.chunks(self.disk.log.len() / 3 + 1).map(|share| share.iter().cloned().collect());
+        machine.handle(now, Input::Replay(shares.fold(RecentIds::default(), RecentIds::join).into()));
         machine.handle(now, Input::WantSigned(seed.is_multiple_of(4)));
         // The protocol is only told of loss, so this reaches parity and offers on any network.
         if !seed.is_multiple_of(5) {

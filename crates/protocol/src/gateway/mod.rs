@@ -30,7 +30,6 @@ mod witness;
 
 use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
 
-pub use self::rejoin::furthest_wish;
 use self::{
     candidate::Candidate,
     detector::Health,
@@ -51,6 +50,7 @@ use self::{
     voter::Voter,
     witness::Witness,
 };
+pub use self::{rejoin::furthest_wish, seen::RecentIds};
 use crate::{
     Config, Event, Input, Message, Moment, Span,
     chain::{Chain, Change},
@@ -208,7 +208,7 @@ impl Gateway {
     pub fn handle(&mut self, base: &mut Base, input: Input) {
         match (input, &mut self.standing) {
             (Input::Submit(submissions), _) => self.admit(base, submissions),
-            (Input::Replay(fragment), _) => self.seen.finalize(&[fragment]),
+            (Input::Replay(ids), _) => self.seen = ids.0,
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s }, _) => self.strain.line_bytes_per_s = bytes_per_s,

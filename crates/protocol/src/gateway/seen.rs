@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque, hash_map::Entry},
+    fmt,
     sync::Arc,
 };
 
@@ -25,6 +26,42 @@ pub(super) enum Validity {
     /// Fragments, receipts or an epoch have yet to arrive.
     NotYet,
     Invalid(String),
+}
+
+/// The ids of a run of final fragments, which a gateway needs at its start. Several threads can each collect one.
+#[derive(Default)]
+pub struct RecentIds(pub(super) Seen);
+
+impl FromIterator<Arc<Fragment>> for RecentIds {
+    fn from_iter<I: IntoIterator<Item = Arc<Fragment>>>(oldest_first: I) -> RecentIds {
+        let mut seen = Seen::default();
+        oldest_first.into_iter().for_each(|fragment| seen.finalize(&[fragment]));
+        RecentIds(seen)
+    }
+}
+
+impl RecentIds {
+    /// Adds the run that follows this one.
+    pub fn join(mut self, RecentIds(later): RecentIds) -> RecentIds {
+        let RecentIds(seen) = &mut self;
+        for (expiry, mut ids) in later.tables {
+            let table = seen.tables.entry(expiry).or_default();
+            if table.len() < ids.len() {
+                std::mem::swap(table, &mut ids);
+            }
+            table.extend(ids);
+        }
+        seen.finals.extend(later.finals);
+        seen.len = seen.len.max(later.len);
+        seen.forget_expired();
+        self
+    }
+}
+
+impl fmt::Debug for RecentIds {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "the ids of {} fragments", self.0.finals.len())
+    }
 }
 
 #[derive(Default)]
@@ -135,7 +172,11 @@ impl Seen {
             }
             self.finals.push_back(fragment.id());
         }
-        if let Some(slot) = fragments.last().map(|last| last.header().slot) {
+        self.forget_expired();
+    }
+
+    fn forget_expired(&mut self) {
+        if let Some(slot) = self.finals.back().map(|last| last.position.slot) {
             self.tables = self.tables.split_off(&slot);
             while self.finals.pop_front_if(|oldest| oldest.position.slot + VALIDITY_SLOTS < slot).is_some() {}
         }

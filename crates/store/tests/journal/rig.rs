@@ -9,7 +9,7 @@ use std::{
 use rand::{RngExt, rngs::StdRng};
 use tidewater_faultdisk::FaultDisk;
 use tidewater_rules::{Backing, Fragment, Header, Level, Recovered, SecretKey, Segment, VALIDITY_SLOTS, merkle};
-use tidewater_store::{Log, Notice, Options, Owner, ReadError, Store, Writer};
+use tidewater_store::{Log, Notice, Options, Owner, ReadError, Share, Store, Writer};
 
 use crate::model::{Model, Step, chain};
 
@@ -87,7 +87,10 @@ impl Rig {
     pub fn check_replay(&self, model: &Model) {
         let from = model.checkpoint.header.slot.saturating_sub(VALIDITY_SLOTS);
         let expected = model.log[..model.finalized].iter().filter(|fragment| fragment.header().slot >= from);
-        let replayed: Vec<_> = self.log.replay().map(|fragment| fragment.unwrap().id()).collect();
+        let replayed: Vec<_> = (0..3)
+            .flat_map(|number| self.log.replay(Share { number, of: 3 }))
+            .map(|fragment| fragment.unwrap().id())
+            .collect();
         assert_eq!(replayed, expected.map(|fragment| fragment.id()).collect::<Vec<_>>());
     }
 

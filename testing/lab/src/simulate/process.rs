@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tidewater_liars::Liar;
 use tidewater_net::{Entropy, Network};
 use tidewater_node::{Config, Core, DecodeBundle, Parts, Role, Unconnected, WrapMachine};
-use tidewater_protocol::Machine;
+use tidewater_protocol::{Machine, RecentIds};
 use tidewater_rules::{Schedule, SecretKey};
 use tokio::sync::{mpsc, watch};
 
@@ -124,9 +124,8 @@ impl Process {
         };
         let (socket, door, started) = (process.socket.clone(), process.door.clone(), process.core.clone());
         let switches = installation.switches.subscribe();
-        let main = move || {
-            tunnel.iter().for_each(Tunnel::open);
-            let gateway = config.role == Role::Gateway;
+        let (gateway, stored) = (config.role == Role::Gateway, storage.clone());
+        let start = move |recent_ids: anyhow::Result<RecentIds>| {
             let random = Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed));
             let recovered = storage.lock().unwrap().recover();
             let parts = Parts {
@@ -139,6 +138,7 @@ impl Process {
                 journal: Box::new(OpenJournal::new(storage.clone(), commons.clone(), gateway)),
                 log: Box::new(StoredFragments { storage, commons: commons.clone() }),
                 recovered,
+                recent_ids: recent_ids.expect("memory can be read"),
                 audience: Box::new(Inside(door.clone())),
                 machine: wrapping(wings.clone()),
                 relayed: Box::new(move |message| switches.borrow().relayed(message)),
@@ -154,6 +154,15 @@ impl Process {
                 }
                 Err(error) => _ = failures.try_send(error),
             });
+        };
+        let main = move || {
+            tunnel.iter().for_each(Tunnel::open);
+            if gateway {
+                let read = move |share| stored.lock().unwrap().replay(share);
+                tidewater_node::replay(RUNTIME, read, start).expect("simulated threads start");
+            } else {
+                start(Ok(RecentIds::default()));
+            }
         };
         process.processor.delegate(now, Box::new(main));
         process

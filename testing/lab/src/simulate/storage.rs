@@ -12,7 +12,7 @@ use tidewater_rules::{
 };
 use tidewater_runtime::{Micros, Next, Priority, Thread};
 use tidewater_sim::Disk;
-use tidewater_store::{Error, Notice, ReadError};
+use tidewater_store::{Error, Notice, ReadError, Share};
 
 use super::{
     MS, Nanos,
@@ -288,19 +288,21 @@ pub struct StoredFragments {
     pub commons: Arc<Commons>,
 }
 
-impl StoredLog for StoredFragments {
-    fn replay(&self) -> Box<dyn Iterator<Item = Result<Arc<Fragment>, ReadError>>> {
-        let storage = self.storage.lock().unwrap();
-        let first_slot = storage.disk.checkpoint().position().slot.saturating_sub(VALIDITY_SLOTS);
-        let fragments = storage.disk.log.iter().filter(|fragment| fragment.header().slot >= first_slot).cloned();
+impl Storage {
+    pub fn replay(&self, share: Share) -> impl Iterator<Item = Result<Arc<Fragment>, ReadError>> + use<> {
+        let (log, first_slot) = (&self.disk.log, self.disk.checkpoint().position().slot.saturating_sub(VALIDITY_SLOTS));
+        let first = log.partition_point(|fragment| fragment.header().slot < first_slot);
+        let fragments = share.of_range(first as u64..log.len() as u64).map(|place| log[place as usize].clone());
         let read = |fragment: Arc<Fragment>| {
             charge(Unit::DecodedByte, fragment.size());
             charge(Unit::Entry, fragment.entries().len());
             Ok(fragment)
         };
-        Box::new(fragments.collect::<Vec<_>>().into_iter().map(read))
+        fragments.collect::<Vec<_>>().into_iter().map(read)
     }
+}
 
+impl StoredLog for StoredFragments {
     fn backlog_bytes(&self) -> u64 {
         let storage = self.storage.lock().unwrap();
         let unsettled = storage.final_above(storage.settled);
