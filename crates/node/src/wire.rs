@@ -42,6 +42,7 @@ impl Channel {
             | Message::Armed { .. }
             | Message::Working { .. }
             | Message::Tail { .. } => Channel::Notes,
+            Message::Ping { .. } | Message::Echo { .. } | Message::Padding(_) => Channel::Notes,
             _ => Channel::Votes,
         }
     }

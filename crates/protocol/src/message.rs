@@ -164,6 +164,15 @@ pub enum Message {
     Tail {
         tip: FragmentId,
     },
+    /// Coming leader to its witnesses, which send the number back in a [`Message::Echo`].
+    Ping {
+        sent_us: u64,
+    },
+    Echo {
+        sent_us: u64,
+    },
+    /// What it sends between two pings, to try its line.
+    Padding(Vec<u8>),
     /// Gateway to leader: the log reaches it late.
     Behind {
         slot: Slot,
@@ -317,6 +326,9 @@ impl Verify for Message {
             | Message::Working { .. }
             | Message::Behind { .. }
             | Message::Tail { .. }
+            | Message::Ping { .. }
+            | Message::Echo { .. }
+            | Message::Padding(_)
             | Message::Fetch { .. }
             | Message::Restarted { .. } => Ok(()),
         }

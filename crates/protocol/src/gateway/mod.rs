@@ -11,6 +11,7 @@ mod detector;
 mod impasse;
 mod outbox;
 mod pacemaker;
+mod probe;
 mod pulse;
 mod receive;
 mod refused;
@@ -361,12 +362,16 @@ impl Gateway {
     }
 
     /// Judges whether it is strong enough to lead.
-    fn watch_itself(&mut self, Base { ctx, .. }: &mut Base, ticked: bool) {
+    fn watch_itself(&mut self, Base { ctx, chain, .. }: &mut Base, ticked: bool) {
         // A leader's timers also wait for its users' work, which says nothing about its machine.
         if ctx.now >= self.tick_due_at && self.voter().is_some() && self.rounds.leader().is_none() {
             self.strain.timer_fired(ctx.now - self.tick_due_at);
         }
         self.strain.work(ctx.now);
+        if ticked || ctx.now >= self.strain.probe.deadline() {
+            let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
+            self.strain.try_line(ctx, chain.running(), self.pacemaker.detector.age(ctx), log_bytes_per_s);
+        }
         if ticked && self.pacemaker.is_before_choice(ctx, &self.roster) {
             let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
             self.strain.judge(ctx, self.roster.usual_lateness(ctx.now), log_bytes_per_s);
@@ -398,6 +403,10 @@ impl Gateway {
     }
 
     pub fn deadline(&self, base: &Base) -> Moment {
-        self.next_tick(base).min(self.rounds.deadline()).min(self.pulse.deadline()).min(self.outbox.deadline())
+        self.next_tick(base)
+            .min(self.rounds.deadline())
+            .min(self.pulse.deadline())
+            .min(self.strain.probe.deadline())
+            .min(self.outbox.deadline())
     }
 }

@@ -4,6 +4,9 @@
 //! line is thin therefore declines its turns until it has recovered. Only its own word passes it over. Neither measure is
 //! one that users can drive: both leave out what load does to a sound machine.
 
+use tidewater_rules::Slot;
+
+use super::probe::Probe;
 use crate::{Event, Moment, Span, context::Context};
 
 /// A timer that is later than this, beyond the wait for one turn of work, was held up by the machine.
@@ -25,6 +28,7 @@ const AMPLE_BYTES_PER_S: u64 = 20_000_000;
 pub(super) struct Strain {
     /// The rate of its uplink, if it has met or been told a limit.
     pub line_bytes_per_s: Option<u64>,
+    pub probe: Probe,
     lateness: Span,
     worked_at: Moment,
     /// The shortest time from one turn of work to the next since the last timer, if it has been busy.
@@ -58,6 +62,11 @@ impl Strain {
         self.reason
     }
 
+    /// Tries its line if its turn is near. `age` is how long the running slot has run.
+    pub fn try_line(&mut self, ctx: &mut Context, running: Slot, age: Span, log_bytes_per_s: u64) {
+        self.probe.poll(ctx, running, age, (log_bytes_per_s * LEADER_BYTES_PER_BYTE).min(AMPLE_BYTES_PER_S));
+    }
+
     /// `usual_lateness` is the median gateway's. It takes more to begin declining than to go on, so that it does not waver.
     pub fn judge(&mut self, ctx: &mut Context, usual_lateness: Span, log_bytes_per_s: u64) {
         let declines = self.reason.is_some();
@@ -65,8 +74,9 @@ impl Strain {
             && self.lateness > usual_lateness * if declines { 2 } else { 4 };
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
         ctx.line_is_thin = self.line_bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
+        let is_too_slow = ctx.line_is_thin || self.probe.finds_line_thin();
         let reason =
-            if ctx.line_is_thin { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
+            if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
         if reason != self.reason {
             self.reason = reason;
             ctx.event(reason.map_or(Event::Recovered, |reason| Event::Declining { reason }));
