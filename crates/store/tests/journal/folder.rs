@@ -78,11 +78,18 @@ fn stops_after(harm: impl FnOnce(&Path, &[PathBuf], &Path)) {
     assert_eq!(rig.close(), []);
 }
 
+/// The store can add a file meanwhile.
+fn delete(dir: &Path) {
+    while let Err(error) = fs::remove_dir_all(dir) {
+        assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+    }
+}
+
 #[test]
 fn a_store_stops_when_its_folder_is_deleted_or_replaced() {
-    stops_after(|dir, _, _| fs::remove_dir_all(dir).unwrap());
+    stops_after(|dir, _, _| delete(dir));
     stops_after(|dir, _, older| {
-        fs::remove_dir_all(dir).unwrap();
+        delete(dir);
         copy_files(older, dir);
     });
     stops_after(|dir, _, older| copy_files(older, dir));

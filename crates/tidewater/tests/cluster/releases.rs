@@ -36,7 +36,8 @@ async fn unpack(release: &str) -> (Folder, Ports) {
     let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/releases/{release}.tar.xz"));
     assert!(Command::new("tar").current_dir(folder.path()).arg("-xmJf").arg(archive).status().unwrap().success());
     let port = config(folder.path(), "ledger-0").network.listen.port();
-    let ports = eventually("the chain's ports are free", async || Ports::reclaim(vec![port]).ok()).await;
+    // Other tests can hold them in turn, each for its whole length.
+    let ports = within(10 * PATIENCE, "the chain's ports are free", async || Ports::reclaim(vec![port]).ok()).await;
     (folder, ports)
 }
 
