@@ -41,8 +41,9 @@ impl Channel {
             | Message::Borrow { .. }
             | Message::Armed { .. }
             | Message::Working { .. }
+            | Message::Ping { .. }
+            | Message::Echo { .. }
             | Message::Tail { .. } => Channel::Notes,
-            Message::Ping { .. } | Message::Echo { .. } | Message::Padding(_) => Channel::Notes,
             _ => Channel::Votes,
         }
     }

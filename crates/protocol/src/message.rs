@@ -164,15 +164,14 @@ pub enum Message {
     Tail {
         tip: FragmentId,
     },
-    /// Coming leader to its witnesses, which send the number back in a [`Message::Echo`].
+    /// Coming leader to its witnesses, to try its line. They send the time back in a [`Message::Echo`].
     Ping {
         sent_us: u64,
+        padding: Vec<u8>,
     },
     Echo {
         sent_us: u64,
     },
-    /// What it sends between two pings, to try its line.
-    Padding(Vec<u8>),
     /// Gateway to leader: the log reaches it late.
     Behind {
         slot: Slot,
@@ -328,7 +327,6 @@ impl Verify for Message {
             | Message::Tail { .. }
             | Message::Ping { .. }
             | Message::Echo { .. }
-            | Message::Padding(_)
             | Message::Fetch { .. }
             | Message::Restarted { .. } => Ok(()),
         }

@@ -370,7 +370,9 @@ impl Gateway {
         self.strain.work(ctx.now);
         if ticked || ctx.now >= self.strain.probe.deadline() {
             let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;
-            self.strain.try_line(ctx, chain.running(), self.pacemaker.detector.age(ctx), log_bytes_per_s);
+            let (age, base_trip) = (self.pacemaker.detector.age(ctx), self.outbox.credit.base_trip());
+            let outlook = probe::Outlook { roster: &self.roster, running: chain.running(), age, base_trip };
+            self.strain.try_line(ctx, &outlook, log_bytes_per_s);
         }
         if ticked && self.pacemaker.is_before_choice(ctx, &self.roster) {
             let log_bytes_per_s = self.logged.within(ctx.now, 1_000 * MS) as u64;

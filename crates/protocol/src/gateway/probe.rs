@@ -1,49 +1,61 @@
 //! Tries a gateway's line shortly before its turn.
 //!
-//! The transport learns a line's rate only by filling it, and a leader is the first to fill a thin one, at every user's cost.
-//! So a coming leader sends its witnesses a burst, with a ping before and after. The second ping waits behind the burst.
+//! The transport is sure of a line's rate only after filling it, and a leader is the first to fill a thin one, at every
+//! user's cost. So a coming leader sends its witnesses an empty ping and then two long ones. On a thin line the last takes
+//! much longer than the first.
 
 use std::collections::BTreeMap;
 
 use tidewater_rules::{GatewayId, MAX_LIARS, Slot};
 
+use super::roster::Roster;
 use crate::{Delivery, Message, Moment, Span, context::Context};
 
 /// A gateway tries its line in each of this many slots before its own, since those between may be skipped.
 const SLOTS_BEFORE: u64 = 3;
 /// It lets the handoff pass first.
 const START_AFTER: Span = Span::from_ms(200);
-/// The burst is what a leader sends in this time.
-const BURST_MS: u64 = 6;
-/// A line that holds a ping up this long, after a burst, carries half of what a leader needs at most.
-const HELD_UP: Span = Span::from_ms(2 * BURST_MS);
+const PINGS: usize = 3;
+/// The transport would merge pings that it was given together.
+const BETWEEN_PINGS: Span = Span::from_ms(1);
+/// Each long ping, to all witnesses together, is what a leader sends in this time.
+const LONG_PING_MS: u64 = 5;
+/// A line that holds the last one up this long carries about half of what a leader needs, or less.
+const HELD_UP: Span = Span::from_ms(12);
 /// On a quieter chain, any line will do.
-const LEAST_BURST_BYTES: usize = 4_096;
-/// The transport reorders what it is given together.
-const STEP: Span = Span::from_ms(1);
-const WAIT_FOR_ECHOES: Span = Span::from_ms(150);
+const LEAST_BYTES_PER_S: u64 = 1_000_000;
+/// How long it waits for echoes, on top of the time that saving takes.
+const ECHO_MARGIN: Span = Span::from_ms(100);
 /// A stall or a spell of loss looks like a thin line, but seldom twice in a row.
 const FAILURES_TO_BE_SURE: u32 = 2;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Step {
-    Burst,
-    SecondPing,
-    Verdict,
+/// What the rest of the gateway knows.
+pub(super) struct Outlook<'a> {
+    pub roster: &'a Roster,
+    pub running: Slot,
+    /// How long that slot has run.
+    pub age: Span,
+    /// How long its transactions take to be saved at best, which is longer than a trip to most witnesses and back.
+    pub base_trip: Span,
+}
+
+struct Ping {
+    sent_at: Moment,
+    /// The round trip to each witness that has answered.
+    trips: BTreeMap<GatewayId, Span>,
 }
 
 struct Trial {
     witnesses: Vec<GatewayId>,
-    burst_bytes: usize,
-    next: Step,
+    padding_bytes: usize,
+    pings: Vec<Ping>,
+    /// When the next ping is due, or else the verdict.
     next_at: Moment,
-    /// When each of the two pings left, and its round trip to each witness that has answered.
-    pings: Vec<(Moment, BTreeMap<GatewayId, Span>)>,
 }
 
 #[derive(Default)]
 pub(super) struct Probe {
-    /// The slot that was running at the last trial.
+    /// The last slot in which it has looked whether a trial is due.
     tried_in: Slot,
     trial: Option<Trial>,
     /// How many trials in a row have found the line thin.
@@ -60,63 +72,59 @@ impl Probe {
     }
 
     pub fn hear_echo(&mut self, ctx: &Context, from: GatewayId, sent_us: u64) {
-        let pings =
-            self.trial.iter_mut().filter(|trial| trial.witnesses.contains(&from)).flat_map(|trial| &mut trial.pings);
-        for (sent_at, trips) in pings.filter(|(sent_at, _)| sent_at.micros() == sent_us) {
-            trips.entry(from).or_insert(ctx.since(*sent_at));
+        if let Some(trial) = self.trial.as_mut().filter(|trial| trial.witnesses.contains(&from))
+            && let Some(ping) = trial.pings.iter_mut().find(|ping| ping.sent_at.micros() == sent_us)
+        {
+            ping.trips.entry(from).or_insert(ctx.since(ping.sent_at));
         }
     }
 
-    /// `age` is how long the running slot has run, and `needed_bytes_per_s` what a leader's line must carry.
-    pub fn poll(&mut self, ctx: &mut Context, running: Slot, age: Span, needed_bytes_per_s: u64) {
-        if self.trial.is_none() && self.tried_in < running && age >= START_AFTER {
-            self.tried_in = running;
-            let turn = (running + 1).through(running + SLOTS_BEFORE).find(|slot| ctx.leads(*slot));
-            let burst_bytes = (needed_bytes_per_s * BURST_MS / 1_000) as usize;
-            match turn
-                .and_then(|slot| ctx.duty(slot))
-                .filter(|_| burst_bytes >= LEAST_BURST_BYTES && !ctx.leads(running))
-            {
-                Some(duty) => self.trial = Some(Trial::begin(ctx, duty.witnesses.to_vec(), burst_bytes)),
-                None => self.failures = 0,
+    /// `needed_bytes_per_s` is what a leader's line must carry.
+    pub fn poll(&mut self, ctx: &mut Context, outlook: &Outlook, needed_bytes_per_s: u64) {
+        if self.trial.is_none() && self.tried_in < outlook.running && outlook.age >= START_AFTER {
+            self.tried_in = outlook.running;
+            self.trial = Trial::before_turn(ctx, outlook, needed_bytes_per_s);
+            if self.trial.is_none() {
+                self.failures = 0;
             }
         }
         let Some(trial) = self.trial.as_mut().filter(|trial| ctx.now >= trial.next_at) else { return };
-        match trial.next {
-            Step::Burst => trial.send_burst(ctx),
-            Step::SecondPing => trial.ping(ctx, Step::Verdict, WAIT_FOR_ECHOES),
-            Step::Verdict => {
-                self.failures = if trial.was_held_up() { self.failures.saturating_add(1) } else { 0 };
-                let is_unsure = (1..FAILURES_TO_BE_SURE).contains(&self.failures);
-                self.trial = is_unsure.then(|| Trial::begin(ctx, trial.witnesses.clone(), trial.burst_bytes));
-            }
+        if trial.pings.len() < PINGS {
+            return trial.ping(ctx, outlook.base_trip + ECHO_MARGIN);
+        }
+        self.failures = if trial.was_held_up() { self.failures.saturating_add(1) } else { 0 };
+        if (1..FAILURES_TO_BE_SURE).contains(&self.failures) {
+            trial.pings.clear();
+        } else {
+            self.trial = None;
         }
     }
 }
 
 impl Trial {
-    fn begin(ctx: &mut Context, witnesses: Vec<GatewayId>, burst_bytes: usize) -> Trial {
-        let mut trial = Trial { witnesses, burst_bytes, next: Step::Burst, next_at: ctx.now, pings: Vec::new() };
-        trial.ping(ctx, Step::Burst, STEP);
-        trial
+    fn before_turn(ctx: &Context, outlook: &Outlook, needed_bytes_per_s: u64) -> Option<Trial> {
+        let Outlook { roster, running, .. } = *outlook;
+        let turn = running.through(running + SLOTS_BEFORE).find(|slot| ctx.leads(*slot))?;
+        let duty = ctx.duty(turn)?;
+        let witnesses =
+            Vec::from_iter(roster.alive(ctx.now).map(|(id, _)| id).filter(|id| duty.witnesses.contains(id)));
+        let padding_bytes = (needed_bytes_per_s * LONG_PING_MS / 1_000) as usize / witnesses.len().max(1);
+        let is_due = turn > running && needed_bytes_per_s >= LEAST_BYTES_PER_S && witnesses.len() >= duty.rule.receipts;
+        is_due.then_some(Trial { witnesses, padding_bytes, pings: Vec::new(), next_at: ctx.now })
     }
 
-    fn ping(&mut self, ctx: &mut Context, next: Step, after: Span) {
-        ctx.send(self.witnesses.clone(), Delivery::Fleeting, Message::Ping { sent_us: ctx.now.micros() });
-        self.pings.push((ctx.now, BTreeMap::new()));
-        (self.next, self.next_at) = (next, ctx.now + after);
+    fn ping(&mut self, ctx: &mut Context, wait_for_echoes: Span) {
+        let padding = vec![0; if self.pings.is_empty() { 0 } else { self.padding_bytes }];
+        ctx.send(self.witnesses.clone(), Delivery::Fleeting, Message::Ping { sent_us: ctx.now.micros(), padding });
+        self.pings.push(Ping { sent_at: ctx.now, trips: BTreeMap::new() });
+        self.next_at = ctx.now + if self.pings.len() < PINGS { BETWEEN_PINGS } else { wait_for_echoes };
     }
 
-    fn send_burst(&mut self, ctx: &mut Context) {
-        let padding = vec![0; self.burst_bytes / self.witnesses.len()];
-        ctx.send(self.witnesses.clone(), Delivery::Fleeting, Message::Padding(padding));
-        (self.next, self.next_at) = (Step::SecondPing, ctx.now + STEP);
-    }
-
-    /// Its own line holds up every ping. So honest witnesses that were reached promptly clear it, whatever the others say.
+    /// Its own line holds up or drops the pings to all. So prompt echoes clear it, whatever the other witnesses do.
     fn was_held_up(&self) -> bool {
-        let [(_, before), (_, after)] = &self.pings[..] else { return false };
-        let is_prompt = |(id, trip): (&GatewayId, &Span)| after.get(id).is_some_and(|later| *later < *trip + HELD_UP);
-        before.len() > 2 * MAX_LIARS && before.iter().filter(|answer| is_prompt(*answer)).count() <= MAX_LIARS
+        let [first, .., last] = &self.pings[..] else { return false };
+        let is_prompt =
+            |(id, trip): &(&GatewayId, &Span)| last.trips.get(id).is_some_and(|long| *long < **trip + HELD_UP);
+        first.trips.iter().filter(is_prompt).count() <= MAX_LIARS
     }
 }

@@ -164,7 +164,7 @@ impl Gateway {
                 self.standby.hear_tail(ctx, from, tip);
                 self.stirred = true;
             }
-            Message::Ping { sent_us } => ctx.send([from], Delivery::Fleeting, Message::Echo { sent_us }),
+            Message::Ping { sent_us, .. } => ctx.send([from], Delivery::Fleeting, Message::Echo { sent_us }),
             Message::Echo { sent_us } => self.strain.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {
                 let news = self.roster.hear(ctx, from, presence);

@@ -4,16 +4,15 @@
 //! line is thin therefore declines its turns until it has recovered. Only its own word passes it over. Neither measure is
 //! one that users can drive: both leave out what load does to a sound machine.
 
-use tidewater_rules::Slot;
-
-use super::probe::Probe;
+use super::probe::{Outlook, Probe};
 use crate::{Event, Moment, Span, context::Context};
 
 /// A timer that is later than this, beyond the wait for one turn of work, was held up by the machine.
 const LEAST_STALL: Span = Span::from_ms(2);
 /// A longer stall counts as this, so that a single one is soon forgotten.
 const MOST_STALL: Span = Span::from_ms(8);
-/// Turns of work that begin further apart than this are taken to have had a rest between them.
+/// Turns of work that begin further apart than this are taken to have had a rest between them. A driver cannot time
+/// them instead, since in virtual time a turn's cost passes only after it.
 const LONGEST_TURN: Span = Span::from_ms(4);
 /// The lateness is an average over about this many timers, which is half a second or more.
 const TIMERS: u64 = 16;
@@ -62,9 +61,9 @@ impl Strain {
         self.reason
     }
 
-    /// Tries its line if its turn is near. `age` is how long the running slot has run.
-    pub fn try_line(&mut self, ctx: &mut Context, running: Slot, age: Span, log_bytes_per_s: u64) {
-        self.probe.poll(ctx, running, age, (log_bytes_per_s * LEADER_BYTES_PER_BYTE).min(AMPLE_BYTES_PER_S));
+    /// Tries its line if its turn is near.
+    pub fn try_line(&mut self, ctx: &mut Context, outlook: &Outlook, log_bytes_per_s: u64) {
+        self.probe.poll(ctx, outlook, (log_bytes_per_s * LEADER_BYTES_PER_BYTE).min(AMPLE_BYTES_PER_S));
     }
 
     /// `usual_lateness` is the median gateway's. It takes more to begin declining than to go on, so that it does not waver.

@@ -12,6 +12,7 @@ mod attendance;
 mod clients;
 mod clocks;
 mod links;
+mod probes;
 mod proofs;
 mod rounds;
 mod standing_in;
