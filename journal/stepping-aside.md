@@ -84,12 +84,30 @@ No run had a violation or a needless takeover, and each kept all its sound turns
 | `witnesses-die`, two seeds | `1d52353`, `364dd29` | gaps 60, 34; spells 0.5 s | 120, 0.5 s |
 | `blackout` | `1d52353` | gap 6,301; spell 6.75 s | 6,000, 7 s |
 
-**`weak-leaders` misses in one seed of seven.** Seeds 4 to 7 ran for 8 s only, and passed over both weak leaders. In seed 3 one gateway's line was not yet found full when its
+**`weak-leaders` missed in one seed of seven**, until [leaders tried their lines](#trying-the-line). Seeds 4 to 7 ran for 8 s only, and passed over both weak leaders. In seed 3 one gateway's line was not yet found full when its
 turn came. It led, declined 0.4 s later, and the trouble lasted 2.5 s. A gateway learns its line's rate only by filling it. An operator can state the rate, and a probe before each
-turn would find it; that was not built. Ordering nothing more once it had a successor (`63cb269`) took the p99 of an 8 s run from 1,143 to 1,118, and was dropped.
+turn would find it. Ordering nothing more once it had a successor (`63cb269`) took the p99 of an 8 s run from 1,143 to 1,118, and was dropped.
 
 **`uneven` misses.** Half of the slowest waits are spent at the user's own gateway, which can be frozen for 20 ms on the way in and again on the way out. No choice of leader helps there.
 
-**`blackout` misses.** With eight seconds of history the gap is 4,221, of which 4,000 is the outage. The other 2 s go to replaying a minute of ids on one thread. The simulator
+**`blackout` missed.** With eight seconds of history the gap is 4,221, of which 4,000 is the outage. The other 2 s go to replaying a minute of ids on one thread. The simulator
 charges 1,680 ns an entry for that, the cost of decoding it and adding it to the log. Decoding and filing an id took 240 to 290 ns on the development machine, without the
-disk's reads, so the charge may be too high. A replay on several threads was not built.
+disk's reads, so the charge may be too high. The replay now runs on all cores, with the same charge. In 74 s of seed 1 that took the gap from 6,305 to 4,700 and the spell
+from 6.75 s to 5. Leaving out expired ids would have spared a sixth of the work, and was not built.
+
+## Trying the line
+
+A leader that finds its line thin by leading stops saving for 0.4 to 0.9 s, and a p99 over 30 s has room for 0.3 s. So it must know before its turn.
+
+| Option | Commit | Throttled leaders that led |
+| --- | --- | --- |
+| Wait until the line has run full | `918125a` | 1 of 6, with a p99 of 610 over 10 s |
+| Fill the line for 0.2 s before each turn | not built | It would send 3 MB each time, to gateways that are about to be on duty. |
+| A burst between two empty pings | `79de195` | 3 of 8 |
+| An empty ping and two long ones (built) | `ef6c9f3` | 0 of 12 |
+
+The seeds differ between the rows. The first try missed a line that was full already and dropped the pings, and one whose budget held the burst back while
+the empty ping passed it. The second times the burst itself, and takes a lost ping for a slow one.
+
+A trial is 200 KB at most, and three gateways make one in each slot. Sound lines had 121 trials, in `hog`, `narrow-lines`, `bursty` and `peak` at 20% loss.
+One failed, its repeat passed, and nobody declined.

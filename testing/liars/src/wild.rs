@@ -21,6 +21,7 @@ pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
                 return None;
             }
             Message::Propose { fragment, .. } if stage.rng.bool() => contraband::smuggle(stage, to, fragment.header()),
+            Message::Outline(outline) if stage.rng.bool() => contraband::smuggle(stage, to, &outline.header),
             _ => None,
         };
         let message = smuggled.unwrap_or_else(|| twisted(stage, message.clone()));

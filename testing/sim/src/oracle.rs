@@ -80,6 +80,7 @@ impl Oracle {
         let vote = match message {
             Message::Vote(vote) => vote,
             Message::Outline(_) => return self.count("outline"),
+            Message::Borrow { .. } => return self.count("copy borrowed"),
             Message::Lacking { .. } => return self.count("copy lacking"),
             other => return self.handoffs.sent(other),
         };
