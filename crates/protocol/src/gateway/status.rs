@@ -43,10 +43,12 @@ impl Gateway {
         status.pending = self.outbox.clients.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
+        let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
-        let stopped = ctx.since(base.chain.progress_at) > BEHIND || ctx.since(self.final_at) > 3 * BEHIND;
+        let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
         let impasse = stopped.then(|| self.impasse(base, status.highest_wish)).flatten();
-        status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone());
+        // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
+        status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone().filter(|_| stands_still));
         let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
         status.attendance = self.attendance(base, waits.then_some(status.highest_wish));
         let can_do_without = |slot: Slot| {

@@ -383,3 +383,18 @@ fn a_gateway_that_has_sealed_for_a_later_slot_seals_for_the_others_choice_too() 
     sealed.sort_unstable();
     assert_eq!(sealed, [Slot(6), Slot(7)]);
 }
+
+/// The `sign-off` command asks no question while the status names a wait.
+#[test]
+fn a_coming_leader_says_what_its_takeover_lacks_only_while_the_log_stands_still() {
+    let mut rig = Rig::stopped();
+    (0..24).for_each(|id| rig.hear(id, Message::Presence(Presence::default())));
+    rig.gateway.candidate.waiting_for = Some("more seals".into());
+    rig.gateway.hears_quorum = true;
+    for (idle, named) in [(Span::ZERO, None), (2 * BEHIND, Some("more seals"))] {
+        rig.base.ctx.now = rig.base.chain.progress_at + idle;
+        let mut status = Status::default();
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!(status.waiting_for.as_deref(), named);
+    }
+}
