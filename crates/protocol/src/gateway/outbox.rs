@@ -181,6 +181,9 @@ impl Outbox {
     /// Each piece goes to the leader and its witnesses, and several times under loss. Waiting a sixth of the whole trip
     /// lets a busy gateway send far fewer.
     pub fn flush_interval(&self) -> Span {
+        if tidewater_rules::knob!("FLUSH", 0) > 0 {
+            return Span::from_micros(tidewater_rules::knob!("FLUSH", 0));
+        }
         (self.save_time / 6).min(10 * MS)
     }
 

@@ -148,7 +148,10 @@ impl Witness {
             ctx.store(Record::Witnessed(id));
             self.receipts.insert(slot, id);
         }
-        to.push(duty.leader);
+        let is_routine = chain.connected(&id.hash).is_some_and(|header| header.count > 0 && header.opening.is_none() && !header.closing);
+        if !is_routine || u64::from(id.position.sequence) % tidewater_rules::knob!("LR", 1) == 0 {
+            to.push(duty.leader);
+        }
         let ends_traffic = |header: &Header| {
             header.count == 0 && chain.connected(&header.parent).is_none_or(|parent| parent.count > 0)
         };

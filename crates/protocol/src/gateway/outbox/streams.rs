@@ -149,7 +149,7 @@ impl Outbox {
         let copied = matches!(copying, Copying::Large)
             && !has_adopted
             && !ctx.line_is_thin
-            && bytes >= self.direct_bytes.unwrap_or(0);
+            && bytes >= self.direct_bytes.unwrap_or(tidewater_rules::knob!("DIRECT", 0) as usize);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);

@@ -47,6 +47,9 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
 /// or where so little is ready that the fragment would be mostly cost.
 fn cut_period(save_time: Span, ready_bytes: usize) -> Span {
+    if tidewater_rules::knob!("CUT", 0) > 0 {
+        return Span::from_micros(tidewater_rules::knob!("CUT", 0));
+    }
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
     (save_time / 5).max(half).clamp(Span::from_micros(400), BEAT)
 }
@@ -286,7 +289,7 @@ impl Leader {
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
             let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time;
-            let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
+            let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < tidewater_rules::knob!("SKIP", 12) * MS);
             let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;
             let audience: Vec<GatewayId> = audience.iter().copied().filter(needs_it).collect();
             ctx.send(audience, delivery, Message::Certified { certificate: held.clone(), vote });
