@@ -322,7 +322,7 @@ impl Gateway {
                 }
                 if let Some(round) = self.rounds.begin(&base.ctx, slot) {
                     round.grant = Grant::new(self.logged.within(base.ctx.now, 1_000 * MS));
-                    let mut leader = Leader::new(base, slot, round.duty, parent, opening, self.outbox.save_time);
+                    let mut leader = Leader::new(base, slot, round.duty, parent, opening, self.outbox.save_time, self.outbox.queueing.mean / 2);
                     leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
                     round.leader = Some(leader);
                 }

@@ -30,6 +30,7 @@ use super::{
 use crate::{
     Client, Message, Moment, Output, Promised, Span, Submission, Ticket,
     chain::Chain,
+    pace::Queueing,
     context::{Context, MS},
 };
 
@@ -116,6 +117,7 @@ pub(super) struct Outbox {
     progress_at: Moment,
     /// A moving average of the time from forwarded to saved.
     pub save_time: Span,
+    pub queueing: Queueing,
 
     flushed_at: Moment,
     next_flush: Option<Moment>,
@@ -140,6 +142,7 @@ impl Outbox {
             appeals: Appeals::default(),
             progress_at: Moment::START,
             save_time: 16 * MS,
+            queueing: Queueing::new(6 * MS),
             flushed_at: Moment::START,
             next_flush: None,
         }
@@ -183,6 +186,9 @@ impl Outbox {
     pub fn flush_interval(&self) -> Span {
         if tidewater_rules::knob!("FLUSH", 0) > 0 {
             return Span::from_micros(tidewater_rules::knob!("FLUSH", 0));
+        }
+        if tidewater_rules::knob!("KF", 45) > 0 {
+            return (self.queueing.mean * tidewater_rules::knob!("KF", 45) / 100).max(self.save_time / 20).min(tidewater_rules::knob!("MF", 10) * MS);
         }
         (self.save_time / 6).min(10 * MS)
     }
@@ -296,6 +302,7 @@ impl Outbox {
             if !std::mem::replace(&mut measured, true) {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(MAX_TRIP)) / 8;
+                self.queueing.add(fragment.position.slot, ctx.since(forwarded_at.max(submitted_at)));
                 ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);
