@@ -188,7 +188,8 @@ impl Outbox {
             return Span::from_micros(tidewater_rules::knob!("FLUSH", 0));
         }
         if tidewater_rules::knob!("KF", 45) > 0 {
-            return (self.queueing.mean * tidewater_rules::knob!("KF", 45) / 100).max(self.save_time / 20).min(tidewater_rules::knob!("MF", 10) * MS);
+            let e = self.queueing.mean.micros();
+            return Span::from_micros(e * e / (tidewater_rules::knob!("KF", 45) * 1000)).max(Span::from_micros(tidewater_rules::knob!("LF", 1500))).min((self.save_time / 6).min(10 * MS));
         }
         (self.save_time / 6).min(10 * MS)
     }
