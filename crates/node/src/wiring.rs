@@ -121,7 +121,6 @@ impl Unconnected {
             gateway,
             seed: 0,
             max_backlog_bytes: config.gateway.max_backlog_bytes,
-            direct_bytes: None,
         };
 
         let builder = Builder { config: protocol, entropy, wrap: parts.machine };

@@ -49,9 +49,6 @@ pub struct Config {
     pub seed: u64,
     /// Submissions are refused while more than this many bytes are saved but not settled.
     pub max_backlog_bytes: u64,
-    /// A piece of this size or more goes straight to the witnesses too, and the leader only refers to it.
-    /// Nodes leave it `None`, for the usual size. A simulation with little traffic sets it to reach both ways.
-    pub direct_bytes: Option<usize>,
 }
 
 #[derive(Debug)]

@@ -48,6 +48,10 @@ pub struct Presence {
     pub declines: bool,
     /// How late its timers fire, on average.
     pub lateness_us: u16,
+    /// What its users send.
+    pub forwarded_bytes_per_s: u32,
+    /// The rate of its line, or 0 if it knows of no limit.
+    pub line_bytes_per_s: u64,
 }
 
 impl Presence {

@@ -40,6 +40,9 @@ pub(super) struct Health {
     pub declines: Option<&'static str>,
     /// How late its timers fire.
     pub lateness: Span,
+    /// What its users send, and the rate of its line if it knows a limit.
+    pub forwarded_bytes_per_s: u32,
+    pub line_bytes_per_s: Option<u64>,
 }
 
 /// When the leader of a slot was last heard.

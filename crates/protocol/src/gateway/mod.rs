@@ -4,6 +4,7 @@ mod admission;
 mod ahead;
 pub mod attendance;
 mod candidate;
+mod carriage;
 mod clients;
 mod clock;
 mod credit;
@@ -133,7 +134,7 @@ impl Gateway {
             logged: Fading::default(),
             arrears: Arrears::default(),
             refused: Refused::default(),
-            outbox: Outbox::new(ctx.random(), config.direct_bytes),
+            outbox: Outbox::new(ctx.random()),
             max_backlog_bytes: config.max_backlog_bytes,
             backlog_bytes: 0,
             draining_since: None,
@@ -305,8 +306,12 @@ impl Gateway {
                 fit,
                 declines: self.strain.reason(),
                 lateness: self.strain.lateness(),
+                forwarded_bytes_per_s: self.outbox.carriage.bytes_per_s(ctx.now),
+                line_bytes_per_s: self.strain.line_bytes_per_s,
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
+            let slots = [base.chain.running(), voter.bound()];
+            self.outbox.carriage.plan(&base.ctx, &self.roster, slots, self.outbox.credit.base_trip());
             if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }

@@ -23,6 +23,7 @@ use tidewater_rules::{
 pub(super) use self::streams::WINDOW_BYTES;
 use self::{appeals::Appeals, streams::Stream};
 use super::{
+    carriage::Carriage,
     clients::{Clients, Windows},
     credit::{Credit, Terms},
     seen::Seen,
@@ -94,7 +95,7 @@ impl Answered {
 
 pub(super) struct Outbox {
     stream_id: u64,
-    direct_bytes: Option<usize>,
+    pub carriage: Carriage,
     pub wants_signed: bool,
     queue: VecDeque<Item>,
     /// The slot that extends the log. No leader can order what has expired before it.
@@ -124,10 +125,10 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(stream_id: u64, direct_bytes: Option<usize>) -> Outbox {
+    pub fn new(stream_id: u64) -> Outbox {
         Outbox {
             stream_id,
-            direct_bytes,
+            carriage: Carriage::default(),
             wants_signed: false,
             queue: VecDeque::new(),
             running: Slot(0),
@@ -189,7 +190,7 @@ impl Outbox {
         }
         if tidewater_rules::knob!("KF", 45) > 0 {
             let e = self.queueing.mean.micros();
-            return Span::from_micros(e * e / (tidewater_rules::knob!("KF", 45) * 1000)).max(Span::from_micros(tidewater_rules::knob!("LF", 1500))).min((self.save_time / 6).min(10 * MS));
+            return Span::from_micros(e * e / (tidewater_rules::knob!("KF", 14) * 1000)).max(Span::from_micros(tidewater_rules::knob!("LF", 1500))).min((self.save_time / 6).min(10 * MS));
         }
         (self.save_time / 6).min(10 * MS)
     }
@@ -241,6 +242,7 @@ impl Outbox {
     }
 
     pub fn push(&mut self, ctx: &Context, client: Client, ticket: Option<Ticket>, transaction: Transaction) {
+        self.carriage.note(ctx.now, transaction.bytes().len());
         let item = self.wait(ctx, self.end(), client, ticket, transaction);
         self.queue.push_back(item);
         self.skip_what_no_leader_needs();
@@ -425,7 +427,7 @@ mod tests {
             submitted_at: Moment::START,
             forwarded_at: Moment::START,
         };
-        let mut outbox = Outbox { queue: (0..64_000).map(item).collect(), ..Outbox::new(0, None) };
+        let mut outbox = Outbox { queue: (0..64_000).map(item).collect(), ..Outbox::new(0) };
         outbox.free_done();
         assert_eq!(outbox.front, 1_000);
         (0..150).for_each(|_| outbox.free_done());

@@ -175,12 +175,16 @@ impl Pacemaker {
             held: base.chain.held.position(),
             declines: health.declines.is_some(),
             lateness_us: u16::try_from(health.lateness.micros()).unwrap_or(u16::MAX),
+            forwarded_bytes_per_s: health.forwarded_bytes_per_s,
+            line_bytes_per_s: health.line_bytes_per_s.unwrap_or(0),
         };
         // Wishes for slots that have begun no longer matter, so their going away is no news.
         let open = |said: &Presence| {
             Presence { wish: said.wish.max(self.running), give_up: said.give_up.max(self.running), ..*said }.stance()
         };
-        let is_news = open(&presence) != open(&self.said);
+        // Gateways must learn at once that a leader cannot carry what they took it to.
+        let has_met_limit = presence.line_bytes_per_s > 0 && self.said.line_bytes_per_s == 0;
+        let is_news = open(&presence) != open(&self.said) || has_met_limit;
         // A gateway hears its own presence, which can change its mind again. Speaking once in an instant ends any such loop.
         let period = if is_news { Span::INSTANT } else { self.roll_call.presence_period(ctx) };
         if self.speak.due(ctx.now, period) {

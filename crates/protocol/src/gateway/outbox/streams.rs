@@ -47,8 +47,8 @@ enum Copying {
     None,
     /// None either, and the leader has been sent this part before.
     Repeat,
-    /// Those that are large enough to be worth it.
-    Large,
+    /// Those that the leader does not carry.
+    Uncarried,
 }
 
 impl Outbox {
@@ -97,7 +97,7 @@ impl Outbox {
                     break;
                 }
                 let spare = Some(slot) == next && !leaving;
-                let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::Large };
+                let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::Uncarried };
                 let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end(), copying);
                 stream.in_flight.push_back((end, bytes));
                 (stream.sent, stream.in_flight_bytes) = (end, stream.in_flight_bytes + bytes);
@@ -146,10 +146,10 @@ impl Outbox {
                 piece.push(&item.transaction);
             }
         }
-        let copied = matches!(copying, Copying::Large)
+        let copied = matches!(copying, Copying::Uncarried)
             && !has_adopted
             && !ctx.line_is_thin
-            && bytes >= self.direct_bytes.unwrap_or(tidewater_rules::knob!("DIRECT", 0) as usize);
+            && !self.carriage.is_carried(ctx.now, slot, bytes);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);

@@ -54,7 +54,7 @@ fn cut_period(save_time: Span, queueing: Span, ready_bytes: usize) -> Span {
     if tidewater_rules::knob!("KC", 70) > 0 {
         let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { Span::from_micros(tidewater_rules::knob!("LC", 1500)) });
         let e = queueing.micros();
-        return Span::from_micros(e * e / (tidewater_rules::knob!("KC", 70) * 100)).min(save_time / 5).max(half).clamp(Span::from_micros(400), BEAT);
+        return Span::from_micros(e * e / (tidewater_rules::knob!("KC", 15) * 100)).min(save_time / 5).max(half).clamp(Span::from_micros(400), BEAT);
     }
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
     (save_time / 5).max(half).clamp(Span::from_micros(400), BEAT)

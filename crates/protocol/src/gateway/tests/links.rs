@@ -45,7 +45,7 @@ fn all_pieces_go_around_the_leader() {
         let bystander = (0..16).find(|id| !duty.involves(*id)).unwrap();
         for (me, copied) in [bystander, rig.me, rig.leader].into_iter().zip(expected.into_iter().chain([false])) {
             rig.base.ctx.me = Some(me);
-            let mut outbox = Outbox::new(0, None);
+            let mut outbox = Outbox::new(0);
             outbox.push(&rig.base.ctx, CLIENT, None, rig.transactions(1, payload).remove(0));
             outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
             let looped = rig.base.ctx.loopback.drain(..).count();

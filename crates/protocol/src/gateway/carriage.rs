@@ -1,0 +1,89 @@
+//! Whether a gateway copies its pieces to the witnesses itself, or lets the leader carry them there.
+//!
+//! A message costs a machine as much as ten thousand bytes, and most gateways send short pieces. So the leader carries the
+//! quietest gateways' pieces inside the messages that it sends anyway, as far as its line allows, and only the busiest copy.
+//! Each gateway works that out from the rates in everyone's presence. No delay enters into it, and where two disagree it only
+//! costs bytes.
+
+use tidewater_rules::{GatewayId, MAX_LIARS, Slot};
+
+use super::roster::Roster;
+use crate::{Loss, Moment, Span, context::Context, pace::Fading};
+
+/// What is assumed of a line while nobody has met a limit.
+const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
+/// In a set up to this size copies are few, and not worth the risk of that assumption, unless trips are this short.
+const FEW_GATEWAYS: usize = 16;
+const SHORT_TRIP: Span = Span::from_ms(8);
+/// A gateway that exceeds its allowance by this much of it, or by a few transactions, copies until the surge is over.
+const BURST: Span = Span::from_ms(30);
+const BURST_BYTES: u64 = 4 << 10;
+const SURGE_LASTS: Span = Span::from_ms(250);
+
+/// How many bytes the leader sends for each that it carries, or `None` where copies are better whatever they cost. Under heavy
+/// loss in runs they are what the gateways on duty mend each other's losses from.
+fn redundancy(loss: Loss) -> Option<f32> {
+    let is_in_runs = loss.fleeting.is_none() || loss.run >= 2.0;
+    (loss.datagrams < 0.05 || !is_in_runs).then(|| 1.0 + (50.0 * loss.datagrams).min(0.7))
+}
+
+#[derive(Default)]
+pub(super) struct Carriage {
+    /// What its users send.
+    forwarded: Fading,
+    /// For the running and the next slot: the rate up to which its leader carries this gateway's pieces.
+    allowances: Vec<(Slot, u64)>,
+    /// When what was carried so far will be within the allowance.
+    paid_at: Moment,
+    surge_until: Moment,
+}
+
+impl Carriage {
+    pub fn note(&mut self, now: Moment, bytes: usize) {
+        self.forwarded.add(now, bytes);
+    }
+
+    pub fn bytes_per_s(&self, now: Moment) -> u32 {
+        self.forwarded.within(now, Span::from_ms(1_000)).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Works out its allowances for these slots. `base_trip` is the least that its transactions take.
+    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slots: [Slot; 2], base_trip: Span) {
+        let is_worthwhile = roster.audience.len() > FEW_GATEWAYS || base_trip < SHORT_TRIP;
+        let with_allowance = |slot| Some((slot, allowance(ctx, roster, slot)?));
+        self.allowances = slots.into_iter().filter(|_| is_worthwhile).filter_map(with_allowance).collect();
+    }
+
+    /// Whether the leader of `slot` is to carry a piece of this size.
+    pub fn is_carried(&mut self, now: Moment, slot: Slot, bytes: usize) -> bool {
+        let Some((_, bytes_per_s)) = self.allowances.iter().find(|(of, _)| *of == slot) else { return false };
+        let time_for = |bytes: u64| Span::from_micros(bytes * 1_000_000 / bytes_per_s.max(&1));
+        let paid_at = self.paid_at.max(now) + time_for(bytes as u64);
+        if paid_at > now + BURST + time_for(BURST_BYTES) {
+            self.surge_until = now + SURGE_LASTS;
+        } else {
+            self.paid_at = paid_at;
+        }
+        now >= self.surge_until
+    }
+}
+
+/// The rate of the leader's line. One that has not met a limit is taken to be like those that have, if liars alone cannot say so.
+fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
+    let known = || roster.alive(ctx.now).filter(|(_, presence)| presence.line_bytes_per_s > 0);
+    let mut rates = Vec::from_iter(known().map(|(_, presence)| presence.line_bytes_per_s));
+    rates.sort_unstable();
+    let own = known().find(|(id, _)| *id == leader).map(|(_, presence)| presence.line_bytes_per_s);
+    own.or(rates.get(MAX_LIARS).map(|rate| ASSUMED_BYTES_PER_S.min(*rate))).unwrap_or(ASSUMED_BYTES_PER_S)
+}
+
+/// `None` if the leader cannot carry this gateway along with all the quieter ones.
+fn allowance(ctx: &Context, roster: &Roster, slot: Slot) -> Option<u64> {
+    let (me, duty) = (ctx.me?, ctx.duty(slot)?);
+    let share = line_of(ctx, roster, duty.leader) / 100 * tidewater_rules::knob!("CARRY", 50);
+    let budget = (share as f32 / redundancy(ctx.loss)?) as u64 / duty.witnesses.len() as u64;
+    let rates = || roster.alive(ctx.now).map(|(id, presence)| (u64::from(presence.forwarded_bytes_per_s), id));
+    let own = rates().find(|(_, id)| *id == me)?;
+    let with_quieter: u64 = rates().filter(|other| *other <= own).map(|(rate, _)| rate).sum();
+    (with_quieter <= budget).then(|| own.0 + own.0 / 2 + budget / (4 * rates().count() as u64))
+}
