@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_net::{Bucket, Class};
-use tidewater_protocol::Message;
+use tidewater_protocol::{Input, Message};
 use tidewater_rules::PublicKey;
 use tidewater_runtime::{
     Allowance,
@@ -96,6 +96,11 @@ impl Inbound {
             && let Some(delay) = self.starvation.lock().look(shared.runtime)
         {
             shared.read_delay.store(delay, Relaxed);
+        }
+        if shared.gateway
+            && let Some(percent) = self.starvation.lock().percent_waited(shared.runtime)
+        {
+            _ = shared.offer([Input::CoreWait { percent }], 0);
         }
         let has_time = self.allowance.admits(started);
         let (mut here, mut spared_a_thread) = (Vec::new(), false);

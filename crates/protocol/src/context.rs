@@ -29,6 +29,8 @@ pub(crate) struct Context {
     /// Its line is too slow to lead, so it sends no copies of its pieces either.
     pub line_is_thin: bool,
     pub loss: Loss,
+    /// The machines on duty have cores to spare, so messages need not be saved.
+    pub has_headroom: bool,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Each with the number of the sync that releases it, and when it began to wait.
@@ -51,6 +53,7 @@ impl Context {
             loopback,
             line_is_thin: false,
             loss: Loss::default(),
+            has_headroom: false,
             synced_wish: Slot(0),
             deferred,
             syncs: 0,

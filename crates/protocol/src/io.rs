@@ -10,6 +10,8 @@ use tidewater_rules::{
 
 use crate::{Checked, Message, Moment, Span};
 
+pub const CORE_WAIT_PERIOD: Span = Span::from_ms(400);
+
 /// Names one submission. The driver chooses it.
 pub type Ticket = u64;
 
@@ -72,6 +74,10 @@ pub enum Input {
     /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
     Line {
         bytes_per_s: Option<u64>,
+    },
+    /// For this share of the last [`CORE_WAIT_PERIOD`], the thread that receives has waited for a core.
+    CoreWait {
+        percent: u8,
     },
     /// What the links to other gateways lose.
     Loss(Loss),

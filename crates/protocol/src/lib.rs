@@ -24,9 +24,10 @@ pub use gateway::{
     RecentIds,
     attendance::{Attendance, Attendee, Condition},
     furthest_wish,
+    headroom::Headroom,
 };
 pub use io::{
-    Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket,
+    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket,
 };
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;

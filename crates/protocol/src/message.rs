@@ -9,7 +9,7 @@ use tidewater_rules::{
     Vote, VoteKind,
 };
 
-use crate::{Outline, Stretch, Vouched, parity};
+use crate::{Headroom, Outline, Stretch, Vouched, parity};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
@@ -52,6 +52,7 @@ pub struct Presence {
     pub forwarded_bytes_per_s: u32,
     /// The rate of its line, or 0 if it knows of no limit.
     pub line_bytes_per_s: u64,
+    pub headroom: Headroom,
 }
 
 impl Presence {

@@ -182,7 +182,7 @@ impl Machine for Node {
     }
 
     fn gather_period(&self) -> Span {
-        self.gateway.as_ref().map_or(Span::ZERO, Gateway::gather_period)
+        self.gateway.as_ref().map_or(Span::ZERO, |gateway| gateway.gather_period(&self.base.ctx))
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

@@ -1,6 +1,4 @@
-//! Measures of how fast the log grows, and of how busy the way to it is.
-
-use tidewater_rules::Slot;
+//! A measure of how fast the log grows.
 
 use crate::{Moment, Span};
 
@@ -21,27 +19,5 @@ impl Fading {
     /// The amount that this rate gives in `span`.
     pub fn within(&self, now: Moment, span: Span) -> usize {
         (self.sum * span / (Self::OVER + now.since(self.at))) as usize
-    }
-}
-
-/// How much longer trips take, on average, than the quickest of their slot. That is the part of them that is not distance.
-#[derive(Clone, Copy)]
-pub(crate) struct Queueing {
-    slot: Slot,
-    quickest: Span,
-    pub mean: Span,
-}
-
-impl Queueing {
-    /// A longer wait counts as this, so that one stall does not linger.
-    const MOST: Span = Span::from_ms(50);
-
-    pub fn new(mean: Span) -> Queueing {
-        Queueing { slot: Slot(0), quickest: Span::MAX, mean }
-    }
-
-    pub fn add(&mut self, slot: Slot, trip: Span) {
-        self.quickest = if std::mem::replace(&mut self.slot, slot) == slot { self.quickest.min(trip) } else { trip };
-        self.mean = (31 * self.mean + (trip - self.quickest).min(Self::MOST)) / 32;
     }
 }

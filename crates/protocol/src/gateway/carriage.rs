@@ -24,7 +24,7 @@ const SURGE_LASTS: Span = Span::from_ms(250);
 /// loss in runs they are what the gateways on duty mend each other's losses from.
 fn redundancy(loss: Loss) -> Option<f32> {
     let is_in_runs = loss.fleeting.is_none() || loss.run >= 2.0;
-    (loss.datagrams < 0.05 || !is_in_runs).then(|| 1.0 + (50.0 * loss.datagrams).min(0.7))
+    (loss.datagrams < 0.05 || !is_in_runs).then(|| 1.0 + (50.0 * loss.datagrams).min(1.0))
 }
 
 #[derive(Default)]
@@ -48,9 +48,9 @@ impl Carriage {
     }
 
     /// Works out its allowances for these slots. `base_trip` is the least that its transactions take.
-    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slots: [Slot; 2], base_trip: Span) {
-        let is_worthwhile = roster.audience.len() > FEW_GATEWAYS || base_trip < SHORT_TRIP;
-        let with_allowance = |slot| Some((slot, allowance(ctx, roster, slot)?));
+    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slots: [Slot; 2], base_trip: Span, log_bytes_per_s: u64) {
+        let is_worthwhile = (roster.audience.len() > FEW_GATEWAYS && !ctx.has_headroom) || base_trip < SHORT_TRIP;
+        let with_allowance = |slot| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?));
         self.allowances = slots.into_iter().filter(|_| is_worthwhile).filter_map(with_allowance).collect();
     }
 
@@ -78,10 +78,11 @@ fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
 }
 
 /// `None` if the leader cannot carry this gateway along with all the quieter ones.
-fn allowance(ctx: &Context, roster: &Roster, slot: Slot) -> Option<u64> {
+fn allowance(ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) -> Option<u64> {
     let (me, duty) = (ctx.me?, ctx.duty(slot)?);
-    let share = line_of(ctx, roster, duty.leader) / 100 * tidewater_rules::knob!("CARRY", 50);
-    let budget = (share as f32 / redundancy(ctx.loss)?) as u64 / duty.witnesses.len() as u64;
+    let share = line_of(ctx, roster, duty.leader) / 100 * tidewater_rules::knob!("CARRY", 60);
+    let spare = ((share as f32 / redundancy(ctx.loss)?) as u64).saturating_sub(log_bytes_per_s * 3 / 2);
+    let budget = spare / duty.witnesses.len() as u64;
     let rates = || roster.alive(ctx.now).map(|(id, presence)| (u64::from(presence.forwarded_bytes_per_s), id));
     let own = rates().find(|(_, id)| *id == me)?;
     let with_quieter: u64 = rates().filter(|other| *other <= own).map(|(rate, _)| rate).sum();

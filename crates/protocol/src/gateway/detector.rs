@@ -7,7 +7,7 @@
 use tidewater_rules::Slot;
 
 use super::candidate::SIGN_OFF_WAIT;
-use crate::{Moment, Span, chain::Chain, context::Context, node::Base};
+use crate::{Headroom, Moment, Span, chain::Chain, context::Context, node::Base};
 
 /// The bounds on how long a leader may be silent. Its signs of life come in a steady stream, so distance adds nothing.
 const LEAST_SILENCE: Span = Span::from_ms(70);
@@ -43,6 +43,7 @@ pub(super) struct Health {
     /// What its users send, and the rate of its line if it knows a limit.
     pub forwarded_bytes_per_s: u32,
     pub line_bytes_per_s: Option<u64>,
+    pub headroom: Headroom,
 }
 
 /// When the leader of a slot was last heard.

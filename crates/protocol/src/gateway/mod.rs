@@ -9,6 +9,7 @@ mod clients;
 mod clock;
 mod credit;
 mod detector;
+pub(crate) mod headroom;
 mod impasse;
 mod outbox;
 mod pacemaker;
@@ -54,7 +55,7 @@ use self::{
 };
 pub use self::{rejoin::furthest_wish, seen::RecentIds};
 use crate::{
-    Config, Event, Input, Message, Moment, Span,
+    CORE_WAIT_PERIOD, Config, Event, Input, Message, Moment, Span,
     chain::{Chain, Change},
     context::{Context, MS},
     node::{BEHIND, Base},
@@ -90,6 +91,7 @@ pub(crate) struct Gateway {
     candidate: Candidate,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
+    headroom: headroom::Verdict,
     arrears: Arrears,
     refused: Refused,
     outbox: Outbox,
@@ -132,6 +134,7 @@ impl Gateway {
             witness: Witness::new(witnessed),
             candidate: Candidate::default(),
             logged: Fading::default(),
+            headroom: headroom::Verdict::default(),
             arrears: Arrears::default(),
             refused: Refused::default(),
             outbox: Outbox::new(ctx.random()),
@@ -169,8 +172,8 @@ impl Gateway {
         self.roster.clock_ms(ctx)
     }
 
-    pub fn gather_period(&self) -> Span {
-        self.outbox.flush_interval()
+    pub fn gather_period(&self, ctx: &Context) -> Span {
+        self.outbox.flush_interval(ctx)
     }
 
     pub fn alive(&self, now: Moment) -> Vec<GatewayId> {
@@ -215,6 +218,7 @@ impl Gateway {
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s }, _) => self.strain.line_bytes_per_s = bytes_per_s,
             (Input::Loss(loss), _) => base.ctx.loss = loss,
+            (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::SignOff(slot), Standing::Voting(voter)) => voter.sign_off(&mut base.ctx, slot.saturating_add(1)),
             (Input::SignOff(slot), Standing::Rejoining { signed_off_below, .. }) => {
@@ -308,10 +312,13 @@ impl Gateway {
                 lateness: self.strain.lateness(),
                 forwarded_bytes_per_s: self.outbox.carriage.bytes_per_s(ctx.now),
                 line_bytes_per_s: self.strain.line_bytes_per_s,
+                headroom: self.headroom.get(ctx.now),
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
-            let slots = [base.chain.running(), voter.bound()];
-            self.outbox.carriage.plan(&base.ctx, &self.roster, slots, self.outbox.credit.base_trip());
+            let log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
+            base.ctx.has_headroom = headroom::is_ample(&base.ctx, &self.roster, log_bytes_per_s);
+            let (slots, base_trip) = ([base.chain.running(), voter.bound()], self.outbox.credit.base_trip());
+            self.outbox.carriage.plan(&base.ctx, &self.roster, slots, base_trip, log_bytes_per_s);
             if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }
@@ -327,7 +334,7 @@ impl Gateway {
                 }
                 if let Some(round) = self.rounds.begin(&base.ctx, slot) {
                     round.grant = Grant::new(self.logged.within(base.ctx.now, 1_000 * MS));
-                    let mut leader = Leader::new(base, slot, round.duty, parent, opening, self.outbox.save_time, self.outbox.queueing.mean / 2);
+                    let mut leader = Leader::new(base, slot, round.duty, parent, opening, self.outbox.save_time);
                     leader.routes.pass_over(|id| !self.roster.is_fit(id, slot, since));
                     round.leader = Some(leader);
                 }
@@ -364,6 +371,15 @@ impl Gateway {
         let working = self.working_on(base);
         self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
         self.tick_due_at = self.next_tick(base).max(base.ctx.now);
+    }
+
+    fn note_core_wait(&mut self, Base { ctx, chain, .. }: &Base, percent: u8) {
+        let slot = chain.running();
+        if self.pacemaker.detector.age(ctx) >= CORE_WAIT_PERIOD && (ctx.leads(slot) || ctx.witnesses(slot)) {
+            let led_bytes_per_s = ctx.leads(slot).then(|| self.logged.within(ctx.now, 1_000 * MS) as u64);
+            if tidewater_rules::knob!("DBG", 0) > 0 { eprintln!("DBG wait {percent} {} {}", ctx.leads(slot), ctx.has_headroom); }
+            self.headroom.note(ctx.now, percent, led_bytes_per_s);
+        }
     }
 
     /// Judges whether it is strong enough to lead.

@@ -31,7 +31,6 @@ use super::{
 use crate::{
     Client, Message, Moment, Output, Promised, Span, Submission, Ticket,
     chain::Chain,
-    pace::Queueing,
     context::{Context, MS},
 };
 
@@ -118,7 +117,6 @@ pub(super) struct Outbox {
     progress_at: Moment,
     /// A moving average of the time from forwarded to saved.
     pub save_time: Span,
-    pub queueing: Queueing,
 
     flushed_at: Moment,
     next_flush: Option<Moment>,
@@ -143,7 +141,6 @@ impl Outbox {
             appeals: Appeals::default(),
             progress_at: Moment::START,
             save_time: 16 * MS,
-            queueing: Queueing::new(6 * MS),
             flushed_at: Moment::START,
             next_flush: None,
         }
@@ -182,17 +179,11 @@ impl Outbox {
         self.next_flush.unwrap_or(Moment::NEVER)
     }
 
-    /// Each piece goes to the leader and its witnesses, and several times under loss. Waiting a sixth of the whole trip
-    /// lets a busy gateway send far fewer.
-    pub fn flush_interval(&self) -> Span {
-        if tidewater_rules::knob!("FLUSH", 0) > 0 {
-            return Span::from_micros(tidewater_rules::knob!("FLUSH", 0));
-        }
-        if tidewater_rules::knob!("KF", 45) > 0 {
-            let e = self.queueing.mean.micros();
-            return Span::from_micros(e * e / (tidewater_rules::knob!("KF", 14) * 1000)).max(Span::from_micros(tidewater_rules::knob!("LF", 1500))).min((self.save_time / 6).min(10 * MS));
-        }
-        (self.save_time / 6).min(10 * MS)
+    /// Each piece is a message to the leader, and perhaps to each witness. Waiting a sixth of the whole trip lets a busy
+    /// gateway send far fewer, and a busy leader lengthens the trip.
+    pub fn flush_interval(&self, ctx: &Context) -> Span {
+        let sparing = (self.save_time / 6).min(10 * MS);
+        if ctx.has_headroom { sparing.min((self.save_time / tidewater_rules::knob!("FD", 16)).max(Span::from_micros(tidewater_rules::knob!("LF", 1500)))) } else { sparing }
     }
 
     fn end(&self) -> u64 {
@@ -305,7 +296,6 @@ impl Outbox {
             if !std::mem::replace(&mut measured, true) {
                 let Item { submitted_at, forwarded_at, .. } = *self.item(offset);
                 self.save_time = (7 * self.save_time + ctx.since(forwarded_at.max(submitted_at)).min(MAX_TRIP)) / 8;
-                self.queueing.add(fragment.position.slot, ctx.since(forwarded_at.max(submitted_at)));
                 ctx.stage("trip", forwarded_at.max(submitted_at));
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);

@@ -148,10 +148,7 @@ impl Witness {
             ctx.store(Record::Witnessed(id));
             self.receipts.insert(slot, id);
         }
-        let is_routine = chain.connected(&id.hash).is_some_and(|header| header.count > 0 && header.opening.is_none() && !header.closing);
-        if !is_routine || u64::from(id.position.sequence) % tidewater_rules::knob!("LR", 1) == 0 {
-            to.push(duty.leader);
-        }
+        to.push(duty.leader);
         let ends_traffic = |header: &Header| {
             header.count == 0 && chain.connected(&header.parent).is_none_or(|parent| parent.count > 0)
         };

@@ -72,7 +72,7 @@ impl Outbox {
         if self.is_idle() {
             return;
         }
-        let flush_at = self.flushed_at + self.flush_interval();
+        let flush_at = self.flushed_at + self.flush_interval(ctx);
         for slot in running.into_iter().chain(next) {
             let mut stream = self.streams.remove(&slot).unwrap_or_default();
             let done = stream.taken.max(self.first_waiting);

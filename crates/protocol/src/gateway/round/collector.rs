@@ -59,7 +59,7 @@ impl Routes {
     pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: Span) -> GatewayId {
         let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
-        if save_time < NEARBY || (gateway == self.leader && tidewater_rules::knob!("LR", 1) == 1) {
+        if save_time < NEARBY || gateway == self.leader {
             return self.leader;
         }
         let sound = || working().filter(|id| !self.weak.contains(id));
@@ -82,7 +82,7 @@ pub(in crate::gateway) fn collectors_of(
     duty: &Duty,
     origin: &Origin,
 ) -> impl Iterator<Item = GatewayId> {
-    let second = ctx.neighbours(duty, origin.collector).next().filter(|_| origin.collector != origin.gateway && tidewater_rules::knob!("TWO", 1) > 0);
+    let second = ctx.neighbours(duty, origin.collector).next().filter(|_| origin.collector != origin.gateway);
     [origin.collector].into_iter().chain(second)
 }
 

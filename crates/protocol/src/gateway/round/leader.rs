@@ -25,7 +25,6 @@ use crate::{
     gateway::seen::Seen,
     node::Base,
     outline,
-    pace::Queueing,
     repair::segment,
 };
 
@@ -47,17 +46,10 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
 /// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
 /// or where so little is ready that the fragment would be mostly cost.
-fn cut_period(save_time: Span, queueing: Span, ready_bytes: usize) -> Span {
-    if tidewater_rules::knob!("CUT", 0) > 0 {
-        return Span::from_micros(tidewater_rules::knob!("CUT", 0));
-    }
-    if tidewater_rules::knob!("KC", 70) > 0 {
-        let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { Span::from_micros(tidewater_rules::knob!("LC", 1500)) });
-        let e = queueing.micros();
-        return Span::from_micros(e * e / (tidewater_rules::knob!("KC", 15) * 100)).min(save_time / 5).max(half).clamp(Span::from_micros(400), BEAT);
-    }
-    let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
-    (save_time / 5).max(half).clamp(Span::from_micros(400), BEAT)
+fn cut_period(save_time: Span, ready_bytes: usize, has_headroom: bool) -> Span {
+    let (parts, least) = if has_headroom { (tidewater_rules::knob!("CD", 10), Span::from_micros(tidewater_rules::knob!("LC", 1500))) } else { (5, 3 * MS) };
+    let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { least });
+    (save_time / parts).max(half).clamp(Span::from_micros(400), BEAT)
 }
 
 struct Unsaved {
@@ -79,7 +71,6 @@ pub(in crate::gateway) struct Leader {
     unsaved: VecDeque<Unsaved>,
     /// A moving average of the time from signing to saved.
     save_time: Span,
-    queueing: Queueing,
     cut_at: Moment,
     next_cut: Moment,
     resent_at: Moment,
@@ -94,7 +85,7 @@ pub(in crate::gateway) struct Leader {
 }
 
 impl Leader {
-    pub fn new(base: &mut Base, slot: Slot, duty: Duty, parent: Header, opening: Opening, save_time: Span, queueing: Span) -> Leader {
+    pub fn new(base: &mut Base, slot: Slot, duty: Duty, parent: Header, opening: Opening, save_time: Span) -> Leader {
         let Base { ctx, chain, .. } = base;
         let mut checkpoint = Every::default();
         let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
@@ -122,7 +113,6 @@ impl Leader {
             successor: None,
             unsaved: VecDeque::new(),
             save_time,
-            queueing: Queueing::new(queueing),
             cut_at: ctx.now,
             next_cut: ctx.now,
             resent_at: ctx.now,
@@ -159,7 +149,6 @@ impl Leader {
             // An opening also waits for the handoff, which says nothing about the slot.
             if done.fragment.header().sequence > 0 {
                 ctx.stage("save", done.signed_at);
-                self.queueing.add(self.slot, ctx.since(done.signed_at));
                 grant.saved(ctx, self.slot, done.signed_at, unsaved_bytes);
                 self.save_time = (7 * self.save_time + ctx.since(done.signed_at)) / 8;
             }
@@ -179,7 +168,7 @@ impl Leader {
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
-        let period = if full { Span::ZERO } else { cut_period(self.save_time, self.queueing.mean, ready_bytes) };
+        let period = if full { Span::ZERO } else { cut_period(self.save_time, ready_bytes, ctx.has_headroom) };
         if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
             self.next_cut = self.cut_at + if busy { period } else { BEAT };
             return;
@@ -298,7 +287,7 @@ impl Leader {
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
             let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time;
-            let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < tidewater_rules::knob!("SKIP", 12) * MS);
+            let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
             let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;
             let audience: Vec<GatewayId> = audience.iter().copied().filter(needs_it).collect();
             ctx.send(audience, delivery, Message::Certified { certificate: held.clone(), vote });
