@@ -116,12 +116,8 @@ impl Unconnected {
         let mut relay = tidewater_relay::Config::new(key.clone(), entropy.u64());
         relay.gateway_fanout = config.network.relay_fanout;
         relay.datagram_bytes = config.network.datagram_bytes.saturating_sub(tidewater_net::PLAIN_OVERHEAD_BYTES);
-        let protocol = tidewater_protocol::Config {
-            key,
-            gateway,
-            seed: 0,
-            max_backlog_bytes: config.gateway.max_backlog_bytes,
-        };
+        let protocol =
+            tidewater_protocol::Config { key, gateway, seed: 0, max_backlog_bytes: config.gateway.max_backlog_bytes };
 
         let builder = Builder { config: protocol, entropy, wrap: parts.machine };
         let outlets = Outlets { journal: parts.journal, audience: parts.audience, server: Server::new(&shared) };

@@ -10,6 +10,7 @@ use tidewater_rules::{
 
 use crate::{Checked, Message, Moment, Span};
 
+/// How often a driver gives [`Input::CoreWait`].
 pub const CORE_WAIT_PERIOD: Span = Span::from_ms(400);
 
 /// Names one submission. The driver chooses it.
@@ -97,6 +98,13 @@ pub struct Loss {
     pub run: f32,
     /// The share of short [`Delivery::Fleeting`] messages that are lost. `None` if losses take whole sends.
     pub fleeting: Option<f32>,
+}
+
+impl Loss {
+    /// Whether a link by itself often cannot get a message through in time.
+    pub(crate) fn is_heavy_in_runs(&self) -> bool {
+        self.datagrams >= 0.05 && (self.fleeting.is_none() || self.run >= 2.0)
+    }
 }
 
 /// How hard the network should try.

@@ -27,7 +27,8 @@ pub use gateway::{
     headroom::Headroom,
 };
 pub use io::{
-    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission, Ticket,
+    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission,
+    Ticket,
 };
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;

@@ -63,12 +63,3 @@ pub const MAX_LIARS: usize = 2;
 pub const MIN_GATEWAYS: usize = WitnessRule::SMALL.witnesses + 1;
 /// The largest gateway set.
 pub const MAX_GATEWAYS: usize = 256;
-
-/// A number under trial, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default as f64, |text| text.parse().unwrap())) as u64
-    }};
-}

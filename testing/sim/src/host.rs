@@ -139,8 +139,7 @@ impl Host {
 
     pub fn start(&mut self, time: u64, seed: u64) {
         let now = self.now(time);
-        let config =
-            Config { key: self.key.clone(), gateway: self.gateway, seed, max_backlog_bytes: u64::MAX };
+        let config = Config { key: self.key.clone(), gateway: self.gateway, seed, max_backlog_bytes: u64::MAX };
         let node = Node::new(config.clone(), self.schedule.clone(), self.disk.recover(), now);
         let mut machine = Liar::new(node, &config, &self.schedule);
         // In shares, as a node's threads read it.

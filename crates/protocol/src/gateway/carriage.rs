@@ -8,7 +8,7 @@
 use tidewater_rules::{GatewayId, MAX_LIARS, Slot};
 
 use super::roster::Roster;
-use crate::{Loss, Moment, Span, context::Context, pace::Fading};
+use crate::{Moment, Span, context::Context, pace::Fading};
 
 /// What is assumed of a line while nobody has met a limit.
 const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
@@ -20,19 +20,16 @@ const BURST: Span = Span::from_ms(30);
 const BURST_BYTES: u64 = 4 << 10;
 const SURGE_LASTS: Span = Span::from_ms(250);
 
-/// How many bytes the leader sends for each that it carries, or `None` where copies are better whatever they cost. Under heavy
-/// loss in runs they are what the gateways on duty mend each other's losses from.
-fn redundancy(loss: Loss) -> Option<f32> {
-    let is_in_runs = loss.fleeting.is_none() || loss.run >= 2.0;
-    (loss.datagrams < 0.05 || !is_in_runs).then(|| 1.0 + (50.0 * loss.datagrams).min(1.0))
-}
+/// What is carried and the relay may take this share of a leader's line together.
+const LINE_PERCENT: u64 = 55;
 
 #[derive(Default)]
 pub(super) struct Carriage {
     /// What its users send.
     forwarded: Fading,
-    /// For the running and the next slot: the rate up to which its leader carries this gateway's pieces.
-    allowances: Vec<(Slot, u64)>,
+    /// The running slot, and the rate up to which its leader carries this gateway's pieces. The next leader carries none,
+    /// since it begins with a backlog.
+    allowance: Option<(Slot, u64)>,
     /// When what was carried so far will be within the allowance.
     paid_at: Moment,
     surge_until: Moment,
@@ -47,17 +44,18 @@ impl Carriage {
         self.forwarded.within(now, Span::from_ms(1_000)).try_into().unwrap_or(u32::MAX)
     }
 
-    /// Works out its allowances for these slots. `base_trip` is the least that its transactions take.
-    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slots: [Slot; 2], base_trip: Span, log_bytes_per_s: u64) {
-        let is_worthwhile = (roster.audience.len() > FEW_GATEWAYS && !ctx.has_headroom) || base_trip < SHORT_TRIP;
-        let with_allowance = |slot| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?));
-        self.allowances = slots.into_iter().filter(|_| is_worthwhile).filter_map(with_allowance).collect();
+    /// Works out its allowance for the running `slot`. `base_trip` is the least that its transactions take.
+    pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, base_trip: Span, log_bytes_per_s: u64) {
+        let saves_messages = (roster.audience.len() > FEW_GATEWAYS && !ctx.has_headroom) || base_trip < SHORT_TRIP;
+        // Copies are what the gateways on duty mend each other's losses from.
+        let is_worthwhile = saves_messages && !ctx.loss.is_heavy_in_runs();
+        self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?))).flatten();
     }
 
     /// Whether the leader of `slot` is to carry a piece of this size.
     pub fn is_carried(&mut self, now: Moment, slot: Slot, bytes: usize) -> bool {
-        let Some((_, bytes_per_s)) = self.allowances.iter().find(|(of, _)| *of == slot) else { return false };
-        let time_for = |bytes: u64| Span::from_micros(bytes * 1_000_000 / bytes_per_s.max(&1));
+        let Some((_, bytes_per_s)) = self.allowance.filter(|(of, _)| *of == slot) else { return false };
+        let time_for = |bytes: u64| Span::from_micros(bytes * 1_000_000 / bytes_per_s.max(1));
         let paid_at = self.paid_at.max(now) + time_for(bytes as u64);
         if paid_at > now + BURST + time_for(BURST_BYTES) {
             self.surge_until = now + SURGE_LASTS;
@@ -80,9 +78,10 @@ fn line_of(ctx: &Context, roster: &Roster, leader: GatewayId) -> u64 {
 /// `None` if the leader cannot carry this gateway along with all the quieter ones.
 fn allowance(ctx: &Context, roster: &Roster, slot: Slot, log_bytes_per_s: u64) -> Option<u64> {
     let (me, duty) = (ctx.me?, ctx.duty(slot)?);
-    let share = line_of(ctx, roster, duty.leader) / 100 * tidewater_rules::knob!("CARRY", 60);
-    let spare = ((share as f32 / redundancy(ctx.loss)?) as u64).saturating_sub(log_bytes_per_s * 3 / 2);
-    let budget = spare / duty.witnesses.len() as u64;
+    let share = line_of(ctx, roster, duty.leader) / 100 * LINE_PERCENT;
+    // Loss at most doubles what the leader sends, and the relay takes half as much again as the log.
+    let payload = (share as f32 / (1.0 + (50.0 * ctx.loss.datagrams).min(1.0))) as u64;
+    let budget = payload.saturating_sub(log_bytes_per_s * 3 / 2) / duty.witnesses.len() as u64;
     let rates = || roster.alive(ctx.now).map(|(id, presence)| (u64::from(presence.forwarded_bytes_per_s), id));
     let own = rates().find(|(_, id)| *id == me)?;
     let with_quieter: u64 = rates().filter(|other| *other <= own).map(|(rate, _)| rate).sum();

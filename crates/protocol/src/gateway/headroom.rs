@@ -11,8 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::roster::Roster;
 use crate::{Moment, Span, context::Context};
 
-/// A machine is crowded if its receiving thread waits for a core for this share of the time.
-const CROWDED_PERCENT: u8 = 10;
+/// A machine is crowded if its receiving thread waits for a core for this share of the time. A wrong verdict of crowded
+/// is much the cheaper mistake.
+const CROWDED_PERCENT: u8 = 2;
+/// With headroom, batches shrink to about this. Shorter ones gain under a millisecond.
+pub(super) const SHORT_BATCH: Span = Span::from_micros(1_500);
 const VERDICT_STANDS: Span = Span::from_ms(60_000);
 
 /// What a gateway has found of its own machine on duty.
@@ -22,7 +25,9 @@ pub enum Headroom {
     Unknown,
     Crowded,
     /// It has led a log that grew at this rate, with cores to spare.
-    Ample { bytes_per_s: u64 },
+    Ample {
+        bytes_per_s: u64,
+    },
 }
 
 #[derive(Default)]
@@ -39,7 +44,7 @@ impl Verdict {
     /// Takes a reading from a time on duty. `led_bytes_per_s` is the log's rate, if it was leading.
     pub fn note(&mut self, now: Moment, waited_percent: u8, led_bytes_per_s: Option<u64>) {
         self.found = match led_bytes_per_s {
-            _ if u64::from(waited_percent) >= tidewater_rules::knob!("CROWD", CROWDED_PERCENT) => Headroom::Crowded,
+            _ if waited_percent >= CROWDED_PERCENT => Headroom::Crowded,
             Some(bytes_per_s) if self.get(now) != Headroom::Crowded => Headroom::Ample { bytes_per_s },
             _ => return,
         };

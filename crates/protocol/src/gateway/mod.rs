@@ -317,8 +317,8 @@ impl Gateway {
             self.pacemaker.poll(base, &mut self.roster, voter, health);
             let log_bytes_per_s = self.logged.within(base.ctx.now, 1_000 * MS) as u64;
             base.ctx.has_headroom = headroom::is_ample(&base.ctx, &self.roster, log_bytes_per_s);
-            let (slots, base_trip) = ([base.chain.running(), voter.bound()], self.outbox.credit.base_trip());
-            self.outbox.carriage.plan(&base.ctx, &self.roster, slots, base_trip, log_bytes_per_s);
+            let base_trip = self.outbox.credit.base_trip();
+            self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running(), base_trip, log_bytes_per_s);
             if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }
@@ -377,7 +377,6 @@ impl Gateway {
         let slot = chain.running();
         if self.pacemaker.detector.age(ctx) >= CORE_WAIT_PERIOD && (ctx.leads(slot) || ctx.witnesses(slot)) {
             let led_bytes_per_s = ctx.leads(slot).then(|| self.logged.within(ctx.now, 1_000 * MS) as u64);
-            if tidewater_rules::knob!("DBG", 0) > 0 { eprintln!("DBG wait {percent} {} {}", ctx.leads(slot), ctx.has_headroom); }
             self.headroom.note(ctx.now, percent, led_bytes_per_s);
         }
     }

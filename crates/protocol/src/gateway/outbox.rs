@@ -26,6 +26,7 @@ use super::{
     carriage::Carriage,
     clients::{Clients, Windows},
     credit::{Credit, Terms},
+    headroom::SHORT_BATCH,
     seen::Seen,
 };
 use crate::{
@@ -179,11 +180,12 @@ impl Outbox {
         self.next_flush.unwrap_or(Moment::NEVER)
     }
 
-    /// Each piece is a message to the leader, and perhaps to each witness. Waiting a sixth of the whole trip lets a busy
+    /// Each piece is a message to the leader, and perhaps to each witness. Waiting a share of the whole trip lets a busy
     /// gateway send far fewer, and a busy leader lengthens the trip.
     pub fn flush_interval(&self, ctx: &Context) -> Span {
         let sparing = (self.save_time / 6).min(10 * MS);
-        if ctx.has_headroom { sparing.min((self.save_time / tidewater_rules::knob!("FD", 16)).max(Span::from_micros(tidewater_rules::knob!("LF", 1500)))) } else { sparing }
+        let parts = if ctx.loss.is_heavy_in_runs() { 10 } else { 16 };
+        if ctx.has_headroom { (self.save_time / parts).max(SHORT_BATCH).min(sparing) } else { sparing }
     }
 
     fn end(&self) -> u64 {

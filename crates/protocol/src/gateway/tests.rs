@@ -9,6 +9,7 @@ use tidewater_rules::{
 
 mod appeals;
 mod attendance;
+mod carrying;
 mod clients;
 mod clocks;
 mod links;

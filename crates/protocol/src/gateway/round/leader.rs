@@ -22,7 +22,7 @@ use crate::{
     Delivery, Message, Moment, Origin, Share, Span,
     chain::Chain,
     context::{Context, Every, MS},
-    gateway::seen::Seen,
+    gateway::{headroom::SHORT_BATCH, seen::Seen},
     node::Base,
     outline,
     repair::segment,
@@ -46,8 +46,10 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// The time between fragments. Each costs every node the same messages and signatures whatever it holds, so cutting may
 /// add a fixed share to the wait: a fifth of the time to save one, and half where that time is mostly work, not distance,
 /// or where so little is ready that the fragment would be mostly cost.
-fn cut_period(save_time: Span, ready_bytes: usize, has_headroom: bool) -> Span {
-    let (parts, least) = if has_headroom { (tidewater_rules::knob!("CD", 10), Span::from_micros(tidewater_rules::knob!("LC", 1500))) } else { (5, 3 * MS) };
+///
+/// With headroom it is half of that, unless the loss is such that longer fragments need less parity.
+fn cut_period(ctx: &Context, save_time: Span, ready_bytes: usize) -> Span {
+    let (parts, least) = if ctx.has_headroom && !ctx.loss.is_heavy_in_runs() { (10, SHORT_BATCH) } else { (5, 3 * MS) };
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { least });
     (save_time / parts).max(half).clamp(Span::from_micros(400), BEAT)
 }
@@ -168,7 +170,7 @@ impl Leader {
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
-        let period = if full { Span::ZERO } else { cut_period(self.save_time, ready_bytes, ctx.has_headroom) };
+        let period = if full { Span::ZERO } else { cut_period(ctx, self.save_time, ready_bytes) };
         if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
             self.next_cut = self.cut_at + if busy { period } else { BEAT };
             return;
