@@ -4,7 +4,8 @@
 //! a lower one needs it nearer. So the line's own queue stays short, and the waiting is done here, in order of priority.
 //!
 //! The rate starts as the operator's, or else as a gigabit. The line is full when every link that reports has a standing
-//! queue: one prompt link clears it, so no slow or lying peer can make it look full. What arrives meanwhile is the line's
+//! queue: one prompt link clears it, so no slow or lying peer can make it look full. Most links must also report about
+//! the same delay, which peers that are all short of processor time do not. What arrives meanwhile is the line's
 //! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
 
 use crate::{MS, Micros, SECOND};
@@ -14,13 +15,15 @@ pub const QUEUED: Micros = 8 * MS;
 /// From this much on, the rate is not raised.
 const QUEUE_BEGINS: Micros = 2 * MS;
 /// Either shows that the line never idles: a queue this long, or that this multiple of what it carries is sent.
-const LONG_QUEUE: Micros = 35 * MS;
+const LONG_QUEUE: Micros = 30 * MS;
 const FALLING_BEHIND: f64 = 1.2;
 /// One period alone shows it at this multiple.
 const FLOODED: f64 = 3.0;
 /// The line is judged once in a period, by the reports of at least this many links.
 const PERIOD: Micros = 50 * MS;
 const LEAST_LINKS: usize = 3;
+/// Two delays may come from one queue if they differ by no more than this share.
+const ALIKE_SHARE: f64 = 0.3;
 /// The line counts as measured after this many full periods, and until the rate has grown to this multiple of the result.
 const PERIODS_TO_BE_SURE: u32 = 3;
 const OUTGROWN: f64 = 2.0;
@@ -35,6 +38,9 @@ const ASSUMED_BYTES_PER_S: f64 = 125_000_000.0;
 /// A measurement is forgotten when the line has not been full for this long.
 const REMEMBERED_FOR: Micros = 60 * SECOND;
 const AFTERMATH: Micros = 1_500 * MS;
+/// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
+/// might else never find that it has widened.
+const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
 const FLOOR_SHARE: f64 = 0.7;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
@@ -86,12 +92,25 @@ pub struct Evidence {
 #[derive(Default)]
 struct Period {
     started_at: Micros,
-    links: usize,
+    /// The standing queue that each link reported first.
+    queues: Vec<Micros>,
     least_queueing: Option<Micros>,
     carried_bytes: usize,
     /// All that was sent, and the part of it that went to links that report.
     sent_bytes: usize,
     watched_bytes: usize,
+}
+
+impl Period {
+    /// The median of the links' delays, if they can be those of one queue that all share.
+    fn common_queue(&self) -> Option<Micros> {
+        let mut queues = self.queues.clone();
+        queues.sort_unstable();
+        let median = *queues.get(queues.len() / 2)?;
+        let is_alike = |queue: &&Micros| queue.abs_diff(median) as f64 <= ALIKE_SHARE * median as f64;
+        let alike = queues.iter().filter(is_alike).count();
+        (alike >= LEAST_LINKS && 3 * alike >= 2 * queues.len()).then_some(median)
+    }
 }
 
 /// What was learnt when the line ran full.
@@ -144,6 +163,13 @@ impl Budget {
         rates.map(|rate| rate as u64).min()
     }
 
+    /// The rate at which the budget is spent, if the line's rate was stated or it has lately been full.
+    pub fn limit_bytes_per_s(&self, now: Micros) -> Option<u64> {
+        let doublings = |measured: &Measurement| now.saturating_sub(measured.at) as f64 / LIMIT_DOUBLES_IN as f64;
+        let loosened = self.measured.as_ref().map(|measured| self.bytes_per_s * doublings(measured).exp2());
+        loosened.into_iter().chain(self.stated_bytes_per_s).map(|rate| rate as u64).min()
+    }
+
     /// Whether the line has been full so lately that quiet links may still report its drops.
     pub fn was_full(&self, now: Micros) -> bool {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
@@ -163,7 +189,7 @@ impl Budget {
         let is_low = matches!(tier, Tier::Relay | Tier::CatchUp);
         let mut granted = count;
         // A rate that is only assumed is no reason to hold up the voting path.
-        if tier != Tier::Urgent || self.was_full(now) || self.line_bytes_per_s().is_some() {
+        if tier != Tier::Urgent || self.measured.is_some() || self.stated_bytes_per_s.is_some() {
             let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
@@ -199,7 +225,7 @@ impl Budget {
 
     pub fn hear(&mut self, evidence: Evidence) {
         let period = &mut self.period;
-        period.links += usize::from(evidence.is_first);
+        period.queues.extend(evidence.is_first.then_some(evidence.queueing));
         period.carried_bytes += evidence.carried_bytes;
         period.least_queueing = Some(period.least_queueing.unwrap_or(Micros::MAX).min(evidence.queueing));
     }
@@ -211,6 +237,26 @@ impl Budget {
         // A node without watched links, such as a follower, has no way to find its line full.
         let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
         let sent = period.sent_bytes as f64 / seconds;
+        static ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+        if *ON.get_or_init(|| std::env::var("PER").is_ok())
+            && (queueing >= QUEUE_BEGINS || self.full_bytes_per_s.is_some())
+        {
+            let mut q = period.queues.clone();
+            q.sort();
+            let line = format!(
+                "PER {:x}{} t={} dt={:.0} rate={:.0} m={} sent={:.1} carried={:.1} least={} {q:?}\n",
+                self as *const _ as usize >> 8 & 0xfffff,
+                std::process::id(),
+                now / 1000,
+                seconds * 1e3,
+                self.bytes_per_s / 125e3,
+                self.measured.is_some() as u8,
+                sent / 125e3,
+                carried / 125e3,
+                queueing / 1000
+            );
+            eprint!("{line}");
+        }
         let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
@@ -222,16 +268,16 @@ impl Budget {
                 self.raise(sent.min(carried));
             }
             self.forget_if_outdated(now);
-        } else if period.links >= LEAST_LINKS
+        } else if period.common_queue().is_none() {
+            self.full_bytes_per_s = None;
+        } else if let Some(carried_before) = self.full_bytes_per_s.replace(carried) {
             // One period alone may be chance, and its rate is a rough one.
-            && let Some(carried_before) = self.full_bytes_per_s.replace(carried)
-        {
             // Reports come in lumps, which can make it seem that more was carried than was sent.
             let carried = ((carried + carried_before) / 2.0).min(sent.max(sent_before).max(self.bytes_per_s));
             let falls_behind =
                 sent.min(sent_before) > FALLING_BEHIND * carried || sent.max(sent_before) > FLOODED * carried;
             // A line that idles between bursts has queues too, but carries far less than it could.
-            if is_used_up || falls_behind || queueing >= LONG_QUEUE {
+            if is_used_up || falls_behind || period.common_queue() >= Some(LONG_QUEUE) {
                 self.tighten(now, queueing, carried, falls_behind);
             }
         }
@@ -271,4 +317,10 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
+}
+
+impl Budget {
+    pub fn dbg(&self) -> String {
+        format!("rate={:.1} line={:?}", self.bytes_per_s / 125e3, self.line_bytes_per_s().map(|b| b / 125_000))
+    }
 }

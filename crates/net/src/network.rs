@@ -112,9 +112,18 @@ impl Network {
         UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - loss.stay), fleeting: loss.fleeting_failure() }
     }
 
+    /// The rate to which this node holds its sending, if its line was stated or has just been full.
+    pub fn limit_bytes_per_s(&self) -> Option<u64> {
+        self.driver.endpoint.shared.budget.lock().limit_bytes_per_s(self.driver.now())
+    }
+
     /// Whether long messages of a class to a peer still wait to leave, or are overdue there. A repeat would only add to them.
     pub fn is_backed_up(&self, key: &PublicKey, class: Class) -> bool {
         self.driver.endpoint.is_backed_up(self.driver.now(), key, class)
+    }
+
+    pub fn dbg(&self) -> String {
+        self.driver.endpoint.shared.budget.lock().dbg()
     }
 
     pub fn stats(&self) -> Stats {

@@ -377,7 +377,8 @@ impl Session {
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
             self.outbound[lane].keep_within(step.path.window(class), &mut lost);
             lost.into_iter().for_each(|hole| self.repair(step, lane, hole));
-            if let Some(since) = self.outbound[lane].waiting_since() {
+            // While the budget holds blocks up, their own sends call for reports, and probes would only take from them.
+            if let Some(since) = self.outbound[lane].waiting_since().filter(|_| !self.transmissions.is_waiting(class)) {
                 probe_at = probe_at.min(on_tick((since + step.path.timeout(class)).max(now + HOLE_DELAY)));
             }
         }

@@ -12,6 +12,7 @@ use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
 use crate::{
+    dealing::Dealer,
     environment::WrapMachine,
     lane::{Lane, Spec},
     outlets::{Audience, Journal},
@@ -66,7 +67,9 @@ pub struct Driver {
     last_sync: u64,
     /// Coding a bundle takes too long for a turn of the protocol.
     publisher: Arc<Lane<Job>>,
+    dealer: Dealer,
     backlog_at: u64,
+    dbg: std::sync::Mutex<(u64, std::collections::BTreeMap<String, usize>, tidewater_net::Stats)>,
 }
 
 impl Driver {
@@ -82,7 +85,19 @@ impl Driver {
                 _ = relay.offer(jobs.into_iter().map(|(_, job)| job).collect(), MAX_FRAGMENT_BYTES);
             },
         );
-        Ok(Driver { shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
+        let dealer = Dealer::new(&shared);
+        Ok(Driver {
+            dealer,
+            shared,
+            machine,
+            builder,
+            outlets,
+            sync_base: 0,
+            last_sync: 0,
+            publisher,
+            backlog_at: 0,
+            dbg: Default::default(),
+        })
     }
 
     pub fn machine(&mut self) -> &mut dyn Machine {
@@ -118,8 +133,20 @@ impl Driver {
     fn send_messages(&self, outputs: Vec<Output>) -> Vec<Output> {
         let (network, mut others) = (self.shared.network(), Vec::new());
         network.send_all(outputs.into_iter().filter_map(|output| match output {
-            Output::Send { mut to, delivery, message } => {
+            Output::Send { mut to, delivery, message } if delivery != Delivery::Dealt => {
                 to.retain(|peer| delivery != Delivery::Repeat || !network.is_backed_up(peer, Class::Urgent));
+                if tidewater_protocol::knob!("DBG", 0) > 0.0 {
+                    struct W(String);
+                    impl std::fmt::Write for W {
+                        fn write_str(&mut self, s: &str) -> std::fmt::Result {
+                            self.0.push_str(s);
+                            Err(std::fmt::Error)
+                        }
+                    }
+                    let mut w = W(String::new());
+                    _ = std::fmt::write(&mut w, format_args!("{message:?}"));
+                    *self.dbg.lock().unwrap().1.entry(w.0).or_default() += to.len() * wire::encode(&message).len();
+                }
                 Some((to, wire::class(delivery), wire::encode(&message)))
             }
             other => {
@@ -133,7 +160,9 @@ impl Driver {
     fn carry_out(&mut self, now: Now, output: Output) {
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
-            Output::Send { .. } => unreachable!("a turn's messages are sent first"),
+            // A turn's other messages are sent first.
+            Output::Send { message, .. } => self.dealer.deal(message),
+            Output::Gathered { from, message } => self.dealer.check(from, message),
             Output::Store(record) => journal.append(record),
             Output::Sync(number) => {
                 self.last_sync = self.sync_base + number;
@@ -167,6 +196,13 @@ impl Driver {
     }
 
     fn announce(&self, event: Event) {
+        if tidewater_protocol::knob!("DBG", 0) > 0.0 && !matches!(event, Event::Stage { .. }) {
+            eprintln!(
+                "DBG {} g{:?} EV {event:?}",
+                self.shared.clocks.now().unix_ms % 1000000,
+                self.shared.schedule().id_of(&self.shared.me).unwrap_or(99)
+            );
+        }
         match event {
             Event::Handoff { slot, leader, takeover: false, skipped, .. } => {
                 tracing::debug!(slot = slot.0, leader, skipped, "handoff");
@@ -202,7 +238,13 @@ impl Turns for Driver {
         if self.shared.gateway && started.at.micros() >= self.backlog_at {
             self.backlog_at = started.at.micros() + BACKLOG_MICROS;
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
-            self.machine.handle(started, Input::Line { bytes_per_s: self.shared.network().line_bytes_per_s() });
+            self.machine.handle(
+                started,
+                Input::Line {
+                    bytes_per_s: self.shared.network().line_bytes_per_s(),
+                    limit_bytes_per_s: self.shared.network().limit_bytes_per_s(),
+                },
+            );
             let UsualLoss { datagrams, run, fleeting } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
         }
@@ -212,6 +254,32 @@ impl Turns for Driver {
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));
             self.outlets.audience.gather_for(self.machine.gather_period().micros());
+        }
+        let every = tidewater_protocol::knob!("DBG", 0) as u64 * 1000;
+        if every > 0 && self.shared.gateway && started.at.micros() / every > self.dbg.lock().unwrap().0 {
+            let stats = self.shared.network().stats();
+            let (_, by, old) = std::mem::replace(
+                &mut *self.dbg.lock().unwrap(),
+                (started.at.micros() / every, Default::default(), stats),
+            );
+            let m = |b: u64| (b as f64 * 80.0 / every as f64).round() / 10.0;
+            let by: Vec<String> =
+                by.iter().filter(|(_, b)| m(**b as u64) >= 0.3).map(|(k, b)| format!("{k}={}", m(*b as u64))).collect();
+            eprintln!(
+                "DBG {} g{:?} NET out={} in={} pay={} red={} dg={} rep={} prb={} drop={} {} | {}",
+                started.unix_ms % 1000000,
+                self.shared.schedule().id_of(&self.shared.me).unwrap_or(99),
+                m(stats.bytes_sent - old.bytes_sent),
+                m(stats.bytes_received - old.bytes_received),
+                m(stats.payload_bytes_sent - old.payload_bytes_sent),
+                m(stats.redundant_bytes - old.redundant_bytes),
+                stats.datagrams_sent - old.datagrams_sent,
+                stats.repairs - old.repairs,
+                stats.probes - old.probes,
+                stats.messages_dropped - old.messages_dropped,
+                self.shared.network().dbg(),
+                by.join(" ")
+            );
         }
         self.shared.runtime.note(Work::Turn, commands.len());
         commands.into_iter().for_each(|command| self.obey(started, command));

@@ -12,6 +12,7 @@ mod clock_watch;
 pub mod cluster;
 pub mod config;
 mod data_folder;
+mod dealing;
 mod descriptors;
 mod driver;
 mod environment;

@@ -72,7 +72,7 @@ pub fn decode(bytes: &[u8]) -> Option<Message> {
 
 pub fn class(delivery: Delivery) -> Class {
     match delivery {
-        Delivery::Urgent | Delivery::Repeat => Class::Urgent,
+        Delivery::Urgent | Delivery::Repeat | Delivery::Dealt => Class::Urgent,
         Delivery::Fleeting => Class::Fleeting,
         Delivery::Seconded => Class::Seconded,
         Delivery::Parity => Class::Parity,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
-use crate::{Delivery, Event, Loss, Message, Moment, Now, Output, Span};
+use crate::{Delivery, Event, Loss, Message, Moment, Now, Output, Span, line::Line};
 
 pub(crate) use crate::time::MS;
 
@@ -29,6 +29,7 @@ pub(crate) struct Context {
     /// Its line is too slow to lead, so it sends no copies of its pieces either.
     pub line_is_thin: bool,
     pub loss: Loss,
+    pub line: Line,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Each with the number of the sync that releases it, and when it began to wait.
@@ -51,6 +52,7 @@ impl Context {
             loopback,
             line_is_thin: false,
             loss: Loss::default(),
+            line: Line::default(),
             synced_wish: Slot(0),
             deferred,
             syncs: 0,

@@ -72,9 +72,11 @@ pub enum Input {
     Backlog(u64),
     /// About how late the node reads what arrives, for want of a core. It fetches that much later.
     ReadDelay(Span),
-    /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
     Line {
+        /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
         bytes_per_s: Option<u64>,
+        /// The rate at which the transport sends now, if a stated or full line holds it back.
+        limit_bytes_per_s: Option<u64>,
     },
     /// What the links to other gateways lose.
     Loss(Loss),
@@ -102,6 +104,8 @@ pub enum Delivery {
     Urgent,
     /// Urgent, unless earlier messages to the peer are still on their way. Its sender will try again.
     Repeat,
+    /// Urgent, to all witnesses of the message's slot, for which the driver may send what [`crate::deal`] gives instead.
+    Dealt,
     /// As quick as `Urgent`, with fewer copies, and never repaired: a later message supersedes it, or its sender retries.
     Fleeting,
     /// Repaired, but with the copies of `Fleeting`, since it has a second way to its receiver.
@@ -136,6 +140,11 @@ pub enum Output {
         segment: Segment,
         /// Gateways that have it already.
         holders: Vec<GatewayId>,
+    },
+    /// Decode and check this, and give it as a message `from` that node, who has dealt it.
+    Gathered {
+        from: PublicKey,
+        message: Vec<u8>,
     },
     /// These submissions are saved, each at its offset in the fragment. `tree` proves those offsets.
     Saved {

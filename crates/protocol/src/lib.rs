@@ -7,8 +7,10 @@
 mod accuser;
 mod chain;
 mod context;
+mod dealing;
 mod gateway;
 mod io;
+mod line;
 mod message;
 mod node;
 mod outline;
@@ -20,6 +22,7 @@ mod stretch;
 mod time;
 mod watch;
 
+pub use dealing::{ShardList, deal};
 pub use gateway::{
     RecentIds,
     attendance::{Attendance, Attendee, Condition},
@@ -33,3 +36,11 @@ pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use stretch::{Stretch, Vouched};
 pub use time::{Moment, Span};
+
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var($name).map_or($default as f64, |text| text.parse().unwrap()))
+    }};
+}

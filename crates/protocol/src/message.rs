@@ -9,7 +9,7 @@ use tidewater_rules::{
     Vote, VoteKind,
 };
 
-use crate::{Outline, Stretch, Vouched, parity};
+use crate::{Outline, ShardList, Stretch, Vouched, parity};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
@@ -202,6 +202,17 @@ pub enum Message {
         slot: Slot,
         pieces: Vec<Vouched>,
     },
+    /// Leader to witness: its shard of a message for all witnesses.
+    Deal {
+        slot: Slot,
+        list: ShardList,
+        shard: Vec<u8>,
+    },
+    /// Witness to witnesses: the shard that it was dealt.
+    Pass {
+        slot: Slot,
+        shard: Vec<u8>,
+    },
 }
 
 impl Message {
@@ -211,6 +222,8 @@ impl Message {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
             Message::Appeal { slot, .. }
+            | Message::Deal { slot, .. }
+            | Message::Pass { slot, .. }
             | Message::Borrow { slot, .. }
             | Message::Lend { slot, .. }
             | Message::Offer { slot, .. } => Some(*slot),
@@ -324,6 +337,8 @@ impl Verify for Message {
             | Message::Armed { .. }
             | Message::Working { .. }
             | Message::Behind { .. }
+            | Message::Deal { .. }
+            | Message::Pass { .. }
             | Message::Tail { .. }
             | Message::Ping { .. }
             | Message::Echo { .. }

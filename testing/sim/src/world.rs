@@ -423,7 +423,7 @@ impl<'a> World<'a> {
                 self.promised(&tickets, header, &tree, tidewater_rules::Backing::None)
             }
             Output::Promised(promised) => self.hold_promises(index, promised),
-            Output::Publish { .. } => {}
+            Output::Publish { .. } | Output::Gathered { .. } => {}
         }
     }
 

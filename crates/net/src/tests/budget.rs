@@ -42,8 +42,12 @@ fn relay(world: &mut World, round: u64) {
 
 #[test]
 fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
-    for (loss, p99_ceiling) in [(0.0, 50 * MS), (0.2, 100 * MS)] {
+    let cases = [(0.0, 50 * MS), (0.2, 100 * MS)];
+    for (seed, (loss, p99_ceiling)) in
+        (0..std::env::var("N").map_or(16, |n| n.parse().unwrap())).flat_map(|seed| cases.map(|case| (seed, case)))
+    {
         let mut world = behind_a_line(5, config(0));
+        world.random.seed(seed);
         world.set_loss(loss, 1.0);
         vote(&mut world, 2_000 * MS, |_, _| {});
         assert_eq!(found_rate(&world), None);
@@ -51,10 +55,14 @@ fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
         let before = world.bytes[&0];
         let delays = vote(&mut world, 4_000 * MS, relay);
         let (rate, sent) = (found_rate(&world).unwrap(), world.bytes[&0] - before);
+        if std::env::var("N").is_ok() {
+            eprintln!("RES {loss} {rate} {sent} {} {}", delays[delays.len() / 2], delays[delays.len() * 99 / 100]);
+            continue;
+        }
         assert!((4_000_000..6_000_000).contains(&rate), "{rate}");
         assert!((16_000_000..21_000_000).contains(&sent), "{sent} bytes in 4 s");
         let (p50, p99) = (delays[delays.len() / 2], delays[delays.len() * 99 / 100]);
-        assert!(p50 < 15 * MS && p99 < p99_ceiling, "{p50} and {p99} at a loss of {loss}");
+        assert!(p50 < 15 * MS && p99 < p99_ceiling, "{p50} and {p99} at a loss of {loss}, seed {seed}");
     }
 }
 
@@ -92,6 +100,23 @@ fn peers_that_stutter_do_not_make_the_line_look_full() {
         let held: Vec<_> = held.map(|((_, order), datagram)| ((resume_at, order), datagram)).collect();
         world.in_flight.extend(held);
         assert_eq!(found_rate(world), None);
+    });
+}
+
+/// As when the nodes share a machine that has too few cores for them.
+#[test]
+fn peers_that_are_all_short_of_processor_time_do_not_make_the_line_look_full() {
+    let mut world = behind_a_line(100, config(0));
+    vote(&mut world, 500 * MS, relay);
+    let mut sent_before = world.datagrams;
+    vote(&mut world, 5_000 * MS, |world, round| {
+        relay(world, round);
+        // Each peer reads late, by a time of its own.
+        let fresh = world.in_flight.extract_if(.., |(_, order), (from, ..)| *from == 0 && *order >= sent_before);
+        let late: Vec<_> = fresh.map(|((due, order), sent)| ((due + sent.1 as u64 * 30 * MS, order), sent)).collect();
+        world.in_flight.extend(late);
+        sent_before = world.datagrams;
+        assert_eq!(world.nodes[0].endpoint.shared.budget.lock().limit_bytes_per_s(world.now), None);
     });
 }
 

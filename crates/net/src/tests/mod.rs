@@ -13,22 +13,33 @@ mod spreading;
 mod strangers;
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, HashMap},
     net::SocketAddr,
     sync::Arc,
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_rules::{ChainId, Hash, PublicKey, SecretKey};
+use tidewater_runtime::Runtime;
 
-use crate::{Class, Config, MS, Micros, Stats, endpoint::Endpoint, message::Outgoing, output::Output};
+use crate::{Class, Config, Entropy, MS, Micros, Stats, endpoint::Endpoint, message::Outgoing, output::Output};
 
 const ONE_WAY: Micros = 5 * MS;
 /// From a block's first send to its fourth. No repair comes as soon, since that takes a round trip.
 const SPREAD: Micros = 8 * MS;
 
+thread_local! {
+    /// Each test has a thread of its own, so its nodes draw the same numbers in every run.
+    static CONFIGS_MADE: Cell<u64> = const { Cell::new(0) };
+}
+
 fn config(seed: u8) -> Config {
-    Config::new(&SecretKey::from_seed([seed; 32]), ChainId::new(Hash([7; 32])))
+    // A process that restarts keeps its key, and must not draw the same numbers again.
+    let random = Mutex::new(fastrand::Rng::with_seed(CONFIGS_MADE.replace(CONFIGS_MADE.get() + 1)));
+    let entropy = Entropy::new(move |bytes| random.lock().fill(bytes));
+    Config::on(Runtime::system(), entropy, &SecretKey::from_seed([seed; 32]), ChainId::new(Hash([7; 32])))
 }
 
 /// For tests of bursts that no line could carry. A world's lines have no limit unless one is set.

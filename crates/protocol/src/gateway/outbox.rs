@@ -135,7 +135,7 @@ impl Outbox {
             waiting: HashMap::default(),
             saved_in: BTreeMap::new(),
             clients: Clients::default(),
-            credit: Credit::new(TERMS),
+            credit: Credit::new(Terms { tolerance: Span::from_ms(crate::knob!("TOL", 250) as u64), ..TERMS }),
             streams: BTreeMap::new(),
             appeals: Appeals::default(),
             progress_at: Moment::START,
@@ -215,7 +215,12 @@ impl Outbox {
 
     /// What may be in flight now.
     fn open_credit(&self, ctx: &Context) -> Windows {
-        Windows::new(self.credit.bytes_after(self.starved_for(ctx)), self.credit.base_trip())
+        Windows::new(
+            self.credit
+                .bytes_after(self.starved_for(ctx))
+                .min(ctx.line.bytes_in(Span::from_ms(crate::knob!("GCAP", 10) as u64))),
+            self.credit.trip(),
+        )
     }
 
     /// Takes an admitted transaction into the queue, or holds it until the credit covers it.

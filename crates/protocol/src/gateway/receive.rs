@@ -98,6 +98,12 @@ impl Gateway {
             Message::Supply { position, shares, entries } if from_leader => {
                 round.copies.supply(position.sequence, &shares, &entries);
             }
+            Message::Deal { list, shard, .. } if is_open && from_leader && ctx.witnesses(slot) => {
+                round.gathering.dealt(ctx, &round.duty, slot, list, shard)
+            }
+            Message::Pass { shard, .. } if is_open && ctx.witnesses(slot) => {
+                round.gathering.passed(ctx, &round.duty, from, shard)
+            }
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
             Message::Behind { .. } if ctx.leads(slot) => round.grant.hear_behind(ctx, &round.duty, from),
             Message::Appeal { entries, .. } if slot == chain.running() => {

@@ -104,7 +104,13 @@ impl Witness {
                 Validity::NotYet => {
                     if let Some(missing) = base.chain.missing(&id.hash) {
                         let wait = if self.receipts.contains_key(&slot) { REORDER_WAIT } else { 2 * GAP_WAIT };
-                        base.repair.want(&base.ctx, missing, base.ctx.leader(slot), wait);
+                        let peers = base
+                            .ctx
+                            .duty(slot)
+                            .filter(|_| crate::knob!("FETCH", 0) > 0.0)
+                            .into_iter()
+                            .flat_map(|duty| duty.witnesses);
+                        base.repair.want(&base.ctx, missing, base.ctx.leader(slot).into_iter().chain(peers), wait);
                     }
                     return;
                 }

@@ -90,7 +90,10 @@ impl Outbox {
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
             // More than this is waiting only if the credit has shrunk, or what was saved has lost.
-            let window = most_in_flight(self.credit.bytes()).min(WINDOW_BYTES);
+            let window = most_in_flight(
+                self.credit.bytes().min(ctx.line.bytes_in(Span::from_ms(crate::knob!("GCAP", 10) as u64))),
+            )
+            .min(WINDOW_BYTES);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
@@ -130,7 +133,8 @@ impl Outbox {
         let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
         // Every gateway sends what it has adopted, and the witnesses need it only once.
         let mut has_adopted = false;
-        let most = PIECE_BYTES.min(self.credit.bytes() / 4);
+        let most = PIECE_BYTES
+            .min(self.credit.bytes().min(ctx.line.bytes_in(Span::from_ms(crate::knob!("GCAP", 10) as u64))) / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
                 break;
@@ -149,7 +153,9 @@ impl Outbox {
         let copied = matches!(copying, Copying::Large)
             && !has_adopted
             && !ctx.line_is_thin
-            && bytes >= self.direct_bytes.unwrap_or(0);
+            && ctx.line.bytes_per_s.is_none_or(|rate| rate as f64 >= crate::knob!("COPYMIN", 100) * 125e3)
+            && bytes >= self.direct_bytes.unwrap_or(0)
+            && ctx.duty(slot).is_some_and(|duty| ctx.line.affords_piece_copies(ctx.now, bytes * duty.witnesses.len()));
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);
         let relies_on: Vec<_> = self.saved_in.range(..slot).filter(|_| has_holes).map(|(_, id)| *id).collect();
         let (stream, entries, signed) = (self.stream_id, piece.into_iter().collect(), self.wants_signed);

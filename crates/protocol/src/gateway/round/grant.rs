@@ -37,7 +37,12 @@ pub(in crate::gateway) struct Grant {
 impl Grant {
     pub fn new(log_bytes_per_s: usize) -> Grant {
         let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, MAX_BYTES);
-        let terms = Terms { tolerance: TOLERANCE, step_bytes: STEP_BYTES, idle_bytes, max_bytes: MAX_BYTES };
+        let terms = Terms {
+            tolerance: Span::from_ms(crate::knob!("GTOL", TOLERANCE.ms()) as u64),
+            step_bytes: STEP_BYTES,
+            idle_bytes,
+            max_bytes: MAX_BYTES,
+        };
         Grant { credit: Credit::new(terms), behind_at: BTreeMap::new() }
     }
 
@@ -61,7 +66,12 @@ impl Grant {
 
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
-        if self.outruns_relay(ctx, slot) { CATCH_UP_BYTES } else { self.credit.bytes_after(longest_wait) }
+        let window = if crate::knob!("BEH", 1) > 0.0 && self.outruns_relay(ctx, slot) {
+            (crate::knob!("CU", CATCH_UP_BYTES >> 10) as usize) << 10
+        } else {
+            self.credit.bytes_after(longest_wait)
+        };
+        window.min(ctx.line.bytes_in(Span::from_ms(crate::knob!("LCAP", 40) as u64)))
     }
 }
 

@@ -22,6 +22,7 @@ use crate::{
     Delivery, Message, Moment, Origin, Share, Span,
     chain::Chain,
     context::{Context, Every, MS},
+    dealing::send_to_witnesses,
     gateway::seen::Seen,
     node::Base,
     outline,
@@ -97,7 +98,10 @@ impl Leader {
                 }
                 tail.push(&link.fragment);
             }
-            ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
+            let tail = segment(chain, tail.into_iter().rev());
+            if ctx.line.affords_copies(ctx.now, tail.size() * duty.witnesses.len()) {
+                ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(tail));
+            }
         } else {
             // Only an adopted tail needs a checkpoint at once. Any other stays clear of the handoffs.
             checkpoint.due(ctx.now.saturating_sub(CHECKPOINT_EVERY * 3 / 4), Span::ZERO);
@@ -244,11 +248,13 @@ impl Leader {
         let opening = self.opening.take().map(|opening| (self.slot, opening));
         let entries = chosen.iter().collect();
         let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing));
+        let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         if shares.iter().any(|share| share.copied > 0) {
             self.outliner.send(ctx, &self.duty, &fragment, shares);
-            to.retain(|id| !self.duty.witnesses.contains(id));
+        } else {
+            send_to_witnesses(ctx, &self.duty, propose.clone());
         }
-        let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
+        to.retain(|id| !self.duty.witnesses.contains(id));
         ctx.send(to.into_iter().chain([self.duty.leader]), Delivery::Urgent, propose);
         for (origin, _) in origins.iter().zip(want_signed).filter(|(_, wanted)| *wanted) {
             if let Some(placed) = Message::placed(&fragment, origin, Vec::new(), Vec::new()) {

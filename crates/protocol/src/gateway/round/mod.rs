@@ -26,7 +26,7 @@ use tidewater_rules::{Duty, FragmentId, Header, Position, Slot, VoteKind};
 
 use self::{collector::Collector, copies::Copies, grant::Grant, intake::Intake, leader::Leader, tally::Tally};
 use super::{voter::CheckpointRequests, witness::Proposals};
-use crate::{Moment, context::Context};
+use crate::{Moment, context::Context, dealing::Gathering};
 
 /// Gateways that disagree on who is up wish for a few different slots at once.
 const MAX_COMING: usize = 4;
@@ -39,6 +39,7 @@ pub(super) struct Round {
     pub leader: Option<Leader>,
     /// As a witness: the gateways' copies, and the fragments that await a receipt.
     pub copies: Copies,
+    pub gathering: Gathering,
     pub proposals: Proposals,
     /// As either: the receipts, and the answers that wait for them.
     pub receipts: Tally,
@@ -57,6 +58,7 @@ impl Round {
             grant: Grant::new(0),
             leader: None,
             copies: Copies::default(),
+            gathering: Gathering::default(),
             proposals: Proposals::default(),
             receipts: Tally::new(VoteKind::Receipt, duty.rule.receipts),
             collector: Collector::default(),
@@ -91,8 +93,8 @@ impl Rounds {
             let previous = self.live.remove_entry(&self.running);
             self.live = self.live.split_off(&running);
             if let Some((slot, round)) = previous {
-                let (intake, copies, proposals) = Default::default();
-                self.live.insert(slot, Round { intake, copies, proposals, ..round });
+                let (intake, copies, gathering, proposals) = Default::default();
+                self.live.insert(slot, Round { intake, copies, gathering, proposals, ..round });
             }
             self.running = running;
         }

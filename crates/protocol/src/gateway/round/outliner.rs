@@ -7,7 +7,7 @@ use std::{
 
 use tidewater_rules::{Duty, Fragment, GatewayId, MAX_LIARS, MAX_REPORT_HEADERS, Position, Transaction};
 
-use crate::{Delivery, Message, Outline, Share, context::Context};
+use crate::{Delivery, Message, Outline, Share, context::Context, dealing::send_to_witnesses};
 
 /// The leader carries the bytes of this many gateways at most. That covers the liars, and under heavy loss, when any
 /// gateway's copies can fail, it keeps the leader's line from filling.
@@ -44,7 +44,7 @@ impl Outliner {
         let outline = Arc::new(Outline::new(fragment, shares));
         let (replies, lacked) = Default::default();
         self.recent.push_back(Sent { fragment: fragment.clone(), outline: outline.clone(), replies, lacked });
-        ctx.send(duty.witnesses, Delivery::Urgent, Message::Outline(outline.clone()));
+        send_to_witnesses(ctx, duty, Message::Outline(outline.clone()));
 
         let Some(grid) = outline.grid() else { return };
         let rows = grid.rows_to_send(outline.copied_spans().map(|(_, span)| span.len()), ctx.loss);
