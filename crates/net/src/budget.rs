@@ -163,7 +163,7 @@ impl Budget {
         rates.map(|rate| rate as u64).min()
     }
 
-    /// The rate at which the budget is spent, if the line's rate was stated or it has lately been full.
+    /// The stated rate, or the one at which the budget is spent after a measurement, loosened by that one's age.
     pub fn limit_bytes_per_s(&self, now: Micros) -> Option<u64> {
         let doublings = |measured: &Measurement| now.saturating_sub(measured.at) as f64 / LIMIT_DOUBLES_IN as f64;
         let loosened = self.measured.as_ref().map(|measured| self.bytes_per_s * doublings(measured).exp2());
@@ -175,9 +175,18 @@ impl Budget {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
     }
 
-    /// Whether the lowest tier could send now.
-    pub fn is_free(&self, now: Micros) -> bool {
-        self.idle_at <= (now + Tier::CatchUp.allowed_backlog(0)) as f64
+    /// Whether plain datagrams may leave now: if the lowest tier could, or within the assured share once they have `waited`.
+    pub fn is_free(&self, now: Micros, waited: Micros) -> bool {
+        self.idle_at <= (now + Tier::CatchUp.allowed_backlog(0)) as f64 || self.is_owed(now, waited)
+    }
+
+    fn is_owed(&self, now: Micros, waited: Micros) -> bool {
+        waited >= ASSURED_AFTER && self.owed_at <= now as f64
+    }
+
+    /// Counts bytes of the relay or of catch-up against their assured share.
+    pub fn use_share(&mut self, now: Micros, bytes: usize) {
+        self.owed_at = later_by(self.owed_at, now, self.micros_for(bytes) / ASSURED_SHARE);
     }
 
     fn micros_for(&self, bytes: usize) -> f64 {
@@ -190,13 +199,13 @@ impl Budget {
         let mut granted = count;
         // A rate that is only assumed is no reason to hold up the voting path.
         if tier != Tier::Urgent || self.measured.is_some() || self.stated_bytes_per_s.is_some() {
-            let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
+            let is_owed = is_low && self.is_owed(now, waited);
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
             granted = count.min((room / self.micros_for(unit_bytes)).ceil() as usize);
         }
         if is_low {
-            self.owed_at = later_by(self.owed_at, now, self.micros_for(granted * unit_bytes) / ASSURED_SHARE);
+            self.use_share(now, granted * unit_bytes);
         }
         self.charge(now, granted * unit_bytes);
         granted
@@ -237,26 +246,6 @@ impl Budget {
         // A node without watched links, such as a follower, has no way to find its line full.
         let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
         let sent = period.sent_bytes as f64 / seconds;
-        static ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-        if *ON.get_or_init(|| std::env::var("PER").is_ok())
-            && (queueing >= QUEUE_BEGINS || self.full_bytes_per_s.is_some())
-        {
-            let mut q = period.queues.clone();
-            q.sort();
-            let line = format!(
-                "PER {:x}{} t={} dt={:.0} rate={:.0} m={} sent={:.1} carried={:.1} least={} {q:?}\n",
-                self as *const _ as usize >> 8 & 0xfffff,
-                std::process::id(),
-                now / 1000,
-                seconds * 1e3,
-                self.bytes_per_s / 125e3,
-                self.measured.is_some() as u8,
-                sent / 125e3,
-                carried / 125e3,
-                queueing / 1000
-            );
-            eprint!("{line}");
-        }
         let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
@@ -317,10 +306,4 @@ impl Budget {
 /// Moves a time of the budget on, from now at the earliest.
 fn later_by(time: f64, now: Micros, micros: f64) -> f64 {
     (time.max(now as f64) + micros).min((now + MAX_BACKLOG) as f64)
-}
-
-impl Budget {
-    pub fn dbg(&self) -> String {
-        format!("rate={:.1} line={:?}", self.bytes_per_s / 125e3, self.line_bytes_per_s().map(|b| b / 125_000))
-    }
 }

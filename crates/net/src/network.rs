@@ -1,6 +1,6 @@
 //! The public handle.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
@@ -96,9 +96,9 @@ impl Network {
         self.driver.inline(|out| self.driver.endpoint.send_plain(self.driver.now(), to, contents, each_bytes, out));
     }
 
-    /// Whether the line has room for what has the lowest priority.
-    pub fn is_line_free(&self) -> bool {
-        self.driver.endpoint.shared.budget.lock().is_free(self.driver.now())
+    /// Whether the line has room for plain datagrams. Those that have `waited` a while are assured a share of it.
+    pub fn is_line_free(&self, waited: Duration) -> bool {
+        self.driver.endpoint.shared.budget.lock().is_free(self.driver.now(), waited.as_micros() as u64)
     }
 
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.
@@ -112,7 +112,7 @@ impl Network {
         UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - loss.stay), fleeting: loss.fleeting_failure() }
     }
 
-    /// The rate to which this node holds its sending, if its line was stated or has just been full.
+    /// The rate to which the caller should fit what it has in flight, if the line was stated or has been full.
     pub fn limit_bytes_per_s(&self) -> Option<u64> {
         self.driver.endpoint.shared.budget.lock().limit_bytes_per_s(self.driver.now())
     }
@@ -120,10 +120,6 @@ impl Network {
     /// Whether long messages of a class to a peer still wait to leave, or are overdue there. A repeat would only add to them.
     pub fn is_backed_up(&self, key: &PublicKey, class: Class) -> bool {
         self.driver.endpoint.is_backed_up(self.driver.now(), key, class)
-    }
-
-    pub fn dbg(&self) -> String {
-        self.driver.endpoint.shared.budget.lock().dbg()
     }
 
     pub fn stats(&self) -> Stats {

@@ -69,7 +69,6 @@ pub struct Driver {
     publisher: Arc<Lane<Job>>,
     dealer: Dealer,
     backlog_at: u64,
-    dbg: std::sync::Mutex<(u64, std::collections::BTreeMap<String, usize>, tidewater_net::Stats)>,
 }
 
 impl Driver {
@@ -86,18 +85,7 @@ impl Driver {
             },
         );
         let dealer = Dealer::new(&shared);
-        Ok(Driver {
-            dealer,
-            shared,
-            machine,
-            builder,
-            outlets,
-            sync_base: 0,
-            last_sync: 0,
-            publisher,
-            backlog_at: 0,
-            dbg: Default::default(),
-        })
+        Ok(Driver { dealer, shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
     }
 
     pub fn machine(&mut self) -> &mut dyn Machine {
@@ -135,18 +123,6 @@ impl Driver {
         network.send_all(outputs.into_iter().filter_map(|output| match output {
             Output::Send { mut to, delivery, message } if delivery != Delivery::Dealt => {
                 to.retain(|peer| delivery != Delivery::Repeat || !network.is_backed_up(peer, Class::Urgent));
-                if tidewater_protocol::knob!("DBG", 0) > 0.0 {
-                    struct W(String);
-                    impl std::fmt::Write for W {
-                        fn write_str(&mut self, s: &str) -> std::fmt::Result {
-                            self.0.push_str(s);
-                            Err(std::fmt::Error)
-                        }
-                    }
-                    let mut w = W(String::new());
-                    _ = std::fmt::write(&mut w, format_args!("{message:?}"));
-                    *self.dbg.lock().unwrap().1.entry(w.0).or_default() += to.len() * wire::encode(&message).len();
-                }
                 Some((to, wire::class(delivery), wire::encode(&message)))
             }
             other => {
@@ -196,13 +172,6 @@ impl Driver {
     }
 
     fn announce(&self, event: Event) {
-        if tidewater_protocol::knob!("DBG", 0) > 0.0 && !matches!(event, Event::Stage { .. }) {
-            eprintln!(
-                "DBG {} g{:?} EV {event:?}",
-                self.shared.clocks.now().unix_ms % 1000000,
-                self.shared.schedule().id_of(&self.shared.me).unwrap_or(99)
-            );
-        }
         match event {
             Event::Handoff { slot, leader, takeover: false, skipped, .. } => {
                 tracing::debug!(slot = slot.0, leader, skipped, "handoff");
@@ -254,32 +223,6 @@ impl Turns for Driver {
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));
             self.outlets.audience.gather_for(self.machine.gather_period().micros());
-        }
-        let every = tidewater_protocol::knob!("DBG", 0) as u64 * 1000;
-        if every > 0 && self.shared.gateway && started.at.micros() / every > self.dbg.lock().unwrap().0 {
-            let stats = self.shared.network().stats();
-            let (_, by, old) = std::mem::replace(
-                &mut *self.dbg.lock().unwrap(),
-                (started.at.micros() / every, Default::default(), stats),
-            );
-            let m = |b: u64| (b as f64 * 80.0 / every as f64).round() / 10.0;
-            let by: Vec<String> =
-                by.iter().filter(|(_, b)| m(**b as u64) >= 0.3).map(|(k, b)| format!("{k}={}", m(*b as u64))).collect();
-            eprintln!(
-                "DBG {} g{:?} NET out={} in={} pay={} red={} dg={} rep={} prb={} drop={} {} | {}",
-                started.unix_ms % 1000000,
-                self.shared.schedule().id_of(&self.shared.me).unwrap_or(99),
-                m(stats.bytes_sent - old.bytes_sent),
-                m(stats.bytes_received - old.bytes_received),
-                m(stats.payload_bytes_sent - old.payload_bytes_sent),
-                m(stats.redundant_bytes - old.redundant_bytes),
-                stats.datagrams_sent - old.datagrams_sent,
-                stats.repairs - old.repairs,
-                stats.probes - old.probes,
-                stats.messages_dropped - old.messages_dropped,
-                self.shared.network().dbg(),
-                by.join(" ")
-            );
         }
         self.shared.runtime.note(Work::Turn, commands.len());
         commands.into_iter().for_each(|command| self.obey(started, command));

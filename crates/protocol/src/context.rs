@@ -26,7 +26,7 @@ pub(crate) struct Context {
     pub outputs: Vec<Output>,
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
-    /// Its line is too slow to lead, so it sends no copies of its pieces either.
+    /// Its line is too slow to lead.
     pub line_is_thin: bool,
     pub loss: Loss,
     pub line: Line,

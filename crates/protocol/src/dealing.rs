@@ -14,6 +14,8 @@ use crate::{Delivery, Message, Output, context::Context};
 /// The hashes and the datagrams' headers would eat up what dealing saves of a shorter message.
 const LEAST_BYTES: usize = 1_200;
 const MAX_BYTES: usize = 2 * MAX_FRAGMENT_BYTES;
+/// About what a dealt message takes of the leader's line, with the relay that follows it and some room to spare.
+const LINE_BYTES_PER_BYTE: usize = 4;
 /// A witness keeps this many of the leader's lists, and of each witness's shards.
 const MAX_KEPT: usize = 256;
 const MAX_KEPT_BYTES: usize = 1 << 20;
@@ -40,9 +42,9 @@ fn hash(shard: &[u8]) -> Hash {
 pub(crate) fn send_to_witnesses(ctx: &mut Context, duty: &Duty, message: Message) {
     let bytes = borsh::object_length(&message).unwrap_or(0);
     let is_affordable = ctx.line.affords_copies(ctx.now, bytes * duty.witnesses.len());
-    let is_dealt = !is_affordable && (LEAST_BYTES..=MAX_BYTES).contains(&bytes) && crate::knob!("DEAL", 1) > 0.0;
+    let is_dealt = !is_affordable && (LEAST_BYTES..=MAX_BYTES).contains(&bytes);
     if is_dealt {
-        ctx.line.spend(ctx.now, bytes * crate::knob!("CH", 4) as usize);
+        ctx.line.spend(ctx.now, bytes * LINE_BYTES_PER_BYTE);
     }
     ctx.send(duty.witnesses, if is_dealt { Delivery::Dealt } else { Delivery::Urgent }, message);
 }

@@ -75,7 +75,7 @@ pub enum Input {
     Line {
         /// The rate of this node's uplink, as its operator has stated it or as it was when it last ran full.
         bytes_per_s: Option<u64>,
-        /// The rate at which the transport sends now, if a stated or full line holds it back.
+        /// The rate to which windows are fitted: the stated one, or a measured one that loosens with age.
         limit_bytes_per_s: Option<u64>,
     },
     /// What the links to other gateways lose.

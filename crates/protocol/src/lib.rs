@@ -36,11 +36,3 @@ pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use stretch::{Stretch, Vouched};
 pub use time::{Moment, Span};
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default as f64, |text| text.parse().unwrap()))
-    }};
-}

@@ -1,58 +1,66 @@
-//! What a gateway's own line allows. Nothing here follows a delay, so noise cannot narrow it.
+//! What a gateway's own line allows. It follows from the line's rate alone, so no delay can narrow it.
+//!
+//! A copy for each witness saves a leg, at ten times the bytes. So copies get only a share of the line, and past it the
+//! bytes take the ways that need none: a gateway sends to the leader alone, and the leader [deals](crate::dealing).
 
 use crate::{Moment, Span};
 
-/// What is assumed of a line that was neither stated nor has run full.
-const ASSUMED_BYTES_PER_S: u64 = 125_000_000;
-/// Copies may run ahead of their share of the line by this much.
+/// What copies may take of a line that was neither stated nor has run full, which is 600 Mbit/s.
+const ASSUMED_COPY_BYTES_PER_S: u64 = 75_000_000;
+/// They may take one of this many parts of any other.
+const COPY_PARTS: u64 = 2;
+/// Copies may run ahead of their share by this much.
 const BURST: Span = Span::from_ms(10);
+/// Below 100 Mbit/s, ten copies leave too far apart for the outline that waits for them.
+const NARROW_BYTES_PER_S: u64 = 12_500_000;
+/// The leader carries all of a gateway's share of a fragment if one piece of it was not copied. So copying pauses for
+/// many fragments at a time.
+const PAUSE: Span = Span::from_ms(100);
 
 #[derive(Default)]
 pub(crate) struct Line {
     /// See [`crate::Input::Line`].
-    pub bytes_per_s: Option<u64>,
+    pub limit_bytes_per_s: Option<u64>,
     /// When the copies sent so far will be within their share.
     paid_at: Moment,
     /// No piece is copied until then.
-    uncopied_until: Moment,
+    paused_until: Moment,
 }
 
 impl Line {
     /// The bytes that it carries in `span`. A line that has shown no limit sets none.
     pub fn bytes_in(&self, span: Span) -> usize {
-        self.bytes_per_s.map_or(usize::MAX, |rate| (rate.saturating_mul(span.micros()) / 1_000_000) as usize)
+        self.limit_bytes_per_s.map_or(usize::MAX, |rate| (rate.saturating_mul(span.micros()) / 1_000_000) as usize)
     }
 
-    /// Whether `bytes` of copies for the witnesses may leave now. If so, they count as sent.
-    ///
-    /// Copies save a leg at ten times the bytes, so they get only a share of the line, and the rest stays free for the
-    /// ways that need no copies.
+    pub fn is_narrow(&self) -> bool {
+        self.limit_bytes_per_s.is_some_and(|rate| rate < NARROW_BYTES_PER_S)
+    }
+
+    /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let paid_at = self.paid_at.max(now) + self.time_to_pay(bytes);
-        let is_affordable = paid_at <= now + BURST;
+        let is_affordable = self.paid_after(now, bytes) <= now + BURST;
         if is_affordable {
-            self.paid_at = paid_at;
+            self.spend(now, bytes);
         }
         is_affordable
     }
 
-    /// Counts bytes that must be sent anyway, so that copies do not come on top of them.
-    pub fn spend(&mut self, now: Moment, bytes: usize) {
-        self.paid_at = (self.paid_at.max(now) + self.time_to_pay(bytes)).min(now + 4 * BURST);
-    }
-
-    fn time_to_pay(&self, bytes: usize) -> Span {
-        let share = if self.bytes_per_s.is_some() { crate::knob!("SHARE", 0.33) } else { crate::knob!("ASH", 0.6) };
-        let rate = (self.bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S) as f64 * share) as u64;
-        Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
-    }
-
-    /// The same for a gateway's piece. The leader carries all of a gateway's share of a fragment if one piece of it was
-    /// not copied, so after a refusal the next pieces are not copied either.
+    /// The same for the copies of a gateway's piece.
     pub fn affords_piece_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        if now >= self.uncopied_until && !self.affords_copies(now, bytes) {
-            self.uncopied_until = now + Span::from_ms(crate::knob!("REST", 100) as u64);
+        if now >= self.paused_until && (self.is_narrow() || !self.affords_copies(now, bytes)) {
+            self.paused_until = now + PAUSE;
         }
-        now >= self.uncopied_until
+        now >= self.paused_until
+    }
+
+    /// Counts bytes that leave anyway against the copies' share. The debt is bounded, so copying soon resumes.
+    pub fn spend(&mut self, now: Moment, bytes: usize) {
+        self.paid_at = self.paid_after(now, bytes).min(now + 4 * BURST);
+    }
+
+    fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
+        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
+        self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
     }
 }

@@ -32,8 +32,8 @@ pub(super) struct Windows {
 }
 
 impl Windows {
-    pub fn new(credit_bytes: usize, base_trip: Span) -> Windows {
-        let address_bytes = (ADDRESS_BYTES_PER_S * base_trip.max(LEAST_TRIP) / (1_000 * MS)) as usize;
+    pub fn new(credit_bytes: usize, trip: Span) -> Windows {
+        let address_bytes = (ADDRESS_BYTES_PER_S * trip.max(LEAST_TRIP) / (1_000 * MS)) as usize;
         Windows { all_bytes: credit_bytes, address_bytes }
     }
 
@@ -46,7 +46,7 @@ impl Windows {
 }
 
 /// The most that is in flight with this much credit, when clients within their shares come on top of a full window.
-pub(super) fn most_in_flight(credit_bytes: usize) -> usize {
+fn most_in_flight(credit_bytes: usize) -> usize {
     2 * credit_bytes + MAX_PAYLOAD_BYTES
 }
 

@@ -1,22 +1,33 @@
-//! How many bytes may be on their way to being saved: a window that follows the queueing delay, as in FAST TCP.
+//! How many bytes may be on their way to being saved.
 //!
-//! The quickest round of a slot is taken for distance, work and loss, and whatever another takes longer for a queue. Past
-//! a tolerance the window moves halfway to what would have crossed in the tolerated time, plus a step. So it settles where
-//! its holder has one step in the queue beyond the tolerance, wherever that queue is, and holders that share a queue get
-//! equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
+//! A window should close only if that shortens the trip, and delay alone does not tell: busy processors and loss lengthen
+//! trips by a tenth of a second, whatever is in flight. So two limits apply.
+//!
+//! - Once its holder's line has run full and trips are slow, the window is what that line carries in a set time.
+//! - Otherwise it only bounds the queue, as in FAST TCP, with a tolerance above the noise. The quickest round of a slot is
+//!   taken for distance. Past the tolerance the window moves halfway to what would have crossed in the tolerated time, plus
+//!   a step. So it settles where its holder has one step in the queue beyond the tolerance, and holders that share a queue
+//!   get equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
 
 use tidewater_rules::Slot;
 
-use crate::{Moment, Span};
+use crate::{Moment, Span, line::Line};
 
 /// What is assumed of a trip before any has been measured.
 const FIRST_TRIP: Span = Span::from_ms(25);
+/// A quicker trip shows that no line is full now, whatever was measured before.
+const SLOW_TRIP: Span = Span::from_ms(100);
+/// A silence is unusual once it is this much longer than a trip.
+const SILENCE_MARGIN: Span = Span::from_ms(25);
+const LEAST_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
     /// The queueing delay that is let pass.
     pub tolerance: Span,
-    /// The least window, and what it grows by in a round without a queue.
+    /// How long the line may need for a window, if it limits it.
+    pub line_time: Span,
+    /// The least window that delay alone leaves, and what it grows by in a round without a queue.
     pub step_bytes: usize,
     /// A window that is not used grows up to this, so that a surge finds room.
     pub idle_bytes: usize,
@@ -75,10 +86,6 @@ impl Credit {
         }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
     pub fn uncongested_bytes(&self) -> usize {
         self.bytes.max(self.terms.idle_bytes)
     }
@@ -96,14 +103,19 @@ impl Credit {
         self.base_trip + self.terms.tolerance
     }
 
+    fn line_bytes(&self, line: &Line) -> usize {
+        line.bytes_in(self.terms.line_time).max(LEAST_BYTES)
+    }
+
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
-    pub fn bytes_after(&self, silence: Span) -> usize {
-        let tolerated = self.tolerated_trip().max(self.trip());
-        scale(self.bytes, tolerated, silence.max(tolerated)).max(self.terms.step_bytes)
+    pub fn bytes_after(&self, silence: Span, line: &Line) -> usize {
+        let usual = self.trip() + SILENCE_MARGIN;
+        let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
+        if self.is_base_stale || silence > SLOW_TRIP { bytes.min(self.line_bytes(line)) } else { bytes }
     }
 
     /// Something that was sent at `sent_at` has been saved in `slot`. `in_flight` bytes were unsaved until now.
-    pub fn saved(&mut self, now: Moment, slot: Slot, sent_at: Moment, in_flight: usize) {
+    pub fn saved(&mut self, now: Moment, slot: Slot, sent_at: Moment, in_flight: usize, line: &Line) {
         let trip = now.since(sent_at).max(Span::from_micros(1));
         if slot < self.slot {
             return;
@@ -125,6 +137,9 @@ impl Credit {
                 Some(left) => self.draining_rounds = left,
                 None => self.adjust(),
             }
+            if is_first || self.trip() > SLOW_TRIP {
+                self.bytes = self.bytes.min(self.line_bytes(line));
+            }
         }
     }
 
@@ -135,21 +150,26 @@ impl Credit {
         // A much longer trip has waited for a takeover, not in a queue.
         let queued = self.base_trip + self.terms.tolerance / 2..3 * self.tolerated_trip();
         if is_full && queued.contains(&self.trip()) {
-            self.bytes = scale(self.bytes, self.base_trip, self.trip()).max(self.terms.step_bytes);
+            self.bytes = scale(self.bytes, self.base_trip, self.trip()).max(self.step_bytes());
             self.draining_rounds = 3;
         }
     }
 
+    /// A window that a line has made narrower than a step opens by half in a round, at most.
+    fn step_bytes(&self) -> usize {
+        if self.bytes < self.terms.step_bytes { self.bytes / 2 } else { self.terms.step_bytes }
+    }
+
     fn adjust(&mut self) {
-        let Terms { step_bytes, idle_bytes, max_bytes, .. } = self.terms;
-        let in_flight = self.last_round.most_in_flight;
+        let Terms { idle_bytes, max_bytes, .. } = self.terms;
+        let (in_flight, step_bytes) = (self.last_round.most_in_flight, self.step_bytes());
         let fitting = scale(in_flight, self.tolerated_trip(), self.trip()) + step_bytes;
         let next = if self.trip() > self.tolerated_trip() {
             self.bytes.midpoint(fitting.min(self.bytes + step_bytes))
         } else {
             fitting.clamp(self.bytes, self.bytes + self.bytes / 8) + step_bytes
         };
-        self.bytes = next.min(idle_bytes.max(in_flight + in_flight / 2)).min(max_bytes);
+        self.bytes = next.min(idle_bytes.max(in_flight + in_flight / 2)).clamp(LEAST_BYTES, max_bytes);
     }
 }
 
@@ -158,8 +178,13 @@ mod tests {
     use super::*;
     use crate::context::MS;
 
-    const TERMS: Terms =
-        Terms { tolerance: Span::from_ms(25), step_bytes: 16 << 10, idle_bytes: 256 << 10, max_bytes: 8 << 20 };
+    const TERMS: Terms = Terms {
+        tolerance: Span::from_ms(25),
+        line_time: Span::from_ms(40),
+        step_bytes: 16 << 10,
+        idle_bytes: 256 << 10,
+        max_bytes: 8 << 20,
+    };
 
     /// Holders that keep their windows full, and share a line.
     struct Path {
@@ -173,7 +198,9 @@ mod tests {
             let mut path =
                 Path { now: Moment::START, slot: Slot(0), holders: (0..holders).map(|_| Credit::new(TERMS)).collect() };
             for _round in 0..2 {
-                path.holders.iter_mut().for_each(|holder| holder.saved(path.now + 20 * MS, Slot(1), path.now, 0));
+                path.holders
+                    .iter_mut()
+                    .for_each(|holder| holder.saved(path.now + 20 * MS, Slot(1), path.now, 0, &Line::default()));
                 path.now += 20 * MS;
             }
             path
@@ -184,10 +211,10 @@ mod tests {
             self.slot += 1;
             let end = self.now + 2_000 * MS;
             loop {
-                let in_flight: usize = self.holders.iter().map(Credit::bytes).sum();
+                let in_flight: usize = self.holders.iter().map(|holder| holder.bytes).sum();
                 let trip = distance.max(MS * in_flight as u64 / bytes_per_ms as u64);
                 for holder in &mut self.holders {
-                    holder.saved(self.now + trip, self.slot, self.now, holder.bytes());
+                    holder.saved(self.now + trip, self.slot, self.now, holder.bytes, &Line::default());
                 }
                 self.now += trip;
                 if self.now >= end {
@@ -211,7 +238,7 @@ mod tests {
         let mut path = Path::new(4);
         path.holders[0].bytes = 2 << 20;
         (0..5).for_each(|_| _ = path.run_slot(10_000, 20 * MS));
-        let windows: Vec<usize> = path.holders.iter().map(Credit::bytes).collect();
+        let windows: Vec<usize> = path.holders.iter().map(|holder| holder.bytes).collect();
         assert!(windows[0] < windows[1] + windows[1] / 20, "{windows:?}");
     }
 
@@ -220,9 +247,9 @@ mod tests {
     fn a_delay_that_no_queue_causes_narrows_no_window() {
         let mut path = Path::new(1);
         path.run_slot(1_000_000, 20 * MS);
-        let before = path.holders[0].bytes();
+        let before = path.holders[0].bytes;
         (0..10).for_each(|_| _ = path.run_slot(1_000_000, 450 * MS));
-        assert!(path.holders[0].bytes() >= before);
+        assert!(path.holders[0].bytes >= before);
     }
 
     #[test]
@@ -231,6 +258,9 @@ mod tests {
         (1..100).for_each(|round| {
             credit.saved(Moment::from_ms(round * 25), Slot(1), Moment::from_ms((round - 1) * 25), 1_000)
         });
-        assert_eq!([0, 50, 200, 5_000].map(|ms| credit.bytes_after(ms * MS) >> 10), [256, 256, 64, 16]);
+        assert_eq!(
+            [0, 50, 200, 5_000].map(|ms| credit.bytes_after(ms * MS, &Line::default()) >> 10),
+            [256, 256, 64, 16]
+        );
     }
 }

@@ -107,7 +107,6 @@ pub(crate) struct Gateway {
     tick_due_at: Moment,
     /// When its final log last grew.
     final_at: Moment,
-    dbg_at: u64,
     /// Something has happened that bears on the next handoff, so its logic should not wait for the tick.
     pub stirred: bool,
 }
@@ -145,7 +144,6 @@ impl Gateway {
             ticked_at: Moment::START,
             tick_due_at: ctx.now,
             final_at: ctx.now,
-            dbg_at: 0,
             stirred: false,
         };
         gateway.follow_schedule(ctx, chain);
@@ -216,7 +214,7 @@ impl Gateway {
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s, limit_bytes_per_s }, _) => {
                 self.strain.line_bytes_per_s = bytes_per_s;
-                base.ctx.line.bytes_per_s = limit_bytes_per_s;
+                base.ctx.line.limit_bytes_per_s = limit_bytes_per_s;
             }
             (Input::Loss(loss), _) => base.ctx.loss = loss,
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
@@ -284,41 +282,6 @@ impl Gateway {
         self.follow_chain(base);
         self.pacemaker.detector.observe(&base.ctx, &base.chain);
         self.release_held(base);
-        let every = crate::knob!("DBG", 0) as u64 * 1000;
-        if every > 0 && base.ctx.now.micros() / every > self.dbg_at {
-            self.dbg_at = base.ctx.now.micros() / every;
-            let (ctx, o, run) = (&base.ctx, &self.outbox, base.chain.running());
-            let lead = self.rounds.get(run).filter(|r| r.leader.is_some()).map(|r| {
-                format!(
-                    "grant={} intake={}",
-                    r.grant.bytes(ctx, run, crate::Span::ZERO) >> 10,
-                    r.intake.ready_bytes() >> 10
-                )
-            });
-            eprintln!(
-                "DBG {} g{:?} PRO {}{} {:?} behind={} credit={} fly={} wait={} trip={} base={} thin={} {}",
-                ctx.unix_ms % 1000000,
-                ctx.me.unwrap_or(99),
-                if ctx.leads(run) {
-                    "L"
-                } else if ctx.witnesses(run) {
-                    "W"
-                } else {
-                    "-"
-                },
-                run.0,
-                base.chain.held.position().sequence,
-                base.chain.best.header.end_index()
-                    - base.chain.held.header.end_index().min(base.chain.best.header.end_index()),
-                o.credit.bytes() >> 10,
-                o.clients.in_flight_bytes() >> 10,
-                o.clients.waiting(),
-                o.credit.trip().ms(),
-                o.credit.base_trip().ms(),
-                ctx.line_is_thin,
-                lead.unwrap_or_default()
-            );
-        }
         let ticked = base.ctx.now >= self.next_tick(base);
         self.watch_itself(base, ticked);
         if ticked {

@@ -37,9 +37,16 @@ use crate::{
 const MAX_TICKETS: usize = 64;
 /// A longer trip counts as this in the average, so that one stall does not linger there.
 const MAX_TRIP: Span = Span::from_ms(500);
-/// An unused window carries a surge of 70 Mbit/s at the usual trip, which with its copies nearly fills a gigabit line.
-const TERMS: Terms =
-    Terms { tolerance: Span::from_ms(25), step_bytes: 32 << 10, idle_bytes: 256 << 10, max_bytes: WINDOW_BYTES };
+const TERMS: Terms = Terms {
+    // Wider than the leader's, so that a backlog waits in its intake, which serves the lightest gateways first.
+    tolerance: Span::from_ms(250),
+    // The leader's line takes the windows of all gateways at once after a handoff.
+    line_time: Span::from_ms(10),
+    step_bytes: 32 << 10,
+    // A surge of 70 Mbit/s at the usual trip.
+    idle_bytes: 256 << 10,
+    max_bytes: WINDOW_BYTES,
+};
 
 enum State {
     Waiting { ticket: Option<Ticket>, repeats: Vec<Ticket> },
@@ -135,7 +142,7 @@ impl Outbox {
             waiting: HashMap::default(),
             saved_in: BTreeMap::new(),
             clients: Clients::default(),
-            credit: Credit::new(Terms { tolerance: Span::from_ms(crate::knob!("TOL", 250) as u64), ..TERMS }),
+            credit: Credit::new(TERMS),
             streams: BTreeMap::new(),
             appeals: Appeals::default(),
             progress_at: Moment::START,
@@ -213,14 +220,13 @@ impl Outbox {
         true
     }
 
+    fn credit_bytes(&self, ctx: &Context) -> usize {
+        self.credit.bytes_after(self.starved_for(ctx), &ctx.line)
+    }
+
     /// What may be in flight now.
     fn open_credit(&self, ctx: &Context) -> Windows {
-        Windows::new(
-            self.credit
-                .bytes_after(self.starved_for(ctx))
-                .min(ctx.line.bytes_in(Span::from_ms(crate::knob!("GCAP", 10) as u64))),
-            self.credit.trip(),
-        )
+        Windows::new(self.credit_bytes(ctx), self.credit.trip())
     }
 
     /// Takes an admitted transaction into the queue, or holds it until the credit covers it.
@@ -284,7 +290,7 @@ impl Outbox {
         let Some(taken) = self.streams.get(&slot).map(Stream::taken) else { return };
         let newest = ids.iter().rev().filter_map(|id| self.waiting.get(id).copied()).find(|offset| *offset < taken);
         if let Some(forwarded_at) = newest.map(|offset| self.item(offset).forwarded_at) {
-            self.credit.saved(ctx.now, slot, forwarded_at, self.clients.in_flight_bytes());
+            self.credit.saved(ctx.now, slot, forwarded_at, self.clients.in_flight_bytes(), &ctx.line);
         }
     }
 

@@ -104,13 +104,10 @@ impl Witness {
                 Validity::NotYet => {
                     if let Some(missing) = base.chain.missing(&id.hash) {
                         let wait = if self.receipts.contains_key(&slot) { REORDER_WAIT } else { 2 * GAP_WAIT };
-                        let peers = base
-                            .ctx
-                            .duty(slot)
-                            .filter(|_| crate::knob!("FETCH", 0) > 0.0)
-                            .into_iter()
-                            .flat_map(|duty| duty.witnesses);
-                        base.repair.want(&base.ctx, missing, base.ctx.leader(slot).into_iter().chain(peers), wait);
+                        // Where lines are narrow, ten answers would take the leader's for longer than a takeover may last.
+                        let duty = base.ctx.duty(slot).filter(|_| base.ctx.line.is_narrow());
+                        let sources = duty.into_iter().flat_map(|duty| duty.witnesses).chain(base.ctx.leader(slot));
+                        base.repair.want(&base.ctx, missing, sources, wait);
                     }
                     return;
                 }

@@ -8,7 +8,6 @@ use super::{Outbox, State};
 use crate::{
     Delivery, Message, Moment, Span, Stretch,
     context::{Context, MS},
-    gateway::clients::most_in_flight,
 };
 
 /// The most that a gateway sends beyond what the leader has taken.
@@ -90,10 +89,7 @@ impl Outbox {
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
             // More than this is waiting only if the credit has shrunk, or what was saved has lost.
-            let window = most_in_flight(
-                self.credit.bytes().min(ctx.line.bytes_in(Span::from_ms(crate::knob!("GCAP", 10) as u64))),
-            )
-            .min(WINDOW_BYTES);
+            let window = (2 * self.credit_bytes(ctx)).min(WINDOW_BYTES);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
@@ -133,8 +129,7 @@ impl Outbox {
         let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
         // Every gateway sends what it has adopted, and the witnesses need it only once.
         let mut has_adopted = false;
-        let most = PIECE_BYTES
-            .min(self.credit.bytes().min(ctx.line.bytes_in(Span::from_ms(crate::knob!("GCAP", 10) as u64))) / 4);
+        let most = PIECE_BYTES.min(self.credit_bytes(ctx) / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
                 break;
@@ -152,8 +147,6 @@ impl Outbox {
         }
         let copied = matches!(copying, Copying::Large)
             && !has_adopted
-            && !ctx.line_is_thin
-            && ctx.line.bytes_per_s.is_none_or(|rate| rate as f64 >= crate::knob!("COPYMIN", 100) * 125e3)
             && bytes >= self.direct_bytes.unwrap_or(0)
             && ctx.duty(slot).is_some_and(|duty| ctx.line.affords_piece_copies(ctx.now, bytes * duty.witnesses.len()));
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);

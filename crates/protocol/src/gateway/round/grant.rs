@@ -16,8 +16,9 @@ use crate::{
     node::BEHIND,
 };
 
-/// Wider than a gateway's, so that gateways hold back first and the leader only if they do not.
-const TOLERANCE: Span = Span::from_ms(100);
+const TOLERANCE: Span = Span::from_ms(200);
+/// Dealing and the relay take nearly three times as long. It is also all that a takeover has to fetch.
+const LINE_TIME: Span = Span::from_ms(40);
 const STEP_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 6 << 20;
 /// The window while the relay catches up. The intake gives it to the lightest gateways first.
@@ -38,7 +39,8 @@ impl Grant {
     pub fn new(log_bytes_per_s: usize) -> Grant {
         let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, MAX_BYTES);
         let terms = Terms {
-            tolerance: Span::from_ms(crate::knob!("GTOL", TOLERANCE.ms()) as u64),
+            tolerance: TOLERANCE,
+            line_time: LINE_TIME,
             step_bytes: STEP_BYTES,
             idle_bytes,
             max_bytes: MAX_BYTES,
@@ -48,7 +50,7 @@ impl Grant {
 
     /// A fragment that was signed at `signed_at` is saved. `unsaved_bytes` include it.
     pub fn saved(&mut self, ctx: &Context, slot: Slot, signed_at: Moment, unsaved_bytes: usize) {
-        self.credit.saved(ctx.now, slot, signed_at, unsaved_bytes);
+        self.credit.saved(ctx.now, slot, signed_at, unsaved_bytes, &ctx.line);
     }
 
     pub fn hear_behind(&mut self, ctx: &Context, duty: &Duty, from: GatewayId) {
@@ -66,12 +68,8 @@ impl Grant {
 
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
-        let window = if crate::knob!("BEH", 1) > 0.0 && self.outruns_relay(ctx, slot) {
-            (crate::knob!("CU", CATCH_UP_BYTES >> 10) as usize) << 10
-        } else {
-            self.credit.bytes_after(longest_wait)
-        };
-        window.min(ctx.line.bytes_in(Span::from_ms(crate::knob!("LCAP", 40) as u64)))
+        let window = self.credit.bytes_after(longest_wait, &ctx.line);
+        if self.outruns_relay(ctx, slot) { window.min(CATCH_UP_BYTES) } else { window }
     }
 }
 

@@ -98,9 +98,8 @@ impl Leader {
                 }
                 tail.push(&link.fragment);
             }
-            let tail = segment(chain, tail.into_iter().rev());
-            if ctx.line.affords_copies(ctx.now, tail.size() * duty.witnesses.len()) {
-                ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(tail));
+            if !ctx.line.is_narrow() {
+                ctx.send(duty.witnesses, Delivery::Urgent, Message::Log(segment(chain, tail.into_iter().rev())));
             }
         } else {
             // Only an adopted tail needs a checkpoint at once. Any other stays clear of the handoffs.
