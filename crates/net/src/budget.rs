@@ -175,18 +175,9 @@ impl Budget {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
     }
 
-    /// Whether plain datagrams may leave now: if the lowest tier could, or within the assured share once they have `waited`.
-    pub fn is_free(&self, now: Micros, waited: Micros) -> bool {
-        self.idle_at <= (now + Tier::CatchUp.allowed_backlog(0)) as f64 || self.is_owed(now, waited)
-    }
-
-    fn is_owed(&self, now: Micros, waited: Micros) -> bool {
-        waited >= ASSURED_AFTER && self.owed_at <= now as f64
-    }
-
-    /// Counts bytes of the relay or of catch-up against their assured share.
-    pub fn use_share(&mut self, now: Micros, bytes: usize) {
-        self.owed_at = later_by(self.owed_at, now, self.micros_for(bytes) / ASSURED_SHARE);
+    /// Whether the lowest tier could send now.
+    pub fn is_free(&self, now: Micros) -> bool {
+        self.idle_at <= (now + Tier::CatchUp.allowed_backlog(0)) as f64
     }
 
     fn micros_for(&self, bytes: usize) -> f64 {
@@ -199,13 +190,13 @@ impl Budget {
         let mut granted = count;
         // A rate that is only assumed is no reason to hold up the voting path.
         if tier != Tier::Urgent || self.measured.is_some() || self.stated_bytes_per_s.is_some() {
-            let is_owed = is_low && self.is_owed(now, waited);
+            let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
             granted = count.min((room / self.micros_for(unit_bytes)).ceil() as usize);
         }
         if is_low {
-            self.use_share(now, granted * unit_bytes);
+            self.owed_at = later_by(self.owed_at, now, self.micros_for(granted * unit_bytes) / ASSURED_SHARE);
         }
         self.charge(now, granted * unit_bytes);
         granted

@@ -1,6 +1,6 @@
 //! The public handle.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
@@ -96,9 +96,9 @@ impl Network {
         self.driver.inline(|out| self.driver.endpoint.send_plain(self.driver.now(), to, contents, each_bytes, out));
     }
 
-    /// Whether the line has room for plain datagrams. Those that have `waited` a while are assured a share of it.
-    pub fn is_line_free(&self, waited: Duration) -> bool {
-        self.driver.endpoint.shared.budget.lock().is_free(self.driver.now(), waited.as_micros() as u64)
+    /// Whether the line has room for what has the lowest priority.
+    pub fn is_line_free(&self) -> bool {
+        self.driver.endpoint.shared.budget.lock().is_free(self.driver.now())
     }
 
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.

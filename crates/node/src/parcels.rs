@@ -3,7 +3,7 @@
 //! A gateway's votes must not wait behind them, on its cores or on its line. So they leave as the line has room, and those
 //! for followers only once none for a gateway is left.
 
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc};
 
 use parking_lot::Mutex;
 use tidewater_relay::{Datagrams, Parcel};
@@ -66,9 +66,7 @@ impl Worker {
         let now = self.shared.runtime.micros();
         let Some(queue) = (0..self.queues.len()).find(|queue| self.refill(*queue, now)) else { return Next::WhenWoken };
         let network = self.shared.network();
-        // The next leaders need the log, so only those for gateways have a claim on a line that is full.
-        let waited = if queue == 0 { now.saturating_sub(self.coded[queue].0) } else { 0 };
-        if self.shared.gateway && !network.is_line_free(Duration::from_micros(waited)) {
+        if self.shared.gateway && !network.is_line_free() {
             return Next::At(now + LOOK_AGAIN_MICROS);
         }
         if let Some(Datagrams { to, contents, each_bytes }) = self.coded[queue].1.pop_front() {

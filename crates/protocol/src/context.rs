@@ -26,8 +26,6 @@ pub(crate) struct Context {
     pub outputs: Vec<Output>,
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
-    /// Its line is too slow to lead.
-    pub line_is_thin: bool,
     pub loss: Loss,
     pub line: Line,
     /// The highest wish that is on disk.
@@ -50,7 +48,6 @@ impl Context {
             unix_ms,
             outputs,
             loopback,
-            line_is_thin: false,
             loss: Loss::default(),
             line: Line::default(),
             synced_wish: Slot(0),

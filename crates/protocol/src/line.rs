@@ -8,7 +8,7 @@ use crate::{Moment, Span};
 /// What copies may take of a line that was neither stated nor has run full, which is 600 Mbit/s.
 const ASSUMED_COPY_BYTES_PER_S: u64 = 75_000_000;
 /// They may take one of this many parts of any other.
-const COPY_PARTS: u64 = 2;
+const COPY_PARTS: u64 = 3;
 /// Copies may run ahead of their share by this much.
 const BURST: Span = Span::from_ms(10);
 /// Below 100 Mbit/s, ten copies leave too far apart for the outline that waits for them.
@@ -62,5 +62,24 @@ impl Line {
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
         let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
         self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of a second's 1,000 pieces, with copies of 100 KB each, are copied.
+    fn copied(limit_bytes_per_s: Option<u64>) -> usize {
+        let mut line = Line { limit_bytes_per_s, ..Line::default() };
+        (0..1_000).filter(|ms| line.affords_piece_copies(Moment::from_ms(*ms), 100_000)).count()
+    }
+
+    #[test]
+    fn copies_keep_within_their_share_of_the_line() {
+        assert_eq!(copied(Some(400_000_000)), 1_000);
+        assert!((100..=750).contains(&copied(None)), "{}", copied(None));
+        assert!((1..=100).contains(&copied(Some(30_000_000))));
+        assert_eq!(copied(Some(NARROW_BYTES_PER_S - 1)), 0);
     }
 }

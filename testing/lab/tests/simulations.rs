@@ -60,6 +60,16 @@ fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
     assert_within(&report(&["network.line_mbit_s=250"]), 52.0, 19_500.0);
 }
 
+/// Without dealing and without windows that fit the line, nothing at all is saved.
+#[test]
+fn a_chain_on_lines_far_too_slow_for_its_load_goes_on_saving() {
+    let fault = "fault=[{ at_s = 0, target = 'gateways', count = 12, action = 'throttle', for_s = 8 }]";
+    let small = ["cluster.gateways=12", "cluster.followers=0", "traffic.rate=[[0, 2000]]", "duration_s=8"];
+    let settings = [&small[..], &["network.throttle_mbit_s=5", fault]].concat();
+    let report: Value = serde_json::from_str(&report_text(&settings, 2)).unwrap();
+    assert!(report["longest_gap_ms"].as_u64().unwrap() < 2_000, "{}", report["longest_gap_ms"]);
+}
+
 #[test]
 fn a_takeover_keeps_to_its_wait_and_its_packets() {
     let report = report(&["fault=[{ at_s = 0, offset_ms = 1900, target = 'leader', action = 'kill' }]"]);

@@ -19,9 +19,7 @@ impl Session {
         let line_bytes = sealed_bytes + datagrams * UDP_IP_HEADER_BYTES;
         step.shared.counters.payload_bytes_sent.add(contents.len());
         self.unconfirmed_bytes += line_bytes;
-        let mut budget = step.shared.budget.lock();
-        budget.use_share(now, line_bytes);
-        budget.settle(now, line_bytes, 0, step.path.priority);
+        step.shared.budget.lock().settle(now, line_bytes, 0, step.path.priority);
         step.out.exempt_from_ration(sealed_bytes);
     }
 

@@ -3,8 +3,8 @@
 //! A window should close only if that shortens the trip, and delay alone does not tell: busy processors and loss lengthen
 //! trips by a tenth of a second, whatever is in flight. So two limits apply.
 //!
-//! - Once its holder's line has run full and trips are slow, the window is what that line carries in a set time.
-//! - Otherwise it only bounds the queue, as in FAST TCP, with a tolerance above the noise. The quickest round of a slot is
+//! - Once its holder's line has run full, the window is at most what that line carries in a set time.
+//! - Beyond that it only bounds the queue, as in FAST TCP, with a tolerance above the noise. The quickest round of a slot is
 //!   taken for distance. Past the tolerance the window moves halfway to what would have crossed in the tolerated time, plus
 //!   a step. So it settles where its holder has one step in the queue beyond the tolerance, and holders that share a queue
 //!   get equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
@@ -15,10 +15,9 @@ use crate::{Moment, Span, line::Line};
 
 /// What is assumed of a trip before any has been measured.
 const FIRST_TRIP: Span = Span::from_ms(25);
-/// A quicker trip shows that no line is full now, whatever was measured before.
-const SLOW_TRIP: Span = Span::from_ms(100);
 /// A silence is unusual once it is this much longer than a trip.
 const SILENCE_MARGIN: Span = Span::from_ms(25);
+/// The narrowest window, on the slowest line.
 const LEAST_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy)]
@@ -111,7 +110,7 @@ impl Credit {
     pub fn bytes_after(&self, silence: Span, line: &Line) -> usize {
         let usual = self.trip() + SILENCE_MARGIN;
         let bytes = scale(self.bytes, usual, silence.max(usual)).max(self.step_bytes());
-        if self.is_base_stale || silence > SLOW_TRIP { bytes.min(self.line_bytes(line)) } else { bytes }
+        bytes.min(self.line_bytes(line))
     }
 
     /// Something that was sent at `sent_at` has been saved in `slot`. `in_flight` bytes were unsaved until now.
@@ -137,9 +136,8 @@ impl Credit {
                 Some(left) => self.draining_rounds = left,
                 None => self.adjust(),
             }
-            if is_first || self.trip() > SLOW_TRIP {
-                self.bytes = self.bytes.min(self.line_bytes(line));
-            }
+            // So that it opens gradually when the line's limit goes.
+            self.bytes = self.bytes.min(self.line_bytes(line));
         }
     }
 
@@ -256,7 +254,13 @@ mod tests {
     fn an_unused_window_does_not_grow_and_closes_while_nothing_is_saved() {
         let mut credit = Credit::new(TERMS);
         (1..100).for_each(|round| {
-            credit.saved(Moment::from_ms(round * 25), Slot(1), Moment::from_ms((round - 1) * 25), 1_000)
+            credit.saved(
+                Moment::from_ms(round * 25),
+                Slot(1),
+                Moment::from_ms((round - 1) * 25),
+                1_000,
+                &Line::default(),
+            )
         });
         assert_eq!(
             [0, 50, 200, 5_000].map(|ms| credit.bytes_after(ms * MS, &Line::default()) >> 10),

@@ -72,8 +72,8 @@ impl Strain {
         let stutters = self.lateness > if declines { STUTTER / 4 } else { STUTTER }
             && self.lateness > usual_lateness * if declines { 2 } else { 4 };
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
-        ctx.line_is_thin = self.line_bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
-        let is_too_slow = ctx.line_is_thin || self.probe.finds_line_thin();
+        let is_thin = self.line_bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
+        let is_too_slow = is_thin || self.probe.finds_line_thin();
         let reason =
             if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
         if reason != self.reason {

@@ -11,6 +11,7 @@ mod appeals;
 mod attendance;
 mod clients;
 mod clocks;
+mod dealing;
 mod links;
 mod probes;
 mod proofs;

@@ -16,9 +16,10 @@ use crate::{
     node::BEHIND,
 };
 
+/// Above what crowded machines and heavy loss add to a trip.
 const TOLERANCE: Span = Span::from_ms(200);
 /// Dealing and the relay take nearly three times as long. It is also all that a takeover has to fetch.
-const LINE_TIME: Span = Span::from_ms(40);
+const LINE_TIME: Span = Span::from_ms(30);
 const STEP_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 6 << 20;
 /// The window while the relay catches up. The intake gives it to the lightest gateways first.

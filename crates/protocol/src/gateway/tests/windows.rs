@@ -23,6 +23,39 @@ fn a_leaders_window_opens_on_a_fast_line_however_far_its_witnesses_are() {
 }
 
 #[test]
+fn a_leaders_window_fits_a_slow_line_from_the_start_of_each_slot() {
+    const BYTES_PER_MS: usize = 1_000;
+    let mut rig = Rig::voting();
+    let (ctx, mut grant) = (&mut rig.base.ctx, Grant::new(0));
+    ctx.line.limit_bytes_per_s = Some(1_000 * BYTES_PER_MS as u64);
+    for _round in 0..20 {
+        let (bytes, signed_at) = (grant.bytes(ctx, Slot(1), Span::ZERO), ctx.now);
+        // Dealing and the relay leave the log a fifth of the line at least.
+        let wait = MS * (5 * bytes / BYTES_PER_MS) as u64;
+        assert!(bytes >= 20_000 && wait <= 500 * MS, "{bytes}");
+        ctx.now += wait;
+        grant.saved(ctx, Slot(1), signed_at, bytes);
+    }
+}
+
+/// As on crowded machines, where a trip now and then is quick.
+#[test]
+fn slow_trips_that_no_queue_causes_do_not_hold_a_gateway_below_its_load() {
+    const BYTES_PER_MS: usize = 3_000;
+    let mut rig = Rig::voting();
+    let (ctx, credit) = (&mut rig.base.ctx, &mut rig.gateway.outbox.credit);
+    let (mut offered, mut saved) = (0, 0);
+    for round in 0..200 {
+        let trip_ms = if round % 20 < 2 { 10 } else { 40 + ctx.random() % 80 };
+        offered += BYTES_PER_MS * trip_ms as usize;
+        let (in_flight, sent_at) = ((offered - saved).min(credit.bytes_after(Span::ZERO, &ctx.line)), ctx.now);
+        (ctx.now, saved) = (ctx.now + MS * trip_ms, saved + in_flight);
+        credit.saved(ctx.now, Slot(1 + round / 20), sent_at, in_flight, &ctx.line);
+        assert!(offered - saved < 100 * BYTES_PER_MS, "{} bytes wait in round {round}", offered - saved);
+    }
+}
+
+#[test]
 fn a_leader_slows_down_only_while_most_gateways_off_duty_are_behind() {
     let mut rig = Rig::among(64);
     let (ctx, mut grant) = (&mut rig.base.ctx, Grant::new(0));
