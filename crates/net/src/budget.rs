@@ -12,8 +12,8 @@ use crate::{MS, Micros, SECOND};
 
 /// A link with a standing queue of this much counts as queued. No tier but the first builds as much.
 pub const QUEUED: Micros = 8 * MS;
-/// From this much on, the rate is not raised.
-const QUEUE_BEGINS: Micros = 2 * MS;
+/// From this much on, the rate is not raised. Reports lag, so a later stop would overshoot by tens of milliseconds.
+const QUEUE_BEGINS: Micros = MS / 2;
 /// Either shows that the line never idles: a queue this long, or that this multiple of what it carries is sent.
 const LONG_QUEUE: Micros = 30 * MS;
 const FALLING_BEHIND: f64 = 1.2;

@@ -43,9 +43,7 @@ fn relay(world: &mut World, round: u64) {
 #[test]
 fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
     let cases = [(0.0, 50 * MS), (0.2, 100 * MS)];
-    for (seed, (loss, p99_ceiling)) in
-        (0..std::env::var("N").map_or(16, |n| n.parse().unwrap())).flat_map(|seed| cases.map(|case| (seed, case)))
-    {
+    for (seed, (loss, p99_ceiling)) in (0..16).flat_map(|seed| cases.map(|case| (seed, case))) {
         let mut world = behind_a_line(5, config(0));
         world.random.seed(seed);
         world.set_loss(loss, 1.0);
@@ -55,10 +53,6 @@ fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
         let before = world.bytes[&0];
         let delays = vote(&mut world, 4_000 * MS, relay);
         let (rate, sent) = (found_rate(&world).unwrap(), world.bytes[&0] - before);
-        if std::env::var("N").is_ok() {
-            eprintln!("RES {loss} {rate} {sent} {} {}", delays[delays.len() / 2], delays[delays.len() * 99 / 100]);
-            continue;
-        }
         assert!((4_000_000..6_000_000).contains(&rate), "{rate}");
         assert!((16_000_000..21_000_000).contains(&sent), "{sent} bytes in 4 s");
         let (p50, p99) = (delays[delays.len() / 2], delays[delays.len() * 99 / 100]);
