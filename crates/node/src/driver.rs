@@ -12,6 +12,7 @@ use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
 use crate::{
+    dealing::Dealer,
     environment::WrapMachine,
     lane::{Lane, Spec},
     outlets::{Audience, Journal},
@@ -66,6 +67,7 @@ pub struct Driver {
     last_sync: u64,
     /// Coding a bundle takes too long for a turn of the protocol.
     publisher: Arc<Lane<Job>>,
+    dealer: Dealer,
     backlog_at: u64,
 }
 
@@ -82,7 +84,8 @@ impl Driver {
                 _ = relay.offer(jobs.into_iter().map(|(_, job)| job).collect(), MAX_FRAGMENT_BYTES);
             },
         );
-        Ok(Driver { shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
+        let dealer = Dealer::new(&shared);
+        Ok(Driver { dealer, shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
     }
 
     pub fn machine(&mut self) -> &mut dyn Machine {
@@ -118,7 +121,7 @@ impl Driver {
     fn send_messages(&self, outputs: Vec<Output>) -> Vec<Output> {
         let (network, mut others) = (self.shared.network(), Vec::new());
         network.send_all(outputs.into_iter().filter_map(|output| match output {
-            Output::Send { mut to, delivery, message } => {
+            Output::Send { mut to, delivery, message } if delivery != Delivery::Dealt => {
                 to.retain(|peer| delivery != Delivery::Repeat || !network.is_backed_up(peer, Class::Urgent));
                 Some((to, wire::class(delivery), wire::encode(&message)))
             }
@@ -133,7 +136,9 @@ impl Driver {
     fn carry_out(&mut self, now: Now, output: Output) {
         let (shared, Outlets { journal, audience, server }) = (&self.shared, &self.outlets);
         match output {
-            Output::Send { .. } => unreachable!("a turn's messages are sent first"),
+            // A turn's other messages are sent first.
+            Output::Send { message, .. } => self.dealer.deal(message),
+            Output::Gathered { from, message } => self.dealer.check(from, message),
             Output::Store(record) => journal.append(record),
             Output::Sync(number) => {
                 self.last_sync = self.sync_base + number;
@@ -202,7 +207,13 @@ impl Turns for Driver {
         if self.shared.gateway && started.at.micros() >= self.backlog_at {
             self.backlog_at = started.at.micros() + BACKLOG_MICROS;
             self.machine.handle(started, Input::Backlog(self.shared.log.backlog_bytes()));
-            self.machine.handle(started, Input::Line { bytes_per_s: self.shared.network().line_bytes_per_s() });
+            self.machine.handle(
+                started,
+                Input::Line {
+                    bytes_per_s: self.shared.network().line_bytes_per_s(),
+                    limit_bytes_per_s: self.shared.network().limit_bytes_per_s(),
+                },
+            );
             let UsualLoss { datagrams, run, fleeting } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
-use crate::{Delivery, Event, Loss, Message, Moment, Now, Output, Span};
+use crate::{Delivery, Event, Loss, Message, Moment, Now, Output, Span, line::Line};
 
 pub(crate) use crate::time::MS;
 
@@ -26,11 +26,10 @@ pub(crate) struct Context {
     pub outputs: Vec<Output>,
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
-    /// Its line is too slow to lead, so it sends no copies of its pieces either.
-    pub line_is_thin: bool,
     pub loss: Loss,
     /// The machines on duty have cores to spare, so messages need not be saved.
     pub has_headroom: bool,
+    pub line: Line,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     /// Each with the number of the sync that releases it, and when it began to wait.
@@ -51,9 +50,9 @@ impl Context {
             unix_ms,
             outputs,
             loopback,
-            line_is_thin: false,
             loss: Loss::default(),
             has_headroom: false,
+            line: Line::default(),
             synced_wish: Slot(0),
             deferred,
             syncs: 0,

@@ -7,8 +7,10 @@
 mod accuser;
 mod chain;
 mod context;
+mod dealing;
 mod gateway;
 mod io;
+mod line;
 mod message;
 mod node;
 mod outline;
@@ -20,6 +22,7 @@ mod stretch;
 mod time;
 mod watch;
 
+pub use dealing::{ShardList, deal};
 pub use gateway::{
     RecentIds,
     attendance::{Attendance, Attendee, Condition},

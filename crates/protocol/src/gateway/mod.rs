@@ -216,7 +216,10 @@ impl Gateway {
             (Input::Replay(ids), _) => self.seen = ids.0,
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
-            (Input::Line { bytes_per_s }, _) => self.strain.line_bytes_per_s = bytes_per_s,
+            (Input::Line { bytes_per_s, limit_bytes_per_s }, _) => {
+                self.strain.line_bytes_per_s = bytes_per_s;
+                base.ctx.line.limit_bytes_per_s = limit_bytes_per_s;
+            }
             (Input::Loss(loss), _) => base.ctx.loss = loss,
             (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),

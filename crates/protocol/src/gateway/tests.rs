@@ -12,6 +12,7 @@ mod attendance;
 mod carrying;
 mod clients;
 mod clocks;
+mod dealing;
 mod links;
 mod probes;
 mod proofs;

@@ -16,8 +16,10 @@ use crate::{
     node::BEHIND,
 };
 
-/// Wider than a gateway's, so that gateways hold back first and the leader only if they do not.
-const TOLERANCE: Span = Span::from_ms(100);
+/// Above what crowded machines and heavy loss add to a trip.
+const TOLERANCE: Span = Span::from_ms(200);
+/// Dealing and the relay take nearly three times as long. It is also all that a takeover has to fetch.
+const LINE_TIME: Span = Span::from_ms(30);
 const STEP_BYTES: usize = 32 << 10;
 const MAX_BYTES: usize = 6 << 20;
 /// The window while the relay catches up. The intake gives it to the lightest gateways first.
@@ -37,13 +39,19 @@ pub(in crate::gateway) struct Grant {
 impl Grant {
     pub fn new(log_bytes_per_s: usize) -> Grant {
         let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, MAX_BYTES);
-        let terms = Terms { tolerance: TOLERANCE, step_bytes: STEP_BYTES, idle_bytes, max_bytes: MAX_BYTES };
+        let terms = Terms {
+            tolerance: TOLERANCE,
+            line_time: LINE_TIME,
+            step_bytes: STEP_BYTES,
+            idle_bytes,
+            max_bytes: MAX_BYTES,
+        };
         Grant { credit: Credit::new(terms), behind_at: BTreeMap::new() }
     }
 
     /// A fragment that was signed at `signed_at` is saved. `unsaved_bytes` include it.
     pub fn saved(&mut self, ctx: &Context, slot: Slot, signed_at: Moment, unsaved_bytes: usize) {
-        self.credit.saved(ctx.now, slot, signed_at, unsaved_bytes);
+        self.credit.saved(ctx.now, slot, signed_at, unsaved_bytes, &ctx.line);
     }
 
     pub fn hear_behind(&mut self, ctx: &Context, duty: &Duty, from: GatewayId) {
@@ -61,7 +69,8 @@ impl Grant {
 
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
-        if self.outruns_relay(ctx, slot) { CATCH_UP_BYTES } else { self.credit.bytes_after(longest_wait) }
+        let window = self.credit.bytes_after(longest_wait, &ctx.line);
+        if self.outruns_relay(ctx, slot) { window.min(CATCH_UP_BYTES) } else { window }
     }
 }
 
