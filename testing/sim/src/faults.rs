@@ -48,12 +48,7 @@ impl World<'_> {
             Target::Bystanders(count) => self
                 .rng
                 .choose_multiple((0..gateways).filter(|host| *host != leader && !witnesses.contains(host)), count),
-            Target::Outsiders(count) => {
-                let on_duty =
-                    [duty, self.duty(running + 1)].map(|duty| duty.witnesses.into_iter().chain([duty.leader]));
-                let on_duty = Vec::from_iter(on_duty.into_iter().flatten().map(|id| self.host_of(id)));
-                self.rng.choose_multiple((0..gateways).filter(|host| !on_duty.contains(host)), count)
-            }
+            Target::Hosts(hosts) => hosts.to_vec(),
             Target::Gateways(count) => self.rng.choose_multiple(0..gateways, count),
             Target::Followers(count) => self.rng.choose_multiple(hosts.skip(gateways + self.plan.spares), count),
             Target::Zone => hosts.filter(|host| self.hosts[*host].zone == self.hosts[leader].zone).collect(),

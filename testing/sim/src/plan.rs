@@ -41,8 +41,8 @@ pub enum Target {
     Savers,
     /// Gateways that neither lead nor witness the running slot.
     Bystanders(usize),
-    /// Gateways that are on duty neither in the running slot nor in the next.
-    Outsiders(usize),
+    /// These hosts. Random targets share their draws with the network, so any change to the traffic changes them.
+    Hosts(&'static [usize]),
     Gateways(usize),
     Followers(usize),
     /// The leader's zone.

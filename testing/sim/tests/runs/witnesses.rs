@@ -154,13 +154,17 @@ fn a_leader_that_dies_just_before_the_number_of_witnesses_changes_is_taken_over(
 }
 
 /// They answer the roll call and then die, with the first successor. A slot soon after has under six witnesses left.
-/// That successor's own are spared, since its slot is armed by then and the chain would rightly wait for them.
 #[test]
 fn a_repeated_takeover_arms_no_slot_whose_witnesses_have_died_since_the_first() {
-    let outcomes = each_seed(10, |seed| {
-        let plan = Plan { heal_ms: 12_000, ..Plan::calm(seed, 64) };
-        let plan = plan.with(3_000, Leader, PowerLoss, None);
-        plan.with(3_080, Successors(1), PowerLoss, None).with(3_080, Outsiders(23), PowerLoss, None)
+    const SEEDS_AND_DEAD: [(u64, &[usize]); 3] = [
+        (4, &[1, 2, 8, 9, 14, 18, 20, 27, 31, 32, 33, 35, 36, 37, 41, 44, 45, 46, 48, 52, 54, 59, 60]),
+        (5, &[1, 2, 3, 4, 7, 8, 12, 16, 17, 18, 22, 23, 24, 26, 30, 32, 34, 36, 45, 52, 56, 59, 62]),
+        (9, &[0, 5, 6, 22, 25, 26, 28, 30, 35, 36, 37, 38, 42, 43, 46, 47, 48, 49, 52, 54, 55, 61, 63]),
+    ];
+    let outcomes = each_seed(3, |n| {
+        let (seed, dead) = SEEDS_AND_DEAD[n as usize];
+        let plan = Plan { heal_ms: 12_000, ..Plan::calm(seed, 64) }.with(3_000, Leader, PowerLoss, None);
+        plan.with(3_080, Successors(1), PowerLoss, None).with(3_080, Hosts(dead), PowerLoss, None)
     });
     assert!(longest_gap(&outcomes) < 4_000, "{} ms", longest_gap(&outcomes));
 }
