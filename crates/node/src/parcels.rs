@@ -14,8 +14,8 @@ use crate::shared::Shared;
 const MAX_WAITING_BYTES: usize = 16 << 20;
 /// A gigabit line sends what the budget lets ahead in twice this time.
 const LOOK_AGAIN_MICROS: Micros = 500;
-/// By then those for gateways, and those for followers, have been asked of someone else.
-const PATIENCE_MICROS: [Micros; 2] = [400_000, 150_000];
+/// By then a parcel's shards have been asked of someone else, or fetched.
+const PATIENCE_MICROS: Micros = 500_000;
 
 /// Parcels with the time at which each came, oldest first.
 #[derive(Default)]
@@ -77,7 +77,7 @@ impl Worker {
 
     /// Codes a queue's next parcel if the last has left or waited too long, and says whether there is anything to send.
     fn refill(&mut self, queue: usize, now: Micros) -> bool {
-        let is_fresh = |came_at: Micros| now < came_at + PATIENCE_MICROS[queue];
+        let is_fresh = |came_at: Micros| now < came_at + PATIENCE_MICROS;
         let (came_at, datagrams) = &mut self.coded[queue];
         while datagrams.is_empty() || !is_fresh(*came_at) {
             datagrams.clear();

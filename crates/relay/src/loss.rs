@@ -4,6 +4,7 @@
 const MEMORY: f32 = 4_000.0;
 /// Runs of loss count as no longer than this correlation makes them. Parity cannot mend longer ones.
 const MAX_CORRELATION: f32 = 0.85;
+const THRIFTY_DEVIATIONS: f32 = 1.2;
 
 /// How many standard deviations of bad luck a transmission is to survive.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,13 +32,27 @@ impl Loss {
         self.runs = (self.runs + runs as f32) * kept;
     }
 
+    fn share(&self) -> f32 {
+        (self.lost / self.sent).min(0.5)
+    }
+
+    /// How many times more the number of losses varies than if they were independent.
+    fn dispersion(&self) -> f32 {
+        let loss_follows_loss = 1.0 - self.runs / self.lost.max(f32::MIN_POSITIVE);
+        let correlation = ((loss_follows_loss - self.share()) / (1.0 - self.share())).clamp(0.0, MAX_CORRELATION);
+        (1.0 + correlation) / (1.0 - correlation)
+    }
+
+    /// The margin for a receiver that has the time for a top-up. Under independent loss a few more symbols save most
+    /// top-ups, each of which takes two sends. Under bursts the same would take many more.
+    pub fn thrifty_margin(&self) -> Margin {
+        Margin(THRIFTY_DEVIATIONS / self.dispersion())
+    }
+
     /// How many to send so that `needed` arrive. It is never much more than twice that, so loss cannot feed itself.
     pub fn enough_for(&self, needed: usize, Margin(deviations): Margin) -> usize {
-        let lost = (self.lost / self.sent).min(0.5);
-        let arrives = 1.0 - lost;
-        let loss_follows_loss = 1.0 - self.runs / self.lost.max(f32::MIN_POSITIVE);
-        let correlation = ((loss_follows_loss - lost) / arrives).clamp(0.0, MAX_CORRELATION);
-        let luck = deviations * (lost * arrives * (1.0 + correlation) / (1.0 - correlation)).sqrt();
+        let arrives = 1.0 - self.share();
+        let luck = deviations * (self.share() * arrives * self.dispersion()).sqrt();
         // Of n, about n × arrives − √n × luck get through. This is the √n at which that is enough.
         let root = (luck + (luck * luck + 4.0 * arrives * needed as f32).sqrt()) / (2.0 * arrives);
         ((root * root).round() as usize).clamp(needed, 2 * needed + 8)

@@ -20,9 +20,7 @@ const GATEWAY_REPAIR_STREAMS: usize = 2;
 /// What a gateway may send to repair followers, in quarters of the stream.
 const GATEWAY_SPARE_QUARTERS: usize = 2;
 /// A top-up delays all who are below its receiver, so one that passes its shards on gets enough parity to need few.
-pub(crate) const RELAY_MARGIN: Margin = Margin(2.0);
-/// Most parcels go to a leaf, which has the time for a top-up. This margin takes about the fewest bytes.
-const LEAF_MARGIN: Margin = Margin(0.15);
+pub(crate) const RELAY_MARGIN: Margin = Margin(1.9);
 
 /// Bytes that may be sent. Each bundle earns some, pushes always spend, and repairs get what is left.
 #[derive(Default)]
@@ -163,7 +161,7 @@ impl Relay {
         if passing.pushed & 1 << stripe != 0 || indices.is_empty() {
             return;
         }
-        let margin = |feeds| if feeds { RELAY_MARGIN } else { LEAF_MARGIN };
+        let margin = |feeds| if feeds { RELAY_MARGIN } else { self.inbox.loss.thrifty_margin() };
         let children = self.children.to_feed(stripe, passing.bundle.manifest.is_large());
         let to = Vec::from_iter(children.map(|(key, feeds)| Recipient { key, margin: margin(feeds) }));
         if !to.is_empty()

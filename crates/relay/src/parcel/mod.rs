@@ -29,7 +29,7 @@ const SYMBOL_HEADER_BYTES: usize = 18;
 const SYMBOL_ALIGN: usize = 32;
 const MIN_SYMBOL_BYTES: usize = 256;
 /// Large datagrams are used only as far as a parcel still has this many, since few need much more parity.
-const ENOUGH_SYMBOLS: usize = 24;
+const ENOUGH_SYMBOLS: usize = 12;
 const USUAL_SYMBOL_BYTES: usize = 1_152;
 /// A quarter of the largest bundle, with its manifest.
 const MAX_PARCEL_BYTES: usize = MAX_BUNDLE_BYTES / 4 + (8 << 10);

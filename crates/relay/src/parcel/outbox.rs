@@ -12,7 +12,7 @@ use crate::{
     loss::{Loss, Margin},
 };
 
-const KEEP: u64 = 400 * MS;
+const KEEP: u64 = 700 * MS;
 const MAX_KEPT_BYTES: usize = 32 << 20;
 /// Whatever a peer asks for, the top-ups of a block come to no more than its data and this many symbols.
 const SPARE_SYMBOLS: usize = 16;

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
 use super::*;
-use crate::{MS, Output, io::Io, loss::Margin};
+use crate::{MS, Output, io::Io};
 
 const SENDER: PublicKey = PublicKey([1; 32]);
 const RECEIVER: PublicKey = PublicKey([2; 32]);
@@ -31,7 +31,7 @@ impl Link {
         let mut message = vec![0; bytes];
         self.rng.fill(&mut message[..]);
         let parcel = self.outbox.wrap(message.clone().into(), [0; 4], false, false);
-        let recipient = Recipient { key: RECEIVER, margin: Margin(0.15) };
+        let recipient = Recipient { key: RECEIVER, margin: self.inbox.loss.thrifty_margin() };
         self.outbox.send(&mut self.io, &self.inbox.loss, parcel, &[recipient]);
         message.into()
     }
@@ -83,14 +83,14 @@ fn parcels_of_every_size_arrive_whole_in_datagrams_of_every_size() {
 /// A fifth is lost, so nothing could do with less than 1.25.
 #[test]
 fn top_ups_keep_the_bytes_near_what_the_loss_demands() {
-    for (loss, most) in [([0.0, 0.0], 1.02), ([0.2, 0.2], 1.35), ([0.0625, 0.75], 1.47)] {
+    for (loss, most) in [([0.0, 0.0], 1.03), ([0.2, 0.2], 1.41), ([0.0625, 0.75], 1.48)] {
         let mut link = Link::new(1_170, loss);
         for _ in 0..500 {
             link.send(55_000);
             link.settle();
         }
         let ratio = link.sent_bytes as f64 / (500.0 * 55_000.0);
-        assert!(link.delivered.len() >= 497 && ratio <= most + 0.01, "{} arrived for {ratio}", link.delivered.len());
+        assert!(link.delivered.len() >= 497 && ratio <= most, "{} arrived for {ratio}", link.delivered.len());
     }
 }
 
