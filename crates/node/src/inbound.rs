@@ -125,8 +125,8 @@ impl Inbound {
     fn route(&self, from: &PublicKey, bytes: &Bytes) -> Route<'_> {
         let (shared, relayed) = (&self.shared, is_relayed(bytes));
         let (lane, inline_bytes) = match Channel::claimed(bytes) {
-            // Relaying is a follower's main job, and it has no votes that this could hold up.
-            None if relayed && !shared.gateway => return Route::Here,
+            // A follower that cannot keep up must not leave its backlog in the socket, where a proof would wait behind it.
+            None if relayed && !shared.gateway => (&self.shards, INLINE_SHARD_BYTES),
             None if !relayed => return Route::Nowhere,
             Some(Channel::Proofs) if shared.peers.is_gateway(from) || self.has_room_for_proof(bytes.len()) => {
                 (&self.proofs, 0)

@@ -16,7 +16,7 @@ use crate::{
 
 /// How long after a bundle's first shard a gateway and a follower ask for the rest, and how long between tries.
 const GATEWAY_WAIT: u64 = 28 * MS;
-const FOLLOWER_WAIT: u64 = 45 * MS;
+const FOLLOWER_WAIT: u64 = 60 * MS;
 /// A spreader has its first shard a leg earlier than the others.
 pub(crate) const HEAD_START: u64 = 10 * MS;
 const MAX_TRIES: usize = 4;

@@ -21,7 +21,7 @@ const MAX_PER_SLOT: usize = 8_192;
 const CALM_WAIT: u64 = 20 * MS;
 const MAX_SLACK: u64 = 500 * MS;
 /// A parent is late if its shards come this long after the bundle's first.
-pub(crate) const LATE: u64 = 80 * MS;
+pub(crate) const LATE: u64 = 90 * MS;
 
 /// A bundle and what the node has done about it. The `u8` fields hold a bit for each stripe, and the masks of
 /// type `u64` one for each shard.

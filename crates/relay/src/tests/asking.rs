@@ -31,7 +31,7 @@ fn a_follower_asks_its_standby_for_what_is_missing_and_repairs_within_its_budget
     let shards = cut(leader(SLOT), SLOT, &bytes);
     assert_eq!(bench.give(key(200).public(), &shards), Seen::default(), "a stranger starts no bundle");
     pushed[..3].iter().for_each(|n| drop(bench.give(parents[*n], [&shards[*n]])));
-    assert_eq!(bench.wait(50).wants(), [(parents[standby], vec![standby as u8])]);
+    assert_eq!(bench.wait(65).wants(), [(parents[standby], vec![standby as u8])]);
 
     let (early, id) = (key(200).public(), bundle(leader(SLOT), SLOT, &bytes, &[], 8).id);
     let want = Message::Want { bundle: id, indices: vec![pushed[3] as u8] };
