@@ -166,6 +166,9 @@ fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
                 shared.metrics.dropped("backed_up");
                 continue;
             }
+            if matches!(message, Message::Log(_)) {
+                shared.metrics.fetched_bytes.inc_by(bytes.len() as u64);
+            }
             message_bytes += bytes.len() + size_of_val(&message);
             messages.push((from, message));
         } else {

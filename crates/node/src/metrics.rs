@@ -96,6 +96,7 @@ pub struct Metrics {
     skipped_slots: IntCounter,
     pub offences: IntCounter,
     pub served_bytes: IntCounter,
+    pub fetched_bytes: IntCounter,
     pub disk_stalled: IntGauge,
 }
 
@@ -131,6 +132,10 @@ impl Metrics {
             skipped_slots: counter("skipped_slots_total", "Slots that stayed empty"),
             offences: counter("offences_total", "Proofs of lying that the node has come to hold"),
             served_bytes: counter("served_bytes_total", "Bytes of the log read from disk for peers"),
+            fetched_bytes: counter(
+                "fetched_bytes_total",
+                "Bytes of the log that came from peers, and not by the relay",
+            ),
             disk_stalled: enrol(&registry, IntGauge::new("disk_stalled", "1 while writes to the journal fail")),
             registry,
         }

@@ -72,12 +72,8 @@ impl Node {
                 segment.certificates.iter().for_each(|certificate| chain.certify(ctx, certificate.clone()));
                 if from != ctx.key.public() {
                     repair.answered(ctx, chain, from, segment, news);
-                } else if news
-                    && segment.fragments.last().is_some_and(|last| chain.connected(&last.id().hash).is_some())
-                {
-                    repair.relay_is_working(ctx);
-                } else if !news && self.gateway.is_none() {
-                    repair.overtook_relay(ctx);
+                } else {
+                    repair.relayed(ctx, chain, segment, news);
                 }
             }
             Message::Certified { certificate, .. } | Message::Horizon { floor: certificate, .. } => {

@@ -125,6 +125,8 @@ pub(crate) struct Repair {
     held: (Position, Moment),
     /// When the relay last brought fragments that lead on from the log.
     relayed_at: Moment,
+    /// The highest position that the relay has brought.
+    pub relayed_until: Position,
     usual_lag: Span,
     started: bool,
     /// When the bytes served so far will have been paid for.
@@ -266,15 +268,17 @@ impl Repair {
         }
     }
 
-    /// Notes that the relay has brought fragments that lead on from the log. An adopted tail has no certificates, so the
-    /// log does not grow while the relay carries one.
-    pub fn relay_is_working(&mut self, ctx: &Context) {
-        self.relayed_at = ctx.now;
-    }
-
-    /// Notes that the relay has brought only what the node had fetched already.
-    pub fn overtook_relay(&mut self, ctx: &Context) {
-        self.set_caution(ctx, self.caution(ctx) + RETRY / 2);
+    /// Notes what the relay or the ledger has brought, after the chain has taken it in.
+    pub fn relayed(&mut self, ctx: &Context, chain: &Chain, segment: &Segment, news: bool) {
+        let last = segment.fragments.last().map(|last| last.id());
+        self.relayed_until = self.relayed_until.max(last.map_or(self.relayed_until, |last| last.position));
+        if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
+            // An adopted tail has no certificates, so the log does not grow while the relay carries one.
+            self.relayed_at = ctx.now;
+        } else if !news && ctx.me.is_none() {
+            // The node had fetched it already.
+            self.set_caution(ctx, self.caution(ctx) + RETRY / 2);
+        }
     }
 
     fn set_caution(&mut self, ctx: &Context, caution: Span) {

@@ -115,6 +115,22 @@ fn followers_that_fail_in_every_way_do_not_stall_the_rest() {
     a_fifth_of_followers_fail(&["kill", "throttle", "spoil-shards", "drop-shards"]);
 }
 
+/// The witnesses' disks stall, so MiBs wait for their receipts, and then the leader dies.
+#[test]
+fn followers_get_a_long_adopted_tail_from_the_relay() {
+    let faults = "fault=[
+        { at_s = 0, offset_ms = 500, target = 'witnesses', count = 10, action = 'slow-disk', for_s = 1 },
+        { at_s = 0, offset_ms = 1300, target = 'leader', action = 'kill', for_s = 2 },
+    ]";
+    let load = ["rate=[[0, 2000]]", "traffic.payload_bytes=[[2000, 1.0]]", "duration_s=3", "warmup_s=2"];
+    let played = play_with(&[&load[..], &["gateways=20", "followers=20", faults]].concat(), |_| {});
+    assert_eq!(played.report.takeovers, 1);
+    let fetched = played.metric(Role::Follower, "tidewater_fetched_bytes_total");
+    let fetchers = fetched.iter().filter(|bytes| **bytes > 100_000.0).count();
+    eprintln!("{fetched:?}");
+    assert!(fetchers <= 2, "{fetched:?}");
+}
+
 /// The lag of running gateways behind the first that the relay serves. The leader and its witnesses are further on.
 fn gateways_lag(played: &Played) -> Histogram {
     let (simulation, world) = (&played.simulation, played.simulation.world());

@@ -85,9 +85,10 @@ pub(in crate::gateway) struct Leader {
 
 impl Leader {
     pub fn new(base: &mut Base, slot: Slot, duty: Duty, parent: Header, opening: Opening, save_time: Span) -> Leader {
+        let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
+        let publisher = Publisher::new(base, slot, duty, &parent, is_takeover);
         let Base { ctx, chain, .. } = base;
         let mut checkpoint = Every::default();
-        let is_takeover = matches!(opening.basis, Basis::Takeover { .. });
         if is_takeover {
             let (mut tail, mut bytes) = (Vec::new(), 0);
             for link in chain.ancestry(&parent.hash()) {
@@ -116,7 +117,7 @@ impl Leader {
             next_cut: ctx.now,
             resent_at: ctx.now,
             handing_over_at: Moment::START,
-            publisher: Publisher::new(chain, slot, duty, &parent, is_takeover),
+            publisher,
             shown: parent.position(),
             answered_at: BTreeMap::new(),
             beat: Every::default(),

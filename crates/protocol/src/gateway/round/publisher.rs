@@ -6,14 +6,15 @@ use crate::{
     Output, Span,
     chain::Chain,
     context::{Context, Every},
+    node::Base,
     repair::segment,
 };
 
 /// Each bundle wakes every node several times, so the relay waits for this long or for this many bytes.
 const PUBLISH_EVERY: Span = Span::from_ms(100);
 const PUBLISH_BYTES: usize = 128 << 10;
-/// A leader that was taken over from may not have relayed this much of what it had saved.
-const UNRELAYED_BYTES: usize = 384 << 10;
+/// Of what a failed leader relayed last, this much may have reached only some nodes.
+const REPEATED_BYTES: usize = 256 << 10;
 /// An adopted tail is relayed by this much at a time, beyond what is new. That is three times the peak's stream in all.
 const CATCH_UP_BYTES: usize = 448 << 10;
 
@@ -38,13 +39,17 @@ pub(super) struct Publisher {
 
 impl Publisher {
     /// For a slot that builds on `parent`. After a takeover all nodes would otherwise fetch the same stretch, so the
-    /// relay gets the whole adopted tail, and what lies just below it.
-    pub fn new(chain: &Chain, slot: Slot, duty: Duty, parent: &Header, is_takeover: bool) -> Publisher {
-        let (mut published, mut backlog_bytes, mut saved_bytes) = (parent.position(), 0, 0);
+    /// relay gets all that it has not carried yet.
+    pub fn new(base: &Base, slot: Slot, duty: Duty, parent: &Header, is_takeover: bool) -> Publisher {
+        let Base { ctx, chain, repair, .. } = base;
+        // The relay passes a witness by, which can only go by what was saved.
+        let (held, was_witness) = (chain.held.position(), ctx.witnesses(parent.slot));
+        let relayed = if was_witness { held } else { held.min(repair.relayed_until) };
+        let (mut published, mut backlog_bytes, mut repeated_bytes) = (parent.position(), 0, 0);
         for link in chain.ancestry(&parent.hash()).take_while(|_| is_takeover) {
             let (header, bytes) = (link.fragment.header(), link.fragment.size());
-            saved_bytes += if header.position() <= chain.held.position() { bytes } else { 0 };
-            if saved_bytes > UNRELAYED_BYTES {
+            repeated_bytes += if header.position() <= relayed { bytes } else { 0 };
+            if repeated_bytes > REPEATED_BYTES {
                 break;
             }
             backlog_bytes += bytes;
