@@ -16,7 +16,7 @@ use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
 
 use self::{
     pages::Pages,
-    sources::{Sources, is_excused, is_on_duty},
+    sources::{Sources, is_excused, is_on_duty, spare_gateways},
 };
 use crate::{
     Delivery, Message, Moment, Output, Span,
@@ -31,8 +31,9 @@ pub(crate) const SEGMENT_BYTES: usize = 1 << 20;
 const SMALL_PAGE_BYTES: usize = 512 << 10;
 /// About the last 10 ms of the log at peak.
 const RECENT_BYTES: usize = 96 << 10;
-/// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes.
-const RELAY_WAIT: Span = Span::from_ms(70);
+/// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes: at a
+/// follower, whose relay is still asking for shards until then, and at a gateway.
+const RELAY_WAITS: [Span; 2] = [Span::from_ms(150), Span::from_ms(70)];
 /// After this much silence a node asks around, in case the relay has passed it by.
 const SILENCE: Span = Span::from_ms(230);
 /// How long a gap is given to close by itself: briefly when a handoff waits for it.
@@ -124,7 +125,7 @@ pub(crate) struct Repair {
     /// The end of the log, and since when it has stood there.
     held: (Position, Moment),
     /// When the relay last brought fragments that lead on from the log.
-    relayed_at: Moment,
+    relayed_at: Option<Moment>,
     /// The highest position that the relay has brought.
     pub relayed_until: Position,
     usual_lag: Span,
@@ -177,9 +178,10 @@ impl Repair {
         let (caution, silent_at) =
             (self.caution(ctx), if is_new { Moment::START } else { chain.progress_at + SILENCE });
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
-        let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
-        let overdue_at =
-            stuck_at.min(silent_at).max(self.relayed_at + RELAY_WAIT) + self.usual_lag.max(caution) + self.read_delay;
+        let relay_wait = RELAY_WAITS[usize::from(ctx.me.is_some())];
+        let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + relay_wait);
+        let relayed_at = self.relayed_at.map_or(Moment::START, |at| at + relay_wait);
+        let overdue_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(caution) + self.read_delay;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging = (self.paging || is_new) && (is_old || best > held);
@@ -191,6 +193,10 @@ impl Repair {
             want.renewed_at = ctx.now;
             if ctx.now >= want.next_at {
                 want.sources = sources(ctx);
+                // A short silence is most often a takeover, which all followers meet at once. It must not busy the gateways.
+                if ctx.me.is_none() && best <= held && !is_old && ctx.since(chain.progress_at) < BEHIND {
+                    spare_gateways(ctx, &mut want.sources);
+                }
             }
         }
         let lacking = chain.best.header.end_index().saturating_sub(chain.held.header.end_index());
@@ -274,7 +280,7 @@ impl Repair {
         self.relayed_until = self.relayed_until.max(last.map_or(self.relayed_until, |last| last.position));
         if news && last.is_some_and(|last| chain.connected(&last.hash).is_some()) {
             // An adopted tail has no certificates, so the log does not grow while the relay carries one.
-            self.relayed_at = ctx.now;
+            self.relayed_at = Some(ctx.now);
         } else if !news && ctx.me.is_none() {
             // The node had fetched it already.
             self.set_caution(ctx, self.caution(ctx) + RETRY / 2);

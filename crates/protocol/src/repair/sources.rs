@@ -20,6 +20,14 @@ pub(super) fn is_excused(ctx: &Context, slot: Slot, gateway: GatewayId) -> bool 
     is_on_duty(ctx, slot, gateway) && ctx.schedule.epoch(slot).is_ok_and(|epoch| epoch.members.len() >= ENOUGH_GATEWAYS)
 }
 
+/// Leaves the gateways out of a sample, unless it holds nothing else.
+pub(super) fn spare_gateways(ctx: &Context, sample: &mut Vec<PublicKey>) {
+    let is_follower = |key: &PublicKey| ctx.schedule.id_of(key).is_none();
+    if sample.iter().any(is_follower) {
+        sample.retain(is_follower);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Sources {
     /// The follower that sent the last page. It has the next one too, and the link to it is up to speed.

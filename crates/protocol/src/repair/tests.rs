@@ -295,7 +295,7 @@ fn a_follower_that_reads_late_fetches_and_retries_that_much_later() {
         follower.chain.certify(&mut follower.ctx, Follower::holding(2).chain.held);
         first_requests(&mut follower, |_, _| {})
     });
-    assert_eq!(times, [[70, 150], [570, 1_650]]);
+    assert_eq!(times, [[150, 230], [650, 1_730]]);
 }
 
 #[test]
