@@ -127,7 +127,6 @@ fn followers_get_a_long_adopted_tail_from_the_relay() {
     assert_eq!(played.report.takeovers, 1);
     let fetched = played.metric(Role::Follower, "tidewater_fetched_bytes_total");
     let fetchers = fetched.iter().filter(|bytes| **bytes > 100_000.0).count();
-    eprintln!("{fetched:?}");
     assert!(fetchers <= 2, "{fetched:?}");
 }
 
