@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A follower's children. Each costs up to 0.3 of the stream, which leaves half a stream for repair.
-const FOLLOWER_FANOUT: usize = 9;
+const FOLLOWER_FANOUT: usize = 8;
 /// How long a child is fed after it last asked.
 pub(crate) const LEASE: u64 = 3_500 * MS;
 /// A follower that has lost a child for being late opens one more place after each such time.
