@@ -149,9 +149,12 @@ impl Budget {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
     }
 
-    /// Whether the lowest tier could send now.
-    pub fn is_free(&self, now: Micros) -> bool {
-        self.idle_at <= (now + Tier::CatchUp.allowed_backlog(0)) as f64
+    /// Whether plain datagrams that have `waited` may leave now, in the lowest tier. They are charged when they do.
+    pub fn admits_plain(&mut self, now: Micros, waited: Micros, bytes: usize) -> bool {
+        let idle_at = self.idle_at;
+        let granted = self.grant(now, Tier::CatchUp, waited, 1, bytes);
+        self.idle_at = idle_at;
+        granted == 1
     }
 
     fn micros_for(&self, bytes: usize) -> f64 {

@@ -96,9 +96,10 @@ impl Network {
         self.driver.inline(|out| self.driver.endpoint.send_plain(self.driver.now(), to, contents, each_bytes, out));
     }
 
-    /// Whether the line has room for what has the lowest priority.
-    pub fn is_line_free(&self) -> bool {
-        self.driver.endpoint.shared.budget.lock().is_free(self.driver.now())
+    /// Whether the line has room for plain datagrams, which have the lowest priority. Send them if so. Once they have
+    /// `waited` for some microseconds, they pass redundancy for a share of the line.
+    pub fn has_room_for_plain(&self, bytes: usize, waited: u64) -> bool {
+        self.driver.endpoint.shared.budget.lock().admits_plain(self.driver.now(), waited, bytes)
     }
 
     /// The rate of this node's line, if it was stated or the line has been full in the last minute.

@@ -26,6 +26,7 @@ struct Queue {
 
 /// For gateways, and for followers.
 type Queues = [Mutex<Queue>; 2];
+const FOR_GATEWAYS: usize = 0;
 
 pub struct ParcelSender {
     queues: Arc<Queues>,
@@ -65,13 +66,15 @@ impl Worker {
     fn step(&mut self) -> Next {
         let now = self.shared.runtime.micros();
         let Some(queue) = (0..self.queues.len()).find(|queue| self.refill(*queue, now)) else { return Next::WhenWoken };
-        let network = self.shared.network();
-        if self.shared.gateway && !network.is_line_free() {
+        let (network, (came_at, coded)) = (self.shared.network(), &mut self.coded[queue]);
+        // Without the gateways' parcels the log would never become final. Only they are assured of a share of the line.
+        let waited = if queue == FOR_GATEWAYS { now.saturating_sub(*came_at) } else { 0 };
+        let has_room =
+            |next: &mut Datagrams| !self.shared.gateway || network.has_room_for_plain(next.contents.len(), waited);
+        let Some(Datagrams { to, contents, each_bytes }) = coded.pop_front_if(has_room) else {
             return Next::At(now + LOOK_AGAIN_MICROS);
-        }
-        if let Some(Datagrams { to, contents, each_bytes }) = self.coded[queue].1.pop_front() {
-            network.send_plain(&to, &contents, each_bytes);
-        }
+        };
+        network.send_plain(&to, &contents, each_bytes);
         Next::Now
     }
 

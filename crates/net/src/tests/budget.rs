@@ -41,6 +41,14 @@ fn relay(world: &mut World, round: u64) {
 }
 
 #[test]
+fn plain_datagrams_wait_behind_redundancy_but_not_for_ever() {
+    let mut budget = crate::budget::Budget::new(Some(1_000_000));
+    assert!(budget.admits_plain(0, 0, 1_000));
+    budget.grant(0, crate::budget::Tier::Redundancy, 0, 100, 1_000);
+    assert_eq!([0, 20 * MS, 20 * MS].map(|waited| budget.admits_plain(0, waited, 1_000)), [false, true, false]);
+}
+
+#[test]
 fn a_full_line_is_measured_and_then_keeps_votes_ahead_of_the_relay() {
     for (loss, p99_ceiling) in [(0.0, 50 * MS), (0.2, 100 * MS)] {
         let mut world = behind_a_line(5, config(0));
