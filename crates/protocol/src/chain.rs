@@ -11,6 +11,7 @@ use std::{
 use foldhash::HashMap;
 use tidewater_rules::{
     ArmVote, Basis, Certificate, Fragment, FragmentId, Hash, Header, Position, Record, Slot, VoteKind,
+    fork_choice::{Step, next_saved, supersedes},
 };
 
 use crate::{Event, Moment, context::Context};
@@ -280,7 +281,7 @@ impl Chain {
         if !certificate.is_checkpoint() && link.certificate.replace(certificate.clone()).is_some() {
             return;
         }
-        if id.position > self.held.position() {
+        if supersedes(id.position, self.held.position()) {
             self.move_log(ctx, &id.hash);
             (self.held, self.held_id) = (certificate.clone(), id);
         }
@@ -296,6 +297,16 @@ impl Chain {
                 self.finalize(place + 1, certificate);
             }
         }
+        self.assert_levels();
+    }
+
+    /// No certificate can break these, however many gateways lie. A node with a bug here would give false answers.
+    fn assert_levels(&self) {
+        let end = self.log.back().map_or(self.root, |last| last.id());
+        assert_eq!(end, self.held_id, "the log ends at its highest certificate");
+        assert!(self.root.position <= end.position, "the log begins at the checkpoint");
+        assert!(end.position <= self.best.position(), "what is held has been heard of");
+        assert!(self.covered <= self.log.len(), "only the log is saved");
     }
 
     /// Makes the log end at a connected fragment.
@@ -336,11 +347,15 @@ impl Chain {
 
     /// Extends the saved part of the log as far as receipts reach.
     fn cover(&mut self) {
-        while let Some(next) = self.log.get(self.covered) {
-            let in_slot = self.log.range(self.covered..).take_while(|later| later.header().slot == next.header().slot);
-            let mut certificates = in_slot.map(|fragment| &self.links[&fragment.id().hash].certificate).enumerate();
-            let Some((n, certificate)) = certificates.find_map(|(n, own)| Some((n, own.clone()?))) else { return };
-            self.cover_up_to(self.covered + n + 1, certificate);
+        loop {
+            let unsaved = self.log.range(self.covered..).map(|fragment| Step {
+                slot: fragment.header().slot,
+                has_receipts: self.has_receipts(&fragment.id().hash),
+            });
+            let Some(count) = next_saved(unsaved) else { return };
+            let end = self.covered + count;
+            let receipts = self.links[&self.log[end - 1].id().hash].certificate.clone();
+            self.cover_up_to(end, receipts.expect("the last fragment to be saved has receipts"));
         }
     }
 

@@ -10,6 +10,7 @@ mod crypto;
 mod duty;
 pub mod ed25519;
 mod error;
+pub mod fork_choice;
 mod fragment;
 mod genesis;
 mod hash;

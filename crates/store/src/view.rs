@@ -5,7 +5,10 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Certificate, Fragment, FragmentId, Hash, Header, Record, Votes};
+use tidewater_rules::{
+    Certificate, Fragment, FragmentId, Hash, Header, Record, Votes,
+    fork_choice::{Step, next_saved, supersedes},
+};
 
 use crate::{
     Lengths,
@@ -163,7 +166,7 @@ impl View {
         self.forget_final();
         let certified = self.staged.iter().filter_map(|(hash, fresh)| Some((fresh.row.receipts?, *hash)));
         for hash in certified.collect::<BTreeMap<_, _>>().into_values() {
-            if self.staged[&hash].row.header.position() > self.tip().header.position() {
+            if supersedes(self.staged[&hash].row.header.position(), self.tip().header.position()) {
                 self.end_at(hash);
             }
         }
@@ -186,7 +189,7 @@ impl View {
         if !certificate.is_checkpoint() {
             staged.row.receipts.get_or_insert(address);
         }
-        let leads = certificate.is_checkpoint() || header.position() > self.tip().header.position();
+        let leads = certificate.is_checkpoint() || supersedes(header.position(), self.tip().header.position());
         if leads && self.place_of(header).is_none() {
             self.end_at(hash);
         }
@@ -240,13 +243,10 @@ impl View {
             self.saved = self.finalized;
         }
         let mut uncovered = self.place(self.saved.rows);
-        for (place, FreshRow { row, .. }) in (uncovered..).zip(self.rows.range(uncovered..)) {
-            if row.header.slot != self.rows[uncovered].row.header.slot {
-                break;
-            }
-            if row.receipts.is_some() {
-                uncovered = place + 1;
-            }
+        let step =
+            |FreshRow { row, .. }: &FreshRow| Step { slot: row.header.slot, has_receipts: row.receipts.is_some() };
+        while let Some(count) = next_saved(self.rows.range(uncovered..).map(step)) {
+            uncovered += count;
         }
         self.saved = self.point(uncovered);
     }
