@@ -12,6 +12,7 @@ use std::{
 
 use tidewater_client::wire::{Cause, RpcError};
 use tidewater_protocol::Client;
+use tidewater_time::{Moment, RateLimiter};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Limits;
@@ -85,26 +86,33 @@ impl Usage {
 /// A rate with one second of burst. Spending may overdraw it, since a read's size is known only afterwards.
 pub(crate) struct Rate {
     per_s: Option<u64>,
-    /// When all that was spent will have been earned.
-    paid_at: Mutex<Instant>,
+    made_at: Instant,
+    limiter: Mutex<RateLimiter>,
 }
 
 impl Rate {
     fn new(per_s: Option<u64>) -> Rate {
-        Rate { per_s, paid_at: Mutex::new(Instant::now()) }
+        Rate { per_s, made_at: Instant::now(), limiter: Mutex::default() }
+    }
+
+    fn now(&self) -> Moment {
+        Moment::from_micros(self.made_at.elapsed().as_micros() as u64)
+    }
+
+    fn debt(&self) -> Duration {
+        Duration::from_micros(self.limiter.lock().unwrap().debt(self.now()).micros())
     }
 
     pub fn spend(&self, amount: u64) {
         if let Some(per_s) = self.per_s {
-            let mut paid_at = self.paid_at.lock().unwrap();
-            *paid_at = Instant::now().max(*paid_at) + Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64);
+            self.limiter.lock().unwrap().charge(self.now(), amount, per_s);
         }
     }
 
     /// How long the client must wait, if it has overdrawn.
     pub fn delay(&self) -> Option<Duration> {
         self.per_s?;
-        self.paid_at.lock().unwrap().checked_duration_since(Instant::now() + Duration::from_secs(1))
+        self.debt().checked_sub(Duration::from_secs(1))
     }
 
     /// Spends `amount` unless it is overdrawn. `setting` names it in the error.
@@ -119,7 +127,7 @@ impl Rate {
     }
 
     fn is_paid(&self) -> bool {
-        *self.paid_at.lock().unwrap() <= Instant::now()
+        self.debt().is_zero()
     }
 }
 

@@ -6,30 +6,31 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
+use tidewater_time::{Moment, RateLimiter};
 
 use crate::{Micros, SECOND};
 
-/// A token bucket that starts full and may go into debt.
+/// A [`RateLimiter`] at a fixed rate, seen as a token bucket. It starts full and may go into debt.
 pub struct Bucket {
-    per_micro: f64,
-    depth: f64,
-    tokens: f64,
-    at: Micros,
+    per_second: u64,
+    depth: u64,
+    limiter: RateLimiter,
+    looked_at: Moment,
 }
 
 impl Bucket {
     pub fn new(per_second: u64, depth: u64) -> Self {
-        Self { per_micro: per_second as f64 / SECOND as f64, depth: depth as f64, tokens: depth as f64, at: 0 }
+        Self { per_second: per_second.max(1), depth, limiter: RateLimiter::default(), looked_at: Moment::START }
     }
 
     pub fn available(&mut self, now: Micros) -> usize {
-        self.tokens = self.depth.min(self.tokens + now.saturating_sub(self.at) as f64 * self.per_micro);
-        self.at = self.at.max(now);
-        self.tokens as usize
+        self.looked_at = self.looked_at.max(Moment::from_micros(now));
+        let owed = self.limiter.debt(self.looked_at).micros().saturating_mul(self.per_second).div_ceil(SECOND);
+        self.depth.saturating_sub(owed) as usize
     }
 
     pub fn spend(&mut self, tokens: usize) {
-        self.tokens -= tokens as f64;
+        self.limiter.charge(self.looked_at, tokens as u64, self.per_second);
     }
 
     /// Spends `tokens` unless the bucket is empty.
@@ -43,7 +44,8 @@ impl Bucket {
 
     /// When the bucket will be half full.
     pub fn refilled_at(&self) -> Micros {
-        self.at.saturating_add(((self.depth / 2.0 - self.tokens) / self.per_micro) as Micros)
+        let half = (self.depth / 2).saturating_mul(SECOND) / self.per_second;
+        self.limiter.paid_at().micros().saturating_sub(half).max(self.looked_at.micros())
     }
 }
 

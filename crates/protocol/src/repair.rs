@@ -13,6 +13,7 @@ use std::{
 };
 
 use tidewater_rules::{Fragment, GatewayId, Hash, Position, PublicKey, Segment};
+use tidewater_time::RateLimiter;
 
 use self::{
     pages::Pages,
@@ -43,12 +44,12 @@ const RETRY: Span = Span::from_ms(40);
 /// The wait after a peer has declined. It doubles with every third.
 const NEXT_PEER: Span = Span::from_ms(10);
 /// The most that a follower, and a gateway, adds to its waits when answers come late or are not needed.
-const MAX_CAUTION: [Span; 2] = [Span::from_ms(1_500), Span::from_ms(250)];
+const MAX_BACKOFF: [Span; 2] = [Span::from_ms(1_500), Span::from_ms(250)];
 /// A follower that lacks this many entries, or a whole slot, expects a large answer, and gives it this long. A peer that is alive and will
 /// send none says so.
 const FAR_ENTRIES: u64 = 4_000;
 const PAGE_WAIT: Span = Span::from_ms(600);
-const CAUTION_HALF_LIFE: Span = Span::from_ms(1_000);
+const BACKOFF_HALF_LIFE: Span = Span::from_ms(1_000);
 /// How many requests for the end of the log are remembered, to tell their answers from what nobody asked for.
 const REMEMBERED: usize = 8;
 /// Bytes a microsecond that are served to followers, and to gateways.
@@ -106,7 +107,7 @@ pub(crate) struct Repair {
     /// no certificate covers it yet.
     frontier: Option<Hash>,
     /// An answer did not fit, so the node is looking for where its log parts from the others'.
-    astray: bool,
+    seeking_fork: bool,
     /// A follower has just started, or its last answer was one page of more. It asks without waiting for the relay.
     paging: bool,
     /// The latest requests for the end of the log that have no answer, oldest first.
@@ -114,7 +115,7 @@ pub(crate) struct Repair {
     /// When the latest of them may be repeated.
     ask_at: Moment,
     /// What is added to the waits, and when that was set.
-    caution: (Span, Moment),
+    backoff: (Span, Moment),
     /// See [`crate::Input::ReadDelay`].
     pub read_delay: Span,
     /// When the end of the log will be overdue, if nothing arrives.
@@ -127,8 +128,8 @@ pub(crate) struct Repair {
     relayed_at: Moment,
     usual_lag: Span,
     started: bool,
-    /// When the bytes served so far will have been paid for.
-    served_until: [Moment; 2],
+    /// Of the bytes served to followers, and to gateways.
+    serving: [RateLimiter; 2],
 }
 
 impl Repair {
@@ -153,8 +154,8 @@ impl Repair {
         self.wants.values().map(|want| want.next_at).chain(self.overdue_at).min().unwrap_or(Moment::NEVER)
     }
 
-    fn caution(&self, ctx: &Context) -> Span {
-        self.caution.0 / (1 << (ctx.since(self.caution.1) / CAUTION_HALF_LIFE).min(63))
+    fn backoff(&self, ctx: &Context) -> Span {
+        self.backoff.0 / (1 << (ctx.since(self.backoff.1) / BACKOFF_HALF_LIFE).min(63))
     }
 
     /// `sources` gives the nodes that may have more of the log.
@@ -168,16 +169,16 @@ impl Repair {
         if held != self.held.0 {
             self.held = (held, ctx.now);
             // The relay has shown a follower the way, and a search from further back would fetch only what it holds.
-            self.astray &= ctx.me.is_some();
+            self.seeking_fork &= ctx.me.is_some();
         }
         // A follower that has just started has heard nothing for a while already.
         let is_new = ctx.me.is_none() && !std::mem::replace(&mut self.started, true);
-        let (caution, silent_at) =
-            (self.caution(ctx), if is_new { Moment::START } else { chain.progress_at + SILENCE });
+        let (backoff, silent_at) =
+            (self.backoff(ctx), if is_new { Moment::START } else { chain.progress_at + SILENCE });
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
         let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + RELAY_WAIT);
         let overdue_at =
-            stuck_at.min(silent_at).max(self.relayed_at + RELAY_WAIT) + self.usual_lag.max(caution) + self.read_delay;
+            stuck_at.min(silent_at).max(self.relayed_at + RELAY_WAIT) + self.usual_lag.max(backoff) + self.read_delay;
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging = (self.paging || is_new) && (is_old || best > held);
@@ -207,7 +208,7 @@ impl Repair {
             };
             let Some(source) = source else { continue };
             if tip.is_none() {
-                want.next_at += if far { caution.max(PAGE_WAIT) } else { caution } + 2 * self.read_delay;
+                want.next_at += if far { backoff.max(PAGE_WAIT) } else { backoff } + 2 * self.read_delay;
                 self.ask_at = want.next_at;
                 self.asked.drain(..self.asked.len().saturating_sub(REMEMBERED - 1));
                 self.asked.push_back((source, ctx.now));
@@ -218,7 +219,7 @@ impl Repair {
                 .or(ctx.pick(&gaps))
                 .or((best > held).then(|| chain.best.header.hash()))
                 .and_then(|tip| chain.missing(&tip));
-            let resume = self.resume.take().filter(|resume| self.astray || *resume > held);
+            let resume = self.resume.take().filter(|resume| self.seeking_fork || *resume > held);
             // A follower is often declined, and a long tail has no certificate to move the end of its log. But any
             // leader can sign a fragment for a slot to come, and nobody has anything after that.
             self.resume = resume.filter(|resume| ctx.me.is_none() && *resume < best);
@@ -247,7 +248,7 @@ impl Repair {
         let fits = id.position <= root || chain.connected(&id.hash).is_some();
         // An answer that does not fit is from another branch, which can part from the log anywhere above the checkpoint.
         let in_log = id.position <= root || chain.in_log(&id);
-        self.astray = !fits || (self.astray && (!in_log || (!news && id.position < chain.held.position())));
+        self.seeking_fork = !fits || (self.seeking_fork && (!in_log || (!news && id.position < chain.held.position())));
         self.resume = match (fits, in_log) {
             (false, _) => Some(root),
             (true, false) => Some(id.position),
@@ -258,9 +259,9 @@ impl Repair {
             self.frontier = (fits && ctx.me.is_none() && id.position < chain.best.position()).then_some(id.hash);
             self.sources.helped(ctx, from, is_part);
         }
-        let is_latest = self.time_answer(ctx, from, news || self.astray);
+        let is_latest = self.time_answer(ctx, from, news || self.seeking_fork);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
-            if (news || self.astray || is_part) && (tip.is_some() || is_latest) {
+            if (news || self.seeking_fork || is_part) && (tip.is_some() || is_latest) {
                 (want.next_at, want.tries) = (want.next_at.min(ctx.now + if news { Span::ZERO } else { GAP_WAIT }), 1);
             }
         }
@@ -274,26 +275,26 @@ impl Repair {
 
     /// Notes that the relay has brought only what the node had fetched already.
     pub fn overtook_relay(&mut self, ctx: &Context) {
-        self.set_caution(ctx, self.caution(ctx) + RETRY / 2);
+        self.set_backoff(ctx, self.backoff(ctx) + RETRY / 2);
     }
 
-    fn set_caution(&mut self, ctx: &Context, caution: Span) {
-        self.caution = (caution.min(MAX_CAUTION[usize::from(ctx.me.is_some())]), ctx.now);
+    fn set_backoff(&mut self, ctx: &Context, backoff: Span) {
+        self.backoff = (backoff.min(MAX_BACKOFF[usize::from(ctx.me.is_some())]), ctx.now);
     }
 
     /// Learns from an answer how long to wait for the next, and says whether it was to the latest request.
     fn time_answer(&mut self, ctx: &Context, from: PublicKey, useful: bool) -> bool {
         let Some(at) = self.asked.iter().rposition(|(asked, _)| *asked == from) else { return false };
-        let (took, caution) = (ctx.since(self.asked[at].1), self.caution(ctx));
+        let (took, backoff) = (ctx.since(self.asked[at].1), self.backoff(ctx));
         self.asked.drain(..=at);
-        let least = if useful { caution * 7 / 8 } else { caution * 3 / 2 + RETRY / 2 };
-        self.set_caution(ctx, least.max((took * 3 / 2).saturating_sub(2 * RETRY)));
+        let least = if useful { backoff * 7 / 8 } else { backoff * 3 / 2 + RETRY / 2 };
+        self.set_backoff(ctx, least.max((took * 3 / 2).saturating_sub(2 * RETRY)));
         self.asked.is_empty()
     }
 
     pub fn serve(&mut self, ctx: &mut Context, chain: &Chain, to: PublicKey, after: Position, tip: Option<Hash>) {
         let class = usize::from(ctx.schedule.id_of(&to).is_some());
-        let spent = self.served_until[class] > ctx.now + 250 * MS;
+        let spent = self.serving[class].debt(ctx.now) > 250 * MS;
         let behind = self.lag(ctx) > TOO_BUSY;
         // What such a follower holds above its gap would not fit the asker's log either.
         let tip = tip.filter(|_| class == 1 || !behind);
@@ -353,7 +354,7 @@ impl Repair {
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));
             }
         }
-        self.served_until[class] = self.served_until[class].max(ctx.now) + Span::from_micros(bytes as u64 / rate);
+        self.serving[class].charge_time(ctx.now, Span::from_micros(bytes as u64 / rate));
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewater_rules::{Hash, PublicKey, Slot};
+use tidewater_time::{Moment, RateLimiter, Span};
 
 use crate::{MS, bundle::Bundle, io::Io, loss::Loss, parcel::Topic};
 
@@ -65,7 +66,7 @@ impl Passing {
 struct Seen {
     ids: BTreeSet<Hash>,
     /// The time up to which the slot's leader has spent its rate.
-    spent_until: u64,
+    limiter: RateLimiter,
 }
 
 pub(crate) struct Bundles {
@@ -130,7 +131,9 @@ impl Bundles {
 
     /// Whether the leader of `slot` may send another bundle now.
     pub fn has_room(&self, now: u64, slot: Slot) -> bool {
-        self.seen.get(&slot).is_none_or(|seen| seen.ids.len() < MAX_PER_SLOT && seen.spent_until < now + BURST)
+        self.seen.get(&slot).is_none_or(|seen| {
+            seen.ids.len() < MAX_PER_SLOT && seen.limiter.debt(Moment::from_micros(now)).micros() < BURST
+        })
     }
 
     /// Adds a bundle whose signature is good, and gives its place in `passing`.
@@ -138,7 +141,8 @@ impl Bundles {
         let length = bundle.manifest.length;
         let seen = self.seen.entry(bundle.manifest.slot).or_default();
         seen.ids.insert(bundle.id);
-        seen.spent_until = seen.spent_until.max(io.now) + BUNDLE_COST + u64::from(length) / BYTES_PER_MICRO;
+        let cost = Span::from_micros(BUNDLE_COST + u64::from(length) / BYTES_PER_MICRO);
+        seen.limiter.charge_time(Moment::from_micros(io.now), cost);
         self.bytes += length as usize;
         self.expire(io);
         self.passing.push_back(Passing {

@@ -98,7 +98,7 @@ fn a_slow_follower_is_sent_little_twice() {
 fn a_peer_that_cannot_help_says_so_and_the_next_is_asked_soon() {
     let (mut peer, mut asker, from) = (Follower::new(100), Follower::new(101), key(100).public());
     asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held);
-    (asker.ctx.now, asker.repair.caution) = (Moment::from_ms(2_000), (1_000 * MS, Moment::from_ms(2_000)));
+    (asker.ctx.now, asker.repair.backoff) = (Moment::from_ms(2_000), (1_000 * MS, Moment::from_ms(2_000)));
     asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
     let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
     peer.repair.serve(&mut peer.ctx, &peer.chain, key(101).public(), after, tip);
@@ -185,7 +185,7 @@ fn a_follower_that_was_astray_asks_from_its_end_once_its_log_has_grown() {
     let (holder, mut asker, from) = (Follower::holding(6), Follower::new(101), key(100).public());
     let log = Vec::from_iter(holder.chain.log_after(Position::default()));
     asker.take(from, &segment(&holder.chain, log[4..5].iter().copied()));
-    assert!(asker.repair.astray);
+    assert!(asker.repair.seeking_fork);
     asker.chain.insert(&mut asker.ctx, log[0].clone(), false);
     asker.chain.certify(&mut asker.ctx, holder.chain.link(&log[0].id().hash).unwrap().certificate.clone().unwrap());
     asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
