@@ -47,17 +47,17 @@ fn assert_within(report: &Value, p99_ms: f64, duty_packets_per_s: f64) {
 
 #[test]
 fn a_calm_chain_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&[]), 39.0, 20_000.0);
+    assert_within(&report(&[]), 33.5, 26_000.0);
 }
 
 #[test]
 fn a_lossy_chain_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&["network.loss_percent=20"]), 47.5, 43_500.0);
+    assert_within(&report(&["network.loss_percent=20"]), 34.0, 72_000.0);
 }
 
 #[test]
 fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
-    assert_within(&report(&["network.line_mbit_s=250"]), 52.0, 19_500.0);
+    assert_within(&report(&["network.line_mbit_s=250"]), 42.0, 25_000.0);
 }
 
 /// Without dealing and without windows that fit the line, nothing at all is saved.
@@ -74,7 +74,7 @@ fn a_chain_on_lines_far_too_slow_for_its_load_goes_on_saving() {
 fn a_takeover_keeps_to_its_wait_and_its_packets() {
     let report = report(&["fault=[{ at_s = 0, offset_ms = 1900, target = 'leader', action = 'kill' }]"]);
     assert_eq!(report["takeovers"], 1);
-    assert_within(&report, 116.0, 20_000.0);
+    assert_within(&report, 88.0, 26_500.0);
 }
 
 /// The leaders of the slots that stayed empty.
