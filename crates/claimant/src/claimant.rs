@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_inbox::{Claim, Outcome, Page, Rejection, Request, Window};
+use tidewater_inbox::{Claim, DAY_MS, Outcome, Page, Rejection, Request, Window};
 use tidewater_rules::{
     ArmVote, Backing, Basis, Block, Epoch, FinalOpening, Fragment, Invalid, LostPromise, Offence, Position, Promise,
     PublicKey, SLOT_MS, Schedule, Slot,
@@ -10,8 +10,8 @@ use tidewater_rules::{
 
 use crate::{Given, given::Key};
 
-/// A loss for which nobody pays is kept for a day, in case a proof turns up.
-const KEPT_SLOTS: u64 = 24 * 60 * 60 * 1_000 / SLOT_MS;
+/// A loss for which nobody pays is kept for as long as late claims are taken, in case a proof turns up.
+const KEPT_SLOTS: u64 = DAY_MS / SLOT_MS;
 /// A claim takes over 256 bytes, so this also keeps a request within the ledger's count of claims.
 const REQUEST_BYTES: usize = 1 << 20;
 /// The most epochs that are fetched for one check.

@@ -27,7 +27,7 @@ pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};
 pub use payer::Payer;
-pub use payment::Window;
+pub use payment::{DAY_MS, Window};
 pub use penalties::ClaimRecord;
 pub use query::{Answer, Item, Key, MAX_ANSWER_ITEMS, Page, Query, Totals};
 pub use registry::{Gateway, Standing};

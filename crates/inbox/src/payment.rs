@@ -15,7 +15,8 @@ const SAVED_PARTS: u64 = 100;
 const SIGNED_PARTS: u64 = 10_000;
 /// The first payment leaves at least one part in this many of the pool for late claims.
 const RESERVE_PARTS: u64 = 5;
-const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
+/// How long late claims are taken.
+pub const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 
 /// How many blocks the late window lasts. `None` on a chain that has no such window.
 pub(crate) fn late_blocks(genesis: &Genesis) -> Option<u64> {
