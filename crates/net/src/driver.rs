@@ -200,6 +200,15 @@ impl Driver {
 
     /// Sends messages now or passes them to workers. The small ones for one peer leave together.
     pub fn send(&self, mut jobs: Vec<Job>) {
+        if tidewater_runtime::trial::on(0) {
+            let mut urgent: Vec<Job> = jobs.extract_if(.., |job| job.message.class.is_urgent()).collect();
+            let work: usize = urgent.iter().map(|job| (job.message.shape.message_bytes + 4096) * job.to.len()).sum();
+            if work <= 192 << 10 {
+                self.inline(|out| self.send_by_peer(&urgent, out));
+            } else {
+                jobs.append(&mut urgent);
+            }
+        }
         let is_small =
             |job: &mut Job| job.message.class != Class::Bulk && job.message.shape.message_bytes <= SMALL_BYTES;
         let mut small: Vec<Job> = jobs.extract_if(.., is_small).collect();

@@ -114,7 +114,7 @@ fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promis
     let mut reviewed_at = Instant::now();
     let mut warned = false;
     loop {
-        thread::sleep(RECORD_EVERY);
+        thread::sleep(if tidewater_runtime::trial::on(7) { 5 * RECORD_EVERY } else { RECORD_EVERY });
         let queued = std::mem::take(&mut *answered.0.lock());
         let records = queued.promised.into_iter().filter_map(|promised| {
             Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)

@@ -205,6 +205,7 @@ impl Turns for Driver {
     const URGENT: bool = true;
 
     fn turn(&mut self, commands: Vec<Command>) -> u64 {
+        if matches!(self.shared.runtime, tidewater_runtime::Runtime::System { .. }) { tidewater_runtime::try_slice(); }
         let started = self.shared.clocks.now();
         if self.shared.gateway && started.micros >= self.backlog_at {
             self.backlog_at = started.micros + BACKLOG_MICROS;

@@ -98,10 +98,15 @@ impl Inbound {
             shared.read_delay.store(delay, Relaxed);
         }
         let has_time = self.allowance.admits(started);
+        let (run_through, mut room) = (tidewater_runtime::trial::on(1), 32 << 10);
         let (mut here, mut spared_a_thread) = (Vec::new(), false);
         for (from, bytes) in messages {
             let length = bytes.len();
             match self.route(&from, &bytes) {
+                Route::Lane { inline_bytes: INLINE_BYTES, .. } if run_through && length <= room => {
+                    room -= length;
+                    here.push((from, bytes));
+                }
                 Route::Nowhere => shared.metrics.dropped("malformed"),
                 Route::Here => here.push((from, bytes)),
                 Route::Lane { lane, inline_bytes } if has_time && length <= inline_bytes && lane.is_idle() => {

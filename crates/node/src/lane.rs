@@ -71,7 +71,7 @@ impl<T: Send + 'static> Lane<T> {
     }
 
     fn recruit(self: &Arc<Self>, state: &mut State<T>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * if tidewater_runtime::trial::on(2) { 24 << 10 } else { WAKE_BYTES } {
             return;
         }
         if let Some(place) = state.idle.pop() {

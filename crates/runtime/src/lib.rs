@@ -9,11 +9,12 @@
 mod allowance;
 mod priority;
 mod system;
+pub mod trial;
 
 use std::{io, sync::Arc, time::Instant};
 
 pub use allowance::Allowance;
-pub use priority::Priority;
+pub use priority::{Priority, try_slice};
 
 /// A span of time, or the time since the node started.
 pub type Micros = u64;

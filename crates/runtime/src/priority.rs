@@ -8,6 +8,15 @@ pub fn in_background() -> bool {
     BACKGROUND.get()
 }
 
+thread_local!(static SLICE: Cell<u64> = const { Cell::new(100) });
+
+pub fn try_slice() {
+    let wanted = if crate::trial::on(8) { 1_000 } else { 100 };
+    if SLICE.get() <= 1_000 && SLICE.replace(wanted) != wanted {
+        set_turn(wanted, 0);
+    }
+}
+
 /// A thread that wakes goes ahead of one with longer turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -31,6 +40,13 @@ impl Priority {
             Priority::Background => (4_000, 10),
         };
         BACKGROUND.set(self == Priority::Background);
+        SLICE.set(turn_micros);
+        set_turn(turn_micros, nicer);
+    }
+}
+
+fn set_turn(turn_micros: u64, nicer: i32) {
+    {
         let settings = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: 0,

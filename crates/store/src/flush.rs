@@ -48,8 +48,9 @@ impl Tail {
         }
         let length = self.buffer.len();
         let (at, mut padded) = (u64::from(self.offset) - length as u64, length.next_multiple_of(BLOCK_BYTES));
-        if hot && length <= SMALL_WRITE_BYTES && at + padded as u64 > self.size {
-            padded += ZEROS_BYTES;
+        let more = if tidewater_runtime::trial::on(10) { 4 } else { 1 };
+        if hot && length <= more * SMALL_WRITE_BYTES && at + padded as u64 > self.size {
+            padded += more * ZEROS_BYTES;
         }
         self.buffer.resize(padded);
         self.file.write_at(at, &self.buffer)?;

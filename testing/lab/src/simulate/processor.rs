@@ -29,6 +29,7 @@ enum State {
 }
 
 struct Thread {
+    name: String,
     /// `None` for a thread that does one job.
     step: Option<Step>,
     priority: Priority,
@@ -59,6 +60,7 @@ pub struct Processor {
     pub clock_error_ms: i64,
     /// The time of all cores together.
     pub busy: Nanos,
+    by_name: std::collections::BTreeMap<(u64, String), (u64, u64)>,
 }
 
 impl Processor {
@@ -74,6 +76,7 @@ impl Processor {
             frozen: false,
             clock_error_ms: 0,
             busy: 0,
+            by_name: Default::default(),
         }
     }
 
@@ -101,6 +104,7 @@ impl Processor {
             let thread = &mut self.threads[place];
             thread.alarm = thread.alarm.map(|at| if at <= now { NEVER } else { at });
             thread.work_left = Unit::Sleep.time_for(1) * FULL;
+            self.account(place).1 += 1;
             self.set_state(place, State::Running, NEVER);
         }
     }
@@ -130,6 +134,10 @@ impl Processor {
             self.pass_time(now);
             self.set_state(place, State::Blocked, now + nanos(COSTS.delays.wake_us));
         }
+    }
+
+    fn account(&mut self, place: usize) -> &mut (u64, u64) {
+        self.by_name.entry((self.now / 500_000_000, self.threads[place].name.clone())).or_default()
     }
 
     fn speed(&self, thread: &Thread) -> u64 {
@@ -164,6 +172,7 @@ impl Processor {
 
     fn add_thread(&mut self, step: Option<Step>, priority: Priority, next: Next) -> usize {
         let thread = Thread {
+            name: "pool".into(),
             step,
             priority,
             state: State::Blocked,
@@ -230,13 +239,17 @@ impl Processor {
                 continue;
             };
             match effect {
-                Effect::Work(time) => self.threads[place].work_left = time * FULL,
+                Effect::Work(time) => {
+                    self.account(place).0 += time;
+                    self.threads[place].work_left = time * FULL
+                }
                 Effect::Block(time) => self.set_state(place, State::Blocked, self.now + time),
                 Effect::AwaitDatagrams if has_datagrams() => {}
                 Effect::AwaitDatagrams => self.set_state(place, State::AwaitingDatagrams, NEVER),
                 Effect::Then(job) => self.run(place, Some(job)),
-                Effect::Spawn { handle, priority, on_alarm, step } => {
+                Effect::Spawn { name, handle, priority, on_alarm, step } => {
                     let started = self.add_thread(Some(step), priority, Next::Now);
+                    self.threads[started].name = name;
                     self.places[handle.0] = Some(started);
                     if on_alarm {
                         self.threads[started].alarm = Some(NEVER);
@@ -278,6 +291,15 @@ impl Processor {
             thread.alarm = thread.alarm.map(|_| NEVER);
         } else {
             self.set_state(place, State::Asleep, until.saturating_add(nanos(late_us)));
+        }
+    }
+}
+
+impl Drop for Processor {
+    fn drop(&mut self) {
+        if std::env::var_os("TW_THREADS").is_some() {
+            let lines = self.by_name.iter().map(|((at, name), (work, wakes))| format!("T {:p} {at} {name} {work} {wakes}\n", &*self));
+            eprint!("{}", lines.collect::<String>());
         }
     }
 }

@@ -25,6 +25,7 @@ pub enum Effect {
     AwaitDatagrams,
     Then(Job),
     Spawn {
+        name: String,
         handle: Handle,
         priority: Priority,
         on_alarm: bool,
@@ -151,12 +152,12 @@ pub fn unix_ms() -> u64 {
 
 struct Imagined;
 
-fn spawn(priority: Priority, on_alarm: bool, step: Step) -> Arc<Handle> {
+fn spawn(name: &str, priority: Priority, on_alarm: bool, step: Step) -> Arc<Handle> {
     let handle = RECORDING.with_borrow_mut(|recording| {
         recording.circumstances.threads += 1;
         Handle(recording.circumstances.threads - 1)
     });
-    cause(Effect::Spawn { handle, priority, on_alarm, step });
+    cause(Effect::Spawn { name: name.into(), handle, priority, on_alarm, step });
     Arc::new(handle)
 }
 
@@ -170,12 +171,12 @@ impl Simulator for Imagined {
         CORES
     }
 
-    fn spawn(&self, _: &str, priority: Priority, step: Step) -> Arc<dyn Thread> {
-        spawn(priority, false, step)
+    fn spawn(&self, name: &str, priority: Priority, step: Step) -> Arc<dyn Thread> {
+        spawn(name, priority, false, step)
     }
 
-    fn spawn_on_alarm(&self, _: &str, step: Step) -> Arc<dyn Alarm> {
-        spawn(Priority::Inherited, true, step)
+    fn spawn_on_alarm(&self, name: &str, step: Step) -> Arc<dyn Alarm> {
+        spawn(name, Priority::Inherited, true, step)
     }
 
     fn then(&self, rest: Job) {
