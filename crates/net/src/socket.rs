@@ -51,6 +51,7 @@ pub struct UdpSocket {
     /// The most datagrams in one send. The library's own count drops to 1 at the first address that the kernel refuses,
     /// such as port 0, and anybody can make a node answer to one.
     max_segments: AtomicUsize,
+    gap_micros: AtomicUsize,
     slots: Mutex<Vec<u8>>,
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
@@ -74,7 +75,7 @@ impl UdpSocket {
         let (closed, open) = io::pipe()?;
         let slots = Mutex::new(vec![0; RECEIVE_SLOTS * SLOT_BYTES]);
         let max_segments = AtomicUsize::new(state.max_gso_segments());
-        Ok(Self { socket, state, max_segments, slots, closed, open: Mutex::new(Some(open)) })
+        Ok(Self { socket, state, max_segments, gap_micros: AtomicUsize::new(0), slots, closed, open: Mutex::new(Some(open)) })
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -109,7 +110,18 @@ impl Socket for UdpSocket {
 
     fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
         let mut ready = [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.closed, PollFlags::IN)];
-        rustix::io::retry_on_intr(|| poll(&mut ready, None))?;
+        let started = std::time::Instant::now();
+        let mut found = 0;
+        if tidewater_runtime::trial::on(3) && self.gap_micros.load(Relaxed) < 250 {
+            while found == 0 && started.elapsed().as_micros() < 500 {
+                found = poll(&mut ready, Some(&Default::default())).unwrap_or(0);
+            }
+        }
+        if found == 0 {
+            rustix::io::retry_on_intr(|| poll(&mut ready, None))?;
+        }
+        let gap = (started.elapsed().as_micros() as usize).min(2_000);
+        self.gap_micros.store((self.gap_micros.load(Relaxed) * 31 + gap) / 32, Relaxed);
 
         let mut memory = self.slots.lock();
         let mut chunks = memory.chunks_mut(SLOT_BYTES);

@@ -57,7 +57,8 @@ struct Portion<'a> {
 
 impl Portion<'_> {
     fn is_light(&self) -> bool {
-        self.messages.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= self.inline_bytes
+        let less = if tidewater_runtime::trial::on(1) && self.lane.name() == "transactions" { 6 } else { 1 };
+        self.messages.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= self.inline_bytes / less
     }
 }
 
@@ -133,6 +134,10 @@ impl Inbound {
             let weighed = portion.messages.into_iter().map(|(from, bytes)| (from, bytes.len(), bytes));
             let refused = portion.lane.push_all(weighed);
             (0..refused).for_each(|_| shared.metrics.overflowed(portion.lane.name()));
+        }
+        if tidewater_runtime::trial::on(7) {
+            let first: Messages = here.extract_if(.., |(_, bytes)| bytes[0] == 0x31).collect();
+            process(shared, first);
         }
         process(shared, here);
     }

@@ -77,7 +77,7 @@ impl<T: Send + 'static> Lane<T> {
 
     /// Lets go of the lock before it wakes a thread, which may take this one's core at once.
     fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * if tidewater_runtime::trial::on(2) { 16 << 10 } else { WAKE_BYTES } {
             return;
         }
         if let Some(place) = state.idle.pop() {

@@ -100,7 +100,15 @@ impl<T: Turns> Pump<T> {
                 return pump.leave(&mut waiting, 0);
             }
             if let Some(due) = pump.turn(waiting) {
-                pump.runtime.then(move || pump.leave(&mut pump.waiting.lock(), due));
+                pump.runtime.then(move || {
+                    let mut waiting = pump.waiting.lock();
+                    if waiting.inputs.is_empty() || !tidewater_runtime::trial::on(0) {
+                        return pump.leave(&mut waiting, due);
+                    }
+                    if let Some(due) = pump.turn(waiting) {
+                        pump.runtime.then(move || pump.leave(&mut pump.waiting.lock(), due));
+                    }
+                });
             }
         });
     }

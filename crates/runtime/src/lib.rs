@@ -8,6 +8,7 @@
 
 mod priority;
 mod system;
+pub mod trial;
 
 use std::{io, sync::Arc, time::Instant};
 

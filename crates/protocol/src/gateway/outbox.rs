@@ -181,7 +181,7 @@ impl Outbox {
     /// Each piece goes to the leader and its witnesses, and several times under loss. Waiting a sixth of the whole trip
     /// lets a busy gateway send far fewer.
     pub fn flush_interval(&self) -> Span {
-        (self.save_time / 6).min(10 * MS)
+        (self.save_time / if tidewater_runtime::trial::on(9) { 3 } else { 6 }).min(10 * MS)
     }
 
     fn end(&self) -> u64 {

@@ -110,6 +110,14 @@ impl SecondTally {
 impl Tally {
     pub fn new(record: &Record, log: &Log, settlement: &Growth, scenario: &Scenario) -> Tally {
         let (handoffs, measured) = (handoffs(record), &scenario.measured());
+        if let Ok(path) = std::env::var("TW_WAITS") {
+            let start = crate::clock::START.load(std::sync::atomic::Ordering::Relaxed);
+            let timed = record.sent.iter().filter(|sent| sent.offer.is_timed() && measured.contains(&sent.offer.due_us));
+            let line = |sent: &Sent| {
+                format!("{} {} {}\n", (start + sent.offer.due_us) / 1000, sent.offer.gateway, sent.wait_us().unwrap_or(PATIENCE_US))
+            };
+            _ = std::fs::write(path, timed.step_by(8).map(line).collect::<String>());
+        }
         let tally_group = |group: &[Sent]| {
             let mut tally = Tally::default();
             group.iter().for_each(|sent| tally.weigh(sent, scenario));

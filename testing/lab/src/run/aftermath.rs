@@ -234,6 +234,7 @@ impl Judge<'_> {
         let liars = liars.filter_map(|node| schedule.id_of(&node.key.public())).collect();
         findings.saved_promises_lost += check_record(record, log, &schedule, &liars, &mut findings.violations);
         let settlement = self.site.blocks().into_iter().map(|(at_us, block)| (at_us, block.settled));
+        crate::clock::START.store(self.clock.start_unix_us, std::sync::atomic::Ordering::Relaxed);
         let tally = Tally::new(record, log, &Growth::new(settlement.collect(), 0), scenario);
         findings.lateness.merge(&record.lateness);
         findings.tally = tally.merged(&findings.tally);

@@ -146,6 +146,7 @@ impl Outbox {
         }
         let copied = matches!(copying, Copying::Large)
             && !has_adopted
+            && !(tidewater_runtime::trial::on(4) && bytes < 4096)
             && !ctx.line_is_thin
             && bytes >= self.direct_bytes.unwrap_or(0);
         let has_holes = (piece.len() as u64) < to.saturating_sub(from);

@@ -59,7 +59,7 @@ impl Routes {
         let zone = |id: GatewayId| ctx.schedule.member(id).map(|member| &member.zone);
         let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
         let working = || self.witnesses.iter().filter(|(_, heard_at)| *heard_at + TRAILING > latest).map(|(id, _)| *id);
-        if save_time < NEARBY || gateway == self.leader {
+        if save_time < NEARBY || tidewater_runtime::trial::on(5) || gateway == self.leader {
             return self.leader;
         }
         let sound = || working().filter(|id| !self.weak.contains(id));

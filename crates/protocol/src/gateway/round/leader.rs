@@ -41,6 +41,7 @@ const TAIL_BYTES: usize = 64 * 1024;
 /// or where so little is ready that the fragment would be mostly cost.
 fn cut_period(save_time: Span, ready_bytes: usize) -> Span {
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { 3 * MS });
+    let half = if tidewater_runtime::trial::on(6) { half / 2 } else { half };
     (save_time / 5).max(half).clamp(Span::from_micros(400), BEAT)
 }
 
