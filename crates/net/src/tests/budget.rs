@@ -44,8 +44,10 @@ fn relay(world: &mut World, round: u64) {
 fn plain_datagrams_wait_behind_redundancy_but_not_for_ever() {
     let mut budget = crate::budget::Budget::new(Some(1_000_000));
     assert!(budget.admits_plain(0, 0, 1_000));
-    budget.grant(0, crate::budget::Tier::Redundancy, 0, 100, 1_000);
-    assert_eq!([0, 20 * MS, 20 * MS].map(|waited| budget.admits_plain(0, waited, 1_000)), [false, true, false]);
+    // By then those bytes are within the assured share.
+    let now = 10 * MS;
+    budget.grant(now, crate::budget::Tier::Redundancy, 0, 100, 1_000);
+    assert_eq!([0, 20 * MS, 20 * MS].map(|waited| budget.admits_plain(now, waited, 1_000)), [false, true, false]);
 }
 
 #[test]

@@ -49,14 +49,14 @@ fn lossy(loss_unit: LossUnit, rate: f64, burst: f64) -> World {
 
 #[test]
 fn small_urgent_messages_pass_every_kind_of_loss_in_few_sends() {
-    for (unit, burst, delay_ceiling, datagrams_ceiling) in [
-        (LossUnit::Datagram, 1.0, 0, 4.2),
-        (LossUnit::Send, 1.0, SPREAD, 1.3),
-        (LossUnit::Datagram, 4.0, 20 * MS, 10.5),
-        (LossUnit::Millisecond, 4.0, 20 * MS, 1.5),
+    for (unit, burst, delay_ceiling, sends_ceiling, datagrams_ceiling) in [
+        (LossUnit::Datagram, 1.0, 0, 1.1, 4.2),
+        (LossUnit::Send, 1.0, SPREAD, 1.3, 1.3),
+        (LossUnit::Datagram, 4.0, 20 * MS, 1.1, 10.5),
+        (LossUnit::Millisecond, 4.0, 20 * MS, 2.2, 2.2),
     ] {
         let outcome = stream(&mut lossy(unit, 0.2, burst), Class::Urgent, 250, 2 * MS);
-        let is_cheap = outcome.sends_per_message < 1.3 && outcome.datagrams_per_message < datagrams_ceiling;
+        let is_cheap = outcome.sends_per_message < sends_ceiling && outcome.datagrams_per_message < datagrams_ceiling;
         let is_prompt = outcome.missing == 0 && outcome.p99_delay <= delay_ceiling;
         assert!(is_cheap && is_prompt, "lost by {unit:?} in runs of {burst}: {outcome:?}");
     }

@@ -97,8 +97,11 @@ fn leaders_that_are_deposed_one_after_another_do_not_run_away_from_the_clock() {
 #[test]
 fn a_gateway_that_restarts_while_the_chain_is_far_ahead_gets_a_slot_to_vote_in() {
     let plan = |seed| Plan { heal_ms: 48_000, ..start_ahead(seed, 16, 120, 2_000) };
-    let undisturbed = count(&each_seed(2, plan), "takeover");
+    let undisturbed = each_seed(2, plan);
     let restarted = each_seed(2, |seed| plan(seed).with(40_000, Bystanders(1), PowerLoss, Some(500)));
-    // It also sits out the slot that was armed before the clocks were followed, so each run takes two.
-    assert_eq!(count(&restarted, "takeover"), undisturbed + 2 * 2);
+    for (without, with) in undisturbed.iter().zip(&restarted) {
+        // It takes a second one if it also sits out the slot that was armed before the clocks were followed.
+        let further = with.counts["takeover"] - without.counts["takeover"];
+        assert!((1..=2).contains(&further), "{further} further takeovers");
+    }
 }

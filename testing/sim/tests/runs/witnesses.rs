@@ -82,7 +82,7 @@ fn a_third_lying_witness_can_lose_a_saved_fragment_and_the_run_says_so() {
             let violations = run(&partition(*seed, version, 3, 4_000), false).violations;
             violations.iter().any(|violation| violation.starts_with("saved fragment"))
         };
-        assert_eq!((0..24).filter(loses).take(6).count(), 6, "about half of the seeds should lose one");
+        assert_eq!((0..48).filter(loses).take(12).count(), 12, "about a third of the seeds should lose one");
     }
 }
 
