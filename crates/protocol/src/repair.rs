@@ -35,8 +35,9 @@ const RECENT_BYTES: usize = 96 << 10;
 /// How long the relay gets to deliver a saved fragment before it is fetched, beyond what it usually takes: at a
 /// follower, whose relay is still asking for shards until then, and at a gateway.
 const RELAY_WAITS: [Span; 2] = [Span::from_ms(150), Span::from_ms(70)];
-/// After this much silence a node asks around, in case the relay has passed it by.
-const SILENCE: Span = Span::from_ms(230);
+/// After this much silence a node asks around, in case the relay has passed it by: a follower, and a gateway. Slow disks
+/// at the witnesses silence the relay for all followers at once, and what they then fetch is already on its way.
+const SILENCES: [Span; 2] = [Span::from_ms(460), Span::from_ms(230)];
 /// How long a gap is given to close by itself: briefly when a handoff waits for it.
 pub(crate) const GAP_WAIT: Span = Span::from_ms(4);
 /// Within a slot it nearly always does, since fragments are checked side by side and the transport repairs losses.
@@ -176,8 +177,9 @@ impl Repair {
         }
         // A follower that has just started has heard nothing for a while already.
         let is_new = ctx.me.is_none() && !std::mem::replace(&mut self.started, true);
-        let (backoff, silent_at) =
-            (self.backoff(ctx), if is_new { Moment::START } else { chain.progress_at + SILENCE });
+        let backoff = self.backoff(ctx);
+        let silence = SILENCES[usize::from(ctx.me.is_some())];
+        let silent_at = if is_new { Moment::START } else { chain.progress_at + silence };
         // While the log keeps growing, the relay is only slow, and fetching what it carries would slow it further.
         let relay_wait = RELAY_WAITS[usize::from(ctx.me.is_some())];
         let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + relay_wait);
