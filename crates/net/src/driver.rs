@@ -1,12 +1,11 @@
 //! The threads around the core.
 //!
-//! One thread receives. One runs timers, and sends `Bulk` and `Gossip`. A caller sends its own messages if that is brief.
-//! The other threads send the urgent ones that are left: small ones on the first half of them, large ones from the other
-//! end, so that a vote seldom waits for a fragment to be coded.
+//! One thread receives. One runs timers, and sends `Bulk` and `Gossip`. The rest send urgent messages: small ones on
+//! the first half of them, large ones from the other end, so that a vote seldom waits for a fragment to be coded.
 
 use std::{
     cell::Cell,
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     sync::{
         Arc, OnceLock,
@@ -20,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_rules::PublicKey;
-use tidewater_runtime::{Next, Priority, Runtime, Thread};
+use tidewater_runtime::{Allowance, Next, Priority, Runtime, Thread};
 
 use crate::{
     Class, Config, Micros, NEVER, Socket, Stats,
@@ -31,10 +30,8 @@ use crate::{
     spacer::Spacer,
 };
 
-/// A caller does this much work itself, about 300 µs. On a busy machine a worker would often wait longer for a core.
-const INLINE_BYTES: usize = 128 << 10;
-/// A system call takes as long as sealing and sending this many bytes.
-const CALL_BYTES: usize = 4 << 10;
+/// Small messages to this many peers or fewer are sent by their caller, which costs no more than waking a worker.
+const INLINE_PEERS: usize = 8;
 /// A large message is shared out among workers in portions of at least this much work.
 const PORTION_BYTES: usize = 256 << 10;
 /// A system call and the receiver's wake-up take as long as sealing this many bytes.
@@ -54,15 +51,6 @@ pub struct Job {
 }
 
 impl Job {
-    /// What sending it takes, counted in bytes.
-    fn work_bytes(&self) -> usize {
-        (self.message.shape.message_bytes + CALL_BYTES) * self.to.len()
-    }
-
-    fn is_small(&self) -> bool {
-        self.message.shape.message_bytes <= SMALL_BYTES
-    }
-
     fn weight(&self) -> usize {
         self.message.shape.message_bytes + 256 + self.to.len() * size_of::<PublicKey>()
     }
@@ -111,6 +99,7 @@ pub struct Driver {
     runtime: Runtime,
     stopping: AtomicBool,
     warned: AtomicBool,
+    allowance: Allowance,
 }
 
 impl Driver {
@@ -122,6 +111,7 @@ impl Driver {
             socket,
             stopping: AtomicBool::new(false),
             warned: AtomicBool::new(false),
+            allowance: Allowance::default(),
         }
     }
 
@@ -209,33 +199,27 @@ impl Driver {
     }
 
     /// Sends messages now or passes them to workers. The small ones for one peer leave together.
-    pub fn send(&self, jobs: Vec<Job>) {
+    pub fn send(&self, mut jobs: Vec<Job>) {
+        let is_small =
+            |job: &mut Job| job.message.class != Class::Bulk && job.message.shape.message_bytes <= SMALL_BYTES;
+        let mut small: Vec<Job> = jobs.extract_if(.., is_small).collect();
         let mut shares: Vec<Vec<Job>> = self.workers.iter().map(|_| Vec::new()).collect();
-        let mut own = Vec::new();
-        let mut room_bytes = INLINE_BYTES;
-        for job in jobs {
-            if job.work_bytes() <= room_bytes && self.suits_caller(&job) {
-                room_bytes -= job.work_bytes();
-                own.push(job);
-            } else {
-                self.share_out(job, &mut shares);
-            }
-        }
+        jobs.into_iter().for_each(|job| self.share_out(job, &mut shares));
         self.hand_over(&mut shares);
-        if !own.is_empty() {
-            self.inline(|out| self.send_by_peer(&own, out));
-        }
-    }
 
-    /// Whether a job is pressing or small, and would pass none that waits for a worker.
-    fn suits_caller(&self, job: &Job) -> bool {
-        let class = job.message.class;
-        let is_idle = |worker: &Worker| worker.backlog.load(Relaxed) == 0;
-        if class.is_urgent() {
-            self.workers[BACKGROUND + 1..].iter().all(is_idle)
-        } else {
-            class != Class::Bulk && job.is_small() && is_idle(&self.workers[BACKGROUND])
+        let mut peers = BTreeSet::new();
+        let mut sends = small.iter().flat_map(|job| job.to.iter().map(|key| (job.message.class, key)));
+        let is_light = sends.all(|(class, key)| {
+            peers.insert(key);
+            peers.len() <= INLINE_PEERS && self.workers[self.worker_of(class, key)].backlog.load(Relaxed) == 0
+        });
+        let started = self.now();
+        if is_light && !peers.is_empty() && self.allowance.admits(started) {
+            self.inline(|out| self.send_by_peer(&small, out));
+            return self.allowance.pay(started, self.now());
         }
+        small.drain(..).for_each(|job| self.share_out(job, &mut shares));
+        self.hand_over(&mut shares);
     }
 
     /// A peer's small urgent messages all go through one worker, and so seldom pass each other.

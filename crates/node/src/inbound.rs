@@ -8,6 +8,7 @@ use tidewater_net::{Bucket, Class};
 use tidewater_protocol::{Input, Message};
 use tidewater_rules::PublicKey;
 use tidewater_runtime::{
+    Allowance,
     Priority::{Background, Brief, Lengthy},
     Work,
 };
@@ -27,38 +28,21 @@ const MAX_TRANSACTION_THREADS: usize = 8;
 /// Strangers' proofs are checked ahead of other work at this rate, each counting as at least 4 KiB.
 const PROOF_BYTES_PER_S: u64 = 500_000;
 
-/// The receiving thread handles a round's messages for a lane itself, up to this much in all. That takes under a
-/// millisecond, and on a busy machine a thread that it woke would often wait longer for a core. A receiving thread that
-/// falls behind finds larger rounds, and so passes them on until it has caught up.
-const INLINE_BYTES: usize = 24 << 10;
-/// The same for shards, which only have to be hashed.
+/// A gateway's message up to this size is cheaper to handle than to pass to a thread that is asleep.
+const INLINE_BYTES: usize = 8 << 10;
+/// So is a shard up to this size, which only has to be hashed.
 const INLINE_SHARD_BYTES: usize = 96 << 10;
-
-type Messages = Vec<(PublicKey, Bytes)>;
 
 /// Where a message is decoded and checked.
 enum Route<'a> {
     Nowhere,
     /// On the receiving thread.
     Here,
-    /// On this lane's threads, or here if all that has come for it is no more than `inline_bytes`.
+    /// On this lane's threads, or here if it is no larger than `inline_bytes` and they would have to be woken.
     Lane {
         lane: &'a Arc<Lane<Bytes>>,
         inline_bytes: usize,
     },
-}
-
-/// One round's messages for one lane.
-struct Portion<'a> {
-    lane: &'a Arc<Lane<Bytes>>,
-    inline_bytes: usize,
-    messages: Messages,
-}
-
-impl Portion<'_> {
-    fn is_light(&self) -> bool {
-        self.messages.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= self.inline_bytes
-    }
 }
 
 pub struct Inbound {
@@ -72,6 +56,7 @@ pub struct Inbound {
     strangers_proofs: Mutex<Bucket>,
     /// Everything else from nodes that are not gateways.
     strangers: Arc<Lane<Bytes>>,
+    allowance: Allowance,
     starvation: Mutex<Starvation>,
 }
 
@@ -95,6 +80,7 @@ impl Inbound {
             proofs: lane("proofs", Brief, 1, 4 * MIB, 64 << 10, 16 << 10),
             strangers_proofs: Mutex::new(Bucket::new(PROOF_BYTES_PER_S, PROOF_BYTES_PER_S / 2)),
             strangers: lane("strangers", yielding, 1, 16 * MIB, 4 * MIB, 16 << 10),
+            allowance: Allowance::default(),
             starvation: Mutex::default(),
         }
     }
@@ -103,9 +89,9 @@ impl Inbound {
         self.strangers_proofs.lock().admit(self.shared.clocks.micros(), bytes.max(4 << 10))
     }
 
-    /// Runs on the network's receiving thread, with a round of messages: all that have come since its last look.
-    pub fn receive(&self, messages: Messages) {
-        let shared = &self.shared;
+    /// Runs on the network's receiving thread, with all that has come since its last look.
+    pub fn receive(self: &Arc<Self>, messages: Vec<(PublicKey, Bytes)>) {
+        let (shared, started) = (&self.shared, self.shared.runtime.micros());
         if !shared.gateway
             && let Some(delay) = self.starvation.lock().look(shared.runtime)
         {
@@ -116,30 +102,29 @@ impl Inbound {
         {
             _ = shared.offer([Input::CoreWait { percent }], 0);
         }
-        let mut here = Messages::new();
-        let mut portions: Vec<Portion> = Vec::new();
+        let has_time = self.allowance.admits(started);
+        let (mut here, mut spared_a_thread) = (Vec::new(), false);
         for (from, bytes) in messages {
+            let length = bytes.len();
             match self.route(&from, &bytes) {
                 Route::Nowhere => shared.metrics.dropped("malformed"),
                 Route::Here => here.push((from, bytes)),
-                Route::Lane { lane, inline_bytes } => {
-                    match portions.iter_mut().find(|portion| Arc::ptr_eq(portion.lane, lane)) {
-                        Some(portion) => portion.messages.push((from, bytes)),
-                        None => portions.push(Portion { lane, inline_bytes, messages: vec![(from, bytes)] }),
+                Route::Lane { lane, inline_bytes } if has_time && length <= inline_bytes && lane.is_idle() => {
+                    spared_a_thread = true;
+                    here.push((from, bytes));
+                }
+                Route::Lane { lane, .. } => {
+                    if !lane.push(from, bytes, length) {
+                        shared.metrics.overflowed(lane.name());
                     }
                 }
             }
         }
-        for mut portion in portions {
-            if portion.is_light() {
-                here.append(&mut portion.messages);
-                continue;
-            }
-            let weighed = portion.messages.into_iter().map(|(from, bytes)| (from, bytes.len(), bytes));
-            let refused = portion.lane.push_all(weighed);
-            (0..refused).for_each(|_| shared.metrics.overflowed(portion.lane.name()));
-        }
         process(shared, here);
+        if spared_a_thread {
+            let inbound = self.clone();
+            shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros()));
+        }
     }
 
     fn route(&self, from: &PublicKey, bytes: &Bytes) -> Route<'_> {
@@ -167,7 +152,7 @@ fn is_relayed(bytes: &[u8]) -> bool {
     bytes.first() == Some(&tidewater_relay::CHANNEL)
 }
 
-fn process(shared: &Shared, batch: Messages) {
+fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
     let (mut messages, mut message_bytes, mut jobs, mut job_bytes) = (Vec::new(), 0, Vec::new(), 0);
     for (from, bytes) in batch {
         if is_relayed(&bytes) {

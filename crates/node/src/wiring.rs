@@ -130,7 +130,7 @@ impl Unconnected {
     /// Starts the threads.
     pub fn connect(self, socket: Arc<dyn Socket>) -> Result<Core> {
         let shared = &self.core.shared;
-        let inbound = Inbound::new(shared);
+        let inbound = Arc::new(Inbound::new(shared));
         let network = Network::start(self.network, socket, move |messages| inbound.receive(messages))?;
         shared.network.get_or_init(|| Arc::new(network));
         self.core.locate_peers();

@@ -6,11 +6,13 @@
 //! A simulator runs a step all at once, and lets its time pass afterwards. Code that has worked for a while and then
 //! touches what other threads share puts that part in [`Runtime::then`], so that they see it at the right time.
 
+mod allowance;
 mod priority;
 mod system;
 
 use std::{io, sync::Arc, time::Instant};
 
+pub use allowance::Allowance;
 use bytes::Bytes;
 pub use priority::Priority;
 
