@@ -85,10 +85,6 @@ impl Loss {
         if class == Class::Urgent {
             return Plan::at_once(needed, shards.min(3 * needed + RUN_SHARDS));
         }
-        static LEAN: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("LEAN").is_some());
-        if class == Class::Seconded && *LEAN {
-            return Plan::at_once(needed, shards.min(needed + needed.div_ceil(2)));
-        }
         let first_send = self.shards(Aim::Likely, needed).clamp(needed + 1, needed + needed.div_ceil(2) + 2);
         Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards.min(MAX_FACTOR * needed)) }
     }

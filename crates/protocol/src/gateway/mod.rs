@@ -218,7 +218,7 @@ impl Gateway {
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s, limit_bytes_per_s }, _) => {
                 self.strain.line_bytes_per_s = bytes_per_s;
-                base.ctx.line.limit_bytes_per_s = limit_bytes_per_s.filter(|_| std::env::var_os("NOLIMIT").is_none());
+                base.ctx.line.limit_bytes_per_s = limit_bytes_per_s;
             }
             (Input::Loss(loss), _) => base.ctx.loss = loss,
             (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
