@@ -28,6 +28,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [bodies](bodies.md) | Do transactions reach the witnesses through the leader, or around it? | The choice: [outlines-and-batching](outlines-and-batching.md) |
 | [links](links.md) | What overloads the leader's link? | The bypass: [outlines-and-batching](outlines-and-batching.md) |
 | [outlines-and-batching](outlines-and-batching.md) | How many messages can a leader or witness afford? | |
+| [standing-in](standing-in.md) | How is a lost copy made up for, under every kind of loss? | |
+| [carrying](carrying.md) | When does the leader carry a piece, and how long does a batch wait? | |
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
 | [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
 | [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md), [credit](credit.md) |
