@@ -82,6 +82,10 @@ impl Publisher {
             let mut segment = segment(chain, due);
             let Some(last) = segment.fragments.last() else { break };
             self.published = last.id().position;
+            // After a takeover the slot is ahead of the clock, and nodes take its fragments only with proof that it runs.
+            if segment.certificates.last().is_none_or(|certificate| certificate.header.slot < self.published.slot) {
+                segment.certificates.push(chain.held.clone());
+            }
             if chain.checkpoint.position() > self.published_checkpoint {
                 self.published_checkpoint = chain.checkpoint.position();
                 segment.certificates.insert(0, chain.checkpoint.clone());
