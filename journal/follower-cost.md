@@ -192,3 +192,17 @@ hashes the journal's last segment again, and makes some 25 handshakes.
 
 On all 32 threads of an idle machine, with seed 31 and the builds in turn, the lag's p99 was 13,468, 299 and 274 on `a016961`, and 189, 201 and 186 on `cf954a5`. Proofs took **6,213**, 147 and 133, and then 108, 112 and 205.
 The host took time from the first old run, and hardly any from the others. Users' p99 rose a little: 40 and 41 in the calm old runs, and 47 to 50 in the new.
+
+## Later: fetching what the relay was about to bring
+
+After slow disks and a takeover, the new leader relays about 4.5 MB in 170 ms. Among 20 followers at 20% loss, 16 fetched part of it as well.
+Our first guess was that their timers were too short, and `095ef38` doubled one. That hid the fault for one order of events. A trace of every bundle and request showed two causes.
+
+| | Followers that fetched over 100 KB, for eight times of the kill |
+| --- | --- |
+| Before | 16, for the one time tried |
+| A bundle carries a certificate of its last slot | 0, 6, 2, 5, 4, 5, 4, 8 |
+| and a request waits for the bundles that the relay has begun | 0, 0, 1, 0, 0, 1, 1, 1 |
+
+A takeover's slot is ahead of the clock, so a follower dropped its first fragments if the bundle ended before their certificate. And the protocol
+could not see a bundle of a MiB that had been arriving for 100 ms. It took that for silence, or for a gap.

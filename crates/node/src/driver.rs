@@ -219,6 +219,7 @@ impl Turns for Driver {
         }
         if !self.shared.gateway {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));
+            self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         }
         if commands.iter().any(|command| matches!(command, Command::Input(Input::Submit(_)))) {
             self.machine.handle(started, Input::WantSigned(self.outlets.audience.wants_signed()));

@@ -157,6 +157,7 @@ impl Turns for Relayer {
         jobs.into_iter().for_each(|job| self.handle(now, job));
         self.relay.tick(now);
         self.flush();
+        *self.shared.assembling_since.lock() = self.relay.assembling_since();
         self.relay.deadline()
     }
 }

@@ -3,10 +3,10 @@
 use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 
 use anyhow::Error;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidewater_names::Names;
 use tidewater_net::Network;
-use tidewater_protocol::{Input, Message, Status, check};
+use tidewater_protocol::{Input, Message, Moment, Status, check};
 use tidewater_rules::{PublicKey, Schedule};
 use tidewater_runtime::Runtime;
 use tokio::sync::mpsc;
@@ -37,6 +37,8 @@ pub struct Shared {
     pub metrics: Metrics,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
+    /// See [`Input::Assembling`].
+    pub assembling_since: Mutex<Option<Moment>>,
     pub failures: mpsc::Sender<Error>,
 }
 

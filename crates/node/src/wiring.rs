@@ -98,6 +98,7 @@ impl Unconnected {
             log: parts.log,
             metrics: Metrics::new(),
             read_delay: Default::default(),
+            assembling_since: Default::default(),
             failures: parts.failures,
         });
         let listener = shared.clone();

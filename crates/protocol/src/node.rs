@@ -101,6 +101,7 @@ impl Machine for Node {
                 gateway.stirred |= self.base.ctx.synced_wish > wish;
             }
             (Input::ReadDelay(delay), _) => self.base.repair.read_delay = delay,
+            (Input::Assembling(since), _) => self.base.repair.assembling_since = since,
             (Input::Peers(sample), _) => self.sample = sample.into_iter().take(MAX_SAMPLE).collect(),
             (Input::Schedule(schedule), gateway) => {
                 self.base.ctx.schedule = schedule;

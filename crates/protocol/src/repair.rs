@@ -93,8 +93,24 @@ fn is_old(ctx: &Context, chain: &Chain) -> bool {
 struct Want {
     sources: Vec<PublicKey>,
     next_at: Moment,
+    /// Since when the next request has been held back for the relay.
+    held_since: Option<Moment>,
     tries: u32,
     renewed_at: Moment,
+}
+
+impl Want {
+    fn new(next_at: Moment) -> Want {
+        Want { sources: Vec::new(), next_at, held_since: None, tries: 0, renewed_at: Moment::START }
+    }
+
+    /// A request waits for the bundles that were on their way when it fell due, since they may hold what it asks for.
+    /// Later ones do not count, or a steady stream would hold it for ever.
+    fn waits_for_relay(&mut self, now: Moment, assembling_since: Option<Moment>) -> bool {
+        let due_at = self.held_since.unwrap_or(now);
+        self.held_since = assembling_since.filter(|since| *since <= due_at).map(|_| due_at);
+        self.held_since.is_some()
+    }
 }
 
 #[derive(Default)]
@@ -120,6 +136,8 @@ pub(crate) struct Repair {
     backoff: (Span, Moment),
     /// See [`crate::Input::ReadDelay`].
     pub read_delay: Span,
+    /// See [`crate::Input::Assembling`].
+    pub assembling_since: Option<Moment>,
     /// When the end of the log will be overdue, if nothing arrives.
     overdue_at: Option<Moment>,
     /// A saved fragment that has not arrived, and since when it is known.
@@ -139,13 +157,7 @@ pub(crate) struct Repair {
 impl Repair {
     /// Fetches the chain of `tip` from `holders`, after `wait`, and for as long as the caller keeps asking.
     pub fn want(&mut self, ctx: &Context, tip: Hash, holders: impl IntoIterator<Item = GatewayId>, wait: Span) {
-        let next_at = ctx.now + wait;
-        let want = self.wants.entry(Some(tip)).or_insert(Want {
-            sources: Vec::new(),
-            next_at,
-            tries: 0,
-            renewed_at: Moment::START,
-        });
+        let want = self.wants.entry(Some(tip)).or_insert(Want::new(ctx.now + wait));
         (want.sources, want.renewed_at) = (ctx.keys(holders), ctx.now);
     }
 
@@ -191,8 +203,7 @@ impl Repair {
         let catching_up = self.paging || self.lag(ctx) > 2 * BEHIND || (self.resume.is_some() && best > held);
         if ctx.now >= overdue_at || catching_up {
             let next_at = if self.asked.is_empty() { ctx.now } else { self.ask_at };
-            let want = Want { sources: Vec::new(), next_at, tries: 0, renewed_at: Moment::START };
-            let want = self.wants.entry(None).or_insert(want);
+            let want = self.wants.entry(None).or_insert(Want::new(next_at));
             want.renewed_at = ctx.now;
             if ctx.now >= want.next_at {
                 want.sources = sources(ctx);
@@ -209,7 +220,13 @@ impl Repair {
             is_open(tip)
                 && ctx.since(want.renewed_at) < if tip.is_some() { 2 * REORDER_WAIT } else { Span::from_micros(1) }
         });
+        // The relay carries nothing that a node has lacked for long.
+        let assembling_since = self.assembling_since.filter(|_| !is_old && self.lag(ctx) < BEHIND);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| ctx.now >= want.next_at).collect::<Vec<_>>() {
+            if want.waits_for_relay(ctx.now, assembling_since) {
+                want.next_at = ctx.now + RETRY;
+                continue;
+            }
             want.next_at = ctx.now + RETRY.doubled((want.tries / 2 + u32::from(tip.is_none())).min(3));
             want.tries += 1;
             let source = match ctx.me {

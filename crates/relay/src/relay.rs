@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use tidewater_protocol::Now;
+use tidewater_protocol::{Moment, Now};
 use tidewater_rules::{GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slot};
 
 use crate::{
@@ -339,6 +339,12 @@ impl Relay {
             || self.parents.keys().any(|parent| parent == *key)
             || self.children.contains(key)
             || self.sample.contains(key)
+    }
+
+    /// When the first shard came of the oldest bundle that it still expects to complete.
+    pub fn assembling_since(&self) -> Option<Moment> {
+        let oldest = self.bundles.passing.iter().find(|passing| passing.ask_at.is_some())?;
+        Some(Moment::from_micros(oldest.first_seen))
     }
 
     /// The nodes that feed this one.

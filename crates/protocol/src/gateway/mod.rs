@@ -227,7 +227,8 @@ impl Gateway {
             (Input::SignOff(slot), Standing::Rejoining { signed_off_below, .. }) => {
                 *signed_off_below = slot.saturating_add(1)
             }
-            (Input::Message(_) | Input::Synced(_) | Input::Schedule(_) | Input::Peers(_) | Input::ReadDelay(_), _) => {}
+            (Input::Message(_) | Input::Synced(_) | Input::Schedule(_), _) => {}
+            (Input::Peers(_) | Input::ReadDelay(_) | Input::Assembling(_), _) => {}
         }
     }
 

@@ -304,3 +304,18 @@ fn a_restarted_follower_that_is_declined_does_not_wait_for_the_relay() {
     follower.ctx.unix_ms = 10_000;
     assert_eq!(first_requests(&mut follower, |follower, from| follower.take(from, &Segment::default())), [0, 10]);
 }
+
+#[test]
+fn a_request_waits_for_the_bundles_under_way_but_not_for_later_ones() {
+    let (mut asker, peer) = (Follower::new(101), key(100).public());
+    asker.chain.certify(&mut asker.ctx, Follower::holding(1).chain.held);
+    let mut asks_at = |ms, assembling_since_ms| {
+        asker.ctx.now = Moment::from_ms(ms);
+        asker.repair.assembling_since = Some(Moment::from_ms(assembling_since_ms));
+        asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![peer]);
+        !asker.sent().is_empty()
+    };
+    assert!(!asks_at(100, 90));
+    assert!(!asks_at(300, 90));
+    assert!(asks_at(400, 110));
+}
