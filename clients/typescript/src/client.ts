@@ -4,11 +4,22 @@ import { Clock } from "./clock.js";
 import { bool, bytes32, option, plainHex, u64 } from "./codec.js";
 import type { Key } from "./crypto.js";
 import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
-import { Evidence, type Item, Judgement, LedgerAnswer, Level, Query, Status } from "./formats.js";
+import {
+  Evidence,
+  type Item,
+  Judgement,
+  LedgerAnswer,
+  Level,
+  Query,
+  Stages,
+  type StageTime,
+  Status,
+} from "./formats.js";
 import { reaches } from "./fragment.js";
 import { deriveFate, type Fate, verifyAnswer } from "./ledger.js";
 import { Nodes, type Patience } from "./nodes.js";
 import { Inquiry, type Outcome } from "./outcome.js";
+import type { Peer } from "./peer.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { sleep, within } from "./time.js";
@@ -35,7 +46,7 @@ function patience({ timeoutMs = TIMEOUT_MS.call, signal }: CallOptions): Patienc
   return { timeoutMs, hedgeMs: HEDGE_MS, signal };
 }
 
-/** A client of one chain. Everything that it returns, except `status`, is verified from the genesis file. */
+/** A client of one chain. Everything that it returns, except `status` and `stages`, is verified from the genesis file. */
 export class Client {
   readonly verifier: Verifier;
   readonly #nodes: Nodes;
@@ -145,17 +156,34 @@ export class Client {
 
   /** A promise for a transaction, or null if no node that answers has it in its window. Only `outcome` proves absence. */
   async lookup(id: string, options: CallOptions = {}): Promise<Preconfirmation | null> {
-    const [params, absent] = [
-      { id: bytes32.read(plainHex(id)) },
-      new NodeError("it does not hold the transaction", "absent", null),
-    ];
+    const params = { id: bytes32.read(plainHex(id)) };
+    return this.#find(options, async (peer) => {
+      const evidence = await peer.call("tw_lookup", params, option(Evidence));
+      if (!evidence) return null;
+      check(evidence.id === params.id, "the promise is for another transaction");
+      return peer.verify((verifier) => preconfirmation(verifier, evidence));
+    });
+  }
+
+  /** When a transaction reached each stage, by the word of the gateway that took it. Empty if no node remembers it. */
+  async stages(id: string, options: CallOptions = {}): Promise<StageTime[]> {
+    const params = { id: bytes32.read(plainHex(id)) };
+    const found = await this.#find(options, async (peer) => {
+      const { stages } = await peer.call("tw_outcome", params, Stages);
+      return stages.length > 0 ? stages : null;
+    });
+    return found ?? [];
+  }
+
+  /** Asks each node once, until one has an answer. Null if those that can be reached have none. */
+  async #find<T>(options: CallOptions, ask: (peer: Peer) => Promise<T | null>): Promise<T | null> {
+    const absent = new NodeError("it does not hold the transaction", "absent", null);
     return this.#nodes
       .fork()
       .ask({ ...patience(options), once: true }, async (peer) => {
-        const evidence = await peer.call("tw_lookup", params, option(Evidence));
-        if (!evidence) throw absent;
-        check(evidence.id === params.id, "the promise is for another transaction");
-        return peer.verify((verifier) => preconfirmation(verifier, evidence));
+        const found = await ask(peer);
+        if (found === null) throw absent;
+        return found;
       })
       .catch((error: unknown) => {
         if (error instanceof NoAnswerError && [...error.failures.values()].includes(absent)) return null;

@@ -104,6 +104,15 @@ export type Evidence = Value<typeof Evidence>;
 /** The evidence in an answer to `tw_outcome`. The node's own verdict is left out. */
 export const Progress = struct({ promise: option(Evidence), checkpoint: Certificate }, "ignore");
 
+const StageTime = struct({
+  stage: variants({ received: null, signed: null, saved: null, final: null, settled: null }),
+  unix_us: u64,
+});
+export type StageTime = Value<typeof StageTime>;
+
+/** The times in an answer to `tw_outcome`. */
+export const Stages = struct({ stages: list(StageTime) }, "ignore");
+
 export const Page = struct({
   fragments: list(struct({ fragment: SignedHeader, transactions: list(hex) })),
   backing: Backing,

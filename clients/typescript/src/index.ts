@@ -8,7 +8,7 @@ export {
   NodeError,
   UnconfirmedError,
 } from "./errors.js";
-export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, Status } from "./formats.js";
+export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, StageTime, Status } from "./formats.js";
 export type { Fate } from "./ledger.js";
 export type { Outcome } from "./outcome.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";

@@ -61,8 +61,16 @@ test("the same bytes get the same position from every gateway, and can be looked
     [found?.index, found?.index, found?.index],
   );
   assert.equal(await client.lookup("0".repeat(64)), null);
+  const timed = await new Client(devnet.genesis, [devnet.node("gateway", 3).api]).send(key, "timed");
+  const stages = await client.stages(`0x${timed.id.toUpperCase()}`);
+  assert.deepEqual(
+    stages.slice(0, 2).map(({ stage }) => stage),
+    ["received", "saved"],
+  );
+  assert.deepEqual(await client.stages("0".repeat(64)), []);
   promises.push(
     ...answers,
+    timed,
     await client.send(key, "signed", { wait: "signed" }),
     await client.send(key, "final", { wait: "final" }),
   );
