@@ -13,7 +13,7 @@ pub enum Error {
     Refused(Refusal),
     /// The transaction may or may not be in the log. Sending the same bytes again is safe, and
     /// [`crate::Client::outcome`] settles it.
-    #[error("the outcome of transaction {id} is unknown: {last}")]
+    #[error("transaction {id} may or may not be ordered ({last})")]
     Unknown { id: Hash, last: Box<Error> },
     /// Another entry took the promised position, and the transaction could not be ordered again.
     #[error("the promise of index {} was broken, and compensation can be claimed", .0.index)]

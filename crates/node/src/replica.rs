@@ -31,6 +31,7 @@ struct Service {
 struct Report {
     name: String,
     role: Role,
+    version: &'static str,
     /// The last slot that the ledger has seen extend the log, with the names of its leader and witnesses.
     slot: Slot,
     leader: Option<String>,
@@ -52,7 +53,8 @@ impl Service {
         let (leader, witnesses) = SlotDuty::of(&schedule, slot).map(|duty| (duty.leader, duty.witnesses)).unzip();
         let (name, witnesses, saved) = (self.name.clone(), witnesses.unwrap_or_default(), status.posted);
         let clock_warning = self.replica.clock_offsets().warning();
-        Report { name, role: Role::Ledger, slot, leader, witnesses, saved, leader_name, clock_warning, status }
+        let (role, version) = (Role::Ledger, env!("CARGO_PKG_VERSION"));
+        Report { name, role, version, slot, leader, witnesses, saved, leader_name, clock_warning, status }
     }
 }
 

@@ -17,7 +17,9 @@ pub struct Host {
 
 /// Reads one host a line: `HOST [ZONE [ROLE[*COUNT]]...]`. `#` starts a comment, and a header row is skipped.
 pub fn read(list: &str) -> Result<Vec<Host>> {
-    let mut rows: Vec<_> = list.lines().map(words).zip(1..).filter(|(words, _)| !words.is_empty()).collect();
+    let list = list.replace("\r\n", "\n");
+    let mut rows: Vec<_> =
+        list.split(['\n', '\r']).map(words).zip(1..).filter(|(words, _)| !words.is_empty()).collect();
     if rows.first().is_some_and(|(words, _)| is_header(words)) {
         let (titles, line) = rows.remove(0);
         ensure!(
@@ -95,6 +97,7 @@ mod tests {
     fn headers_separators_and_capitals_change_nothing() {
         for list in [
             "10.0.0.7 East\ngw.example East",
+            "10.0.0.7 East\rgw.example East\r",
             "host zone roles\n10.0.0.7 East\ngw.example east",
             "# ours\n\nIP Address\tZone\n10.0.0.7\tEast\nGW.example\tEAST",
             "\"Hostname\",\"Zone\"\r\n\"10.0.0.7\",\"East\"\r\n,\r\ngw.example;east;;",
