@@ -81,6 +81,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [live-page](live-page.md) | What can a node's own page show? | |
 | [who-is-missing](who-is-missing.md) | Whom does a stopped chain name, and when does a sign-off ask? | |
 | [first-use](first-use.md) | How do the guides stay true, and old data readable? | |
+| [release](release.md) | Does the upgrade to 0.2.0 work on a running chain, and can its tests be relied on? | |
 
 ## Checking
 
