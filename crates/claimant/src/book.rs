@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Header, Position, Slot};
+use tidewater_rules::{ArmVote, Header, Position, Slot, encode};
 
-use crate::{Given, given::Key};
+use crate::{
+    Given,
+    file::{self, Stored},
+    given::Key,
+};
 
 struct Held {
     given: Arc<Given>,
@@ -18,6 +22,8 @@ struct Held {
 pub struct Book {
     saved: BTreeMap<Key, Held>,
     signed: BTreeMap<Key, Held>,
+    /// The votes that armed each slot that has records or may get some. A seal that hides the slot denies one of them.
+    arms: BTreeMap<Slot, Vec<ArmVote>>,
     bytes: usize,
     max_bytes: usize,
     evicted: u64,
@@ -27,7 +33,8 @@ pub struct Book {
 
 impl Book {
     pub fn new(max_bytes: usize) -> Book {
-        Book { saved: BTreeMap::new(), signed: BTreeMap::new(), bytes: 0, max_bytes, evicted: 0, settled_slot: Slot(0) }
+        let (saved, signed, arms) = Default::default();
+        Book { saved, signed, arms, bytes: 0, max_bytes, evicted: 0, settled_slot: Slot(0) }
     }
 
     fn shelf(&mut self, given: &Given) -> &mut BTreeMap<Key, Held> {
@@ -52,6 +59,38 @@ impl Book {
         self.shelf(&given).contains_key(&key)
     }
 
+    /// Takes the votes of a saved opening.
+    pub fn hold_arms(&mut self, votes: Vec<ArmVote>) {
+        if let Some(first) = votes.first() {
+            self.arms.entry(first.slot).or_insert(votes);
+        }
+    }
+
+    pub fn arms(&self, slot: Slot) -> Option<&[ArmVote]> {
+        self.arms.get(&slot).map(Vec::as_slice)
+    }
+
+    /// The record of a slot's arming votes, to be appended to its file.
+    pub fn stored_arms(&self, slot: Slot) -> Option<Vec<u8>> {
+        self.arms(slot).map(file::encode_arms)
+    }
+
+    /// The whole file of a slot.
+    pub fn stored(&self, slot: Slot) -> Vec<u8> {
+        let records = self.in_slot(slot).map(|held| encode(&held.given));
+        self.stored_arms(slot).into_iter().chain(records).flatten().collect()
+    }
+
+    /// Takes in the file of a slot, as far as it is whole.
+    pub fn restore(&mut self, slot: Slot, file: &[u8]) {
+        for record in file::decode_all(slot, file) {
+            match record {
+                Stored::Given(given) => _ = self.hold(Arc::new(given)),
+                Stored::Arms(votes) => self.hold_arms(votes),
+            }
+        }
+    }
+
     /// How many records have gone for want of room since the last call.
     pub fn take_evicted(&mut self) -> u64 {
         std::mem::take(&mut self.evicted)
@@ -71,6 +110,9 @@ impl Book {
                 true
             });
         }
+        let mut arms = std::mem::take(&mut self.arms);
+        arms.retain(|slot, _| *slot > tip.slot || self.in_slot(*slot).next().is_some());
+        self.arms = arms;
     }
 
     /// Makes suspects of the records below `slot`, which the settled log has reached. A claim window runs by that log, so

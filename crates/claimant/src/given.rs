@@ -52,9 +52,9 @@ impl Given {
         })
     }
 
-    /// The stored records in `bytes`, up to the first that a crash has torn.
-    pub fn decode_all(mut bytes: &[u8]) -> impl Iterator<Item = Given> {
-        std::iter::from_fn(move || Given::deserialize(&mut bytes).ok().filter(|given| given.tree().is_some()))
+    /// False for most stored records that a crash has torn.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.tree().is_some()
     }
 
     pub fn slot(&self) -> Slot {

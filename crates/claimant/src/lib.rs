@@ -8,6 +8,7 @@
 
 mod book;
 mod claimant;
+mod file;
 mod given;
 
 pub use book::Book;

@@ -40,6 +40,7 @@ struct Queued {
     promised: Vec<Promised>,
     /// The indexes at which repeated submissions were found. Those got the promises that the log has there.
     found: BTreeSet<u64>,
+    arms: Vec<Vec<ArmVote>>,
     bytes: usize,
     dropped: u64,
 }
@@ -59,6 +60,13 @@ impl AnswerQueue {
         let mut queued = self.0.lock();
         if queued.admit(bytes + size_of::<Promised>()) {
             queued.promised.push(promised);
+        }
+    }
+
+    pub fn arms(&self, votes: Vec<ArmVote>) {
+        let mut queued = self.0.lock();
+        if queued.admit(size_of_val(&votes[..])) {
+            queued.arms.push(votes);
         }
     }
 
@@ -102,8 +110,9 @@ impl Claiming {
     pub fn start(self) -> io::Result<()> {
         let Claiming { core, log, settler, answered, promises, client } = self;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let remote = Remote { shared: core.shared.clone(), runtime, client, pages: VecDeque::new() };
         let book = promises.book.clone();
+        let remote =
+            Remote { shared: core.shared.clone(), book: book.clone(), runtime, client, pages: VecDeque::new() };
         thread::Builder::new().name("promises".into()).spawn(move || keep(&core.shared, &log, &answered, promises))?;
         thread::Builder::new().name("claims".into()).spawn(move || claim(remote, &book, &settler))?;
         Ok(())
@@ -116,6 +125,7 @@ fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promis
     loop {
         thread::sleep(RECORD_EVERY);
         let queued = std::mem::take(&mut *answered.0.lock());
+        queued.arms.into_iter().for_each(|votes| promises.book.lock().hold_arms(votes));
         let records = queued.promised.into_iter().filter_map(|promised| {
             Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)
         });
@@ -160,6 +170,7 @@ fn claim(mut ledger: Remote, book: &Mutex<Book>, settler: &Settler) {
 
 struct Remote {
     shared: Arc<Shared>,
+    book: Arc<Mutex<Book>>,
     runtime: Runtime,
     client: Client,
     /// Each with the cursor that it was read at, the newest first.
@@ -215,7 +226,11 @@ impl Ledger for Remote {
     }
 
     fn dropped_arms(&mut self, slot: Slot) -> Vec<ArmVote> {
-        self.shared.protocol.inspect(|driver| driver.machine().dropped_arms(slot)).unwrap_or_default()
+        let stored = self.book.lock().arms(slot).map(<[ArmVote]>::to_vec);
+        // A witness may have held the opening without learning that it was saved.
+        stored
+            .or_else(|| self.shared.protocol.inspect(|driver| driver.machine().dropped_arms(slot)))
+            .unwrap_or_default()
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {

@@ -165,7 +165,8 @@ impl Driver {
             | Output::Signed { .. }
             | Output::Found { .. }
             | Output::Refused { .. }
-            | Output::Promised(_) => {
+            | Output::Promised(_)
+            | Output::Arms(_) => {
                 audience.deliver(output);
             }
         }

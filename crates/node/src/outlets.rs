@@ -71,6 +71,7 @@ impl Audience for ApiAndLedger {
     fn deliver(&self, answer: Output) {
         match answer {
             Output::Promised(promised) => self.answered.promised(promised),
+            Output::Arms(votes) => self.answered.arms(votes),
             Output::Found { index, .. } => {
                 self.answers.deliver(answer);
                 self.answered.found(index);

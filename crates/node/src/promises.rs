@@ -25,6 +25,13 @@ struct SlotFile {
     created: Instant,
     /// How many records it held when it was last synced, if nothing has been appended since.
     synced_records: Option<usize>,
+    has_arms: bool,
+}
+
+impl SlotFile {
+    fn new() -> SlotFile {
+        SlotFile { created: Instant::now(), synced_records: None, has_arms: false }
+    }
 }
 
 pub struct Promises {
@@ -59,10 +66,8 @@ impl Promises {
                 _ => Err(error),
             });
         };
-        for given in Given::decode_all(&self.disk.read(&path)?) {
-            self.book.lock().hold(Arc::new(given));
-        }
-        self.files.insert(slot, SlotFile { created: Instant::now(), synced_records: None });
+        self.book.lock().restore(slot, &self.disk.read(&path)?);
+        self.files.insert(slot, SlotFile::new());
         // Nothing may be appended behind a torn record.
         self.rewrite(slot)
     }
@@ -71,14 +76,19 @@ impl Promises {
         self.dir.join(slot.to_string())
     }
 
-    /// The book has them even if the disk fails.
+    /// The book has them even if the disk fails. Each file also gets its slot's arming votes, once the book has those.
     pub fn hold(&mut self, records: impl IntoIterator<Item = Given>) -> io::Result<()> {
         let mut appended: BTreeMap<Slot, Vec<u8>> = BTreeMap::new();
         for given in records.into_iter().map(Arc::new) {
             if self.book.lock().hold(given.clone()) {
                 appended.entry(given.slot()).or_default().extend(encode(&given));
-                let file = SlotFile { created: Instant::now(), synced_records: None };
-                self.files.entry(given.slot()).or_insert(file).synced_records = None;
+                self.files.entry(given.slot()).or_insert_with(SlotFile::new).synced_records = None;
+            }
+        }
+        for (slot, file) in self.files.iter_mut().filter(|(_, file)| !file.has_arms) {
+            if let Some(arms) = self.book.lock().stored_arms(*slot) {
+                appended.entry(*slot).or_default().extend(arms);
+                (file.has_arms, file.synced_records) = (true, None);
             }
         }
         appended.into_iter().try_for_each(|(slot, bytes)| {
@@ -106,9 +116,11 @@ impl Promises {
     }
 
     fn rewrite(&mut self, slot: Slot) -> io::Result<()> {
-        let held = self.book.lock().held_in(slot);
-        self.disk.replace(&self.path(slot), &Vec::from_iter(held.iter().flat_map(encode)))?;
-        self.files.entry(slot).and_modify(|file| file.synced_records = Some(held.len()));
+        let book = self.book.lock();
+        let (stored, records, has_arms) = (book.stored(slot), book.held_in(slot).len(), book.arms(slot).is_some());
+        drop(book);
+        self.disk.replace(&self.path(slot), &stored)?;
+        self.files.entry(slot).and_modify(|file| (file.synced_records, file.has_arms) = (Some(records), has_arms));
         Ok(())
     }
 }

@@ -181,6 +181,8 @@ pub enum Output {
     },
     /// Follows each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
     Promised(Promised),
+    /// The votes of an opening that is saved. A claim needs them if a takeover hides that whole slot.
+    Arms(Vec<ArmVote>),
     /// A proof that this node had not seen, to be handed to the ledger.
     Offence(Arc<Offence>),
     Event(Event),

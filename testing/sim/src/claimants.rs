@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_claimant::{Book, Claimant, Given, Unavailable};
 use tidewater_inbox::{Outcome, Page, Query, Rejection, Request};
 use tidewater_protocol::{Machine, Promised};
-use tidewater_rules::{ArmVote, Backing, Block, Epoch, Fragment, Position, Promise, Slot, encode};
+use tidewater_rules::{ArmVote, Backing, Block, Epoch, Fragment, Position, Promise, Slot};
 
-use crate::{Action, host::Host, ledger::Ledger, world::World};
+use crate::{host::Host, ledger::Ledger, world::World};
 
 /// What one host's claiming threads hold.
 pub struct Claiming {
@@ -42,14 +42,13 @@ impl Claiming {
             return;
         }
         let old = std::mem::replace(self, Claiming::new(host));
-        let has_other_disk =
-            host.troubles.iter().any(|(action, _)| matches!(action, Action::Wipe | Action::Rollback(_)));
+        let has_other_disk = host.troubles.iter().any(|(action, _)| action.loses_record());
         let keeps_unsynced = !has_other_disk && old.life % 2 == 1;
         self.remembers_from = if keeps_unsynced { old.remembers_from } else { host.life };
         for slot in old.slots {
             if keeps_unsynced || (!has_other_disk && old.book.has_suspect_in(slot)) {
-                let file = Vec::from_iter(old.book.held_in(slot).iter().flat_map(encode));
-                Given::decode_all(&file).for_each(|given| self.hold(given));
+                self.book.restore(slot, &old.book.stored(slot));
+                self.slots.push(slot);
             }
         }
     }
@@ -58,6 +57,8 @@ impl Claiming {
 struct Line<'a> {
     ledger: &'a mut Ledger,
     host: &'a Host,
+    /// The arming votes that its book has for the slots of its suspects.
+    arms: BTreeMap<Slot, Vec<ArmVote>>,
     unix_ms: u64,
     /// The ledger's answers to what the gateway has submitted.
     outcomes: Vec<Outcome>,
@@ -87,7 +88,8 @@ impl tidewater_claimant::Ledger for Line<'_> {
     }
 
     fn dropped_arms(&mut self, slot: Slot) -> Vec<ArmVote> {
-        self.host.process.as_ref().map(|process| process.machine.dropped_arms(slot)).unwrap_or_default()
+        let in_memory = || self.host.process.as_ref().map(|process| process.machine.dropped_arms(slot));
+        self.arms.get(&slot).cloned().or_else(in_memory).unwrap_or_default()
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
@@ -98,12 +100,20 @@ impl tidewater_claimant::Ledger for Line<'_> {
 }
 
 impl World<'_> {
-    pub fn hold_promises(&mut self, index: usize, promised: Promised) {
+    fn claiming(&mut self, index: usize) -> &mut Claiming {
         let host = &self.hosts[index];
         let claiming = self.claims.gateways.0.entry(index).or_insert_with(|| Claiming::new(host));
         claiming.follow(host);
+        claiming
+    }
+
+    pub fn hold_arms(&mut self, index: usize, votes: Vec<ArmVote>) {
+        self.claiming(index).book.hold_arms(votes);
+    }
+
+    pub fn hold_promises(&mut self, index: usize, promised: Promised) {
         if let Some(given) = Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions) {
-            claiming.hold(given);
+            self.claiming(index).hold(given);
         }
     }
 
@@ -123,8 +133,10 @@ impl World<'_> {
                 log.get(place).is_some_and(|fragment| fragment.header().header == *header)
             });
             claiming.book.note_settled(self.ledger.state.block().map_or(Slot(0), |block| block.tip.position.slot));
-            let mut line = Line { ledger: &mut self.ledger, host, unix_ms, outcomes: Vec::new() };
             let suspects = claiming.book.suspects();
+            let arms =
+                suspects.iter().filter_map(|given| Some((given.slot(), claiming.book.arms(given.slot())?.to_vec())));
+            let mut line = Line { ledger: &mut self.ledger, host, arms: arms.collect(), unix_ms, outcomes: Vec::new() };
             // Only a ledger with no block yet has no answer here.
             _ = claiming.claimant.round(&mut line, &suspects, |given| claiming.book.release(given));
             outcomes.extend(line.outcomes.into_iter().map(|outcome| (*index, outcome)));

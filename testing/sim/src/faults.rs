@@ -182,7 +182,7 @@ impl World<'_> {
         if action == Action::Wipe {
             host.forgot_below = Slot::MAX;
         }
-        if matches!(action, Action::Rollback(_)) {
+        if action.is_old_disk() {
             self.justice.false_witnesses.extend(self.ledger.schedule.id_of(&host.key.public()));
         }
         if action.is_crash() {
@@ -193,6 +193,7 @@ impl World<'_> {
                 Action::Rollback(most_ms) => {
                     host.disk.len_at(self.time.saturating_sub(self.rng.u64(..most_ms * 1_000)))
                 }
+                Action::Restore(ms) => host.disk.len_at(self.time.saturating_sub(ms * 1_000)),
                 _ if self.rng.bool() => host.disk.synced(),
                 _ => self.rng.usize(host.disk.synced()..=host.disk.len()),
             };

@@ -161,8 +161,7 @@ impl World<'_> {
             let heard =
                 || seals.iter().filter(|seal| seal.covers_from <= from && duty.witnesses.contains(&seal.signer));
             let restarted = || heard().filter(|seal| seal.restarted_below > from);
-            let has_old_disk =
-                |id| self.hosts[self.host_of(id)].troubles.iter().any(|(did, _)| matches!(did, Action::Rollback(_)));
+            let has_old_disk = |id| self.hosts[self.host_of(id)].troubles.iter().any(|(did, _)| did.is_old_disk());
             paths.extend([
                 (duty.witnesses.len() == 7, "takeover from seven witnesses"),
                 (duty.witnesses.len() > 7, "takeover from more witnesses"),

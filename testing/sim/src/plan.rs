@@ -58,6 +58,8 @@ pub enum Action {
     /// It comes back with its disk as it was up to this many milliseconds earlier. Peers can expose a disk that lacks a wish,
     /// and a recent copy lacks none.
     Rollback(u64),
+    /// The same with exactly this many, as when several restore backups that were made together.
+    Restore(u64),
     Pause,
     /// The isolated nodes reach only each other. A lying witness talks to both sides.
     Isolate,
@@ -88,8 +90,12 @@ pub enum Action {
 }
 
 impl Action {
+    pub(crate) fn is_old_disk(self) -> bool {
+        matches!(self, Action::Rollback(_) | Action::Restore(_))
+    }
+
     pub(crate) fn loses_record(self) -> bool {
-        matches!(self, Action::Wipe | Action::Rollback(_))
+        self == Action::Wipe || self.is_old_disk()
     }
 
     pub(crate) fn is_crash(self) -> bool {

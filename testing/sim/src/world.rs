@@ -423,6 +423,7 @@ impl<'a> World<'a> {
                 self.promised(&tickets, header, &tree, tidewater_rules::Backing::None)
             }
             Output::Promised(promised) => self.hold_promises(index, promised),
+            Output::Arms(votes) => self.hold_arms(index, votes),
             Output::Publish { .. } | Output::Gathered { .. } => {}
         }
     }

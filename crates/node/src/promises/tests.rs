@@ -3,7 +3,7 @@ use std::{fs, sync::Arc};
 use tidewater_claimant::{Book, Given};
 use tidewater_faultdisk::FaultDisk;
 use tidewater_rules::{
-    Backing, Certificate, ChainId, Fragment, Hash, Header, Position, SecretKey, Slot, Transaction, VoteKind,
+    ArmVote, Backing, Certificate, ChainId, Fragment, Hash, Header, Position, SecretKey, Slot, Transaction, VoteKind,
 };
 use tidewater_store::OsDisk;
 
@@ -72,4 +72,26 @@ fn a_gateway_that_starts_on_a_full_disk_still_has_its_promises() {
     let mut promises = Promises::open(disk, dir.path());
     assert!(promises.hold([given(Slot(7), 2, true)]).is_err());
     assert_eq!(held(&promises.book.lock(), Slot(7)), [given(Slot(7), 1, true), given(Slot(7), 2, true)]);
+}
+
+#[test]
+fn arming_votes_are_stored_with_their_slots_promises_whichever_come_first_and_go_with_them() {
+    let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
+    let votes = |slot| Vec::from_iter((0..6).map(|id| ArmVote::sign(&chain, &key, id, Slot(slot), Slot(5))));
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Promises::open(Arc::new(OsDisk), dir.path());
+    let mut promises = open();
+    promises.book.lock().hold_arms(votes(6));
+    promises.hold([given(Slot(6), 1, true), given(Slot(7), 1, true)]).unwrap();
+    promises.book.lock().hold_arms(votes(7));
+    promises.hold([]).unwrap();
+    promises.hold([given(Slot(7), 2, true)]).unwrap();
+    for _ in 0..2 {
+        let book = open().book;
+        assert_eq!([6, 7].map(|slot| book.lock().arms(Slot(slot)).unwrap().to_vec()), [votes(6), votes(7)]);
+        assert_eq!(held(&book.lock(), Slot(7)).len(), 2);
+    }
+    let mut book = promises.book.lock();
+    book.review(Position { slot: Slot(8), sequence: 0 }, |header| header.slot == Slot(6));
+    assert_eq!([6, 7].map(|slot| book.arms(Slot(slot)).is_some()), [false, true]);
 }

@@ -55,7 +55,7 @@ use self::{
 };
 pub use self::{rejoin::furthest_wish, seen::RecentIds};
 use crate::{
-    CORE_WAIT_PERIOD, Config, Event, Input, Message, Moment, Span,
+    CORE_WAIT_PERIOD, Config, Event, Input, Message, Moment, Output, Span,
     chain::{Chain, Change},
     context::{Context, MS},
     node::{BEHIND, Base},
@@ -241,6 +241,8 @@ impl Gateway {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     self.outbox.logged(ctx, &fragments, &certificate);
+                    let openings = fragments.iter().filter_map(|fragment| fragment.opening());
+                    ctx.outputs.extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
                 }
                 Change::Final(fragments) => {
                     self.final_at = ctx.now;

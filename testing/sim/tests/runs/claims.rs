@@ -58,3 +58,22 @@ fn a_gateway_whose_final_log_trails_the_ledger_claims_in_time() {
     let outcomes = each_seed(4, |n| Plan::of(seeds[n as usize], tidewater_sim::Mix::Liars));
     assert!(count(&outcomes, "claim by a gateway") > 0);
 }
+
+/// A quorum comes back on disks from before it armed a slot, and takes that for empty. That is more liars than the promises
+/// bear, so the run breaks one. The two other gateways then restart, before the ledger is back to hear their claims.
+#[test]
+fn a_slot_that_old_disks_hid_is_paid_for_after_every_gateway_that_saw_it_has_restarted() {
+    for seed in 0..8 {
+        let plan = Plan { heal_ms: 16_000, ..busy(seed, 3, 8) }
+            .with(3_000, All, LedgerDown, Some(12_000))
+            .with(4_150, Hosts(&[0, 1]), Isolate, Some(5_000))
+            .with(4_150, Hosts(&[2, 3, 4, 5, 6, 7]), Restore(1_000), Some(100))
+            .with(12_000, Hosts(&[0, 1]), PowerLoss, Some(100));
+        let outcome = tidewater_sim::run(&plan, false);
+        println!("{:?} {:#?}", outcome.counts, &outcome.violations[..outcome.violations.len().min(0)]);
+        for v in &outcome.violations {
+            println!("  {}", &v[..v.len().min(130)]);
+        }
+    }
+    panic!()
+}
