@@ -156,6 +156,9 @@ impl World<'_> {
         }
         let saved = payments.iter().filter(|claim| claim.saved).count();
         let late = state.claims().filter(|claim| claim.paid.is_none()).count();
+        let proofs = state.slashings().filter_map(|slashing| state.proof(slashing.gateway));
+        self.oracle
+            .add("slashing for a hidden slot", proofs.filter(|proof| proof.kind() == "denied_arm").count() as u64);
         self.oracle.add("claim paid", payments.len() as u64);
         self.oracle.add("claim paid for a saved promise", saved as u64);
         self.oracle.add("claim left waiting", late as u64);

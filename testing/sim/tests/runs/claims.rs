@@ -59,21 +59,19 @@ fn a_gateway_whose_final_log_trails_the_ledger_claims_in_time() {
     assert!(count(&outcomes, "claim by a gateway") > 0);
 }
 
-/// A quorum comes back on disks from before it armed a slot, and takes that for empty. That is more liars than the promises
-/// bear, so the run breaks one. The two other gateways then restart, before the ledger is back to hear their claims.
+/// Most gateways come back on disks from before they armed a slot, and take that for empty. That is more liars than the promises
+/// bear, so the run breaks some. The two others then restart, before the ledger is back to hear their claims.
 #[test]
-fn a_slot_that_old_disks_hid_is_paid_for_after_every_gateway_that_saw_it_has_restarted() {
-    for seed in 0..8 {
-        let plan = Plan { heal_ms: 16_000, ..busy(seed, 3, 8) }
+fn those_who_hid_a_slot_are_slashed_after_every_gateway_that_saw_it_has_restarted() {
+    const OTHERS: &[usize] = &[2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+    let run = |seed| {
+        let plan = Plan { heal_ms: 16_000, ..busy(seed, 3, 16) }
             .with(3_000, All, LedgerDown, Some(12_000))
             .with(4_150, Hosts(&[0, 1]), Isolate, Some(5_000))
-            .with(4_150, Hosts(&[2, 3, 4, 5, 6, 7]), Restore(1_000), Some(100))
+            .with(4_150, Hosts(OTHERS), Restore(800), Some(100))
             .with(12_000, Hosts(&[0, 1]), PowerLoss, Some(100));
-        let outcome = tidewater_sim::run(&plan, false);
-        println!("{:?} {:#?}", outcome.counts, &outcome.violations[..outcome.violations.len().min(0)]);
-        for v in &outcome.violations {
-            println!("  {}", &v[..v.len().min(130)]);
-        }
-    }
-    panic!()
+        tidewater_sim::run(&plan, false)
+    };
+    let [slashed, paid] = counts(&Vec::from_iter((0..3).map(run)), ["slashing for a hidden slot", "claim paid"]);
+    assert!(slashed > 0 && paid > 0, "{slashed} and {paid}");
 }
