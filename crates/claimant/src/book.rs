@@ -85,7 +85,7 @@ impl Book {
     pub fn restore(&mut self, slot: Slot, file: &[u8]) {
         for record in file::decode_all(slot, file) {
             match record {
-                Stored::Given(given) => _ = self.hold(Arc::new(given)),
+                Stored::Given(given) => _ = self.hold(given),
                 Stored::Arms(votes) => self.hold_arms(votes),
             }
         }

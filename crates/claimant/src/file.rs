@@ -1,5 +1,7 @@
 //! What a gateway stores for one slot: records end to end, in Borsh.
 
+use std::sync::Arc;
+
 use borsh::BorshDeserialize;
 use tidewater_rules::{ArmVote, Slot, encode};
 
@@ -9,7 +11,7 @@ use crate::Given;
 const ARMS_MARK: Slot = Slot(u64::MAX);
 
 pub(crate) enum Stored {
-    Given(Given),
+    Given(Arc<Given>),
     Arms(Vec<ArmVote>),
 }
 
@@ -21,7 +23,7 @@ pub(crate) fn encode_arms(votes: &[ArmVote]) -> Vec<u8> {
 pub(crate) fn decode_all(slot: Slot, mut bytes: &[u8]) -> impl Iterator<Item = Stored> {
     std::iter::from_fn(move || {
         let Some(rest) = bytes.strip_prefix(&encode(&ARMS_MARK)[..]) else {
-            return Given::deserialize(&mut bytes).ok().filter(Given::is_whole).map(Stored::Given);
+            return Given::deserialize(&mut bytes).ok().filter(Given::is_whole).map(Arc::new).map(Stored::Given);
         };
         bytes = rest;
         let is_whole = |votes: &Vec<ArmVote>| !votes.is_empty() && votes.iter().all(|vote| vote.slot == slot);
