@@ -98,7 +98,7 @@ impl Loss {
             Plan { first_send: needed, ..Plan::at_once(needed, shards) }
         };
         if matches!(class, Class::Seconded | Class::Fleeting) {
-            return Plan { widening: knob!("LW", 2000), ..in_sends(knob!("LS", 3) as usize) };
+            return Plan { widening: LIGHT_WIDENING, ..in_sends(LIGHT_SENDS) };
         }
         let sends = if self.most_shards(1) > MAX_FACTOR { wanted } else { wanted.min(self.most_shards(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;

@@ -98,7 +98,7 @@ impl Transmission {
             }
         }
         if self.sent == send_end {
-            self.due_at = now + knob!("SP", 2000) + self.sends * self.plan.widening;
+            self.due_at = now + SPACING + self.sends * self.plan.widening;
             self.sends += 1;
         }
         self.sent - before

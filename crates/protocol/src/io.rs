@@ -105,10 +105,6 @@ pub struct Loss {
 }
 
 impl Loss {
-    pub(crate) fn needs_long_batches(&self) -> bool {
-        self.is_heavy_in_runs() && (knob!("SHORT", 0) == 0 || self.fleeting.is_some())
-    }
-
     /// Whether a link by itself often cannot get a message through in time.
     pub(crate) fn is_heavy_in_runs(&self) -> bool {
         self.datagrams >= 0.05 && (self.fleeting.is_none() || self.run >= 2.0)

@@ -4,15 +4,6 @@
 //! each [`Input`] that is ready, `poll` for the [`Output`]s, and sleep until the next input or `deadline`. The same
 //! inputs give the same outputs, so a real node and the simulator run the same code.
 
-/// A number under trial, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |value| value.parse().unwrap()))
-    }};
-}
-
-
 mod accuser;
 mod chain;
 mod context;

@@ -191,7 +191,7 @@ impl Outbox {
     /// gateway send far fewer, and a busy leader lengthens the trip.
     pub fn flush_interval(&self, ctx: &Context) -> Span {
         let sparing = (self.save_time / 6).min(10 * MS);
-        let parts = if ctx.loss.needs_long_batches() { 10 } else { 16 };
+        let parts = if ctx.loss.is_heavy_in_runs() { 10 } else { 16 };
         if ctx.has_headroom { (self.save_time / parts).max(SHORT_BATCH).min(sparing) } else { sparing }
     }
 

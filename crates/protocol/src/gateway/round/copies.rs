@@ -46,8 +46,6 @@ pub(in crate::gateway) struct Copies {
     latest: u32,
     /// When to look for pieces that the leader has missed.
     offer_at: Option<Moment>,
-    mirrored: Vec<(Stretch, Entries)>,
-    mirror_at: Option<Moment>,
 }
 
 /// As many of the `pieces` as a message may hold, up to the one that fills `enough_bytes`.
@@ -66,11 +64,7 @@ impl Copies {
     pub fn add(&mut self, ctx: &Context, duty: &Duty, stretch: Stretch, piece: Entries, mut voucher: Option<Voucher>) {
         voucher.take_if(|_| !ctx.me.is_some_and(|me| ctx.share_a_zone(me, duty.leader)));
         if voucher.is_some() {
-            self.offer_at.get_or_insert(ctx.now + Span::from_micros(knob!("OW", 12000)));
-        }
-        if knob!("MIR", 0) > 0 && ctx.loss.is_heavy_in_runs() {
-            self.mirrored.push((stretch, piece.clone()));
-            self.mirror_at.get_or_insert(ctx.now + Span::from_micros(knob!("ME", 700)));
+            self.offer_at.get_or_insert(ctx.now + OFFER_WITHIN);
         }
         self.keep(stretch, piece, voucher);
     }
@@ -80,7 +74,7 @@ impl Copies {
         let Stretch { gateway, from, to } = stretch;
         let covers = |share: &Share| share.gateway == gateway && share.start() <= Some(from) && to <= share.taken;
         let is_here = self.by_gateway.get(&gateway).is_some_and(|pieces| pieces.starts_at(from));
-        if !is_here && (knob!("MIR", 0) > 0 || self.waiting.values().flat_map(Waiting::lacking_shares).any(covers)) {
+        if !is_here && self.waiting.values().flat_map(Waiting::lacking_shares).any(covers) {
             self.keep(stretch, piece, None);
         }
     }
@@ -118,7 +112,7 @@ impl Copies {
         if std::mem::replace(&mut self.latest, header.sequence).wrapping_add(1) == header.sequence {
             self.offer_at = self.offer_at.map(|_| ctx.now);
         }
-        let waiting = vacant.insert(Waiting::new(outline, ctx.now + Span::from_ms(knob!("PAT", 8))));
+        let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
@@ -150,14 +144,14 @@ impl Copies {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.waiting.values().filter_map(|waiting| waiting.ask_at).chain(self.offer_at).chain(self.mirror_at).min().unwrap_or(Moment::NEVER)
+        self.waiting.values().filter_map(|waiting| waiting.ask_at).chain(self.offer_at).min().unwrap_or(Moment::NEVER)
     }
 
     fn offer(&mut self, ctx: &mut Context, slot: Slot, leader: GatewayId) {
-        let time = ctx.now.saturating_sub(Span::from_micros(knob!("OM", 3000)));
+        let time = ctx.now.saturating_sub(OFFER_MARGIN);
         let overdue = self.by_gateway.iter_mut().flat_map(|(gateway, pieces)| pieces.overdue(*gateway, time));
         let pieces = some_of(overdue, OFFER_BYTES, |piece| &piece.entries);
-        self.offer_at = self.by_gateway.values().any(Pieces::may_offer).then(|| ctx.now + Span::from_micros(knob!("OW", 12000)));
+        self.offer_at = self.by_gateway.values().any(Pieces::may_offer).then(|| ctx.now + OFFER_WITHIN);
         if !pieces.is_empty() {
             ctx.send([leader], Delivery::Fleeting, Message::Offer { slot, pieces });
         }
@@ -167,11 +161,6 @@ impl Copies {
     pub fn poll(&mut self, ctx: &mut Context, chain: &Chain, slot: Slot, duty: &Duty) -> Vec<(GatewayId, Message)> {
         if self.offer_at.is_some_and(|at| ctx.now >= at) {
             self.offer(ctx, slot, duty.leader);
-        }
-        if self.mirror_at.take_if(|at| ctx.now >= *at).is_some() && let Some(me) = ctx.me {
-            let to: Vec<_> = ctx.neighbours(duty, me).filter(|id| ctx.share_a_zone(*id, me)).take(knob!("MIR", 0) as usize).collect();
-            let pieces = some_of(self.mirrored.drain(..), MAX_PIECE_BYTES, |(_, entries)| entries);
-            ctx.send(to, Delivery::Parity, Message::Lend { slot, pieces });
         }
         let mut complete = Vec::new();
         self.waiting.retain(|sequence, waiting| {
@@ -219,6 +208,6 @@ fn borrow(ctx: &mut Context, slot: Slot, duty: &Duty, waiting: &Waiting, held: &
         Some(Stretch { gateway, from, to })
     };
     let stretches = waiting.lacking_shares().filter_map(missing_part).collect();
-    let lenders: Vec<GatewayId> = ctx.me.into_iter().flat_map(|me| ctx.neighbours(duty, me)).take(knob!("LEND", 2) as usize).collect();
+    let lenders: Vec<GatewayId> = ctx.me.into_iter().flat_map(|me| ctx.neighbours(duty, me)).take(LENDERS).collect();
     ctx.send(lenders, Delivery::Urgent, Message::Borrow { slot, stretches });
 }

@@ -50,7 +50,7 @@ const TAIL_BYTES: usize = 64 * 1024;
 ///
 /// With headroom it is half of that, unless the loss is such that longer fragments need less parity.
 fn cut_period(ctx: &Context, save_time: Span, ready_bytes: usize) -> Span {
-    let (parts, least) = if ctx.has_headroom && !ctx.loss.needs_long_batches() { (10, SHORT_BATCH) } else { (5, 3 * MS) };
+    let (parts, least) = if ctx.has_headroom && !ctx.loss.is_heavy_in_runs() { (10, SHORT_BATCH) } else { (5, 3 * MS) };
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { least });
     (save_time / parts).max(half).clamp(Span::from_micros(400), BEAT)
 }
