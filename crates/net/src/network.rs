@@ -110,7 +110,8 @@ impl Network {
     /// The loss on a typical link to a configured peer.
     pub fn usual_loss(&self) -> UsualLoss {
         let loss = self.driver.endpoint.shared.usual_loss(self.driver.now());
-        UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - loss.stay), fleeting: loss.fleeting_failure() }
+        let stay = if loss.is_by_datagram { loss.stay } else { loss.send_stay };
+        UsualLoss { datagrams: loss.rate, run: 1.0 / (1.0 - stay), fleeting: loss.fleeting_failure() }
     }
 
     /// The rate to which the caller should fit what it has in flight, if the line was stated or has been full.

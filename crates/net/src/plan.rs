@@ -31,13 +31,13 @@ pub struct Plan {
     pub widening: Micros,
     /// For how long a whole message also fills the room that datagrams have to spare.
     pub linger: Micros,
-    /// What is left after the first send only rides with other messages, and is not worth a send of its own.
-    pub only_rides: bool,
+    /// What is left after this many sends only rides with other messages, and is not worth a send of its own.
+    pub own_sends: u64,
 }
 
 impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
-        Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, only_rides: false }
+        Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, own_sends: u64::MAX }
     }
 
     /// With only a share of the redundancy.
@@ -86,7 +86,7 @@ impl Loss {
             return Plan::at_once(needed, shards.min(3 * needed + RUN_SHARDS));
         }
         let first_send = self.shards(Aim::Likely, needed).clamp(needed + 1, needed + needed.div_ceil(2) + 2);
-        Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards.min(MAX_FACTOR * needed)) }
+        Plan { first_send, own_sends: 1, ..Plan::at_once(needed, shards.min(MAX_FACTOR * needed)) }
     }
 
     /// Each send would do by itself. Where a run of losses outlasts the sends that may be paid for, the gaps between them
@@ -97,13 +97,18 @@ impl Loss {
             let shards = (wanted.min(most) * needed).min(self.most_shards(needed));
             Plan { first_send: needed, ..Plan::at_once(needed, shards) }
         };
-        if matches!(class, Class::Seconded | Class::Fleeting) {
-            return Plan { widening: LIGHT_WIDENING, ..in_sends(LIGHT_SENDS) };
-        }
         let sends = if self.most_shards(1) > MAX_FACTOR { wanted } else { wanted.min(self.most_shards(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
+        let widening = unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>();
+        if matches!(class, Class::Seconded | Class::Fleeting) {
+            return Plan {
+                widening: widening.min(knob!("LW", 2000)),
+                own_sends: knob!("OWN", 3),
+                ..in_sends(knob!("LS", 3) as usize)
+            };
+        }
         Plan {
-            widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
+            widening,
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
             ..in_sends(MAX_FACTOR)
         }

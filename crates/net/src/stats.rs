@@ -89,7 +89,7 @@ pub struct LinkStats {
 /// What a typical link loses.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct UsualLoss {
-    /// The share of datagrams, and the mean number that are lost in a row.
+    /// The share of datagrams, and the mean number that are lost in a row: of sends, where those are lost whole.
     pub datagrams: f32,
     pub run: f32,
     /// The share of short `Fleeting` messages that are lost. `None` if losses take whole sends, so that copies come late.

@@ -235,7 +235,7 @@ impl Transmissions {
 
     fn set_timer(&mut self, now: Micros) {
         let next_of = |entry: &Transmission| {
-            let needs_timer = entry.has_shards() && !(entry.plan.only_rides && entry.sends > 0);
+            let needs_timer = entry.has_shards() && entry.sends < entry.plan.own_sends;
             let due_at = if needs_timer { entry.due_at } else { NEVER };
             if entry.linger_until > now { due_at.min(now + SPACING) } else { due_at }
         };

@@ -97,7 +97,7 @@ pub enum Input {
 /// What a typical link between gateways loses.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Loss {
-    /// The share of datagrams, and the mean number that are lost in a row.
+    /// The share of datagrams, and the mean number that are lost in a row: of sends, where those are lost whole.
     pub datagrams: f32,
     pub run: f32,
     /// The share of short [`Delivery::Fleeting`] messages that are lost. `None` if losses take whole sends.
@@ -105,9 +105,17 @@ pub struct Loss {
 }
 
 impl Loss {
-    /// Whether a link by itself often cannot get a message through in time.
+    fn is_heavy(&self) -> bool {
+        self.datagrams >= 0.05
+    }
+
+    pub(crate) fn takes_whole_sends(&self) -> bool {
+        self.is_heavy() && self.fleeting.is_none()
+    }
+
+    /// Short batches then gain nothing, since each of them has to wait a run out.
     pub(crate) fn is_heavy_in_runs(&self) -> bool {
-        self.datagrams >= 0.05 && (self.fleeting.is_none() || self.run >= 2.0)
+        self.is_heavy() && self.run >= 2.0
     }
 }
 

@@ -1,7 +1,7 @@
 //! How the gateways on duty make up for each other's lost copies.
 //!
 //! A user's gateway sends each piece to the leader and, unacknowledged, to the witnesses. Their links lose independently, so
-//! what one lacks another has. A witness that cannot fill an outline tries the leader's parity, then borrows from its neighbours,
+//! what one lacks another has. A witness that cannot fill an outline tries the leader's parity or a mirrored copy, then borrows from its neighbours,
 //! and at last asks the leader. One in the leader's zone offers the leader the pieces that an outline should have had. So a
 //! missing or false copy only costs time.
 
@@ -13,14 +13,12 @@ use std::{
 use tidewater_rules::{Duty, Entries, GatewayId, MAX_REPORT_HEADERS, Slot, Transaction};
 
 use super::{
-    pieces::{Pieces, Voucher},
+    mirror::Mirror,
+    pieces::{Pieces, Voucher, some_of},
     waiting::Waiting,
 };
 use crate::{
-    Delivery, Message, Moment, Outline, Share, Span, Stretch,
-    chain::Chain,
-    context::Context,
-    message::{MAX_PASSED_PIECES, MAX_PIECE_BYTES},
+    Delivery, Message, Moment, Outline, Share, Span, Stretch, chain::Chain, context::Context, message::MAX_PIECE_BYTES,
     parity::MAX_PARITY_ROWS,
 };
 
@@ -46,17 +44,7 @@ pub(in crate::gateway) struct Copies {
     latest: u32,
     /// When to look for pieces that the leader has missed.
     offer_at: Option<Moment>,
-}
-
-/// As many of the `pieces` as a message may hold, up to the one that fills `enough_bytes`.
-fn some_of<T>(pieces: impl Iterator<Item = T>, enough_bytes: usize, entries: impl Fn(&T) -> &Entries) -> Vec<T> {
-    let mut bytes = 0;
-    let fits = |piece: &T| {
-        let before = bytes;
-        bytes += entries(piece).bytes().len();
-        before < enough_bytes && bytes <= MAX_PIECE_BYTES
-    };
-    pieces.take(MAX_PASSED_PIECES).take_while(fits).collect()
+    mirror: Mirror,
 }
 
 impl Copies {
@@ -66,6 +54,7 @@ impl Copies {
         if voucher.is_some() {
             self.offer_at.get_or_insert(ctx.now + OFFER_WITHIN);
         }
+        self.mirror.note(ctx, stretch, &piece);
         self.keep(stretch, piece, voucher);
     }
 
@@ -73,9 +62,13 @@ impl Copies {
     pub fn add_lent(&mut self, stretch: Stretch, piece: Entries) {
         let Stretch { gateway, from, to } = stretch;
         let covers = |share: &Share| share.gateway == gateway && share.start() <= Some(from) && to <= share.taken;
-        let is_here = self.by_gateway.get(&gateway).is_some_and(|pieces| pieces.starts_at(from));
-        if !is_here && self.waiting.values().flat_map(Waiting::lacking_shares).any(covers) {
+        if self.by_gateway.get(&gateway).is_some_and(|pieces| pieces.starts_at(from)) {
+            return;
+        }
+        if self.waiting.values().flat_map(Waiting::lacking_shares).any(covers) {
             self.keep(stretch, piece, None);
+        } else {
+            self.mirror.set_aside(stretch, piece);
         }
     }
 
@@ -114,6 +107,7 @@ impl Copies {
         }
         let waiting = vacant.insert(Waiting::new(outline, ctx.now + PATIENCE));
         waiting.gather(|_, share| self.by_gateway.get_mut(&share.gateway)?.take(&header, share));
+        self.mirror.take_spares().into_iter().for_each(|(stretch, piece)| self.add_lent(stretch, piece));
         // The leader has gone on without this witness, which fetches what it lacks below the newest.
         if self.waiting.len() > MAX_REPORT_HEADERS {
             self.waiting.pop_first();
@@ -144,7 +138,13 @@ impl Copies {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.waiting.values().filter_map(|waiting| waiting.ask_at).chain(self.offer_at).min().unwrap_or(Moment::NEVER)
+        self.waiting
+            .values()
+            .filter_map(|waiting| waiting.ask_at)
+            .chain(self.offer_at)
+            .chain(self.mirror.send_at)
+            .min()
+            .unwrap_or(Moment::NEVER)
     }
 
     fn offer(&mut self, ctx: &mut Context, slot: Slot, leader: GatewayId) {
@@ -162,6 +162,7 @@ impl Copies {
         if self.offer_at.is_some_and(|at| ctx.now >= at) {
             self.offer(ctx, slot, duty.leader);
         }
+        self.mirror.poll(ctx, slot, duty);
         let mut complete = Vec::new();
         self.waiting.retain(|sequence, waiting| {
             if let Some(parity) = self.parity.get(sequence) {

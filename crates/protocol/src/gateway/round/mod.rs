@@ -14,6 +14,7 @@ pub(super) mod copies;
 pub(super) mod grant;
 pub(super) mod intake;
 pub(super) mod leader;
+mod mirror;
 mod outliner;
 pub(super) mod pieces;
 mod publisher;

@@ -4,7 +4,12 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{Entries, GatewayId, Header, Signature, Transaction};
 
-use crate::{Moment, Share, Stretch, Vouched, gateway::outbox::WINDOW_BYTES, outline::checksum};
+use crate::{
+    Moment, Share, Stretch, Vouched,
+    gateway::outbox::WINDOW_BYTES,
+    message::{MAX_PASSED_PIECES, MAX_PIECE_BYTES},
+    outline::checksum,
+};
 
 const MAX_PIECES: usize = 512;
 
@@ -96,4 +101,19 @@ impl Pieces {
             (Stretch { from: *start, to: held.end, ..wanted }, held.entries.clone())
         })
     }
+}
+
+/// As many of the `pieces` as a message may hold, up to the one that fills `enough_bytes`.
+pub(super) fn some_of<T>(
+    pieces: impl Iterator<Item = T>,
+    enough_bytes: usize,
+    entries: impl Fn(&T) -> &Entries,
+) -> Vec<T> {
+    let mut bytes = 0;
+    let fits = |piece: &T| {
+        let before = bytes;
+        bytes += entries(piece).bytes().len();
+        before < enough_bytes && bytes <= MAX_PIECE_BYTES
+    };
+    pieces.take(MAX_PASSED_PIECES).take_while(fits).collect()
 }
