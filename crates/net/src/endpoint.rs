@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
     net::SocketAddr,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -43,6 +43,8 @@ pub struct Shared {
     pub pool: Pool,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
     pub feeders: RwLock<HashSet<PublicKey>>,
+    /// See [`Network::set_sends_are_dear`](crate::Network::set_sends_are_dear).
+    pub sends_are_dear: AtomicBool,
 }
 
 impl Shared {
@@ -55,6 +57,7 @@ impl Shared {
             prior_loss: Mutex::default(),
             pool: Pool::default(),
             feeders: RwLock::default(),
+            sends_are_dear: AtomicBool::new(false),
         }
     }
 

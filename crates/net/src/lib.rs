@@ -8,14 +8,6 @@
 //! `endpoint` down takes the time and datagrams in and hands datagrams and messages out, and draws on the [`Entropy`]
 //! that it is given.
 
-/// A number under trial, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |value| value.parse().unwrap()))
-    }};
-}
-
 mod arrivals;
 mod assembly;
 mod budget;

@@ -1,6 +1,10 @@
 //! The public handle.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
@@ -51,6 +55,12 @@ impl Network {
     pub fn set_feeders(&self, keys: impl IntoIterator<Item = PublicKey>) {
         let keys = keys.into_iter().collect();
         *self.driver.endpoint.shared.feeders.write() = keys;
+    }
+
+    /// Says whether receivers may be short of cores. What has a second path then gets no further send of its own, and its
+    /// copies only ride with later messages.
+    pub fn set_sends_are_dear(&self, are_dear: bool) {
+        self.driver.endpoint.shared.sends_are_dear.store(are_dear, Relaxed);
     }
 
     /// Drops a peer's address, priority, sessions and queued messages. It may dial in again as a stranger.

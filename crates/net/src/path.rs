@@ -1,5 +1,7 @@
 //! What is known of the way to one peer, and what may be sent on it. It outlives sessions.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use crate::{
     Class, Config, MS, Micros, SECOND,
     budget::{Evidence, QUEUED},
@@ -216,7 +218,7 @@ impl Path {
     pub fn plan(&mut self, now: Micros, shared: &Shared, class: Class, shape: Shape, needed: usize) -> Plan {
         let (loss, is_whole) = (self.loss(now, shared), shape.shards == 1);
         let plan = if class.is_urgent() || (self.priority && is_whole) {
-            loss.plan_prompt(class, needed, is_whole)
+            loss.plan_prompt(class, needed, is_whole, shared.sends_are_dear.load(Relaxed))
         } else {
             loss.plan_unhurried(class, needed)
         };

@@ -15,9 +15,9 @@ const MAX_EXTRA_PER_LOST: f32 = 50.0;
 const CODED_AT_ONCE: usize = 4;
 /// One send holds at most three times an `Urgent` block and this many shards, which outlast a run of losses.
 const RUN_SHARDS: usize = 7;
-/// What has a second path goes in this many sends at most, with gaps that widen by this much.
-const LIGHT_SENDS: usize = 3;
-const LIGHT_WIDENING: Micros = 2 * MS;
+/// What has a second path is worth this many sends of its own, with gaps that widen by this much at most.
+const LIGHT_SENDS: u64 = 3;
+const LIGHT_WIDENING: Micros = MS;
 
 /// How the shards of a block are spread over sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,16 +63,16 @@ impl Loss {
             return Plan::at_once(needed, self.shards(aim_of(class), needed));
         }
         let half = needed.div_ceil(2);
-        let widening = self.apart(Class::Urgent, 1, false).widening;
+        let widening = self.apart(Class::Urgent, 1, false, false).widening;
         Plan { first_send: half, later_send: half, widening, ..Plan::at_once(needed, 4 * half) }
     }
 
     /// Plans a block that somebody waits for, which may be a message that `is_whole` in one datagram.
-    pub fn plan_prompt(self, class: Class, needed: usize, is_whole: bool) -> Plan {
+    pub fn plan_prompt(self, class: Class, needed: usize, is_whole: bool, sends_are_dear: bool) -> Plan {
         match class {
             Class::Parity => Plan::at_once(needed, needed),
             _ if self.is_by_datagram => self.together(class, needed),
-            _ => self.apart(class, needed, is_whole),
+            _ => self.apart(class, needed, is_whole, sends_are_dear),
         }
     }
 
@@ -91,26 +91,21 @@ impl Loss {
 
     /// Each send would do by itself. Where a run of losses outlasts the sends that may be paid for, the gaps between them
     /// widen to span it.
-    fn apart(self, class: Class, needed: usize, is_whole: bool) -> Plan {
+    fn apart(self, class: Class, needed: usize, is_whole: bool, sends_are_dear: bool) -> Plan {
         let wanted = Self { stay: self.send_stay, ..self }.shards(aim_of(class), 1);
-        let in_sends = |most: usize| {
-            let shards = (wanted.min(most) * needed).min(self.most_shards(needed));
-            Plan { first_send: needed, ..Plan::at_once(needed, shards) }
-        };
+        let shards = (wanted.min(MAX_FACTOR) * needed).min(self.most_shards(needed));
+        let in_sends = Plan { first_send: needed, ..Plan::at_once(needed, shards) };
         let sends = if self.most_shards(1) > MAX_FACTOR { wanted } else { wanted.min(self.most_shards(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
         let widening = unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>();
         if matches!(class, Class::Seconded | Class::Fleeting) {
-            return Plan {
-                widening: widening.min(knob!("LW", 2000)),
-                own_sends: knob!("OWN", 3),
-                ..in_sends(knob!("LS", 3) as usize)
-            };
+            let own_sends = if sends_are_dear { 1 } else { LIGHT_SENDS };
+            return Plan { widening: widening.min(LIGHT_WIDENING), own_sends, ..in_sends };
         }
         Plan {
             widening,
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
-            ..in_sends(MAX_FACTOR)
+            ..in_sends
         }
     }
 

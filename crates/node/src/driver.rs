@@ -216,6 +216,7 @@ impl Turns for Driver {
             );
             let UsualLoss { datagrams, run, fleeting } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
+            self.shared.network().set_sends_are_dear(!self.machine.status(started).has_headroom);
         }
         if !self.shared.gateway {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));

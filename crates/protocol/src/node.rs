@@ -164,6 +164,7 @@ impl Machine for Node {
             known: chain.best.header.end_index(),
             held: chain.held.header.end_index(),
             idle_ms: idle.ms(),
+            has_headroom: ctx.has_headroom,
             safe_to_stop: true,
             ..Status::default()
         };

@@ -93,6 +93,17 @@ fn the_loss_of_single_datagrams_costs_no_further_sends_even_in_runs() {
 }
 
 #[test]
+fn where_sends_are_dear_light_copies_only_ride_with_later_messages() {
+    let [cheap, dear] = [false, true].map(|are_dear| {
+        let mut world = lossy(LossUnit::Send, 0.2, 1.0);
+        world.nodes[0].endpoint.shared.sends_are_dear.store(are_dear, std::sync::atomic::Ordering::Relaxed);
+        stream(&mut world, Class::Fleeting, 250, 8 * MS)
+    });
+    assert!(cheap.sends_per_message > 2.5 && dear.sends_per_message < 1.3, "{cheap:?} {dear:?}");
+    assert!(dear.missing < 100, "{dear:?}");
+}
+
+#[test]
 fn the_caller_s_parity_goes_once() {
     let outcome = stream(&mut lossy(LossUnit::Datagram, 0.2, 4.0), Class::Parity, 1_000, 2 * MS);
     assert!(outcome.bytes_per_byte < 1.2 && (800..1_200).contains(&outcome.missing), "{outcome:?}");

@@ -3,7 +3,7 @@
 use tidewater_rules::{Entries, Purpose};
 
 use super::*;
-use crate::{Stretch, Vouched};
+use crate::{Loss, Stretch, Vouched};
 
 /// The gateway whose users' transactions go missing.
 const SOURCE: GatewayId = 3;
@@ -90,6 +90,23 @@ fn a_witness_borrows_just_what_it_lacks_and_a_neighbour_lends_it_once() {
     let [answer] = Vec::from_iter(lender.sent()).try_into().unwrap();
     borrower.hear(neighbour, answer);
     assert_eq!(filled(&mut borrower), [fragment.id()]);
+}
+
+#[test]
+fn where_whole_sends_are_lost_a_mirrored_copy_fills_an_outline_without_a_request() {
+    for has_headroom in [false, true] {
+        let (mut receiver, mut mirror) = (Rig::voting(), Rig::voting());
+        let (all, neighbour) = (receiver.transactions(1, 10), other_witness(&receiver, 1));
+        let (fragment, outline) = outlined(&receiver, &all);
+        mirror.base.ctx.loss = Loss { datagrams: 0.2, run: 1.25, fleeting: None };
+        mirror.base.ctx.has_headroom = has_headroom;
+        mirror.hear(SOURCE, copy(0, &all[0], None));
+        mirror.base.ctx.now += MS;
+        filled(&mut mirror);
+        mirror.sent().for_each(|message| receiver.hear(neighbour, message));
+        receiver.hear(receiver.leader, Message::Outline(outline));
+        assert_eq!(filled(&mut receiver) == [fragment.id()], has_headroom);
+    }
 }
 
 #[test]

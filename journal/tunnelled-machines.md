@@ -1,0 +1,15 @@
+# A second set of costs, for crowded machines
+
+## The problem
+
+[The simulator's costs](whole-node-simulator.md#costs) came from two idle machines. It ranked variants the wrong way round: whatever traded bytes for sends won in virtual time, and lost on 64 real machines.
+
+## What differs
+
+Those machines' network is a tunnel that runs on their own four cores. A profile of a running chain showed about 80 µs for each send that arrives, and 8 µs for each further datagram.
+A gateway on duty gets 10,000 sends a second.
+
+`387bbc1` gives a simulated machine the tunnel's threads, which compete with the node's. Their costs, the spread of a hop's delay, the syncs and the machines' speeds
+are from that running chain. The node's own code costs what it does on quiet machines. Nothing was chosen to make a wait match.
+
+A trial that made the node's code 1.7 times as dear was not kept, since we have no record of a measurement behind that factor.
