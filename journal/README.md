@@ -29,6 +29,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [links](links.md) | What overloads the leader's link? | The bypass: [outlines-and-batching](outlines-and-batching.md) |
 | [outlines-and-batching](outlines-and-batching.md) | How many messages can a leader or witness afford? | |
 | [standing-in](standing-in.md) | How is a lost copy made up for, under every kind of loss? | |
+| [mirroring](mirroring.md) | What helps where losses take whole sends, and what may a copy cost? | |
 | [carrying](carrying.md) | When does the leader carry a piece, and how long does a batch wait? | |
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
 | [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
@@ -88,6 +89,7 @@ The last column names the later entry that has superseded all or part of one. En
 | Entry | Question | Superseded |
 | --- | --- | --- |
 | [whole-node-simulator](whole-node-simulator.md) | How does a scenario run in virtual time, and how near does that come to real machines? | |
+| [tunnelled-machines](tunnelled-machines.md) | What does the simulator charge for crowded machines? | |
 | [simulation](simulation.md) | How are liars simulated, and the checks themselves checked? | Late seals: [takeover-by-counting](takeover-by-counting.md) |
 | [checking-the-counting-rule](checking-the-counting-rule.md) | What did the simulator find in the takeover by counting? | |
 | [audit](audit.md) | What does a second, independent checker find? | |
