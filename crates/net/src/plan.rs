@@ -15,9 +15,9 @@ const MAX_EXTRA_PER_LOST: f32 = 50.0;
 const CODED_AT_ONCE: usize = 4;
 /// One send holds at most three times an `Urgent` block and this many shards, which outlast a run of losses.
 const RUN_SHARDS: usize = 7;
-/// What has a second path goes in this many sends at most, with gaps that widen by this much.
-const LIGHT_SENDS: usize = 3;
-const LIGHT_WIDENING: Micros = 2 * MS;
+/// What has a second path is worth this many sends of its own, with gaps that widen by this much at most.
+const LIGHT_SENDS: u64 = 3;
+const LIGHT_WIDENING: Micros = MS;
 
 /// How the shards of a block are spread over sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,13 +31,13 @@ pub struct Plan {
     pub widening: Micros,
     /// For how long a whole message also fills the room that datagrams have to spare.
     pub linger: Micros,
-    /// What is left after the first send only rides with other messages, and is not worth a send of its own.
-    pub only_rides: bool,
+    /// What is left after this many sends only rides with other messages, and is not worth a send of its own.
+    pub own_sends: u64,
 }
 
 impl Plan {
     pub fn at_once(needed: usize, shards: usize) -> Self {
-        Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, only_rides: false }
+        Self { needed, shards, first_send: shards, later_send: needed, widening: 0, linger: 0, own_sends: u64::MAX }
     }
 
     /// With only a share of the redundancy.
@@ -63,16 +63,16 @@ impl Loss {
             return Plan::at_once(needed, self.shards(aim_of(class), needed));
         }
         let half = needed.div_ceil(2);
-        let widening = self.apart(Class::Urgent, 1, false).widening;
+        let widening = self.apart(Class::Urgent, 1, false, false).widening;
         Plan { first_send: half, later_send: half, widening, ..Plan::at_once(needed, 4 * half) }
     }
 
     /// Plans a block that somebody waits for, which may be a message that `is_whole` in one datagram.
-    pub fn plan_prompt(self, class: Class, needed: usize, is_whole: bool) -> Plan {
+    pub fn plan_prompt(self, class: Class, needed: usize, is_whole: bool, sends_are_dear: bool) -> Plan {
         match class {
             Class::Parity => Plan::at_once(needed, needed),
             _ if self.is_by_datagram => self.together(class, needed),
-            _ => self.apart(class, needed, is_whole),
+            _ => self.apart(class, needed, is_whole, sends_are_dear),
         }
     }
 
@@ -86,26 +86,26 @@ impl Loss {
             return Plan::at_once(needed, shards.min(3 * needed + RUN_SHARDS));
         }
         let first_send = self.shards(Aim::Likely, needed).clamp(needed + 1, needed + needed.div_ceil(2) + 2);
-        Plan { first_send, only_rides: true, ..Plan::at_once(needed, shards.min(MAX_FACTOR * needed)) }
+        Plan { first_send, own_sends: 1, ..Plan::at_once(needed, shards.min(MAX_FACTOR * needed)) }
     }
 
     /// Each send would do by itself. Where a run of losses outlasts the sends that may be paid for, the gaps between them
     /// widen to span it.
-    fn apart(self, class: Class, needed: usize, is_whole: bool) -> Plan {
+    fn apart(self, class: Class, needed: usize, is_whole: bool, sends_are_dear: bool) -> Plan {
         let wanted = Self { stay: self.send_stay, ..self }.shards(aim_of(class), 1);
-        let in_sends = |most: usize| {
-            let shards = (wanted.min(most) * needed).min(self.most_shards(needed));
-            Plan { first_send: needed, ..Plan::at_once(needed, shards) }
-        };
-        if matches!(class, Class::Seconded | Class::Fleeting) {
-            return Plan { widening: LIGHT_WIDENING, ..in_sends(LIGHT_SENDS) };
-        }
+        let shards = (wanted.min(MAX_FACTOR) * needed).min(self.most_shards(needed));
+        let in_sends = Plan { first_send: needed, ..Plan::at_once(needed, shards) };
         let sends = if self.most_shards(1) > MAX_FACTOR { wanted } else { wanted.min(self.most_shards(1)) };
         let unpaid = sends.saturating_sub(MAX_FACTOR) as Micros * SPACING;
+        let widening = unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>();
+        if matches!(class, Class::Seconded | Class::Fleeting) {
+            let own_sends = if sends_are_dear { 1 } else { LIGHT_SENDS };
+            return Plan { widening: widening.min(LIGHT_WIDENING), own_sends, ..in_sends };
+        }
         Plan {
-            widening: unpaid / (0..MAX_FACTOR as Micros - 1).sum::<Micros>(),
+            widening,
             linger: if is_whole && unpaid > 0 { (sends as Micros - 1) * SPACING + SPACING / 2 } else { 0 },
-            ..in_sends(MAX_FACTOR)
+            ..in_sends
         }
     }
 
