@@ -52,16 +52,36 @@ impl Gateway {
         if base.ctx.since(base.chain.progress_at) >= STALLED {
             self.stalled_at = base.ctx.now;
         }
-        while let Some(Submission { ticket, client, transaction }) = self.outbox.release_held(&base.ctx) {
-            if self.outbox.join(ticket, &transaction.id()) {
-                continue;
+        while let Some(submission) = self.outbox.release_held(&base.ctx) {
+            if let Some(Submission { ticket, client, transaction }) = self.answer_if_decided(base, submission) {
+                self.outbox.push(&base.ctx, client, Some(ticket), transaction);
             }
-            match self.judge_by_log(base, &transaction) {
-                Verdict::Take => self.outbox.push(&base.ctx, client, Some(ticket), transaction),
+        }
+        self.refuse_overdue(base);
+    }
+
+    /// Refuses what has been held through a whole turn.
+    fn refuse_overdue(&mut self, base: &mut Base) {
+        let Some(began_at) = self.turn.follow(base.chain.running(), base.chain.progress_at) else { return };
+        for submission in self.outbox.clients.take_held_before(began_at) {
+            if let Some(Submission { ticket, transaction, .. }) = self.answer_if_decided(base, submission) {
+                self.refused.insert(base.ctx.now, &transaction.id());
+                base.ctx.outputs.push(Output::Refused { ticket, refusal: Refusal::Overloaded });
+            }
+        }
+    }
+
+    /// Gives a held submission back, unless its transaction is in flight already or the log decides it.
+    fn answer_if_decided(&mut self, base: &mut Base, submission: Submission) -> Option<Submission> {
+        let ticket = submission.ticket;
+        if !self.outbox.join(ticket, &submission.transaction.id()) {
+            match self.judge_by_log(base, &submission.transaction) {
+                Verdict::Take => return Some(submission),
                 Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
                 Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
             }
         }
+        None
     }
 
     /// Takes up another gateway's appeal, for those of its transactions that the running leader is bound to order.

@@ -15,7 +15,7 @@ const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
 /// A client is refused while its oldest has been held for this long, or it has as much held as an open window serves in
 /// that time. A refused user tries again, so refusing helps only when a backlog does not clear by itself.
-const MAX_SOJOURN: Span = Span::from_ms(1_000);
+pub(super) const MAX_SOJOURN: Span = Span::from_ms(1_000);
 /// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
 const SMALL: usize = 16;
 
@@ -239,6 +239,23 @@ impl Clients {
             self.end_wait(client, &submission.transaction, 0);
             return Some(submission);
         }
+    }
+
+    /// Takes out all that came before `moment` and is still held.
+    pub fn take_held_before(&mut self, moment: Moment) -> Vec<Submission> {
+        let mut taken = Vec::new();
+        for (client, account) in self.accounts.iter_mut().filter(|(_, account)| !account.held.is_empty()) {
+            let count = account.held.partition_point(|(came_at, _)| *came_at < moment);
+            taken.extend(account.held.drain(..count).map(|(_, submission)| submission));
+            if account.held.is_empty() {
+                self.turns.remove(&(account.turn, *client));
+                self.holding -= 1;
+            }
+        }
+        // The map's order differs from run to run, and the answers' must not.
+        taken.sort_by_key(|submission| submission.client);
+        taken.iter().for_each(|submission| self.end_wait(submission.client, &submission.transaction, 0));
+        taken
     }
 
     /// A transaction of `client` is in flight from now on.

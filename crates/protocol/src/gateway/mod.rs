@@ -12,6 +12,7 @@ mod detector;
 pub(crate) mod headroom;
 mod impasse;
 mod outbox;
+mod overdue;
 mod pacemaker;
 mod probe;
 mod pulse;
@@ -101,6 +102,7 @@ pub(crate) struct Gateway {
     hears_quorum: bool,
     /// When it last saw the whole log stand still.
     stalled_at: Moment,
+    turn: overdue::Turn,
     /// The running leader has passed over one of its transactions.
     passed_over: bool,
     /// It takes no duty and no transaction until this is over.
@@ -143,6 +145,7 @@ impl Gateway {
             draining_since: None,
             hears_quorum: false,
             stalled_at: Moment::START,
+            turn: overdue::Turn::default(),
             passed_over: false,
             chase: None,
             ticked_at: Moment::START,

@@ -1,5 +1,7 @@
 //! How clients share a gateway's credit and its room.
 
+use tidewater_rules::Refusal;
+
 use crate::{Moment, Span};
 
 use super::*;
@@ -133,4 +135,37 @@ fn what_was_refused_gets_only_spare_credit() {
         rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 0, client: CLIENT, transaction }]);
     }
     assert_eq!([0, 1, 200].map(|n| rig.gateway.outbox.holds(&all[n].id())), [true, false, true]);
+}
+
+/// Says how many are refused and how many still wait, once a turn in which the log grew for `growing_ms` has ended.
+fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
+    let mut rig = Rig::voting();
+    rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+    let all = rig.transactions(110, 1_000);
+    let submit = |rig: &mut Rig, some: &[Transaction]| {
+        for transaction in some.iter().cloned() {
+            rig.gateway.outbox.submit(&rig.base.ctx, Submission { ticket: 0, client: CLIENT, transaction });
+        }
+    };
+    let grow = |rig: &mut Rig, after_ms: u64, slot: u64| {
+        rig.base.ctx.now += after_ms * MS;
+        let mut best = Certificate::clone(&rig.base.chain.best);
+        best.header.header.slot = Slot(slot);
+        (rig.base.chain.best, rig.base.chain.progress_at) = (Arc::new(best), rig.base.ctx.now);
+        rig.gateway.release_held(&mut rig.base);
+    };
+    submit(&mut rig, &all[..100]);
+    grow(&mut rig, 5_000, 1);
+    submit(&mut rig, &all[100..]);
+    grow(&mut rig, growing_ms, 1);
+    grow(&mut rig, 3_000, 2);
+    let is_refusal = |output: &&Output| matches!(output, Output::Refused { refusal: Refusal::Overloaded, .. });
+    (rig.base.ctx.outputs.iter().filter(is_refusal).count(), rig.gateway.outbox.clients.waiting())
+}
+
+#[test]
+fn what_is_held_through_a_whole_turn_is_refused_and_a_stall_refuses_nothing() {
+    // Four are in flight, and ten came during the turn.
+    assert_eq!(after_a_turn_on_a_narrow_line(1_900), (96, 14));
+    assert_eq!(after_a_turn_on_a_narrow_line(100), (0, 110));
 }
