@@ -5,7 +5,7 @@ use std::{array, fmt, iter::Take, ops};
 use crate::{GatewayId, MAX_LIARS};
 
 /// The most witnesses that a slot has.
-pub const MAX_WITNESSES: usize = 11;
+pub const MAX_WITNESSES: usize = WitnessRule::LARGE.witnesses;
 
 /// The three numbers on which a saved promise rests. No timer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,10 +24,6 @@ impl WitnessRule {
     pub const LARGE: WitnessRule = WitnessRule { witnesses: 10, receipts: 7, seals: 6 };
 
     pub fn of(genesis_version: u32, gateways: usize) -> WitnessRule {
-        static IS_ELEVEN: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-        if *IS_ELEVEN.get_or_init(|| std::env::var("ELEVEN").is_ok()) {
-            return WitnessRule { witnesses: 11, receipts: 7, seals: 7 };
-        }
         if genesis_version >= 3 && gateways > Self::LARGE.witnesses { Self::LARGE } else { Self::SMALL }
     }
 
