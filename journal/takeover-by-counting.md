@@ -39,6 +39,16 @@ p50 / p99 in ms for seeds 5101 and 5102, and no run had a violation or a stall.
 In virtual time the three are within 2 ms of each other, when no zone is down. [On real machines](against-the-release.md) they are not: each
 witness is one more copy for the busiest gateway to send.
 
+We measured them again after the saving path was rebuilt (`5e48896`, seed 9301, one run of 4 s each, or 6 s in which a zone dies). None had a violation or a takeover.
+
+| Rule | Calm | 20% loss | Its packets on duty | A zone dies: p99 (gap) |
+| --- | --- | --- | --: | --- |
+| 7, 5, 5 | 26.8 / 30.5 | 28.4 / 34.0 | 119,000 | 48.4 (27) |
+| 10, 7, 6 | 27.1 / 31.0 | 28.5 / 33.5 | 113,000 | 49.0 (29) |
+| 11, 7, 7 | 26.8 / 30.6 | 28.0 / 33.5 | 119,000 | 47.2 (18) |
+
+Speed still gives no reason to change the choice.
+
 ## What we chose
 
 10-7-6 for sets of 11 or more on new chains, and 7-5-5 elsewhere (`b2a30eb`). Existing chains cannot have more witnesses,
