@@ -6,9 +6,10 @@ use tidewater_protocol::Message;
 use tidewater_rules::Segment;
 use tidewater_sim::{Action, Lie, Plan, Tape, Target};
 
-/// One gateway's view of an equivocation and the takeover after it.
+/// One gateway's view of an equivocation and the takeover after it. Copies are lost, mirrored and mended, and leaders deal.
 pub static TAPE: LazyLock<Tape> = LazyLock::new(|| {
     let plan = Plan { bursts_per_s: 50, heal_ms: 900, ..Plan::calm(1, 8) };
+    let plan = Plan { loss: 0.05, thin_lines: 0.5, headroom: true, payload_bytes: 1_000, ..plan };
     Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
 });
 

@@ -19,7 +19,7 @@ fn verify<T: BorshSerialize + BorshDeserialize + Verify>(bytes: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((format, bytes)) = input.split_first() else { return };
-    match format % 13 {
+    match format % 14 {
         0 => verify::<Message>(bytes),
         1 => verify::<Segment>(bytes),
         2 => verify::<Promise>(bytes),
@@ -40,6 +40,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             let transactions = Vec::from_iter(Transaction::parse(bytes.to_vec().into()));
             Transaction::check_each(TAPE.schedule.chain(), &transactions);
         }
+        12 => tidewater_claimant::Book::new(1 << 20).restore(Slot(1), bytes),
         _ => {
             let mut edits = edits(bytes, TAPE.messages.len()).peekable();
             let Some(mut message) = edits.peek().map(|(number, _)| TAPE.messages[*number].2.clone()) else { return };

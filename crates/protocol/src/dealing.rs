@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{Duty, GatewayId, Hash, MAX_FRAGMENT_BYTES, PublicKey, Schedule, Slot, encode};
 
-use crate::{Delivery, Message, Output, context::Context};
+use crate::{Delivery, Message, Output, Span, context::Context};
 
 /// The hashes and the datagrams' headers would eat up what dealing saves of a shorter message.
 const LEAST_BYTES: usize = 1_200;
@@ -19,6 +19,10 @@ const LINE_BYTES_PER_BYTE: usize = 4;
 /// A witness keeps this many of the leader's lists, and of each witness's shards.
 const MAX_KEPT: usize = 256;
 const MAX_KEPT_BYTES: usize = 1 << 20;
+/// A witness sends nine times what it is dealt, so a leader could fill all its witnesses' lines. They pass on only this much
+/// beyond what is saved, which is a leader's widest window and a message, and no more than their line carries in this time.
+const MAX_UNSAVED_BYTES: usize = 7 << 20;
+const MAX_UNSAVED_TIME: Span = Span::from_ms(500);
 
 /// What a witness needs, besides the shards, to rebuild a message.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -95,9 +99,16 @@ pub(crate) struct Gathering {
     /// Of the messages that are not whole yet.
     lists: VecDeque<ShardList>,
     shards: BTreeMap<GatewayId, Shards>,
+    /// The size of the messages that it has passed on, less what saved fragments account for.
+    unsaved_bytes: usize,
 }
 
 impl Gathering {
+    /// A fragment of this size is saved. Its message was less than twice as long.
+    pub fn saved(&mut self, fragment_bytes: usize) {
+        self.unsaved_bytes = self.unsaved_bytes.saturating_sub(2 * fragment_bytes);
+    }
+
     /// The leader has dealt this witness a shard.
     pub fn dealt(&mut self, ctx: &mut Context, duty: &Duty, slot: Slot, list: ShardList, shard: Vec<u8>) {
         let is_sound = list.hashes.len() == duty.witnesses.len()
@@ -107,8 +118,12 @@ impl Gathering {
             if self.lists.len() == MAX_KEPT {
                 self.lists.pop_front();
             }
+            let is_passed_on = self.unsaved_bytes < MAX_UNSAVED_BYTES.min(ctx.line.bytes_in(MAX_UNSAVED_TIME));
+            self.unsaved_bytes += if is_passed_on { list.message_bytes as usize } else { 0 };
             self.lists.push_back(list);
-            ctx.send(duty.witnesses, Delivery::Urgent, Message::Pass { slot, shard });
+            let me = ctx.me;
+            let to = duty.witnesses.into_iter().filter(|witness| is_passed_on || Some(*witness) == me);
+            ctx.send(to, Delivery::Urgent, Message::Pass { slot, shard });
         }
     }
 
@@ -117,7 +132,7 @@ impl Gathering {
         let Some(place) = duty.witnesses.iter().position(|witness| *witness == from) else { return };
         let hash = hash(&shard);
         self.shards.entry(from).or_default().add(hash, shard);
-        let Some(at) = self.lists.iter().position(|list| list.hashes[place] == hash) else { return };
+        let Some(at) = self.lists.iter().rposition(|list| list.hashes[place] == hash) else { return };
         if let (Some(message), Ok(from)) = (self.rebuild(duty, &self.lists[at]), ctx.schedule.key(duty.leader)) {
             self.lists.remove(at);
             ctx.outputs.push(Output::Gathered { from, message });

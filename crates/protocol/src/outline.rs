@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Entries, Fragment, GatewayId, Hash, Header, SignedHeader, Transaction};
 
-use crate::{Origin, parity::Grid};
+use crate::{Origin, Stretch, parity::Grid};
 
 /// The entries that one gateway has in a fragment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,11 @@ impl Share {
     /// Where its copies start in the gateway's stream.
     pub(crate) fn start(&self) -> Option<u64> {
         self.taken.checked_sub(self.copied)
+    }
+
+    /// Whether its copies include this stretch.
+    pub(crate) fn covers(&self, stretch: Stretch) -> bool {
+        self.gateway == stretch.gateway && self.start() <= Some(stretch.from) && stretch.to <= self.taken
     }
 }
 

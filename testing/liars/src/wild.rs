@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Message, Output, Stretch};
+use tidewater_protocol::{Message, Output, Stretch, deal};
 use tidewater_rules::{ArmVote, Fragment, Header, Position, Report, Segment, SignedHeader, Vote};
 
-use crate::{Lie, contraband, stage::Stage};
+use crate::{Lie, contraband, damage, stage::Stage};
 
 /// Gives the honest output back, unless the copy has taken its place.
 pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
@@ -25,10 +25,42 @@ pub fn rewrite(stage: &mut Stage, output: Output) -> Option<Output> {
             _ => None,
         };
         let message = smuggled.unwrap_or_else(|| twisted(stage, message.clone()));
-        stage.send(to.clone(), message);
+        if matches!(message, Message::Propose { .. } | Message::Outline(_)) && stage.rng.u32(..3) == 0 {
+            misdeal(stage, &message);
+        } else {
+            stage.send(to.clone(), message);
+        }
         return stage.rng.bool().then_some(output);
     }
     Some(output)
+}
+
+/// Deals a message, truly or as shards that are no code word. Some witnesses get a wrong list or shard, and some get theirs twice.
+fn misdeal(stage: &mut Stage, message: &Message) {
+    let mut deals = deal(&stage.schedule, message).unwrap_or_default();
+    let other = twisted(stage, message.clone());
+    let other = deal(&stage.schedule, &other).filter(|other| other.len() == deals.len());
+    if let Some(Some((first, Message::Deal { list: other, shard, .. }))) = other.map(|other| other.into_iter().next())
+        && stage.rng.bool()
+    {
+        for (to, deal) in &mut deals {
+            let Message::Deal { list, shard: own, .. } = deal else { continue };
+            list.hashes[0] = other.hashes[0];
+            if *to == first {
+                own.clone_from(&shard);
+            }
+        }
+    }
+    for (to, deal) in deals {
+        match stage.rng.u32(..8) {
+            0 => {
+                let wrong = twisted(stage, deal);
+                stage.send(vec![to], wrong);
+            }
+            1 => (0..2).for_each(|_| stage.send(vec![to], deal.clone())),
+            _ => stage.send(vec![to], deal),
+        }
+    }
 }
 
 /// Leaves half of the numbers alone, so that a message gets past the first check.
@@ -91,11 +123,30 @@ fn twisted(stage: &mut Stage, mut message: Message) -> Message {
             }
         }
         Message::Borrow { stretches, .. } => stretches.iter_mut().for_each(|stretch| twist_stretch(stage, stretch)),
+        Message::Lend { pieces, .. } if stage.rng.bool() => {
+            // Sound transactions in the wrong places.
+            pieces
+                .iter_mut()
+                .for_each(|(_, piece)| *piece = Vec::from_iter(piece.transactions()).iter().rev().collect());
+        }
+        Message::Deal { list, shard, .. } => {
+            twist_short(stage, &mut list.message_bytes);
+            list.hashes.rotate_left(usize::from(stage.rng.bool()));
+            list.hashes.truncate(stage.rng.usize(..4 * list.hashes.len()));
+            if stage.rng.bool() {
+                damage(&mut stage.rng, shard);
+            }
+        }
+        Message::Pass { slot, shard } => {
+            twist(stage, &mut slot.0);
+            damage(&mut stage.rng, shard);
+        }
         Message::Lend { pieces, .. } => pieces.iter_mut().for_each(|(stretch, _)| twist_stretch(stage, stretch)),
         Message::Offer { pieces, .. } => pieces.iter_mut().for_each(|piece| twist_stretch(stage, &mut piece.stretch)),
         Message::Parity { position, number, row } => {
             twist_position(stage, position);
             *number = stage.rng.u8(..16);
+            row.iter_mut().take(stage.rng.usize(..2)).for_each(|byte| *byte ^= 1);
             row.truncate(row.len().saturating_sub(stage.rng.usize(..2)));
         }
         Message::Lacking { position, .. } => twist_position(stage, position),

@@ -11,6 +11,8 @@ use crate::{Action, disk::Disk, statements::Statements, world::Happening};
 
 /// The wall clock at the start of a run.
 pub const EPOCH_MS: u64 = 1_800_000_000_000;
+/// Ten copies of any message that is long enough to be dealt are more than such a line affords.
+const THIN_LINE_BYTES_PER_S: u64 = 2_000_000;
 
 pub struct Process {
     pub machine: Liar,
@@ -34,6 +36,7 @@ pub struct Host {
     /// Counts its starts, so that nothing meant for one process reaches the next.
     pub life: u32,
     pub skew_ms: i64,
+    pub has_thin_line: bool,
     /// The faults in force, each as often as it is.
     pub faults: Vec<Action>,
     /// When it was under a fault other than a lie. One still in force has no end.
@@ -66,6 +69,7 @@ impl Host {
             process,
             life,
             skew_ms,
+            has_thin_line: false,
             faults,
             troubles,
             restarted_below: Slot(0),
@@ -149,6 +153,10 @@ impl Host {
         // The protocol is only told of loss, so this reaches parity and offers on any network.
         if !seed.is_multiple_of(5) {
             machine.handle(now, Input::Loss(Loss { datagrams: 0.2, run: 4.0, fleeting: Some(0.1) }));
+        }
+        if self.has_thin_line {
+            let rate = Some(THIN_LINE_BYTES_PER_S);
+            machine.handle(now, Input::Line { bytes_per_s: rate, limit_bytes_per_s: rate });
         }
         let relay = Relay::new(tidewater_relay::Config::new(self.key.clone(), seed), self.schedule.clone(), now);
         self.life += 1;

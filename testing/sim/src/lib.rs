@@ -55,6 +55,11 @@ const RARE_PATHS: &[&str] = &[
     "fetch from disk",
     "outline",
     "copy lacking",
+    "copy lent",
+    "copy mirrored",
+    "piece offered",
+    "parity",
+    "dealt message",
 ];
 
 /// The rare paths that need a disk to be rolled back.

@@ -130,6 +130,12 @@ pub struct Plan {
     pub skew_ms: u64,
     /// A node acts at most this often, on all that has come meanwhile, as a busy one does.
     pub turn_us: u64,
+    /// The share of hosts that are told of a line too slow for copies, so that they deal as leaders. No line is really slow.
+    pub thin_lines: f64,
+    /// Hosts are told that they have cores to spare, and every other one that losses take whole sends. Those mirror their copies.
+    pub headroom: bool,
+    /// The longest payload of a transaction.
+    pub payload_bytes: usize,
     pub epoch_slots: u64,
     pub lookahead_slots: u64,
     pub claim_blocks: u64,
@@ -158,6 +164,9 @@ impl Plan {
             loss: 0.0,
             skew_ms: 0,
             turn_us: 0,
+            thin_lines: 0.0,
+            headroom: false,
+            payload_bytes: 0,
             epoch_slots: 32,
             lookahead_slots: 150,
             claim_blocks: 5,

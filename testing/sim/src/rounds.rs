@@ -62,7 +62,8 @@ impl World<'_> {
     fn transaction(&self, ticket: Ticket, expiry: Slot) -> Transaction {
         // The first users are the busiest.
         let user = &self.users[(ticket % 16).min(ticket % 19) as usize];
-        Transaction::sign(self.ledger.schedule.chain(), user, ticket, expiry, b"").expect("the payload is small")
+        let payload = vec![0; (ticket as usize * 769) % (self.plan.payload_bytes + 1)];
+        Transaction::sign(self.ledger.schedule.chain(), user, ticket, expiry, &payload).expect("the payload is small")
     }
 
     fn submit(&mut self, index: usize, transactions: Vec<Transaction>) {

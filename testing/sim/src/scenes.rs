@@ -21,6 +21,7 @@ pub fn vary(mut plan: Plan, mix: Mix) -> Plan {
     plan.version = pick(rng, [2, 3, 3, 3]);
     if mix == Mix::Losses {
         vary_losses(&mut plan, rng);
+        vary_machines(&mut plan, rng);
         return plan;
     }
     if plan.gateways <= SMALL_SET && plan.spares == 0 {
@@ -49,7 +50,19 @@ pub fn vary(mut plan: Plan, mix: Mix) -> Plan {
     } else if rng.u32(..20) == 0 {
         start_on_wrong_clocks(&mut plan, rng);
     }
+    // Their service is judged by the legs that saving takes without dealing.
+    if !plan.has_only_nuisances() {
+        vary_machines(&mut plan, rng);
+    }
     plan
+}
+
+/// In a third of the plans some or all leaders deal, and payloads are long enough for that. A quarter have headroom.
+fn vary_machines(plan: &mut Plan, rng: &mut Rng) {
+    if rng.u32(..3) == 0 {
+        (plan.thin_lines, plan.payload_bytes) = (pick(rng, [0.3, 0.6, 1.0]), pick(rng, [1_000, 3_000]));
+    }
+    plan.headroom = rng.u32(..4) == 0;
 }
 
 /// Loses up to all of ten witnesses. Some sign-offs meet a lying witness, or a change of size.

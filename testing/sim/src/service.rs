@@ -34,7 +34,7 @@ pub const NUISANCES: [Action; 6] = [
 ];
 
 impl Plan {
-    fn has_only_nuisances(&self) -> bool {
+    pub(crate) fn has_only_nuisances(&self) -> bool {
         self.loss == 0.0 && self.faults.iter().all(|fault| NUISANCES.contains(&fault.action))
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use foldhash::HashMap;
 use tidewater_inbox::Request;
-use tidewater_protocol::{Event, Input, Machine, Message, Output};
+use tidewater_protocol::{Delivery, Event, Input, Loss, Machine, Message, Output, deal};
 use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Record, Replica, SecretKey, Transaction, encode};
 
 use crate::{
@@ -174,6 +174,7 @@ impl<'a> World<'a> {
 
     pub fn play_faults(&mut self) {
         for host in 0..self.hosts.len() {
+            self.hosts[host].has_thin_line = self.plan.thin_lines > 0.0 && self.rng.f64() < self.plan.thin_lines;
             self.hosts[host].start(0, self.rng.u64(..));
             let first = self.rng.u64(..10_000);
             self.at(first, Happening::Wake(host));
@@ -291,6 +292,11 @@ impl<'a> World<'a> {
             process.told_relay_at = self.time;
             process.relay.set_slot(process.machine.status(now).slot);
             process.relay.set_alive(&process.machine.alive(now));
+            if self.plan.headroom {
+                let fleeting = index.is_multiple_of(2).then_some(0.1);
+                process.machine.handle(now, Input::Loss(Loss { datagrams: 0.2, run: 4.0, fleeting }));
+                process.machine.handle(now, Input::CoreWait { percent: 0 });
+            }
         }
         for output in process.machine.poll(now) {
             if let Output::Publish { slot, segment, holders } = output {
@@ -353,12 +359,29 @@ impl<'a> World<'a> {
     fn carry_out(&mut self, index: usize, output: Output) {
         let host = &mut self.hosts[index];
         match output {
-            Output::Send { to, message, .. } => {
+            Output::Send { to, delivery, message } => {
                 self.oracle.sent(&self.ledger.schedule, self.time, &message);
                 if let Some(offence) = (!host.lied).then(|| host.statements.add(&message)).flatten() {
                     self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
                 }
-                self.send(index, &to, message);
+                if delivery == Delivery::Parity && matches!(message, Message::Lend { .. }) {
+                    self.oracle.count("copy mirrored");
+                }
+                match (delivery == Delivery::Dealt).then(|| deal(&host.schedule, &message)).flatten() {
+                    Some(deals) => deals.into_iter().for_each(|(to, deal)| self.send(index, &[to], deal)),
+                    None => self.send(index, &to, message),
+                }
+            }
+            Output::Gathered { from, message } => {
+                let leader = self.by_key[&from];
+                match borsh::from_slice(&message) {
+                    Ok(message) => {
+                        self.oracle.count("dealt message");
+                        self.at(self.time, Happening::Message(leader, index, Letter::new(message)));
+                    }
+                    Err(_) if self.hosts[leader].lied => self.oracle.count("false deal"),
+                    Err(_) => self.oracle.violation(format!("node {index} made rubbish of an honest leader's deal")),
+                }
             }
             Output::Store(record) => {
                 if let Record::Witnessed(id) = &record
@@ -424,7 +447,7 @@ impl<'a> World<'a> {
             }
             Output::Promised(promised) => self.hold_promises(index, promised),
             Output::Arms(votes) => self.hold_arms(index, votes),
-            Output::Publish { .. } | Output::Gathered { .. } => {}
+            Output::Publish { .. } => {}
         }
     }
 

@@ -242,6 +242,7 @@ impl Gateway {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     self.outbox.logged(ctx, &fragments, &certificate);
+                    self.rounds.saved(&fragments);
                     let openings = fragments.iter().filter_map(|fragment| fragment.opening());
                     ctx.outputs.extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
                 }

@@ -87,8 +87,10 @@ impl Gateway {
             Message::Borrow { stretches, .. } if round.duty.involves(from) => {
                 round.copies.lend(ctx, slot, from, &stretches)
             }
-            Message::Lend { pieces, .. } if round.duty.involves(from) => {
-                pieces.into_iter().for_each(|(stretch, piece)| round.copies.add_lent(stretch, piece))
+            // A leader that could answer for its own outlines could make a witness keep or search anything.
+            Message::Lend { pieces, .. } if round.duty.witnesses.contains(&from) => {
+                let real = pieces.into_iter().filter(|(stretch, _)| ctx.schedule.key(stretch.gateway).is_ok());
+                real.for_each(|(stretch, piece)| round.copies.add_lent(stretch, piece))
             }
             Message::Lacking { position, shares } if round.duty.involves(from) => {
                 if let Some(leader) = &mut round.leader {

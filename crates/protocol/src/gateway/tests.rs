@@ -7,6 +7,7 @@ use tidewater_rules::{
     Transaction, VoteKind,
 };
 
+mod abuses;
 mod appeals;
 mod attendance;
 mod carrying;

@@ -3,6 +3,7 @@
 mod claims;
 mod clocks;
 mod crashes;
+mod dealing;
 mod hostile;
 mod liars;
 mod nuisances;

@@ -18,7 +18,10 @@ use super::{
     waiting::Waiting,
 };
 use crate::{
-    Delivery, Message, Moment, Outline, Share, Span, Stretch, chain::Chain, context::Context, message::MAX_PIECE_BYTES,
+    Delivery, Message, Moment, Outline, Share, Span, Stretch,
+    chain::Chain,
+    context::Context,
+    message::{MAX_PASSED_PIECES, MAX_PIECE_BYTES},
     parity::MAX_PARITY_ROWS,
 };
 
@@ -60,23 +63,24 @@ impl Copies {
 
     /// Takes a piece from another witness, but only where an outline shows one to be missing. So a liar displaces none.
     pub fn add_lent(&mut self, stretch: Stretch, piece: Entries) {
-        let Stretch { gateway, from, to } = stretch;
-        let covers = |share: &Share| share.gateway == gateway && share.start() <= Some(from) && to <= share.taken;
-        if self.by_gateway.get(&gateway).is_some_and(|pieces| pieces.starts_at(from)) {
+        if self.by_gateway.get(&stretch.gateway).is_some_and(|pieces| pieces.starts_at(stretch.from)) {
             return;
         }
-        if self.waiting.values().flat_map(Waiting::lacking_shares).any(covers) {
+        if self.waiting.values().any(|waiting| waiting.needs(stretch)) {
             self.keep(stretch, piece, None);
         } else {
             self.mirror.set_aside(stretch, piece);
         }
     }
 
-    fn keep(&mut self, Stretch { gateway, from, to }: Stretch, piece: Entries, voucher: Option<Voucher>) {
+    fn keep(&mut self, stretch: Stretch, piece: Entries, voucher: Option<Voucher>) {
+        let Stretch { gateway, from, to } = stretch;
         if from < to {
             let pieces = self.by_gateway.entry(gateway).or_default();
             pieces.add(from, to, piece, voucher);
-            self.waiting.values_mut().for_each(|waiting| waiting.gather_copies(gateway, pieces));
+            if let Some(waiting) = self.waiting.values_mut().find(|waiting| waiting.needs(stretch)) {
+                waiting.gather_copies(stretch, pieces);
+            }
             pieces.trim();
         }
     }
@@ -85,11 +89,10 @@ impl Copies {
     pub fn lend(&mut self, ctx: &mut Context, slot: Slot, borrower: GatewayId, stretches: &[Stretch]) {
         let mut found = Vec::new();
         for wanted in stretches {
-            found.extend(
-                self.by_gateway.get_mut(&wanted.gateway).into_iter().flat_map(|held| held.lend(borrower, *wanted)),
-            );
+            let held = self.by_gateway.get_mut(&wanted.gateway).into_iter();
+            found.extend(held.flat_map(|held| held.lend(borrower, *wanted)).take(MAX_PASSED_PIECES - found.len()));
         }
-        let pieces = some_of(found.into_iter(), MAX_PIECE_BYTES, |(_, entries)| entries);
+        let pieces = some_of(found.into_iter().flatten(), MAX_PIECE_BYTES, |(_, entries)| entries);
         if !pieces.is_empty() {
             ctx.send([borrower], Delivery::Urgent, Message::Lend { slot, pieces });
         }
@@ -165,7 +168,7 @@ impl Copies {
         self.mirror.poll(ctx, slot, duty);
         let mut complete = Vec::new();
         self.waiting.retain(|sequence, waiting| {
-            if let Some(parity) = self.parity.get(sequence) {
+            if let Some(parity) = self.parity.get_mut(sequence) {
                 waiting.mend(ctx, parity);
             }
             if !std::mem::replace(&mut waiting.has_borrowed, true) && !waiting.lacking.is_empty() {

@@ -8,7 +8,7 @@ use std::{
 use tidewater_rules::{Entries, FragmentId, GatewayId, Slot};
 
 use crate::{
-    Stretch, Vouched,
+    Moment, Span, Stretch, Vouched,
     context::Context,
     gateway::{outbox::WINDOW_BYTES, seen::Seen},
     message::MAX_PIECE_BYTES,
@@ -17,6 +17,9 @@ use crate::{
 /// Charged for each piece, so that empty ones fill a queue too.
 const PIECE_OVERHEAD: usize = 64;
 const MAX_GAPS: usize = 8;
+/// A voucher is checked in the leader's turn. So each gateway gets one check in this time, and may be this far ahead.
+const CHECK_EVERY: Span = Span::from_ms(1);
+const CHECKS_AHEAD: Span = Span::from_ms(32);
 
 pub(in crate::gateway) struct Piece {
     pub entries: Entries,
@@ -65,6 +68,8 @@ pub(in crate::gateway) struct Intake {
     streams: BTreeMap<GatewayId, Stream>,
     /// The gateway that comes first in the next fragment.
     turn: GatewayId,
+    /// When the checks of each gateway's vouchers will be within its allowance, whatever streams they were for.
+    checks_paid_at: BTreeMap<GatewayId, Moment>,
 }
 
 impl Intake {
@@ -104,6 +109,11 @@ impl Intake {
         if from < stream.received || stream.early.contains_key(&from) || stream.distrusted.contains(&witness) {
             return;
         }
+        let paid_at = self.checks_paid_at.entry(gateway).or_default();
+        if *paid_at >= ctx.now + CHECKS_AHEAD {
+            return;
+        }
+        *paid_at = ctx.now.max(*paid_at) + CHECK_EVERY;
         if !offered.is_signed(&ctx.schedule, slot) {
             return stream.distrusted.push(witness);
         }

@@ -21,9 +21,9 @@ mod publisher;
 pub(super) mod tally;
 mod waiting;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Duty, FragmentId, Header, Position, Slot, VoteKind};
+use tidewater_rules::{Duty, Fragment, FragmentId, Header, Position, Slot, VoteKind};
 
 use self::{collector::Collector, copies::Copies, grant::Grant, intake::Intake, leader::Leader, tally::Tally};
 use super::{voter::CheckpointRequests, witness::Proposals};
@@ -142,6 +142,12 @@ impl Rounds {
 
     pub fn take_leader(&mut self) -> Option<Leader> {
         self.live.values_mut().find_map(|round| round.leader.take())
+    }
+
+    pub fn saved(&mut self, fragments: &[Arc<Fragment>]) {
+        for fragment in fragments {
+            self.live.entry(fragment.header().slot).and_modify(|round| round.gathering.saved(fragment.size()));
+        }
     }
 
     pub fn forget_through(&mut self, root: Position) {

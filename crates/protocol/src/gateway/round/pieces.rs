@@ -93,12 +93,14 @@ impl Pieces {
         })
     }
 
-    /// The pieces that start within `wanted` and that `borrower` has not had.
-    pub fn lend(&mut self, borrower: GatewayId, wanted: Stretch) -> impl Iterator<Item = (Stretch, Entries)> {
+    /// The pieces that start within `wanted` and that `borrower` has not had, with `None` for each that it has.
+    pub fn lend(&mut self, borrower: GatewayId, wanted: Stretch) -> impl Iterator<Item = Option<(Stretch, Entries)>> {
         let within = self.by_start.range_mut(wanted.from..wanted.to.max(wanted.from));
-        within.filter(move |(_, held)| !held.lent_to.contains(&borrower)).map(move |(start, held)| {
-            held.lent_to.push(borrower);
-            (Stretch { from: *start, to: held.end, ..wanted }, held.entries.clone())
+        within.map(move |(start, held)| {
+            (!held.lent_to.contains(&borrower)).then(|| {
+                held.lent_to.push(borrower);
+                (Stretch { from: *start, to: held.end, ..wanted }, held.entries.clone())
+            })
         })
     }
 }

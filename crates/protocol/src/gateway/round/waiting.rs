@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{Batch, Entries, GatewayId, MAX_FRAGMENT_BYTES, Transaction};
+use tidewater_rules::{Batch, Entries, MAX_FRAGMENT_BYTES, Transaction};
 
 use super::pieces::Pieces;
-use crate::{Moment, Outline, Share, context::Context, parity::Grid};
+use crate::{Moment, Outline, Share, Stretch, context::Context, parity::Grid};
 
 pub(super) struct Waiting {
     pub outline: Arc<Outline>,
@@ -49,6 +49,11 @@ impl Waiting {
         self.lacking.iter().map(|place| &self.outline.shares[*place])
     }
 
+    /// Whether a copy of this stretch would help it.
+    pub fn needs(&self, stretch: Stretch) -> bool {
+        !self.has_failed && self.lacking_shares().any(|share| share.covers(stretch))
+    }
+
     /// Takes what `find` has for the shares that it lacks, up to the size of a fragment.
     pub fn gather(&mut self, mut find: impl FnMut(usize, &Share) -> Option<Vec<Transaction>>) {
         self.lacking.retain(|place| {
@@ -62,8 +67,8 @@ impl Waiting {
         });
     }
 
-    /// Rebuilds the shares that it lacks, once there is enough parity.
-    pub fn mend(&mut self, ctx: &Context, parity: &[(u8, Vec<u8>)]) {
+    /// Rebuilds the shares that it lacks, once there is enough parity. That uses the parity up.
+    pub fn mend(&mut self, ctx: &Context, parity: &mut Vec<(u8, Vec<u8>)>) {
         let inputs = (self.lacking.len(), parity.len());
         if self.lacking.is_empty() || self.has_failed || self.is_mended || self.tried.replace(inputs) == Some(inputs) {
             return;
@@ -82,7 +87,7 @@ impl Waiting {
             self.found.get(&place).into_iter().flatten().for_each(|entry| data.extend_from_slice(entry.bytes()));
             data.resize(span.end, 0);
         }
-        grid.mend(&mut data, &gaps, parity);
+        grid.mend(&mut data, &gaps, &std::mem::take(parity));
         let mended: Vec<u8> = gaps.into_iter().flat_map(|gap| &data[gap]).copied().collect();
         let (chain, mut signatures) = (ctx.schedule.chain(), Batch::default());
         let Ok(entries) = Entries::parse(mended.into()) else { return };
@@ -92,10 +97,9 @@ impl Waiting {
         }
     }
 
-    pub fn gather_copies(&mut self, gateway: GatewayId, pieces: &mut Pieces) {
-        let header = self.outline.header.header;
-        if !self.has_failed {
-            self.gather(|_, share| if share.gateway == gateway { pieces.take(&header, share) } else { None });
-        }
+    /// Tries the one share that a new piece is part of, however many more a liar has made it part of.
+    pub fn gather_copies(&mut self, new: Stretch, pieces: &mut Pieces) {
+        let (header, mut pieces) = (self.outline.header.header, Some(pieces));
+        self.gather(|_, share| pieces.take_if(|_| share.covers(new))?.take(&header, share));
     }
 }

@@ -56,6 +56,19 @@ fn any_seven_witnesses_rebuild_a_dealt_message_once_whatever_the_others_pass_on(
     }
 }
 
+/// Two long payloads of zeros have shards in common.
+#[test]
+fn a_message_is_rebuilt_though_an_unfinished_one_has_the_same_shard() {
+    let (mut rig, duty, proposal, deals) = dealt();
+    let Message::Deal { slot, mut list, shard } = deals[0].clone() else { unreachable!() };
+    list.hashes[1..].fill(tidewater_rules::Hash::ZERO);
+    rig.hear(rig.leader, Message::Deal { slot, list, shard });
+    duty.witnesses.into_iter().zip(&deals).skip(1).for_each(|(witness, deal)| rig.hear(witness, pass(deal, true)));
+    assert!(rig.gathered().is_empty());
+    rig.hear(rig.leader, deals[0].clone());
+    assert_eq!(rig.gathered(), [encode(&proposal)]);
+}
+
 /// Any other gateway could make each witness send nine times what it is sent.
 #[test]
 fn a_witness_passes_on_only_sound_deals_of_its_leader() {

@@ -6,14 +6,14 @@ use super::*;
 use crate::{Loss, Stretch, Vouched};
 
 /// The gateway whose users' transactions go missing.
-const SOURCE: GatewayId = 3;
-const STREAM: u64 = 0;
+pub(super) const SOURCE: GatewayId = 3;
+pub(super) const STREAM: u64 = 0;
 
-fn entries(transaction: &Transaction) -> Entries {
+pub(super) fn entries(transaction: &Transaction) -> Entries {
     [transaction].into_iter().collect()
 }
 
-fn stretch(offset: u64) -> Stretch {
+pub(super) fn stretch(offset: u64) -> Stretch {
     Stretch { gateway: SOURCE, from: offset, to: offset + 1 }
 }
 
@@ -33,7 +33,7 @@ pub(super) fn copy(offset: u64, transaction: &Transaction, voucher: Option<Signa
     }
 }
 
-fn vouched(rig: &Rig, signer: GatewayId, stream: u64, offset: u64, transaction: &Transaction) -> Vouched {
+pub(super) fn vouched(rig: &Rig, signer: GatewayId, stream: u64, offset: u64, transaction: &Transaction) -> Vouched {
     let (stretch, entries) = (stretch(offset), entries(transaction));
     let signed = stretch.vouched_bytes(Slot(1), stream, &entries);
     Vouched {
@@ -45,7 +45,7 @@ fn vouched(rig: &Rig, signer: GatewayId, stream: u64, offset: u64, transaction: 
 }
 
 /// The first fragment after the opening, with a share for each transaction.
-fn outlined(rig: &Rig, transactions: &[Transaction]) -> (Arc<Fragment>, Arc<Outline>) {
+pub(super) fn outlined(rig: &Rig, transactions: &[Transaction]) -> (Arc<Fragment>, Arc<Outline>) {
     let (opening, _) = rig.saved(&rig.base.chain.held.header, &[]);
     let (fragment, _) = rig.saved(opening.header(), transactions);
     let share = |taken| Share {
@@ -62,12 +62,12 @@ fn outlined(rig: &Rig, transactions: &[Transaction]) -> (Arc<Fragment>, Arc<Outl
     (fragment, outline)
 }
 
-fn other_witness(rig: &Rig, place: usize) -> GatewayId {
+pub(super) fn other_witness(rig: &Rig, place: usize) -> GatewayId {
     rig.base.ctx.duty(Slot(1)).unwrap().witnesses[place]
 }
 
 /// The fragments that a turn completes.
-fn filled(rig: &mut Rig) -> Vec<FragmentId> {
+pub(super) fn filled(rig: &mut Rig) -> Vec<FragmentId> {
     let id = |(_, message)| if let Message::Propose { fragment, .. } = message { Some(fragment.id()) } else { None };
     rig.gateway.fill_outlines(&mut rig.base).into_iter().filter_map(id).collect()
 }
