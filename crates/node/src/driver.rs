@@ -217,7 +217,9 @@ impl Turns for Driver {
             let UsualLoss { datagrams, run, fleeting } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
         }
-        if !self.shared.gateway {
+        if self.shared.gateway {
+            self.machine.handle(started, Input::Unrelayed(self.shared.unrelayed_bytes.load(Relaxed)));
+        } else {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));
             self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         }

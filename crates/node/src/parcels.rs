@@ -3,7 +3,7 @@
 //! A gateway's votes must not wait behind them, on its cores or on its line. So they leave as the line has room, and those
 //! for followers only once none for a gateway is left.
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{collections::VecDeque, io, sync::{Arc, atomic::Ordering::Relaxed}};
 
 use parking_lot::Mutex;
 use tidewater_relay::{Datagrams, Parcel};
@@ -65,7 +65,9 @@ struct Worker {
 impl Worker {
     fn step(&mut self) -> Next {
         let now = self.shared.runtime.micros();
-        let Some(queue) = (0..self.queues.len()).find(|queue| self.refill(*queue, now)) else { return Next::WhenWoken };
+        let next = (0..self.queues.len()).find(|queue| self.refill(*queue, now));
+        self.shared.unrelayed_bytes.store(self.queues[FOR_GATEWAYS].lock().bytes, Relaxed);
+        let Some(queue) = next else { return Next::WhenWoken };
         let (network, (came_at, coded)) = (self.shared.network(), &mut self.coded[queue]);
         // Without the gateways' parcels the log would never become final. Only they are assured of a share of the line.
         let waited = if queue == FOR_GATEWAYS { now.saturating_sub(*came_at) } else { 0 };

@@ -1,6 +1,6 @@
 //! What all threads of a gateway or follower have in common.
 
-use std::sync::{Arc, OnceLock, atomic::AtomicU64};
+use std::sync::{Arc, OnceLock, atomic::{AtomicU64, AtomicUsize}};
 
 use anyhow::Error;
 use parking_lot::{Mutex, RwLock};
@@ -39,6 +39,8 @@ pub struct Shared {
     pub read_delay: AtomicU64,
     /// See [`Input::Assembling`].
     pub assembling_since: Mutex<Option<Moment>>,
+    /// See [`Input::Unrelayed`].
+    pub unrelayed_bytes: AtomicUsize,
     pub failures: mpsc::Sender<Error>,
 }
 

@@ -99,6 +99,7 @@ impl Unconnected {
             metrics: Metrics::new(),
             read_delay: Default::default(),
             assembling_since: Default::default(),
+            unrelayed_bytes: Default::default(),
             failures: parts.failures,
         });
         let listener = shared.clone();

@@ -80,6 +80,8 @@ pub enum Input {
         /// The rate to which windows are fitted: the stated one, or a measured one that loosens with age.
         limit_bytes_per_s: Option<u64>,
     },
+    /// How many bytes of the relay's parcels for gateways wait for room on this node's line.
+    Unrelayed(usize),
     /// For this share of the last [`CORE_WAIT_PERIOD`], the thread that receives has waited for a core.
     CoreWait {
         percent: u8,

@@ -20,7 +20,10 @@ const PAUSE: Span = Span::from_ms(100);
 #[derive(Default)]
 pub(crate) struct Line {
     /// See [`crate::Input::Line`].
+    pub bytes_per_s: Option<u64>,
     pub limit_bytes_per_s: Option<u64>,
+    /// See [`crate::Input::Unrelayed`].
+    pub unrelayed_bytes: usize,
     /// When the copies sent so far will be within their share.
     paid_at: Moment,
     /// No piece is copied until then.
@@ -33,8 +36,10 @@ impl Line {
         self.limit_bytes_per_s.map_or(usize::MAX, |rate| (rate.saturating_mul(span.micros()) / 1_000_000) as usize)
     }
 
+    /// The limit loosens because the line is not full, and a narrow one is not full because it sends no copies. So the rate
+    /// counts for as long as it is known.
     pub fn is_narrow(&self) -> bool {
-        self.limit_bytes_per_s.is_some_and(|rate| rate < NARROW_BYTES_PER_S)
+        self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).any(|rate| rate < NARROW_BYTES_PER_S)
     }
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
@@ -60,7 +65,7 @@ impl Line {
     }
 
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
-        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
+        let rate = self.limit_bytes_per_s.into_iter().chain(self.bytes_per_s.filter(|_| crate::knob("SURE", 0) == 1)).min().map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
         self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
     }
 }

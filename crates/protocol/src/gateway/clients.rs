@@ -113,6 +113,8 @@ struct Account {
 pub(super) struct Service {
     pub windows: Windows,
     pub trip: Span,
+    /// How much can be in flight before it queues.
+    pub prompt_bytes: usize,
     /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
     pub stalled_at: Moment,
 }
@@ -174,16 +176,16 @@ impl Clients {
     /// Whether `client` can send more and still leave new transactions a quarter of the credit.
     pub fn has_spare_credit(&self, client: Client, ahead: &Usage, service: Service) -> bool {
         self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
-            && self.in_flight_bytes + ahead.total.bytes < service.windows.all_bytes / 4 * 3
+            && self.in_flight_bytes + ahead.total.bytes < service.prompt_bytes / 4 * 3
     }
 
     fn in_flight_of(&self, client: Client) -> usize {
         self.accounts.get(&client).map_or(0, |account| account.in_flight_bytes)
     }
 
-    fn fits_own_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
-        let own = self.in_flight_of(client);
-        own == 0 || own + bytes <= windows.of(client)
+    /// The last transaction may overhang, or the largest ones would use only half of the window.
+    fn has_own_room(&self, client: Client, windows: Windows) -> bool {
+        self.in_flight_of(client) < windows.of(client)
     }
 
     fn fits_common_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
@@ -196,7 +198,7 @@ impl Clients {
     /// Whether a transaction may be sent now.
     pub fn covers(&self, client: Client, transaction: &Transaction, windows: Windows) -> bool {
         let bytes = transaction.bytes().len();
-        self.fits_own_window(client, bytes, windows) && self.fits_common_window(client, bytes, windows)
+        self.has_own_room(client, windows) && self.fits_common_window(client, bytes, windows)
     }
 
     /// Holds a submission, or gives it back if it may be sent at once.
@@ -223,7 +225,7 @@ impl Clients {
         loop {
             let (turn, client) = *self.turns.first()?;
             let bytes = self.accounts.get(&client)?.held.front()?.1.transaction.bytes().len();
-            if !self.fits_own_window(client, bytes, windows) {
+            if !self.has_own_room(client, windows) {
                 self.turns.pop_first();
                 continue;
             }

@@ -25,8 +25,6 @@ const AMPLE_BYTES_PER_S: u64 = 20_000_000;
 
 #[derive(Default)]
 pub(super) struct Strain {
-    /// The rate of its uplink, if it has met or been told a limit.
-    pub line_bytes_per_s: Option<u64>,
     pub probe: Probe,
     lateness: Span,
     worked_at: Moment,
@@ -72,7 +70,7 @@ impl Strain {
         let stutters = self.lateness > if declines { STUTTER / 4 } else { STUTTER }
             && self.lateness > usual_lateness * if declines { 2 } else { 4 };
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
-        let is_thin = self.line_bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
+        let is_thin = ctx.line.bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
         let is_too_slow = is_thin || self.probe.finds_line_thin();
         let reason =
             if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };

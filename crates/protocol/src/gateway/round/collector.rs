@@ -94,7 +94,9 @@ pub(in crate::gateway) struct Collector {
 
 impl Collector {
     pub fn propose(&mut self, ctx: &Context, duty: &Duty, fragment: Arc<Fragment>, mut origins: Vec<Origin>) {
-        let is_mine = |origin: &Origin| collectors_of(ctx, duty, origin).any(|id| Some(id) == ctx.me);
+        // A narrow line has no room for second answers.
+        let places = if ctx.line.is_narrow() { 1 } else { 2 };
+        let is_mine = |origin: &Origin| collectors_of(ctx, duty, origin).take(places).any(|id| Some(id) == ctx.me);
         origins.retain(|origin| is_mine(origin) && Some(origin.gateway) != ctx.me);
         // Runs that overlap would let a leader have each id sent hundreds of times.
         origins.dedup_by(|next, kept| next.first < kept.first.saturating_add(kept.count));

@@ -38,13 +38,13 @@ pub(in crate::gateway) struct Grant {
 
 impl Grant {
     pub fn new(log_bytes_per_s: usize) -> Grant {
-        let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, MAX_BYTES);
+        let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, crate::knob("MAX", 6144) << 10);
         let terms = Terms {
             tolerance: TOLERANCE,
             line_time: LINE_TIME,
             step_bytes: STEP_BYTES,
             idle_bytes,
-            max_bytes: MAX_BYTES,
+            max_bytes: crate::knob("MAX", MAX_BYTES >> 10) << 10,
         };
         Grant { credit: Credit::new(terms), behind_at: BTreeMap::new() }
     }
@@ -70,7 +70,10 @@ impl Grant {
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
         let window = self.credit.bytes_after(longest_wait, &ctx.line);
-        if self.outruns_relay(ctx, slot) { window.min(CATCH_UP_BYTES) } else { window }
+        // The parcels of a beat or two leave soon enough. Any more show that the log grows faster than the line relays it.
+        let backlog = ctx.line.unrelayed_bytes.saturating_sub(window * crate::knob("FREE", 50) / 100);
+        let window = window.saturating_sub(backlog).max(window.min(STEP_BYTES));
+        if self.outruns_relay(ctx, slot) { window.min(crate::knob("CATCH", CATCH_UP_BYTES >> 10) << 10) } else { window }
     }
 }
 
@@ -92,7 +95,7 @@ impl Arrears {
             self.owed.push_back((chain.best.position(), ctx.now));
         }
         self.owed.retain(|(position, _)| *position > chain.held.position());
-        if self.owed.front().is_some_and(|(_, since)| (LATE + 2 * trip..BEHIND).contains(&ctx.since(*since))) {
+        if self.owed.front().is_some_and(|(_, since)| (Span::from_ms(crate::knob("LATE", (LATE / Span::from_ms(1)) as usize) as u64) + 2 * trip..BEHIND).contains(&ctx.since(*since))) {
             let slot = chain.running();
             ctx.send(ctx.leader(slot), Delivery::Fleeting, Message::Behind { slot });
         }

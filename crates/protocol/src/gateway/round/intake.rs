@@ -16,6 +16,8 @@ use crate::{
 
 /// Charged for each piece, so that empty ones fill a queue too.
 const PIECE_OVERHEAD: usize = 64;
+/// A coming leader holds a gateway's window, and what the running one has saved of its stream meanwhile.
+const MAX_STREAM_BYTES: usize = 2 * WINDOW_BYTES;
 const MAX_GAPS: usize = 8;
 
 pub(in crate::gateway) struct Piece {
@@ -42,7 +44,7 @@ struct Stream {
     /// What the queue and the early pieces cost in memory, and the transactions' bytes in the queue alone.
     bytes: usize,
     ready_bytes: usize,
-    /// What has been taken from its gateway in this slot.
+    /// Its place among the streams, which each byte that is taken from it moves back.
     served: usize,
     /// The witnesses that have offered a piece of it with a bad signature. Either party may be to blame.
     distrusted: Vec<GatewayId>,
@@ -65,6 +67,8 @@ pub(in crate::gateway) struct Intake {
     streams: BTreeMap<GatewayId, Stream>,
     /// The gateway that comes first in the next fragment.
     turn: GatewayId,
+    /// The place of the stream that was served last. One that has been quiet starts from here, so it cannot shut others out.
+    served: usize,
 }
 
 impl Intake {
@@ -77,10 +81,11 @@ impl Intake {
             *stream = Stream { id, served: stream.served, ..Stream::default() };
         }
         stream.wants_signed = signed;
-        if from <= stream.received && stream.bytes > WINDOW_BYTES {
+        if crate::knob("SFQ", 1) == 1 { stream.served = stream.served.max(self.served); }
+        if from <= stream.received && stream.bytes > MAX_STREAM_BYTES {
             stream.bytes -= std::mem::take(&mut stream.early).values().map(|(_, piece)| cost(piece)).sum::<usize>();
         }
-        if to <= stream.received || stream.bytes > 2 * WINDOW_BYTES {
+        if to <= stream.received || stream.bytes > MAX_STREAM_BYTES {
             return;
         }
         stream.bytes += cost(&piece);
@@ -167,6 +172,7 @@ impl Intake {
             bytes += piece.entries.bytes().len();
             stream.ready_bytes -= piece.entries.bytes().len();
             stream.bytes -= cost(&piece);
+            self.served = self.served.max(stream.served);
             stream.served += cost(&piece);
             share.pieces.push((span, piece));
             share.wants_signed = stream.wants_signed;
