@@ -3,7 +3,11 @@
 //! A gateway's votes must not wait behind them, on its cores or on its line. So they leave as the line has room, and those
 //! for followers only once none for a gateway is left.
 
-use std::{collections::VecDeque, io, sync::{Arc, atomic::Ordering::Relaxed}};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use tidewater_relay::{Datagrams, Parcel};

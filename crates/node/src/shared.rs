@@ -1,6 +1,9 @@
 //! What all threads of a gateway or follower have in common.
 
-use std::sync::{Arc, OnceLock, atomic::{AtomicU64, AtomicUsize}};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU64, AtomicUsize},
+};
 
 use anyhow::Error;
 use parking_lot::{Mutex, RwLock};

@@ -38,4 +38,3 @@ pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use stretch::{Stretch, Vouched};
 pub use time::{Moment, Span};
-pub(crate) fn knob(name: &str, default: usize) -> usize { static K: std::sync::OnceLock<Vec<(String, usize)>> = std::sync::OnceLock::new(); K.get_or_init(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect()).iter().find(|k| k.0 == name).map_or(default, |k| k.1) } //DBG

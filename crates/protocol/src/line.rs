@@ -65,7 +65,7 @@ impl Line {
     }
 
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
-        let rate = self.limit_bytes_per_s.into_iter().chain(self.bytes_per_s.filter(|_| crate::knob("SURE", 0) == 1)).min().map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
+        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
         self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
     }
 }
@@ -86,5 +86,11 @@ mod tests {
         assert!((100..=750).contains(&copied(None)), "{}", copied(None));
         assert!((1..=100).contains(&copied(Some(30_000_000))));
         assert_eq!(copied(Some(NARROW_BYTES_PER_S - 1)), 0);
+    }
+
+    #[test]
+    fn a_narrow_line_sends_no_copies_however_far_its_limit_has_loosened() {
+        let mut line = Line { bytes_per_s: Some(2_500_000), limit_bytes_per_s: Some(400_000_000), ..Line::default() };
+        assert!(!line.affords_piece_copies(Moment::from_ms(1), 1_000));
     }
 }

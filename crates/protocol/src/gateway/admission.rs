@@ -123,7 +123,6 @@ impl Gateway {
             service: Service {
                 windows: Windows::new(credit.uncongested_bytes(), credit.base_trip()),
                 trip: credit.base_trip(),
-                prompt_bytes: credit.prompt_bytes(),
                 stalled_at,
             },
             now_slot: ctx.schedule.genesis().slot_at(self.roster.clock_ms(ctx) + 500).max(chain.running()),

@@ -113,8 +113,6 @@ struct Account {
 pub(super) struct Service {
     pub windows: Windows,
     pub trip: Span,
-    /// How much can be in flight before it queues.
-    pub prompt_bytes: usize,
     /// When the whole log last stood still. Until that ends, transactions wait for the takeover rather than be refused.
     pub stalled_at: Moment,
 }
@@ -176,7 +174,7 @@ impl Clients {
     /// Whether `client` can send more and still leave new transactions a quarter of the credit.
     pub fn has_spare_credit(&self, client: Client, ahead: &Usage, service: Service) -> bool {
         self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
-            && self.in_flight_bytes + ahead.total.bytes < service.prompt_bytes / 4 * 3
+            && self.in_flight_bytes + ahead.total.bytes < service.windows.all_bytes / 4 * 3
     }
 
     fn in_flight_of(&self, client: Client) -> usize {

@@ -89,13 +89,6 @@ impl Credit {
         self.bytes.max(self.terms.idle_bytes)
     }
 
-    /// What would have crossed in the last round with hardly any queue. It is never less than an unused window.
-    pub fn prompt_bytes(&self) -> usize {
-        let prompt_trip = self.base_trip + Span::from_ms(crate::knob("PROMPT", 9999) as u64);
-        let crossed = scale(self.last_round.most_in_flight, prompt_trip, self.trip());
-        crossed.clamp(self.terms.idle_bytes, self.uncongested_bytes()).min(crate::knob("SPARE", 9999) << 10)
-    }
-
     /// The mean trip of the last round.
     pub fn trip(&self) -> Span {
         self.last_round.mean_trip()

@@ -292,7 +292,6 @@ impl Gateway {
         self.watch_itself(base, ticked);
         if ticked {
             self.ticked_at = base.ctx.now;
-            self.dbg(base); //DBG
             self.rejoin(base);
             self.chase.take_if(|chase| chase.is_over(&base.ctx, &base.chain));
             let epoch = base.ctx.schedule.epoch(base.chain.running());
@@ -378,7 +377,6 @@ impl Gateway {
         self.tick_due_at = self.next_tick(base).max(base.ctx.now);
     }
 
-    fn dbg(&self, base: &Base) { if std::env::var_os("DBG").is_none() { return; } let Base { ctx, chain, .. } = base; let r = chain.running(); eprintln!("D {} g{} s{} {} held={:?} lag={} wait={} infl={} cred={} trip={} base={} line={:?} lim={:?} decl={} hr={} loss={:.3} log={} grant={:?} intake={:?} unrel={}", ctx.unix_ms % 1_000_000, ctx.me.unwrap_or(99), r.0, if ctx.leads(r) {"L"} else if ctx.witnesses(r) {"W"} else {"-"}, (chain.held.position().slot.0, chain.held.position().sequence), chain.best.header.end_index().saturating_sub(chain.held.header.end_index()), self.outbox.clients.waiting(), self.outbox.clients.in_flight_bytes() >> 10, self.outbox.credit.bytes_after(self.outbox.starved_for(ctx), &ctx.line) >> 10, self.outbox.credit.trip() / MS, self.outbox.credit.base_trip() / MS, ctx.line.bytes_per_s.map(|r| r / 125_000), ctx.line.limit_bytes_per_s.map(|r| r / 125_000), self.strain.reason().is_some(), ctx.has_headroom, ctx.loss.datagrams, self.logged.within(ctx.now, 1_000 * MS) / 125_000, self.rounds.get(r).filter(|_| ctx.leads(r)).map(|x| x.grant.bytes(ctx, r, Span::ZERO) >> 10), self.rounds.get(r).filter(|_| ctx.leads(r)).map(|x| x.intake.ready_bytes() >> 10), ctx.line.unrelayed_bytes >> 10); } //DBG
     fn note_core_wait(&mut self, Base { ctx, chain, .. }: &Base, percent: u8) {
         let slot = chain.running();
         if self.pacemaker.detector.age(ctx) >= CORE_WAIT_PERIOD && (ctx.leads(slot) || ctx.witnesses(slot)) {

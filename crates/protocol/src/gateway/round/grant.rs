@@ -1,8 +1,9 @@
 //! How much a leader may have signed and not yet saved.
 //!
 //! It has two kinds of receivers. The witnesses grant by how long they take to save. The other gateways get the log from
-//! the relay, and need it to lead and witness next, so they grant by not falling behind. What is not granted waits in the
-//! intake, where heavy gateways meet it as delay and narrow their own windows.
+//! the relay, and need it to lead and witness next, so what the leader has yet to relay counts against its window. Their
+//! own reports that they are behind come too late for that, and serve where the relay is held up further on. What is not
+//! granted waits in the intake, where heavy gateways meet it as delay and narrow their own windows.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -38,13 +39,13 @@ pub(in crate::gateway) struct Grant {
 
 impl Grant {
     pub fn new(log_bytes_per_s: usize) -> Grant {
-        let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, crate::knob("MAX", 6144) << 10);
+        let idle_bytes = (log_bytes_per_s / 10).clamp(LEAST_FIRST_BYTES, MAX_BYTES);
         let terms = Terms {
             tolerance: TOLERANCE,
             line_time: LINE_TIME,
             step_bytes: STEP_BYTES,
             idle_bytes,
-            max_bytes: crate::knob("MAX", MAX_BYTES >> 10) << 10,
+            max_bytes: MAX_BYTES,
         };
         Grant { credit: Credit::new(terms), behind_at: BTreeMap::new() }
     }
@@ -71,9 +72,9 @@ impl Grant {
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
         let window = self.credit.bytes_after(longest_wait, &ctx.line);
         // The parcels of a beat or two leave soon enough. Any more show that the log grows faster than the line relays it.
-        let backlog = ctx.line.unrelayed_bytes.saturating_sub(window * crate::knob("FREE", 50) / 100);
+        let backlog = ctx.line.unrelayed_bytes.saturating_sub(window / 2);
         let window = window.saturating_sub(backlog).max(window.min(STEP_BYTES));
-        if self.outruns_relay(ctx, slot) { window.min(crate::knob("CATCH", CATCH_UP_BYTES >> 10) << 10) } else { window }
+        if self.outruns_relay(ctx, slot) { window.min(CATCH_UP_BYTES) } else { window }
     }
 }
 
@@ -95,7 +96,7 @@ impl Arrears {
             self.owed.push_back((chain.best.position(), ctx.now));
         }
         self.owed.retain(|(position, _)| *position > chain.held.position());
-        if self.owed.front().is_some_and(|(_, since)| (Span::from_ms(crate::knob("LATE", (LATE / Span::from_ms(1)) as usize) as u64) + 2 * trip..BEHIND).contains(&ctx.since(*since))) {
+        if self.owed.front().is_some_and(|(_, since)| (LATE + 2 * trip..BEHIND).contains(&ctx.since(*since))) {
             let slot = chain.running();
             ctx.send(ctx.leader(slot), Delivery::Fleeting, Message::Behind { slot });
         }

@@ -81,7 +81,7 @@ impl Intake {
             *stream = Stream { id, served: stream.served, ..Stream::default() };
         }
         stream.wants_signed = signed;
-        if crate::knob("SFQ", 1) == 1 { stream.served = stream.served.max(self.served); }
+        stream.served = stream.served.max(self.served);
         if from <= stream.received && stream.bytes > MAX_STREAM_BYTES {
             stream.bytes -= std::mem::take(&mut stream.early).values().map(|(_, piece)| cost(piece)).sum::<usize>();
         }
@@ -148,7 +148,7 @@ impl Intake {
         self.streams.values().any(|stream| stream.queue.iter().any(|(_, piece)| piece.copied))
     }
 
-    /// Takes pieces, each from the gateway that has had least, until they fill `room` bytes or a fragment. `seen` is at the
+    /// Takes pieces, each from the gateway whose place is first, until they fill `room` bytes or a fragment. `seen` is at the
     /// leader's tip.
     pub fn take(&mut self, room: usize, seen: &Seen) -> Vec<Taken> {
         let mut bytes = 0;

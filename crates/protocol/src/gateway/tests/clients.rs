@@ -51,7 +51,7 @@ fn clients_get_equal_bytes_whatever_their_sizes_and_each_keeps_its_order() {
 fn an_address_has_a_window_of_its_own_and_nobody_waits_behind_it() {
     let (mut clients, windows) = (Clients::default(), Windows::new(2 << 20, TRIP));
     let hog = submission(Client::Address(0), 1, 100_000);
-    assert_eq!([(); 3].map(|()| submit(&mut clients, &hog, windows)), [true, false, false]);
+    assert_eq!([(); 3].map(|()| submit(&mut clients, &hog, windows)), [true, true, false]);
     assert!(clients.release(windows).is_none());
     let proxy = submission(Client::Trusted(0), 1, 100_000);
     assert_eq!([(); 3].map(|()| submit(&mut clients, &proxy, windows)), [true; 3]);
@@ -100,15 +100,15 @@ fn a_stall_gives_a_client_half_of_the_memory_whatever_its_keys() {
 #[test]
 fn a_held_transaction_that_was_saved_through_another_gateway_is_answered() {
     let mut rig = Rig::voting();
-    let all = rig.transactions(2, 100_000);
+    let all = rig.transactions(3, 100_000);
     let submit = |(ticket, transaction)| Submission { ticket, client: Client::Address(0), transaction };
     rig.gateway.admit(&mut rig.base, (0..).zip(all.clone()).map(submit).collect());
-    assert!(!rig.gateway.outbox.holds(&all[1].id()));
+    assert!(!rig.gateway.outbox.holds(&all[2].id()));
     let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &all);
     rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
     rig.base.chain.certify(&mut rig.base.ctx, receipts);
     rig.gateway.admit(&mut rig.base, Vec::new());
-    assert!(matches!(rig.base.ctx.outputs.pop(), Some(Output::Found { ticket: 1, index: 1 })));
+    assert!(matches!(rig.base.ctx.outputs.pop(), Some(Output::Found { ticket: 2, index: 2 })));
     assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
 }
 

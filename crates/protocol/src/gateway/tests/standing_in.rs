@@ -169,9 +169,10 @@ fn a_leader_takes_from_a_witness_only_what_the_gateway_has_signed_for_this_strea
 }
 
 #[test]
-fn a_collector_s_neighbour_answers_too() {
-    for (collector_place, answers) in [(6, 1), (5, 0)] {
+fn a_collector_s_neighbour_answers_too_unless_its_line_is_narrow() {
+    for (collector_place, line_bytes_per_s, answers) in [(6, None, 1), (5, None, 0), (6, Some(2_500_000), 0)] {
         let mut rig = Rig::voting();
+        rig.base.ctx.line.bytes_per_s = line_bytes_per_s;
         let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 0));
         let collector = other_witness(&rig, collector_place);
         let origins = vec![Origin { gateway: rig.leader, first: 0, count: 1, taken: 0, collector }];

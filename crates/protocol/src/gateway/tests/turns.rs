@@ -150,7 +150,7 @@ fn no_load_makes_an_ample_line_thin() {
     let ctx = &mut Rig::starting().base.ctx;
     for (line_mbit_s, log_mbit_s, declines) in [(20, 33, true), (20, 1, false), (160, 10_000, false)] {
         let mut strain = Strain::default();
-        strain.line_bytes_per_s = Some(line_mbit_s * 125_000);
+        ctx.line.bytes_per_s = Some(line_mbit_s * 125_000);
         strain.judge(ctx, Span::ZERO, log_mbit_s * 125_000);
         assert_eq!(strain.reason().is_some(), declines, "{log_mbit_s} Mbit/s on a line of {line_mbit_s}");
     }

@@ -83,3 +83,42 @@ fn gateways_share_a_small_window_evenly_whatever_the_size_of_their_pieces() {
     }
     assert!(taken.iter().all(|count| (9..=11).contains(count)), "{taken:?}");
 }
+
+#[test]
+fn what_a_leader_has_yet_to_relay_narrows_its_window_and_never_closes_it() {
+    let mut rig = Rig::voting();
+    let windows_kib = [0, 512, 1_024, 16_000].map(|unrelayed_kib: usize| {
+        rig.gateway.handle(&mut rig.base, Input::Unrelayed(unrelayed_kib << 10));
+        Grant::new(0).bytes(&rig.base.ctx, Slot(1), Span::ZERO) >> 10
+    });
+    assert_eq!(windows_kib, [1_024, 1_024, 512, 32]);
+}
+
+fn add_pieces(intake: &mut Intake, origin: GatewayId, offsets: std::ops::Range<u64>, transactions: &[Transaction]) {
+    for n in offsets {
+        let piece = Piece { entries: transactions.iter().collect(), relies_on: Vec::new(), copied: false };
+        intake.add(origin, 0, (n, n + 1), piece, false);
+    }
+}
+
+#[test]
+fn a_gateway_that_was_quiet_does_not_shut_out_one_that_was_busy() {
+    let rig = Rig::voting();
+    let (mut intake, seen, piece) = (Intake::default(), &rig.gateway.seen, rig.transactions(1, 2_000));
+    add_pieces(&mut intake, 0, 0..100, &piece);
+    intake.take(usize::MAX, seen);
+    add_pieces(&mut intake, 0, 100..200, &piece);
+    add_pieces(&mut intake, 1, 0..100, &piece);
+    let counts: Vec<usize> = intake.take(40_000, seen).iter().map(|share| share.pieces.len()).collect();
+    assert!(counts.len() == 2 && counts[0].abs_diff(counts[1]) <= 2, "{counts:?}");
+}
+
+/// The threads that check pieces finish in any order.
+#[test]
+fn a_full_window_of_pieces_is_kept_whatever_order_they_come_in() {
+    let rig = Rig::voting();
+    let (mut intake, piece) = (Intake::default(), rig.transactions(1, 32 << 10));
+    add_pieces(&mut intake, 0, 1..66, &piece);
+    add_pieces(&mut intake, 0, 0..1, &piece);
+    assert_eq!(intake.gaps(0, 0, 66), []);
+}
