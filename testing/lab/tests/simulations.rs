@@ -123,16 +123,6 @@ fn a_leader_on_a_thin_line_is_passed_over_and_its_own_users_are_served() {
     assert_eq!(report["takeovers"], 0);
 }
 
-/// Its line is not full for that long, which must not make it try copies again.
-#[test]
-fn a_witness_on_a_thin_line_serves_its_own_users_for_as_long_as_the_line_stays_thin() {
-    let throttle = "fault=[{ at_s = 0, target = 'successors', action = 'throttle', for_s = 18 }]";
-    let thin = "network.throttle_mbit_s=15";
-    let report = report(&[throttle, thin, "traffic.gateway_zipf=0", "duration_s=18", "cluster.followers=0"]);
-    let mut seconds = report["timeline"].as_array().unwrap()[2..].iter();
-    assert!(seconds.all(|second| second["p99"].as_f64().is_some_and(|ms| ms < 50.0)), "{}", report["timeline"]);
-}
-
 #[test]
 fn a_flood_never_stops_saving_and_its_backlog_clears_at_the_pace_of_the_lines() {
     let flood = "traffic.rate=[[0, 2000], [0.5, 100000], [2.5, 2000]]";

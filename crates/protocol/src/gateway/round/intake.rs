@@ -44,7 +44,7 @@ struct Stream {
     /// What the queue and the early pieces cost in memory, and the transactions' bytes in the queue alone.
     bytes: usize,
     ready_bytes: usize,
-    /// Its place among the streams, which each byte that is taken from it moves back.
+    /// What has been taken from its gateway in this slot.
     served: usize,
     /// The witnesses that have offered a piece of it with a bad signature. Either party may be to blame.
     distrusted: Vec<GatewayId>,
@@ -67,8 +67,6 @@ pub(in crate::gateway) struct Intake {
     streams: BTreeMap<GatewayId, Stream>,
     /// The gateway that comes first in the next fragment.
     turn: GatewayId,
-    /// The place of the stream that was served last. One that has been quiet starts from here, so it cannot shut others out.
-    served: usize,
 }
 
 impl Intake {
@@ -81,7 +79,6 @@ impl Intake {
             *stream = Stream { id, served: stream.served, ..Stream::default() };
         }
         stream.wants_signed = signed;
-        stream.served = stream.served.max(self.served);
         if from <= stream.received && stream.bytes > MAX_STREAM_BYTES {
             stream.bytes -= std::mem::take(&mut stream.early).values().map(|(_, piece)| cost(piece)).sum::<usize>();
         }
@@ -148,7 +145,7 @@ impl Intake {
         self.streams.values().any(|stream| stream.queue.iter().any(|(_, piece)| piece.copied))
     }
 
-    /// Takes pieces, each from the gateway whose place is first, until they fill `room` bytes or a fragment. `seen` is at the
+    /// Takes pieces, each from the gateway that has had least, until they fill `room` bytes or a fragment. `seen` is at the
     /// leader's tip.
     pub fn take(&mut self, room: usize, seen: &Seen) -> Vec<Taken> {
         let mut bytes = 0;
@@ -172,7 +169,6 @@ impl Intake {
             bytes += piece.entries.bytes().len();
             stream.ready_bytes -= piece.entries.bytes().len();
             stream.bytes -= cost(&piece);
-            self.served = self.served.max(stream.served);
             stream.served += cost(&piece);
             share.pieces.push((span, piece));
             share.wants_signed = stream.wants_signed;

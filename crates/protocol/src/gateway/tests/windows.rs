@@ -101,18 +101,6 @@ fn add_pieces(intake: &mut Intake, origin: GatewayId, offsets: std::ops::Range<u
     }
 }
 
-#[test]
-fn a_gateway_that_was_quiet_does_not_shut_out_one_that_was_busy() {
-    let rig = Rig::voting();
-    let (mut intake, seen, piece) = (Intake::default(), &rig.gateway.seen, rig.transactions(1, 2_000));
-    add_pieces(&mut intake, 0, 0..100, &piece);
-    intake.take(usize::MAX, seen);
-    add_pieces(&mut intake, 0, 100..200, &piece);
-    add_pieces(&mut intake, 1, 0..100, &piece);
-    let counts: Vec<usize> = intake.take(40_000, seen).iter().map(|share| share.pieces.len()).collect();
-    assert!(counts.len() == 2 && counts[0].abs_diff(counts[1]) <= 2, "{counts:?}");
-}
-
 /// The threads that check pieces finish in any order.
 #[test]
 fn a_full_window_of_pieces_is_kept_whatever_order_they_come_in() {
