@@ -165,7 +165,8 @@ impl Driver {
             | Output::Signed { .. }
             | Output::Found { .. }
             | Output::Refused { .. }
-            | Output::Promised(_) => {
+            | Output::Promised(_)
+            | Output::Arms(_) => {
                 audience.deliver(output);
             }
         }
@@ -216,6 +217,7 @@ impl Turns for Driver {
             );
             let UsualLoss { datagrams, run, fleeting } = self.shared.network().usual_loss();
             self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
+            self.shared.network().set_sends_are_dear(!self.machine.status(started).has_headroom);
         }
         if self.shared.gateway {
             self.machine.handle(started, Input::Unrelayed(self.shared.unrelayed_bytes.load(Relaxed)));

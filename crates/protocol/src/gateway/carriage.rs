@@ -47,7 +47,8 @@ impl Carriage {
     /// Works out its allowance for the running `slot`. `base_trip` is the least that its transactions take.
     pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, base_trip: Span, log_bytes_per_s: u64) {
         // Copies are what the gateways on duty mend each other's losses from.
-        let is_worthwhile = saves_messages(ctx, roster, base_trip) && !ctx.loss.is_heavy_in_runs();
+        let is_worthwhile =
+            saves_messages(ctx, roster, base_trip) && !ctx.loss.is_heavy_in_runs() && !ctx.loss.takes_whole_sends();
         self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?))).flatten();
     }
 
