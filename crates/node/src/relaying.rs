@@ -67,7 +67,7 @@ impl Relayer {
             self.relay.set_slot(status.slot);
             if self.shared.gateway {
                 self.relay.set_alive(&alive);
-                self.relay.set_weak(status.declining);
+                self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
                 self.relay.set_far_behind(status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
             }

@@ -301,6 +301,8 @@ pub struct Status {
     pub gateways_alive: usize,
     /// Those of them that decline to lead, since they cannot keep up.
     pub declining: Vec<GatewayId>,
+    /// Those whose own users fill much of their lines.
+    pub busiest: Vec<GatewayId>,
     /// Leaders have shown that their machines have cores to spare.
     pub has_headroom: bool,
     /// What keeps a takeover from succeeding. A slot that it names is the one to sign off if the missing gateways are gone.

@@ -23,6 +23,11 @@ const SURGE_LASTS: Span = Span::from_ms(250);
 /// What is carried and the relay may take this share of a leader's line together.
 const LINE_PERCENT: u64 = 55;
 
+/// Eleven copies of this take a quarter of a gigabit.
+const BUSY_BYTES_PER_S: u32 = 2_800_000;
+/// At most one gateway in this many is spared the relay for that, so the others' shares hardly grow.
+const BUSIEST_ONE_IN: usize = 20;
+
 #[derive(Default)]
 pub(super) struct Carriage {
     /// What its users send.
@@ -64,6 +69,14 @@ impl Carriage {
         }
         now >= self.surge_until
     }
+}
+
+/// The few gateways whose copies take so much of their lines that the relay would not fit beside them.
+pub(super) fn busiest(ctx: &Context, roster: &Roster) -> Vec<GatewayId> {
+    let mut rates = Vec::from_iter(roster.alive(ctx.now).map(|(id, presence)| (presence.forwarded_bytes_per_s, id)));
+    rates.sort_unstable();
+    let few = rates.iter().rev().take(rates.len() / BUSIEST_ONE_IN);
+    few.filter(|(rate, _)| *rate >= BUSY_BYTES_PER_S).map(|(_, id)| *id).collect()
 }
 
 /// Whether messages are dearer than the leader's bytes.

@@ -2,7 +2,7 @@
 
 use tidewater_rules::{Refusal, Slot};
 
-use super::{Gateway, Standing, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
+use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
 use crate::{
     Status,
     context::{Context, MS},
@@ -43,6 +43,7 @@ impl Gateway {
         status.pending = self.outbox.clients.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
+        status.busiest = carriage::busiest(ctx, &self.roster);
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
