@@ -7,8 +7,7 @@ use crate::{Moment, Span};
 
 /// What copies may take of a line that was neither stated nor has run full, which is 600 Mbit/s.
 const ASSUMED_COPY_BYTES_PER_S: u64 = 75_000_000;
-/// They may take one of this many parts of any other. A leader that [deals freely](Line::deals_freely) assumes as little of
-/// its own, since it would flood a thinner line for a quarter of a second before it knew, and stop saving.
+/// They may take one of this many parts of any other.
 const COPY_PARTS: u64 = 3;
 /// Copies may run ahead of their share by this much.
 const BURST: Span = Span::from_ms(10);
@@ -25,8 +24,6 @@ pub(crate) struct Line {
     pub limit_bytes_per_s: Option<u64>,
     /// See [`crate::Input::Unrelayed`].
     pub unrelayed_bytes: usize,
-    /// This gateway leads, and the further messages that dealing takes are no burden to the machines on duty.
-    pub deals_freely: bool,
     /// When the copies sent so far will be within their share.
     paid_at: Moment,
     /// No piece is copied until then.
@@ -47,7 +44,7 @@ impl Line {
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let is_affordable = self.paid_after(now, bytes) <= now + self.burst();
+        let is_affordable = self.paid_after(now, bytes) <= now + BURST;
         if is_affordable {
             self.spend(now, bytes);
         }
@@ -64,21 +61,11 @@ impl Line {
 
     /// Counts bytes that leave anyway against the copies' share. The debt is bounded, so copying soon resumes.
     pub fn spend(&mut self, now: Moment, bytes: usize) {
-        self.paid_at = self.paid_after(now, bytes).min(now + self.burst() + 3 * BURST);
-    }
-
-    /// By what the assumed rate of copies is divided. That leaves their bursts as large as they were.
-    fn assumed_parts(&self) -> u64 {
-        if self.deals_freely && self.limit_bytes_per_s.is_none() { COPY_PARTS } else { 1 }
-    }
-
-    fn burst(&self) -> Span {
-        BURST * self.assumed_parts()
+        self.paid_at = self.paid_after(now, bytes).min(now + 4 * BURST);
     }
 
     fn paid_after(&self, now: Moment, bytes: usize) -> Moment {
-        let rate =
-            self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S / self.assumed_parts(), |rate| rate / COPY_PARTS);
+        let rate = self.limit_bytes_per_s.map_or(ASSUMED_COPY_BYTES_PER_S, |rate| rate / COPY_PARTS);
         self.paid_at.max(now) + Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1))
     }
 }
@@ -99,14 +86,6 @@ mod tests {
         assert!((100..=750).contains(&copied(None)), "{}", copied(None));
         assert!((1..=100).contains(&copied(Some(30_000_000))));
         assert_eq!(copied(Some(NARROW_BYTES_PER_S - 1)), 0);
-    }
-
-    #[test]
-    fn a_leader_that_deals_freely_copies_less_than_a_line_of_250_mbit_s_carries() {
-        let mut line = Line { deals_freely: true, ..Line::default() };
-        assert!(line.affords_copies(Moment::START, 700_000));
-        let copied = (1..=1_000).filter(|ms| line.affords_copies(Moment::from_ms(*ms), 100_000)).count();
-        assert!((200..=260).contains(&copied), "{copied}");
     }
 
     #[test]

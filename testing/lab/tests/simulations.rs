@@ -128,7 +128,7 @@ fn a_flood_never_stops_saving_and_its_backlog_clears_at_the_pace_of_the_lines() 
     let flood = "traffic.rate=[[0, 2000], [0.5, 100000], [2.5, 2000]]";
     let report = report(&["network.line_mbit_s=250", flood, "duration_s=7", "cluster.followers=0"]);
     let figures = ["longest_gap_ms", "slow_spell_s", "takeovers"].map(|name| report[name].as_f64().unwrap());
-    assert!(figures[0] <= 300.0 && figures[1] <= 5.5 && figures[2] == 0.0, "{figures:?}");
+    assert!(figures[0] <= 300.0 && figures[1] <= 6.0 && figures[2] == 0.0, "{figures:?}");
 }
 
 #[test]

@@ -51,9 +51,9 @@ impl Carriage {
 
     /// Works out its allowance for the running `slot`. `base_trip` is the least that its transactions take.
     pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, base_trip: Span, log_bytes_per_s: u64) {
+        let saves_messages = (roster.audience.len() > FEW_GATEWAYS && !ctx.has_headroom) || base_trip < SHORT_TRIP;
         // Copies are what the gateways on duty mend each other's losses from.
-        let is_worthwhile =
-            saves_messages(ctx, roster, base_trip) && !ctx.loss.is_heavy_in_runs() && !ctx.loss.takes_whole_sends();
+        let is_worthwhile = saves_messages && !ctx.loss.is_heavy_in_runs() && !ctx.loss.takes_whole_sends();
         self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?))).flatten();
     }
 
@@ -77,11 +77,6 @@ pub(super) fn busiest(ctx: &Context, roster: &Roster) -> Vec<GatewayId> {
     rates.sort_unstable();
     let few = rates.iter().rev().take(rates.len() / BUSIEST_ONE_IN);
     few.filter(|(rate, _)| *rate >= BUSY_BYTES_PER_S).map(|(_, id)| *id).collect()
-}
-
-/// Whether messages are dearer than the leader's bytes.
-pub(super) fn saves_messages(ctx: &Context, roster: &Roster, base_trip: Span) -> bool {
-    (roster.audience.len() > FEW_GATEWAYS && !ctx.has_headroom) || base_trip < SHORT_TRIP
 }
 
 /// The rate of the leader's line. One that has not met a limit is taken to be like those that have, if liars alone cannot say so.

@@ -325,8 +325,6 @@ impl Gateway {
             base.ctx.has_headroom = headroom::is_ample(&base.ctx, &self.roster, log_bytes_per_s);
             let base_trip = self.outbox.credit.base_trip();
             self.outbox.carriage.plan(&base.ctx, &self.roster, base.chain.running(), base_trip, log_bytes_per_s);
-            base.ctx.line.deals_freely =
-                self.rounds.leader().is_some() && !carriage::saves_messages(&base.ctx, &self.roster, base_trip);
             if let Some(tip) = self.witness.receipts.get(&base.chain.running()) {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }

@@ -96,3 +96,11 @@ fn headroom_takes_more_leaders_that_had_it_at_this_rate_than_crowded_gateways() 
         assert_eq!(headroom::is_ample(&rig.base.ctx, &rig.gateway.roster, LOG_BYTES_PER_S), expected, "{said:?}");
     }
 }
+
+#[test]
+fn only_the_few_busiest_gateways_are_spared_the_relay_and_only_under_a_heavy_load() {
+    for (least_bytes_per_s, spared) in [(200_000, vec![]), (3_000_000, vec![39, 38])] {
+        let rig = among_equals(|id, said| Presence { forwarded_bytes_per_s: least_bytes_per_s + id, ..said });
+        assert_eq!(super::super::carriage::busiest(&rig.base.ctx, &rig.gateway.roster), spared);
+    }
+}
