@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use rustix::process::Signal;
-use tidewater_client::{Fate, Level, Rpc, keys};
+use tidewater_client::{Fate, Level, Rpc, keys, wire::Status};
 use tidewater_inbox::{Query, Standing};
 use tidewater_node::Role;
 
@@ -11,6 +11,19 @@ use crate::harness::*;
 
 fn names(bench: &Bench, role: Role) -> Vec<String> {
     bench.cluster.with_role(role).map(|node| node.name.clone()).collect()
+}
+
+/// The status in a slot that has just begun, and whose first witness takes transactions.
+async fn fresh_slot(bench: &Bench) -> Status {
+    let api = &bench.node("gateway-0").api;
+    let mut last = ready(api).await.slot;
+    let has_begun = async || {
+        let now = ready(api).await;
+        (std::mem::replace(&mut last, now.slot) < now.slot).then_some(())?;
+        let witness = Rpc::new(&bench.node(&now.witnesses[0]).api).unwrap().status().await.ok()?;
+        (witness.ready && witness.slot == now.slot).then_some(now)
+    };
+    eventually("a slot begins", has_begun).await
 }
 
 /// Does what operators would: each signs off the highest slot that their gateways name, until saving resumes.
@@ -25,7 +38,9 @@ async fn sign_off(bench: &Bench, signers: &[&String]) {
         }
         if let Some(slot) = named.into_iter().max() {
             for signer in signers {
-                succeeds(bench.folder.path(), &format!("sign-off --config nodes/{signer}/config.toml --slot {slot}"));
+                // One that has only just started does not know yet that the chain waits.
+                let line = format!("sign-off --config nodes/{signer}/config.toml --slot {slot} --yes");
+                succeeds(bench.folder.path(), &line);
             }
         }
         saver.send(&key, 0, b"winner", Level::Saved).await.ok()
@@ -41,20 +56,20 @@ async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_t
     for gateway in &gateways {
         ready(&bench.node(gateway).api).await;
     }
-    let (user, any) = (keys::generate(), bench.client(&gateways[0]));
-    let transaction = any.sign(&user, 0, b"victim").await.unwrap();
+    let user = keys::generate();
 
     // A leader and five witnesses can save, but they are no quorum, so nothing becomes final or reaches the ledger.
-    let before = any.status().await.unwrap().slot;
-    let status = eventually("a slot starts", async || any.status().await.ok().filter(|now| now.slot > before)).await;
+    let status = fresh_slot(&bench).await;
     let own = &status.witnesses[0];
+    let transaction = bench.client(own).sign(&user, 0, b"victim").await.unwrap();
     let wiped = Vec::from_iter(status.witnesses[1..5].iter().chain(&status.leader));
     let others = Vec::from_iter(gateways.iter().filter(|name| *name != own && !wiped.contains(name)));
     others.iter().for_each(|name| bench.signal(name, Signal::KILL));
+    // A gateway soon misses its quorum and refuses, so this cannot wait for the dead to be reaped.
+    let promise = bench.client(own).submit(&transaction, Level::Saved).await.unwrap();
     for name in &others {
         bench.exit_of(name).await;
     }
-    let promise = bench.client(own).submit(&transaction, Level::Saved).await.unwrap();
     let file = bench.node(own).data_dir.join(format!("promises/{}", promise.fragment.slot));
     eventually("the promise is on file", async || fs::metadata(&file).ok().filter(|file| file.len() > 0)).await;
 
