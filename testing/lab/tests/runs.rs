@@ -90,12 +90,15 @@ fn a_hog_and_a_stutter_on_narrow_lines_show_in_the_report() {
     let dir = with_faults("{ at_s = 0, target = 'leader', action = 'stutter', for_s = 4 }");
     let hog = "--set hog=[{at_s=1,for_s=2,rate=20,payload_bytes=10000}] --set hog.fresh_keys=true";
     let network = "--set network.line_mbit_s=100 --set network.loss_spell_ms=3";
-    let report = report(dir.path(), &format!("run s.toml --out out {hog} {network} --set duration=6"), 0);
+    let play = |how| report(dir.path(), &format!("{how} s.toml --out out {hog} {network} --set duration=6"), 0);
+    // A busy machine may save nothing in the hog's two seconds, so only virtual time holds it to a rate.
+    assert!(play("simulate")["hog_saved_mbit_s"].as_f64().is_some_and(|rate| rate > 0.0 && rate <= 1.62));
+    let report = play("run");
     assert_all_settled(&report);
     let figure = |pointer: &str| report.pointer(pointer).and_then(Value::as_f64).expect(pointer);
     // The hog's transactions are in the log, and not among those that are timed.
     assert!(figure("/entries_checked") >= figure("/offered") + 40.0 && figure("/offered") < 700.0);
-    assert!(figure("/hog_saved_mbit_s") > 0.0 && figure("/hog_saved_mbit_s") <= 1.62);
+    assert!(figure("/hog_saved_mbit_s") <= 1.62);
     // Three legs of 2 ms, of which one may be inside a zone.
     assert!(figure("/floor_ms/p50") >= 4.0 && figure("/floor_ms/beside/p50") >= 4.0);
     assert!(figure("/follower_wire_ratio") >= 1.0 && figure("/duty_packets_per_s") > 100.0);
