@@ -39,3 +39,11 @@ all named the five, and `lookup` showed a transaction as pending. What was missi
 168 reformatted copies of two host lists, a configuration, a genesis and a scenario showed nothing else that was misread.
 
 `tw_lookup` still gives null for a pending transaction. Old clients decode its result as a promise or null, so the stage is in `tw_outcome`.
+
+## The fixture
+
+`0.2.0.tar.xz` (961 kB) is a cluster of genesis 3 with 13 gateways, so that it has ten witnesses and a leader with seven of them is no quorum. Its clock
+was set back to May 2025. A killed leader gave a takeover. Later a leader and seven witnesses saved two transactions alone, and a sign-off lost both.
+One of the two users' gateways came back and claimed, which opened a charge and was paid. The other never did, so its promise and the slot's
+arming votes are only in its `promises/`. The test starts it last, and the fate must turn from `claimable` to `claimed`: a file that merely
+opened without an error would show nothing.

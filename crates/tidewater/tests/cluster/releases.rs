@@ -5,6 +5,8 @@
 //!
 //! In `0.1.0` a gateway registers, another is slashed, and a claim is paid. `genesis-2` is a whole cluster, with a
 //! takeover by late seals, a sign-off for which five witnesses were slashed, a paid claim, and an entry that is not final.
+//! `0.2.0` is a whole cluster of genesis 3, with a takeover, a sign-off and its charge, a paid claim, a lost promise that
+//! is still in its gateway's `promises/`, and an entry that is not final.
 
 use std::{collections::BTreeMap, fs, path::Path, process::Command};
 
@@ -123,35 +125,36 @@ async fn the_folders_of_0_1_0_open_whole() {
     }
 }
 
-/// Each verifies offline, and has met the fate that it had, or was promised.
-fn old_preconfirmations_hold(dir: &Path, api: &str) {
-    for name in ["before-late-takeover", "after-late-takeover", "final", "lost", "after-sign-off", "settled", "unfinal"]
-    {
-        let file = format!("--genesis genesis.json --json preconfirmations/{name}.json");
-        succeeds(dir, &format!("verify {file}"));
-        let fate = lines(&succeeds(dir, &format!("lookup --node {api} {file}"))).remove(0);
-        let expected =
-            if name == "lost" { json!({ "fate": "paid", "amount": 10_000_000 }) } else { json!({ "fate": "settled" }) };
-        assert!(has_all_of(&fate, &expected), "{name} is {fate}");
-    }
+/// What became of one of the archive's preconfirmations, which must verify offline.
+fn fate(dir: &Path, name: &str) -> Value {
+    let file = format!("--genesis genesis.json --json preconfirmations/{name}.json");
+    succeeds(dir, &format!("verify {file}"));
+    lines(&succeeds(dir, &format!("lookup --node {} {file}", api(dir, "follower-0")))).remove(0)
 }
 
-#[tokio::test]
-async fn a_chain_with_a_late_takeover_and_a_slashing_opens_whole_and_goes_on() {
-    let (folder, _ports) = unpack("genesis-2").await;
-    let dir = folder.path();
-    let genesis = read_genesis(&dir.join("genesis.json")).unwrap();
-    let log = old_log(dir);
-    let mut names: Vec<&str> = genesis.gateways.iter().map(|gateway| gateway.name.as_str()).collect();
-    names.push("follower-0");
-    for name in &names {
-        node_serves_its_log(dir, name, &log).await;
+/// Each has met the fate that it had, or was promised.
+fn old_preconfirmations_hold(dir: &Path, kept: &[&str]) {
+    for name in kept {
+        assert_eq!(fate(dir, name)["fate"], "settled", "{name}");
     }
-    let _replicas: Vec<Process> = genesis.ledger.iter().map(|replica| start(dir, &replica.name)).collect();
-    let (_unfinal, settled) = log.split_last().unwrap();
-    ledger_serves_its_chain(dir, settled).await;
+    let lost = fate(dir, "lost");
+    assert!(has_all_of(&lost, &json!({ "fate": "paid", "amount": 10_000_000 })), "{lost}");
+}
 
-    let mut nodes: BTreeMap<&str, Process> = names.iter().map(|name| (*name, start(dir, name))).collect();
+/// The gateways and the follower.
+fn node_names(dir: &Path) -> Vec<String> {
+    let gateways = read_genesis(&dir.join("genesis.json")).unwrap().gateways;
+    gateways.into_iter().map(|gateway| gateway.name).chain(["follower-0".into()]).collect()
+}
+
+fn start_ledger(dir: &Path) -> Vec<Process> {
+    read_genesis(&dir.join("genesis.json")).unwrap().ledger.iter().map(|replica| start(dir, &replica.name)).collect()
+}
+
+/// Starts these nodes, and checks that new entries settle after the `old_length` saved ones, also past a dead leader.
+async fn chain_goes_on(dir: &Path, names: &[String], old_length: usize) -> Vec<Process> {
+    let mut nodes: BTreeMap<&str, Process> = names.iter().map(|name| (name.as_str(), start(dir, name))).collect();
+    let genesis = read_genesis(&dir.join("genesis.json")).unwrap();
     let sender = client(&dir.join("genesis.json"), genesis.gateways.iter().map(|gateway| api(dir, &gateway.name)));
     let follower = api(dir, "follower-0");
     let reader = client(&dir.join("genesis.json"), [&follower]);
@@ -165,10 +168,52 @@ async fn a_chain_with_a_late_takeover_and_a_slashing_opens_whole_and_goes_on() {
     let flags = format!("--node {follower} --genesis genesis.json --json");
     let has_settled = async || reader.read(after.index, Level::Settled).await.ok().flatten();
     eventually("the last promise settles", has_settled).await;
-    let served = lines(&succeeds(dir, &format!("log {flags} --level settled --from {}", log.len())));
+    let served = lines(&succeeds(dir, &format!("log {flags} --level settled --from {old_length}")));
     let promised = [before, after].map(|promise| json!({ "index": promise.index, "id": promise.id }));
     assert!(served.len() == 2 && served.iter().zip(&promised).all(|(new, old)| has_all_of(new, old)), "{served:?}");
-    old_preconfirmations_hold(dir, &follower);
+    nodes.into_values().collect()
+}
+
+#[tokio::test]
+async fn a_chain_with_a_late_takeover_and_a_slashing_opens_whole_and_goes_on() {
+    let (folder, _ports) = unpack("genesis-2").await;
+    let dir = folder.path();
+    let (log, names) = (old_log(dir), node_names(dir));
+    for name in &names {
+        node_serves_its_log(dir, name, &log).await;
+    }
+    let _replicas = start_ledger(dir);
+    let (_unfinal, settled) = log.split_last().unwrap();
+    ledger_serves_its_chain(dir, settled).await;
+
+    let _nodes = chain_goes_on(dir, &names, log.len()).await;
+    let kept = ["before-late-takeover", "after-late-takeover", "final", "after-sign-off", "settled", "unfinal"];
+    old_preconfirmations_hold(dir, &kept);
+}
+
+#[tokio::test]
+async fn a_chain_of_0_2_0_opens_whole_goes_on_and_claims_for_a_stored_promise() {
+    /// It has been down since it gave out the promise `unclaimed`, so its log ends on the branch that lost.
+    const AWAY: &str = "gateway-12";
+    let (folder, _ports) = unpack("0.2.0").await;
+    let dir = folder.path();
+    let (log, mut names) = (old_log(dir), node_names(dir));
+    names.retain(|name| name != AWAY);
+    for name in &names {
+        node_serves_its_log(dir, name, &log).await;
+    }
+    node_serves_its_log(dir, AWAY, &old_log(&dir.join("nodes").join(AWAY))).await;
+    let _replicas = start_ledger(dir);
+    let (_unfinal, settled) = log.split_last().unwrap();
+    ledger_serves_its_chain(dir, settled).await;
+
+    let _nodes = chain_goes_on(dir, &names, log.len()).await;
+    let kept = ["settled", "before-takeover", "after-takeover", "final", "after-sign-off", "unfinal"];
+    old_preconfirmations_hold(dir, &kept);
+
+    assert_eq!(fate(dir, "unclaimed")["fate"], "claimable");
+    let _back = start(dir, AWAY);
+    eventually("its gateway has claimed", async || (fate(dir, "unclaimed")["fate"] == "claimed").then_some(())).await;
 }
 
 /// These journals name no owner. In their last slot gateway-0 was a witness, and gateway-3 was not.
