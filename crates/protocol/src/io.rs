@@ -80,6 +80,8 @@ pub enum Input {
         /// The rate to which windows are fitted: the stated one, or a measured one that loosens with age.
         limit_bytes_per_s: Option<u64>,
     },
+    /// How many bytes of the relay's parcels for gateways wait for room on this node's line.
+    Unrelayed(usize),
     /// For this share of the last [`CORE_WAIT_PERIOD`], the thread that receives has waited for a core.
     CoreWait {
         percent: u8,
@@ -299,6 +301,8 @@ pub struct Status {
     pub gateways_alive: usize,
     /// Those of them that decline to lead, since they cannot keep up.
     pub declining: Vec<GatewayId>,
+    /// Those whose own users fill much of their lines.
+    pub busiest: Vec<GatewayId>,
     /// Leaders have shown that their machines have cores to spare.
     pub has_headroom: bool,
     /// What keeps a takeover from succeeding. A slot that it names is the one to sign off if the missing gateways are gone.

@@ -1,8 +1,9 @@
 //! How much a leader may have signed and not yet saved.
 //!
 //! It has two kinds of receivers. The witnesses grant by how long they take to save. The other gateways get the log from
-//! the relay, and need it to lead and witness next, so they grant by not falling behind. What is not granted waits in the
-//! intake, where heavy gateways meet it as delay and narrow their own windows.
+//! the relay, and need it to lead and witness next, so what the leader has yet to relay counts against its window. Their
+//! own reports that they are behind come too late for that, and serve where the relay is held up further on. What is not
+//! granted waits in the intake, where heavy gateways meet it as delay and narrow their own windows.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -70,6 +71,9 @@ impl Grant {
     /// The window, when the oldest unsaved fragment has waited for `longest_wait`.
     pub fn bytes(&self, ctx: &Context, slot: Slot, longest_wait: Span) -> usize {
         let window = self.credit.bytes_after(longest_wait, &ctx.line);
+        // The parcels of a beat or two leave soon enough. Any more show that the log grows faster than the line relays it.
+        let backlog = ctx.line.unrelayed_bytes.saturating_sub(window / 2);
+        let window = window.saturating_sub(backlog).max(window.min(STEP_BYTES));
         if self.outruns_relay(ctx, slot) { window.min(CATCH_UP_BYTES) } else { window }
     }
 }
