@@ -139,7 +139,16 @@ impl Disk for OsDisk {
     fn lock(&self, dir: &Path) -> io::Result<DirLock> {
         let handle = File::open(dir)?;
         handle.try_lock()?;
-        Ok(Box::new(handle))
+        Ok(Box::new(Locked(handle)))
+    }
+}
+
+/// Closing the file would not do: a child that another thread has just forked shares the lock until it runs its program.
+struct Locked(File);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
     }
 }
 
@@ -227,5 +236,21 @@ impl io::Write for Blocks {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_though_a_copy_of_its_descriptor_is_open() {
+        let dir = tempfile::tempdir().unwrap();
+        let lock = Locked(File::open(dir.path()).unwrap());
+        lock.0.try_lock().unwrap();
+        let _as_in_a_child = lock.0.try_clone().unwrap();
+        assert!(OsDisk.lock(dir.path()).is_err());
+        drop(lock);
+        assert!(OsDisk.lock(dir.path()).is_ok());
     }
 }
