@@ -47,3 +47,20 @@ was set back to May 2025. A killed leader gave a takeover. Later a leader and se
 One of the two users' gateways came back and claimed, which opened a charge and was paid. The other never did, so its promise and the slot's
 arming votes are only in its `promises/`. The test starts it last, and the fate must turn from `claimable` to `claimed`: a file that merely
 opened without an error would show nothing.
+
+## Tests on a busy machine
+
+The tests on real processes were run again and again on 32 threads, beside other work that kept the load average between 30 and 300.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| A gateway never started: "another process is using" its folder | `init` had run in the test's own process. A child that another thread had just forked still shared the folder's lock. | The store unlocks before it closes. |
+| The victim's transaction was refused as unavailable | The test takes the quorum away, and must submit before the gateway notices. Syncs were slow, and the submission came too late or met a gateway that was behind. | It picks a slot whose witness is ready, and submits straight after the kill. |
+| The same test's `sign-off` was refused | A gateway that had run for under a second did not say yet that it waits. | The test passes `--yes`. Another tests the question. |
+| The lab's hog had a rate of 0 | The test asserted a speed in real time. | The rate is asserted on the same scenario in virtual time. |
+
+A wrong guess: reaping the four killed processes was blamed for the victim's delay, but ten took only 0.04 to 0.14 s at the same load. That test
+still needs the machine not to stand still for over a second at that moment.
+
+The failure "waited in vain until the newcomer leads" had been put down to the draw (`97a7fca`). It did not come back in 24 runs, twelve at a time,
+nor in any run of the whole suite.

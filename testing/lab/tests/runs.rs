@@ -162,6 +162,8 @@ fn hosts_that_never_talk_make_one_report() {
 
 #[test]
 fn a_bad_scenario_is_refused_by_name() {
+    // A child that it forked could hold open the program that another test is copying, which then could not run.
+    let _machine = MACHINE.lock();
     let dir = with_faults("{ at_s = 0, target = 'all', action = 'wipe' }");
     for (arguments, cause) in [("", "most of the ledger's disks"), (" --set traffic.rte=5", "rte")] {
         let output = lab(dir.path(), &format!("run s.toml --out out{arguments}")).output().unwrap();
