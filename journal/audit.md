@@ -374,6 +374,54 @@ Power was cut at 40,000 transactions a second on `6226696`, with seed 9001. Twel
 and two followers among them. Three more machines sent. All twelve were cut 1,300 ms into a slot and again 10 ms into one, and six were cut at 1,990 ms, with the ledger's
 majority. Of 2,696,979 transactions no saved promise lost, and 66 signed ones did. The longest stall was 3.5 s, and there was no violation.
 
+## The promises against the requirements
+
+The promises were listed again from the requirements and the documents. These exceptions are the documents' own:
+
+| The requirements | The documents | Could a design avoid it? |
+| --- | --- | --- |
+| Saved is stored on any five other nodes | Only gateways that signed for it count, and in sets of 11 or more clients are told at seven. Five or six copies are found only if five holders are honest. | Yes, by telling at five. [The choice](takeover-by-counting.md) buys takeovers with four witnesses down. |
+| Only the signer's lie excuses a lost promise | So do three lying witnesses, and a restored backup counts as a liar | Partly. Waiting for every witness bears all but one, and stops at each crash. |
+| The same | So does a sign-off, even of witnesses that were only cut off | No, once every copy is gone. Only people can order it. |
+| Any node can prove a lie within a slot | Connected nodes, once both fragments reach honest ones. Starved followers have taken 3 s. | The condition, no. The 3 s are a miss. |
+| The stake compensates the losers | 45% of it does, with a cap for each claim, and a holder whose gateway is gone must claim within a day | The split, yes, though a liar could then pay itself all of it. |
+| The inbox takes batches only from the scheduled leader | From the leaders of four slots around the ledger's, and more for large batches | Some slack is needed for clocks and transfer. |
+| A slot lasts 2 s | It can start 32 s early and run until its time | Yes, at the cost of a pause for each dead leader. |
+| A preconfirmation within 50 ms | A measured figure, and none of the ten promises | Not under faults. |
+
+"Stored" had meant a witness's receipt alone. A tail that a takeover adopts can settle with fewer than five, on a checkpoint, so that wording made promise 3 false. It now counts checkpoint votes.
+
+## Held and never refused
+
+The first whole run on the rebuilt saving path and relay was clean. But no scenario had loss in spells or of whole sends, failing relays, or over 20 gateways. `borrowed-copies` and `spoilt-relay`
+add those, and both failed `no_censorship` at once (`b661b10`, seed 9101), with 1,830 and 10 findings. The machine's load average was 200.
+
+The record showed that it was not the audit's delay. One gateway, which no fault had hit, got one small transaction a slot into the log for each connection, and held 200 more for up to 13 s. Only a credit of about 2 KiB explains that,
+and only a measured line makes it so narrow. The lines had no limit, so starvation had probably passed for a full one. Five more runs with the credit logged, some confined to two or four cores, did not repeat it.
+One of them, with 37 nodes on two cores, failed `nodes_keep_up`.
+
+Whatever narrows the credit, the fault is the same: a gateway takes a second's worth of an *open* window, and nothing limited how long it then held that. `narrow-and-far` forces it with stated lines of 8 Mbit/s and trips of 200 ms.
+
+| Option | Why, or why not |
+| --- | --- |
+| Mend the measurement of the line | True narrow lines have the same fault. |
+| Take only what the narrow window serves | It does nothing for what was taken before the window closed. Not tried. |
+| Refuse by age, apart from stalls | On a starved machine the log stalls for 80 ms all the time, so nothing would age. |
+| Refuse what was held through a turn in which the log grew for a second | Chosen. A stall or a run of takeovers refuses nothing. |
+
+| `narrow-and-far`, seed 9101 | Findings | Saved while clients sent |
+| --- | --: | --: |
+| Before | 76,267 | 14,876 |
+| After (`33dad9c`) | 26 | 15,186 |
+
+The 26 were not held. They had been forwarded, and were ordered one turn late, while leaders served every gateway's stream slowly. A check that excused a moving stream would have excused the first
+fault too, so it is unchanged, and the scenario still fails. Also left as it is: other gateways' appeals count against a narrow credit, and can leave its own clients only their even shares.
+
+## An overloaded peak
+
+The lab's `peak` ran for 8 s on real processes, on a machine that was far too busy (`b661b10`). Seed 9111 saved 11% and had no violation. Seed 9112 had `saving_not_resumed`: at a load average of 360 each of the 64 gateways got 0.09 cores,
+takeovers followed each other every few seconds, and no new transaction was saved in the 10 s after the traffic. No answer was wrong, and the 59,251 settled entries passed every check.
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -399,6 +447,8 @@ majority. Of 2,696,979 transactions no saved promise lost, and 66 signed ones di
 | `f36c7ef` | 8102 | 35 scenarios | 5,592,309 | 1,001 | 980 | 0 |
 | `53e1962`'s code | 8103 | 35 scenarios | 5,473,752 | 1,006 | 1,076 | 1,039, in `throttled-flood` |
 | `cf29bb9` | 8103 | 35 scenarios | 5,553,156 | 1,018 | 843 | 59, in `throttled-flood` |
+| `b661b10` | 9101 | 44 scenarios | 4,963,967 | 1,193 | 1,305 | 0 |
+| `b661b10` | 9101 | 2 new scenarios | 150,997 | 16 | 93 | 1,840, [held and never refused](#held-and-never-refused) |
 
 Both failures of seed 8103 are `no_censorship`. [They are taken to be the audit's own](#the-audits-own-delay-taken-for-censorship).
 
