@@ -34,7 +34,8 @@ The last column names the later entry that has superseded all or part of one. En
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
 | [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
 | [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md), [credit](credit.md) |
-| [credit](credit.md) | How are lines, the leader and a gateway shared, and a censor replaced? | |
+| [credit](credit.md) | How are lines, the leader and a gateway shared, and a censor replaced? | The leader's window, in part: [relay-pace](relay-pace.md) |
+| [relay-pace](relay-pace.md) | What keeps a leader from outrunning its relay, and a narrow line from filling? | |
 | [runtime](runtime.md) | Which threads does a message pass through? | |
 | [signatures](signatures.md) | Who checks which signatures, and with what code? | |
 

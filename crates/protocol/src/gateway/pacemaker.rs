@@ -185,7 +185,9 @@ impl Pacemaker {
         };
         // Gateways must learn at once that a leader cannot carry what they took it to.
         let has_met_limit = presence.line_bytes_per_s > 0 && self.said.line_bytes_per_s == 0;
-        let is_news = open(&presence) != open(&self.said) || has_met_limit;
+        // One that has sealed by itself has no new wish to speak of, and would be taken for dead.
+        let is_called = self.said.wish > self.running && self.roll_call.is_unanswered_by(self.speak.next(Span::ZERO));
+        let is_news = open(&presence) != open(&self.said) || has_met_limit || is_called;
         // A gateway hears its own presence, which can change its mind again. Speaking once in an instant ends any such loop.
         let period = if is_news { Span::INSTANT } else { self.roll_call.presence_period(ctx) };
         if self.speak.due(ctx.now, period) {

@@ -56,6 +56,11 @@ impl RollCall {
         self.round_since.is_some()
     }
 
+    /// Whether a wish from that time is too old to answer the present round. In an alert everyone speaks often anyway.
+    pub fn is_unanswered_by(&self, spoke_at: Moment) -> bool {
+        self.alert_since.is_none() && self.round_since.is_some_and(|since| spoke_at + CALM_SLACK < since)
+    }
+
     fn slack(&self) -> Span {
         if self.alert_since.is_some() { Span::ZERO } else { CALM_SLACK }
     }

@@ -83,6 +83,18 @@ fn a_leader_that_keeps_changing_its_mind_changes_no_wish() {
     assert_eq!(rig.wish_when_declined(2_200, &[]), Slot(2));
 }
 
+#[test]
+fn a_gateway_whose_wish_is_old_says_it_once_more_when_the_round_begins() {
+    for (wishing_peers, presences) in [(0, 0), (12, 1)] {
+        let mut rig = Rig::starting();
+        assert_eq!(rig.wish_when_declined(2_600, &[1]), Slot(2));
+        let before = rig.gateway.pacemaker.said().serial;
+        let peer = |id, said| if id < wishing_peers { Presence { wish: Slot(2), ..said } } else { said };
+        rig.live(2_600..2_750, peer, |_| true);
+        assert_eq!(rig.gateway.pacemaker.said().serial - before, presences);
+    }
+}
+
 /// The others have heard of the first decline only. Their wishes for slot 2 are about to change too.
 #[test]
 fn a_gateway_does_not_arm_a_declined_slot_that_its_own_wish_has_passed() {
