@@ -21,12 +21,16 @@ const MAX_ATTEMPTS: u8 = 6;
 const NEAR_MARGIN: Margin = Margin(1.0);
 const FAR_MARGIN: Margin = Margin(1.8);
 const FAR: u64 = 10 * MS;
+/// One attempt's requests share a datagram, so a label that claims many blocks draws no more datagrams than any other.
+const MAX_REQUESTS: usize = 32;
 const REQUEST_MARGIN: Margin = Margin(2.5);
 /// A parcel is remembered for this long, so that stray symbols do not start it anew.
 const KEEP: u64 = 500 * MS;
 /// What one sender can make a node remember, and hold unfinished. Beyond that it loses its own oldest parcels.
 const MAX_PARCELS_EACH: usize = 256;
 const MAX_UNFINISHED_BYTES_EACH: usize = 6 << 20;
+/// A block counts at most this many more losses than arrivals, so a sender sways the estimate only by what it sends.
+const MAX_EXCESS_LOSSES: usize = 8;
 const FIRST_ROUND_TRIP: u64 = 20 * MS;
 const MAX_ROUND_TRIPS: usize = 512;
 
@@ -45,8 +49,8 @@ impl Block {
         indices.sort_unstable();
         let Some(&highest) = indices.last() else { return };
         let runs = indices.chunk_by(|one, next| *one == next - 1).count() - usize::from(indices[0] == 0);
-        let sent = usize::from(highest) + 1;
-        loss.add(sent, sent - indices.len(), runs);
+        let lost = (usize::from(highest) + 1 - indices.len()).min(indices.len() + MAX_EXCESS_LOSSES);
+        loss.add(indices.len() + lost, lost, runs);
     }
 }
 
@@ -173,14 +177,10 @@ impl Inbox {
                 let count = self.loss.enough_for(arrival.needs(block), margin) as u8;
                 Record::TopUp(TopUp { serial: arrival.label.serial, block, first, count, attempt: arrival.attempts })
             };
-            let requests = Vec::from_iter(short.iter().map(|block| request(*block).encode()));
-            let contents = requests.concat().repeat(self.loss.enough_for(1, REQUEST_MARGIN)).into();
+            let requests = Vec::from_iter(short.iter().take(MAX_REQUESTS).flat_map(|block| request(*block).encode()));
+            let contents = requests.repeat(self.loss.enough_for(1, REQUEST_MARGIN)).into();
             io.stats.top_ups_asked += 1;
-            io.outputs.push_back(Output::Plain(Datagrams {
-                to: arrival.from,
-                contents,
-                each_bytes: requests[0].len(),
-            }));
+            io.outputs.push_back(Output::Plain(Datagrams { to: arrival.from, contents, each_bytes: requests.len() }));
         }
     }
 

@@ -40,12 +40,14 @@ impl Link {
         self.sent_bytes += contents.len();
         for mut datagram in contents.chunks(each_bytes) {
             self.is_losing = self.rng.random_bool(self.loss[usize::from(self.is_losing)]);
-            match Record::take(&mut datagram).filter(|_| !self.is_losing) {
-                Some((Record::Symbol { label, block, index }, symbol)) if to == RECEIVER => {
-                    self.delivered.extend(self.inbox.add(self.io.now, SENDER, label, block, index, symbol));
+            while let Some(record) = Record::take(&mut datagram).filter(|_| !self.is_losing) {
+                match record {
+                    (Record::Symbol { label, block, index }, symbol) if to == RECEIVER => {
+                        self.delivered.extend(self.inbox.add(self.io.now, SENDER, label, block, index, symbol));
+                    }
+                    (Record::TopUp(request), _) => self.outbox.top_up(&mut self.io, RECEIVER, request),
+                    _ => {}
                 }
-                Some((Record::TopUp(request), _)) => self.outbox.top_up(&mut self.io, RECEIVER, request),
-                _ => {}
             }
         }
     }
@@ -120,4 +122,39 @@ fn a_sender_of_unfinished_parcels_displaces_only_its_own() {
     }
     (1..100).for_each(|serial| drop(add(SENDER, label(serial, 1 << 20), 0)));
     assert_eq!([SENDER, RECEIVER].map(|sender| add(sender, label(0, 512), 1).is_some()), [false, true]);
+}
+
+/// Takes one symbol of a parcel that claims to be so long, and gives how many datagrams then ask for the rest.
+fn requests_for_lone_symbol(link: &mut Link, serial: u16, message_bytes: usize, index: u8) -> usize {
+    let label =
+        Label { serial, topic: [0; 4], is_spare: false, message_bytes: message_bytes as u32, symbol_bytes: 256 };
+    link.inbox.add(link.io.now, SENDER, label, 0, index, &[7; 256]);
+    while let Some(due) = link.inbox.deadline() {
+        link.io.now = due;
+        link.inbox.ask_for_top_ups(&mut link.io, |_| false);
+    }
+    let datagrams = |output| match output {
+        Output::Plain(Datagrams { contents, each_bytes, .. }) if each_bytes <= 300 => contents.len() / each_bytes,
+        other => panic!("{other:?} is no request that fits the smallest datagram"),
+    };
+    link.io.outputs.drain(..).map(datagrams).sum()
+}
+
+#[test]
+fn a_label_that_claims_many_blocks_draws_no_more_requests_than_one() {
+    let requests = |bytes| requests_for_lone_symbol(&mut Link::new(1_170, [0.0, 0.0]), 0, bytes, 0);
+    assert!(requests(512) > 0);
+    assert_eq!(requests(MAX_PARCEL_BYTES), requests(512));
+}
+
+#[test]
+fn a_few_symbols_with_high_indices_hardly_move_the_parity() {
+    let mut link = Link::new(1_170, [0.0, 0.0]);
+    for _ in 0..200 {
+        link.send(55_000);
+        link.settle();
+    }
+    (0..20).for_each(|serial| _ = requests_for_lone_symbol(&mut link, serial, 16_000, u8::MAX));
+    let symbols = link.inbox.loss.enough_for(48, link.inbox.loss.thrifty_margin());
+    assert!(symbols <= 52, "{symbols}");
 }
