@@ -157,7 +157,7 @@ fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
     for (from, bytes) in batch {
         if is_relayed(&bytes) {
             job_bytes += bytes.len() + size_of::<Job>();
-            jobs.push(Job::Receive(from, shared.runtime.intern(bytes)));
+            jobs.push(Job::Receive(from, bytes));
             continue;
         }
         shared.runtime.note(Work::Decode, bytes.len());

@@ -46,7 +46,9 @@ pub struct Relayer {
 }
 
 impl Relayer {
-    pub fn new(shared: Arc<Shared>, relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> io::Result<Relayer> {
+    pub fn new(shared: Arc<Shared>, mut relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> io::Result<Relayer> {
+        let runtime = shared.runtime;
+        relay.set_interner(move |bytes| runtime.intern(bytes));
         let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
         let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
         let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, priority };

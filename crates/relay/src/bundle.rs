@@ -181,8 +181,8 @@ impl Bundle {
         self.data.is_some() || self.shards[usize::from(index)].is_some()
     }
 
-    /// Takes a shard that matches its leaf.
-    pub fn insert(&mut self, index: u8, shard: Bytes) {
+    /// Takes a shard that matches its leaf. The data that it completes goes through `intern`.
+    pub fn insert(&mut self, index: u8, shard: Bytes, intern: impl FnOnce(Bytes) -> Bytes) {
         if self.has(index) {
             return;
         }
@@ -190,7 +190,7 @@ impl Bundle {
         if self.needs() == 0 {
             let held = self.shards.iter().zip(0..).filter_map(|(shard, index)| Some((index, &shard.as_ref()?[..])));
             let (indices, shards): (Vec<u8>, Vec<&[u8]>) = held.unzip();
-            let data = Bytes::from(tidewater_erasure::decode(&indices, shards.concat()));
+            let data = intern(tidewater_erasure::decode(&indices, shards.concat()).into());
             // The data shards then take no memory of their own.
             for index in indices.into_iter().filter(|index| *index < self.manifest.data_shards).map(usize::from) {
                 self.shards[index] = Some(make_shard(&self.manifest, &data, index));

@@ -81,6 +81,8 @@ pub(crate) struct Io {
     pub now: u64,
     /// See [`crate::Relay::set_read_delay`].
     pub read_delay: u64,
+    /// See [`crate::Relay::set_interner`].
+    pub intern: Box<dyn Fn(Bytes) -> Bytes + Send>,
     pub rng: Xoshiro256PlusPlus,
     pub stats: Stats,
     pub outputs: VecDeque<Output>,
@@ -92,6 +94,7 @@ impl Io {
             me,
             now,
             read_delay: 0,
+            intern: Box::new(|bytes| bytes),
             rng: SeedableRng::seed_from_u64(seed),
             stats: Stats::default(),
             outputs: VecDeque::new(),

@@ -120,6 +120,11 @@ impl Relay {
         self.io.read_delay = delay;
     }
 
+    /// Lets relays in one process share what they keep. `intern` must return equal bytes.
+    pub fn set_interner(&mut self, intern: impl Fn(Bytes) -> Bytes + Send + 'static) {
+        self.io.intern = Box::new(intern);
+    }
+
     /// Whether the relay wants to be told the round trip to a peer that has just sent something.
     pub fn awaits_round_trip(&self, peer: &PublicKey) -> bool {
         self.gateways.zones.has_called(peer)
@@ -230,6 +235,7 @@ impl Relay {
                 (Record::TopUp(request), _) => self.outbox.top_up(&mut self.io, from, request),
                 (Record::Symbol { label, block, index }, symbol) if is_source => {
                     let Some(bytes) = self.inbox.add(self.io.now, from, label, block, index, symbol) else { continue };
+                    let bytes = (self.io.intern)(bytes);
                     let Some((Message::Shards { manifest, indices, errand }, shards)) = Message::decode(&bytes) else {
                         return Err(Junk);
                     };

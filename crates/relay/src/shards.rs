@@ -60,7 +60,7 @@ impl Relay {
             passing.sources.push(from);
         }
         for (index, shard) in indices.iter().zip(shards.chunks(passing.bundle.manifest.shard_bytes())) {
-            passing.bundle.insert(*index, shards.slice_ref(shard));
+            passing.bundle.insert(*index, shards.slice_ref(shard), &self.io.intern);
         }
         if errand != Errand::Answer {
             let carries = |stripe: &u8| passing.bundle.on_stripe(*stripe).eq(indices.iter().copied());
@@ -181,7 +181,7 @@ impl Relay {
     pub(crate) fn send_parcel(&mut self, at: usize, message: Bytes, to: &[Recipient], is_spare: bool) {
         let Some(first) = to.first() else { return };
         let topic = self.bundles.passing[at].bundle.topic();
-        let parcel = self.outbox.wrap(message, topic, self.gateways.contains(&first.key), is_spare);
+        let parcel = self.outbox.wrap((self.io.intern)(message), topic, self.gateways.contains(&first.key), is_spare);
         self.outbox.send(&mut self.io, &self.inbox.loss, parcel, to);
     }
 

@@ -230,6 +230,9 @@ fn execute(command: Command) -> Result<()> {
             publish(vec![part], &common.play.out)
         }
         Command::Simulate { play, costs } => {
+            // Memory that one simulated node frees, the next soon needs. Giving it back would only cost page faults.
+            // SAFETY: no other thread has started, and -1 is this option's value for "never".
+            unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
             costs.as_deref().map(simulate::load_costs).transpose()?;
             publish(vec![simulate::simulate(&play.scenario()?)?], &play.out)
         }

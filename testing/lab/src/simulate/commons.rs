@@ -5,12 +5,10 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    hash::BuildHasher,
-    sync::{Arc, Mutex, RwLock},
+    sync::{Arc, RwLock},
 };
 
 use bytes::Bytes;
-use foldhash::quality::FixedState;
 use tidewater_rules::{Fragment, Hash, Segment};
 
 /// Several seconds of them.
@@ -20,8 +18,8 @@ const RECENT_BUNDLES: usize = 512;
 pub struct Commons {
     /// Each with the size of the log through it.
     fragments: RwLock<HashMap<Hash, (Arc<Fragment>, u64)>>,
-    /// By a hash of their bytes, the latest first.
-    bundles: Mutex<VecDeque<(u64, Segment)>>,
+    /// The latest first.
+    bundles: RwLock<VecDeque<(Bytes, Segment)>>,
 }
 
 pub fn private_copy(fragment: &Fragment) -> Arc<Fragment> {
@@ -49,13 +47,14 @@ impl Commons {
 
     /// Decodes a bundle for a follower.
     pub fn decode(&self, bundle: &Bytes) -> Option<Segment> {
-        let hash = FixedState::default().hash_one(bundle);
-        let known = self.bundles.lock().unwrap().iter().find(|known| known.0 == hash).map(|known| known.1.clone());
+        // Most are interned, which spares reading them.
+        let is_same = |known: &Bytes| std::ptr::eq(&known[..], &bundle[..]) || known == bundle;
+        let known = self.bundles.read().unwrap().iter().find(|known| is_same(&known.0)).map(|known| known.1.clone());
         known.or_else(|| {
             let segment: Segment = borsh::from_slice(bundle).ok()?;
-            let mut bundles = self.bundles.lock().unwrap();
+            let mut bundles = self.bundles.write().unwrap();
             bundles.truncate(RECENT_BUNDLES - 1);
-            bundles.push_front((hash, segment.clone()));
+            bundles.push_front((bundle.clone(), segment.clone()));
             Some(segment)
         })
     }

@@ -188,6 +188,7 @@ impl Simulation {
         let seen = Seen { books, outcomes, sizes: Vec::new(), lags: watch.lags(), views: watch.views, unfired, cost };
         let mut findings = judge.conclude(seen, &mut claimant)?;
         self.read_marks(&mut findings);
+        watch::describe_faults_on_followers(&findings).iter().for_each(|line| judge.say(line));
         judge.say("done");
         Ok(Part::new(layout, findings))
     }

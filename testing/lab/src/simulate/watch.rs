@@ -18,6 +18,9 @@ use crate::{
     site::Site,
 };
 
+/// A follower that lags by no more has caught up.
+const CAUGHT_UP_MS: f64 = 250.0;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Look {
     Start,
@@ -160,4 +163,17 @@ impl<'a> Watch<'a> {
             metrics: Metrics::between(&self.first.metrics, &self.last.metrics),
         }
     }
+}
+
+/// What the report's one figure of lag hides, if faults hit followers: how the others fared, and how long those that
+/// came back were seen to lag.
+pub fn describe_faults_on_followers(findings: &Findings) -> Option<String> {
+    let is_hit = |(node, _): &(String, _)| findings.history.on(node).next().is_some();
+    let (hit, spared): (BTreeMap<_, _>, _) = findings.lags.0.clone().into_iter().partition(is_hit);
+    let p99_ms = |samples| Lags(samples).behind(&findings.saving).quantile_ms(0.99);
+    let spared_ms = p99_ms(spared).filter(|_| !hit.is_empty())?;
+    let is_behind = |sample| p99_ms([(String::new(), vec![sample])].into()) > Some(CAUGHT_UP_MS);
+    let returned = hit.into_values().flatten().filter(|sample @ (.., since_ms)| *since_ms > 0 && is_behind(*sample));
+    let behind_ms = returned.map(|(at_ms, _, since_ms)| at_ms.saturating_sub(since_ms)).max().unwrap_or(0);
+    Some(format!("followers that no fault hit: lag p99 {spared_ms:.0} ms; that came back: behind for {behind_ms} ms"))
 }
