@@ -46,6 +46,19 @@ use crate::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// What one simulated node frees, the next soon needs. So the memory is kept, and in huge pages, which spares page faults.
+fn tune_allocator_for_simulation() {
+    use mimalloc::sys::{mi_option_allow_thp, mi_option_purge_delay, mi_option_set};
+    const NEVER: libc::c_long = -1;
+    const ZERO: libc::c_ulong = 0;
+    // SAFETY: these calls take only numbers, and no other thread allocates yet.
+    unsafe {
+        mi_option_set(mi_option_purge_delay, NEVER);
+        mi_option_set(mi_option_allow_thp, 1);
+        libc::prctl(libc::PR_SET_THP_DISABLE, ZERO, ZERO, ZERO, ZERO);
+    }
+}
+
 /// A campaign of this many seeds has to reach every rare path.
 const COVERING_RUNS: u64 = 1_000;
 
@@ -230,9 +243,7 @@ fn execute(command: Command) -> Result<()> {
             publish(vec![part], &common.play.out)
         }
         Command::Simulate { play, costs } => {
-            // Memory that one simulated node frees, the next soon needs. Giving it back would only cost page faults.
-            // SAFETY: no other thread has started, and -1 is this option's value for "never".
-            unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
+            tune_allocator_for_simulation();
             costs.as_deref().map(simulate::load_costs).transpose()?;
             publish(vec![simulate::simulate(&play.scenario()?)?], &play.out)
         }
