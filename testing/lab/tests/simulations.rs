@@ -124,6 +124,14 @@ fn a_leader_on_a_thin_line_is_passed_over_and_its_own_users_are_served() {
 }
 
 #[test]
+fn a_flood_never_stops_saving_and_its_backlog_clears_at_the_pace_of_the_lines() {
+    let flood = "traffic.rate=[[0, 2000], [0.5, 100000], [2.5, 2000]]";
+    let report = report(&["network.line_mbit_s=250", flood, "duration_s=7", "cluster.followers=0"]);
+    let figures = ["longest_gap_ms", "slow_spell_s", "takeovers"].map(|name| report[name].as_f64().unwrap());
+    assert!(figures[0] <= 300.0 && figures[1] <= 6.0 && figures[2] == 0.0, "{figures:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_number_of_threads() {
     let troubles = [
         "rate=[[0, 500]]",

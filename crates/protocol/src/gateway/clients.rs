@@ -15,7 +15,7 @@ const MAX_WAITING: usize = 100_000;
 const MAX_WAITING_BYTES: usize = 48 << 20;
 /// A client is refused while its oldest has been held for this long, or it has as much held as an open window serves in
 /// that time. A refused user tries again, so refusing helps only when a backlog does not clear by itself.
-const MAX_SOJOURN: Span = Span::from_ms(1_000);
+pub(super) const MAX_SOJOURN: Span = Span::from_ms(1_000);
 /// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
 const SMALL: usize = 16;
 
@@ -181,9 +181,9 @@ impl Clients {
         self.accounts.get(&client).map_or(0, |account| account.in_flight_bytes)
     }
 
-    fn fits_own_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
-        let own = self.in_flight_of(client);
-        own == 0 || own + bytes <= windows.of(client)
+    /// The last transaction may overhang, or the largest ones would use only half of the window.
+    fn has_own_room(&self, client: Client, windows: Windows) -> bool {
+        self.in_flight_of(client) < windows.of(client)
     }
 
     fn fits_common_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
@@ -196,7 +196,7 @@ impl Clients {
     /// Whether a transaction may be sent now.
     pub fn covers(&self, client: Client, transaction: &Transaction, windows: Windows) -> bool {
         let bytes = transaction.bytes().len();
-        self.fits_own_window(client, bytes, windows) && self.fits_common_window(client, bytes, windows)
+        self.has_own_room(client, windows) && self.fits_common_window(client, bytes, windows)
     }
 
     /// Holds a submission, or gives it back if it may be sent at once.
@@ -223,7 +223,7 @@ impl Clients {
         loop {
             let (turn, client) = *self.turns.first()?;
             let bytes = self.accounts.get(&client)?.held.front()?.1.transaction.bytes().len();
-            if !self.fits_own_window(client, bytes, windows) {
+            if !self.has_own_room(client, windows) {
                 self.turns.pop_first();
                 continue;
             }
@@ -239,6 +239,23 @@ impl Clients {
             self.end_wait(client, &submission.transaction, 0);
             return Some(submission);
         }
+    }
+
+    /// Takes out all that came before `moment` and is still held.
+    pub fn take_held_before(&mut self, moment: Moment) -> Vec<Submission> {
+        let mut taken = Vec::new();
+        for (client, account) in self.accounts.iter_mut().filter(|(_, account)| !account.held.is_empty()) {
+            let count = account.held.partition_point(|(came_at, _)| *came_at < moment);
+            taken.extend(account.held.drain(..count).map(|(_, submission)| submission));
+            if account.held.is_empty() {
+                self.turns.remove(&(account.turn, *client));
+                self.holding -= 1;
+            }
+        }
+        // The map's order differs from run to run, and the answers' must not.
+        taken.sort_by_key(|submission| submission.client);
+        taken.iter().for_each(|submission| self.end_wait(submission.client, &submission.transaction, 0));
+        taken
     }
 
     /// A transaction of `client` is in flight from now on.

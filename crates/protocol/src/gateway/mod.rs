@@ -12,6 +12,7 @@ mod detector;
 pub(crate) mod headroom;
 mod impasse;
 mod outbox;
+mod overdue;
 mod pacemaker;
 mod probe;
 mod pulse;
@@ -101,6 +102,7 @@ pub(crate) struct Gateway {
     hears_quorum: bool,
     /// When it last saw the whole log stand still.
     stalled_at: Moment,
+    turn: overdue::Turn,
     /// The running leader has passed over one of its transactions.
     passed_over: bool,
     /// It takes no duty and no transaction until this is over.
@@ -143,6 +145,7 @@ impl Gateway {
             draining_since: None,
             hears_quorum: false,
             stalled_at: Moment::START,
+            turn: overdue::Turn::default(),
             passed_over: false,
             chase: None,
             ticked_at: Moment::START,
@@ -217,9 +220,9 @@ impl Gateway {
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s, limit_bytes_per_s }, _) => {
-                self.strain.line_bytes_per_s = bytes_per_s;
-                base.ctx.line.limit_bytes_per_s = limit_bytes_per_s;
+                (base.ctx.line.bytes_per_s, base.ctx.line.limit_bytes_per_s) = (bytes_per_s, limit_bytes_per_s);
             }
+            (Input::Unrelayed(bytes), _) => base.ctx.line.unrelayed_bytes = bytes,
             (Input::Loss(loss), _) => base.ctx.loss = loss,
             (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
@@ -318,7 +321,7 @@ impl Gateway {
                 declines: self.strain.reason(),
                 lateness: self.strain.lateness(),
                 forwarded_bytes_per_s: self.outbox.carriage.bytes_per_s(ctx.now),
-                line_bytes_per_s: self.strain.line_bytes_per_s,
+                line_bytes_per_s: ctx.line.bytes_per_s,
                 headroom: self.headroom.get(ctx.now),
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
