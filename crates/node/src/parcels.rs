@@ -25,7 +25,9 @@ const PATIENCE_MICROS: Micros = 500_000;
 #[derive(Default)]
 struct Queue {
     parcels: VecDeque<(Micros, Parcel)>,
+    /// What they take of memory, and what they will take of the line.
     bytes: usize,
+    coded_bytes: usize,
 }
 
 /// For gateways, and for followers.
@@ -52,6 +54,7 @@ impl ParcelSender {
             return false;
         }
         queue.bytes += parcel.message.len();
+        queue.coded_bytes += parcel.coded_bytes();
         queue.parcels.push_back((now, parcel));
         drop(queue);
         self.thread.wake();
@@ -70,7 +73,7 @@ impl Worker {
     fn step(&mut self) -> Next {
         let now = self.shared.runtime.micros();
         let next = (0..self.queues.len()).find(|queue| self.refill(*queue, now));
-        self.shared.unrelayed_bytes.store(self.queues[FOR_GATEWAYS].lock().bytes, Relaxed);
+        self.shared.unrelayed_bytes.store(self.queues[FOR_GATEWAYS].lock().coded_bytes, Relaxed);
         let Some(queue) = next else { return Next::WhenWoken };
         let (network, (came_at, coded)) = (self.shared.network(), &mut self.coded[queue]);
         // Without the gateways' parcels the log would never become final. Only they are assured of a share of the line.
@@ -93,6 +96,7 @@ impl Worker {
             let mut waiting = self.queues[queue].lock();
             let Some((next_came_at, parcel)) = waiting.parcels.pop_front() else { return false };
             waiting.bytes -= parcel.message.len();
+            waiting.coded_bytes -= parcel.coded_bytes();
             drop(waiting);
             if is_fresh(next_came_at) {
                 (*came_at, *datagrams) = (next_came_at, parcel.code().into());

@@ -149,6 +149,11 @@ pub struct Parcel {
 }
 
 impl Parcel {
+    /// The size of its symbols to all recipients. A top-up has far less than its message.
+    pub fn coded_bytes(&self) -> usize {
+        self.runs.iter().map(|run| run.count).sum::<usize>() * usize::from(self.label.symbol_bytes)
+    }
+
     /// The datagrams to send, in order. Each block is coded once, for all who get it.
     pub fn code(&self) -> Vec<Datagrams> {
         let each_bytes = SYMBOL_HEADER_BYTES + usize::from(self.label.symbol_bytes);
