@@ -35,6 +35,8 @@ What the report calls unanswered was all saved, after its client's 10 s.
 **The slow spell still misses.** The wrong guess was that repeats keep the network's queues full: less room for them made the spell longer. In the short runs, the gateways' own queues are gone a second after the flood.
 New transactions then wait unread behind repeats, on the one connection of the busiest senders, as [before](overload.md#where-the-recovery-really-waits). The simulated stream has no window, so nothing holds those repeats back.
 
+With `tunnelled` costs, 3 s of `peak` and of `bursty` gave the same figures before and after: a p99 of 47 and 68.
+
 ## Weak gateways
 
 The trouble came whenever a throttled gateway was a witness, and about ten seconds after its line was last full. Two causes were mended together, and took the p99 of `weak-leaders` from 73 to 31.
@@ -58,7 +60,16 @@ Assuming a third of that where cores are spare (`1c8ef13`) mended seed 8201, and
 
 That takeover had another cause. In the surge a quorum gave up for an instant, and only the next leader saw it and sealed. Its wish then had nothing new to say in the round before the handoff, so it was taken for dead.
 Its next routine presence came as the others moved on, and split their arming votes. A gateway whose wish is older than the round now says it again.
-Fitting copies to the measured rate on every line, as on narrow ones, changed nothing in the one run that tried it.
+With that (`05394bc`) the same seed had no takeover. Fitting copies to the measured rate on every line, as on narrow ones, changed nothing in the one run that tried it.
+
+The unsent parcels were first counted by their messages, which overstates a top-up. Counting symbols (`70bd17d`) made no difference that stood out from the seeds' spread. The whole scenario then ran on seeds 21 to 31 and 8201:
+
+| | Slow spells of over 2 s | The longest | Needless takeovers |
+| --- | --: | --: | --: |
+| `70bd17d` | 3 of 12 | 3 | 1 |
+| With `1c8ef13` again | 3 of 12 | 2.75 | 2 |
+
+Two of the bad runs were traced. In one, saving stopped before the leader had measured its line. In the other it measured 94 Mbit/s of its 250, and needed a second to raise that. The surge needs nearly the whole line, so neither has slack.
 
 ## The highest rate
 
@@ -71,4 +82,4 @@ The modelled network stack carries about 1 Gbit/s each way. A transaction takes 
 | The leader: the relay, and near a handoff whole fragments for its successor | 2.4 | 255,000 |
 
 At 200,000 the busiest gateway found its line full and stopped copying, so the leader had to carry for it. The few busiest gateways now spread nothing (`1471dec`). In 2 s of `peak` that took p50 / p99 from 49 / 88 to 36 / 80.
-At 160,000 it is 30 / 52. Most of the slowest waits are then blamed on one leader's spreading. 400,000 does not fit this stack.
+At 160,000 it is 30 / 52, and at 150,000 it is 29 / 42. Most of the slowest waits are then blamed on one leader's spreading. 400,000 does not fit this stack.

@@ -158,3 +158,24 @@ fn a_few_symbols_with_high_indices_hardly_move_the_parity() {
     let symbols = link.inbox.loss.enough_for(48, link.inbox.loss.thrifty_margin());
     assert!(symbols <= 52, "{symbols}");
 }
+
+#[test]
+fn a_parcel_and_its_top_ups_each_say_how_much_they_send() {
+    let mut link = Link::new(1_170, [0.2, 0.2]);
+    (0..20).for_each(|_| _ = link.send(100_000));
+    let mut sizes = Vec::new();
+    while let Some(output) = link.io.outputs.pop_front() {
+        if let Output::Plain(requests) = output {
+            link.carry(requests);
+        } else if let Output::Parcel(parcel) = output {
+            let before = link.sent_bytes;
+            parcel.code().into_iter().for_each(|run| link.carry(run));
+            let sent_bytes = link.sent_bytes - before;
+            assert!((sent_bytes * 9 / 10..=sent_bytes).contains(&parcel.coded_bytes()));
+            sizes.push(parcel.coded_bytes());
+            link.io.now = link.inbox.deadline().unwrap_or(link.io.now);
+            link.inbox.ask_for_top_ups(&mut link.io, |_| false);
+        }
+    }
+    assert!(sizes[0] >= 100_000 && sizes.iter().any(|bytes| *bytes < 50_000), "{sizes:?}");
+}
