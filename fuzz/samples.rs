@@ -6,12 +6,25 @@ use tidewater_protocol::Message;
 use tidewater_rules::Segment;
 use tidewater_sim::{Action, Lie, Plan, Tape, Target};
 
-/// One gateway's view of an equivocation and the takeover after it. Copies are lost, mirrored and mended, and leaders deal.
+/// One gateway's view of an equivocation and the takeover after it.
 pub static TAPE: LazyLock<Tape> = LazyLock::new(|| {
     let plan = Plan { bursts_per_s: 50, heal_ms: 900, ..Plan::calm(1, 8) };
-    let plan = Plan { loss: 0.05, thin_lines: 0.5, headroom: true, payload_bytes: 1_000, ..plan };
     Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
 });
+
+/// Views in which copies are lost, mended, lent and offered, and leaders deal.
+static LOSSY_TAPES: LazyLock<[Tape; 3]> = LazyLock::new(|| {
+    [2, 3, 7].map(|seed| {
+        let plan = Plan { bursts_per_s: 50, heal_ms: 900, ..Plan::calm(seed, 8) };
+        let plan = Plan { loss: 0.05, thin_lines: 0.5, headroom: true, payload_bytes: 1_000, ..plan };
+        Tape::record(&plan.with(400, Target::Leader, Action::Lie(Lie::Equivocate), None), 0)
+    })
+});
+
+/// One of all the tapes.
+pub fn tape(number: u8) -> &'static Tape {
+    LOSSY_TAPES.get(usize::from(number % 4)).unwrap_or(&TAPE)
+}
 
 pub fn messages() -> impl Iterator<Item = Message> {
     TAPE.messages.iter().map(|(_, _, bytes)| borsh::from_slice(bytes).unwrap())

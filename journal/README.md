@@ -94,6 +94,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [checking-the-counting-rule](checking-the-counting-rule.md) | What did the simulator find in the takeover by counting? | |
 | [audit](audit.md) | What does a second, independent checker find? | |
 | [review](review.md) | What did reading the safety code against its libraries find? | |
+| [second-reading](second-reading.md) | What can one liar do with standing in and dealing, and how does a claim for a hidden slot outlive a restart? | |
 | [handoff-faults](handoff-faults.md) | Which test covers each fault that other sequencers have met? | |
 
 ## Measuring
