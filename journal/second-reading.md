@@ -50,4 +50,5 @@ A gateway that answered from a collector's word, and never got the slot's openin
 | The audit's `no_censorship` | Slightly less. A refusal may be dated one slot later, unless a promise of a later slot came before it. |
 | The audit's `slots_keep_time` | Less, only after a quorum has started on fast clocks, which no design can tell from an outage. |
 | The audit's `honest_unharmed` | More: absence no longer excuses a slashing, and charges are checked. |
+| The lab's hog on narrow lines | Yes. Its least rate is now held in virtual time, and its ceiling in both. |
 | `victims`, with `sign-off --yes` | Yes. Only its set-up changed. |
