@@ -90,6 +90,13 @@ fn is_old(ctx: &Context, chain: &Chain) -> bool {
     ctx.schedule.genesis().slot_at(ctx.unix_ms) > chain.held.position().slot + 1
 }
 
+/// Tells a follower that no answer will come, so that it asks elsewhere.
+fn decline(ctx: &mut Context, to: PublicKey) {
+    // A follower that has just started does not know the loss yet, and would send a single copy of gossip.
+    let delivery = if ctx.me.is_none() { Delivery::Urgent } else { Delivery::Gossip };
+    ctx.send_keys(vec![to], delivery, Message::Log(Segment::default()));
+}
+
 struct Want {
     sources: Vec<PublicKey>,
     next_at: Moment,
@@ -281,7 +288,8 @@ impl Repair {
             (true, false) => Some(id.position),
             (true, true) => is_part.then_some(id.position),
         };
-        self.paging = ctx.me.is_none() && is_part && (news || self.paging);
+        // A short answer may only show that the peer is behind too.
+        self.paging = ctx.me.is_none() && if is_part { news || self.paging } else { news && is_old(ctx, chain) };
         if news {
             self.frontier = (fits && ctx.me.is_none() && id.position < chain.best.position()).then_some(id.hash);
             self.sources.helped(ctx, from, is_part);
@@ -336,19 +344,18 @@ impl Repair {
         let on_duty = ctx.me.is_some_and(|me| is_on_duty(ctx, chain.running(), me));
         let excused = ctx.me.is_some_and(|me| is_excused(ctx, chain.running(), me));
         if class == 0 && (spent || lacks || excused || (behind && ctx.me.is_some())) {
-            // A follower that has just started does not know the loss yet, and would send a single copy of gossip.
-            let delivery = if ctx.me.is_none() { Delivery::Urgent } else { Delivery::Gossip };
-            return ctx.send_keys(vec![to], delivery, Message::Log(Segment::default()));
+            return decline(ctx, to);
         } else if spent {
             return;
         }
         let sparing = class == 0 && (ctx.me.is_some() || behind);
         let rate = SERVING_RATES[class] / if sparing { SLOWDOWNS[usize::from(on_duty)] } else { 1 };
         let page = match (sparing, class) {
-            (true, _) => SMALL_PAGE_BYTES,
+            (true, _) => Some(SMALL_PAGE_BYTES),
             (false, 0) => self.pages.next_bytes(ctx.now, to),
-            (false, _) => SEGMENT_BYTES,
+            (false, _) => Some(SEGMENT_BYTES),
         };
+        let Some(page) = page else { return decline(ctx, to) };
         let mut bytes = page;
         if after < chain.root().position {
             ctx.outputs.push(Output::Serve { to, after, bytes: if class == 1 { 2 * page } else { page } });

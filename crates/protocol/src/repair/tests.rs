@@ -127,6 +127,19 @@ fn a_follower_that_is_declined_between_pages_does_not_wait_for_the_relay() {
     ask_after(&mut asker, NEXT_PEER);
 }
 
+#[test]
+fn a_follower_far_behind_asks_again_at_once_after_a_short_answer() {
+    let (mut holder, mut asker, from) = (Follower::holding(1), Follower::new(101), key(100).public());
+    asker.ctx.unix_ms = 20_000;
+    asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
+    let [(_, Message::Fetch { after, tip })] = asker.sent()[..] else { panic!("one request") };
+    holder.repair.serve(&mut holder.ctx, &holder.chain, key(101).public(), after, tip);
+    let [(_, Message::Log(answer))] = &holder.sent()[..] else { panic!("one answer") };
+    asker.take(from, answer);
+    asker.repair.poll(&mut asker.ctx, &asker.chain, |_| vec![from]);
+    assert!(matches!(asker.sent()[..], [(_, Message::Fetch { .. })]));
+}
+
 /// What a gateway serves in 10 s to followers that ask without pause, in MB/s.
 fn served_by_gateway(gateways: GatewayId, on_duty: bool) -> f64 {
     let (mut holder, mut bytes) = (Follower::holding(20), 0);
