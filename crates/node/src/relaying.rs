@@ -46,7 +46,9 @@ pub struct Relayer {
 }
 
 impl Relayer {
-    pub fn new(shared: Arc<Shared>, relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> io::Result<Relayer> {
+    pub fn new(shared: Arc<Shared>, mut relay: Relay, wrap: WrapRelayed, decode: DecodeBundle) -> io::Result<Relayer> {
+        let runtime = shared.runtime;
+        relay.set_interner(move |bytes| runtime.intern(bytes));
         let (bounds, reader) = (Bounds { bytes: MAX_UNREAD_BYTES, sender_bytes: MAX_UNREAD_BYTES }, shared.clone());
         let priority = if shared.gateway { Priority::Background } else { Priority::Lengthy };
         let spec = Spec { name: "bundles", threads: 1, bounds, batch_bytes: 512 << 10, priority };
@@ -67,7 +69,7 @@ impl Relayer {
             self.relay.set_slot(status.slot);
             if self.shared.gateway {
                 self.relay.set_alive(&alive);
-                self.relay.set_weak(status.declining);
+                self.relay.set_weak([status.declining, status.busiest].concat());
             } else {
                 self.relay.set_far_behind(status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
             }

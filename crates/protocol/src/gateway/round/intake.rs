@@ -16,6 +16,8 @@ use crate::{
 
 /// Charged for each piece, so that empty ones fill a queue too.
 const PIECE_OVERHEAD: usize = 64;
+/// A coming leader holds a gateway's window, and what the running one has saved of its stream meanwhile.
+const MAX_STREAM_BYTES: usize = 2 * WINDOW_BYTES;
 const MAX_GAPS: usize = 8;
 /// A voucher is checked in the leader's turn. So each gateway gets one check in this time, and may be this far ahead.
 const CHECK_EVERY: Span = Span::from_ms(1);
@@ -82,10 +84,10 @@ impl Intake {
             *stream = Stream { id, served: stream.served, ..Stream::default() };
         }
         stream.wants_signed = signed;
-        if from <= stream.received && stream.bytes > WINDOW_BYTES {
+        if from <= stream.received && stream.bytes > MAX_STREAM_BYTES {
             stream.bytes -= std::mem::take(&mut stream.early).values().map(|(_, piece)| cost(piece)).sum::<usize>();
         }
-        if to <= stream.received || stream.bytes > 2 * WINDOW_BYTES {
+        if to <= stream.received || stream.bytes > MAX_STREAM_BYTES {
             return;
         }
         stream.bytes += cost(&piece);
