@@ -10,6 +10,7 @@ throughout. After 30 s the nodes were upgraded to the release's code of that day
 | --- | --: | --: | --: |
 | All at once, with SIGTERM | 11.2 s | 130,517; 63,327 | 0 |
 | All at once, with SIGINT (the changelog's step) | 1.0 s | 126,829; 63,821 | 0 |
+| The same, to the later `448b850` | 0.6 s | 132,306; 64,439 | 0 |
 | One a second, against the changelog | 6.9 s | 185,657; 63,325 | 0 |
 
 In each run both subscriptions gave exactly the settled log, with no rewind, and no gateway lost stake. The old client's `verify`, `lookup`,
@@ -50,7 +51,8 @@ opened without an error would show nothing.
 
 ## Tests on a busy machine
 
-The tests on real processes were run again and again on 32 threads, beside other work that kept the load average between 30 and 300.
+The tests on real processes were run 13 times, and those of the guides and the web client 4 times, on 32 threads. Other work kept the load
+average between 13 and 300. The last five rounds came after the changes below, and passed, as did 18 more runs of the victim's test.
 
 | Failure | Cause | Change |
 | --- | --- | --- |
