@@ -41,7 +41,7 @@ impl AskDebt {
 
 impl Relay {
     fn wait(&self) -> u64 {
-        if self.gateways.seated() { crate::knob!("GATEWAY_WAIT", GATEWAY_WAIT as f32) as u64 } else { FOLLOWER_WAIT }
+        if self.gateways.seated() { GATEWAY_WAIT } else { FOLLOWER_WAIT }
     }
 
     /// Sets the time by which a new bundle should be complete.

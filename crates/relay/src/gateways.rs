@@ -90,7 +90,7 @@ impl Gateways {
     /// How many followers this gateway feeds in a stripe, at `most`, while the stream has `bytes_per_s`.
     pub fn fanout(&self, stripe: Stripe, most: usize, bytes_per_s: usize) -> usize {
         let fanout = match self.many {
-            true => (crate::knob!("ROOTS", ROOTS as f32) as usize).div_ceil(self.feeders[usize::from(stripe)].len() + 1),
+            true => ROOTS.div_ceil(self.feeders[usize::from(stripe)].len() + 1),
             false => FEED_BYTES_PER_S / (bytes_per_s / DATA_STRIPES * usize::from(STRIPES)).max(1),
         };
         if self.id.is_some_and(|id| self.feeds(id, stripe)) { fanout.max(1).min(most) } else { 0 }

@@ -34,13 +34,3 @@ pub use wire::{CHANNEL, carries_shard};
 
 /// A millisecond, in the microseconds of every timer here.
 const MS: u64 = 1_000;
-
-/// A setting of this variant, from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default));
-        *VALUE
-    }};
-}
-pub(crate) use knob;

@@ -46,7 +46,7 @@ impl Loss {
     /// The margin for a receiver that has the time for a top-up. Under independent loss a few more symbols save most
     /// top-ups, each of which takes two sends. Under bursts the same would take many more.
     pub fn thrifty_margin(&self) -> Margin {
-        Margin(THRIFTY_DEVIATIONS / self.dispersion() - crate::knob!("LEAF_THRIFT", 0.0) * (1.0 - 1.0 / self.dispersion()))
+        Margin(THRIFTY_DEVIATIONS / self.dispersion())
     }
 
     /// How many to send so that `needed` arrive. It is never much more than twice that, so loss cannot feed itself.

@@ -161,7 +161,7 @@ impl Relay {
         if passing.pushed & 1 << stripe != 0 || indices.is_empty() {
             return;
         }
-        let margin = |feeds| if feeds { Margin(crate::knob!("FEEDER_MARGIN", RELAY_MARGIN.0)) } else { self.inbox.loss.thrifty_margin() };
+        let margin = |feeds| if feeds { RELAY_MARGIN } else { self.inbox.loss.thrifty_margin() };
         let children = self.children.to_feed(stripe, passing.bundle.manifest.is_large());
         let to = Vec::from_iter(children.map(|(key, feeds)| Recipient { key, margin: margin(feeds) }));
         if !to.is_empty()

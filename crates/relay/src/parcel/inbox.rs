@@ -114,7 +114,7 @@ impl Inbox {
         if block.indices.len() == needed || block.indices.contains(&index) {
             return None;
         }
-        arrival.top_up_at = Some(now + if label.is_spare { SPARE_QUIET } else { crate::knob!("QUIET", QUIET as f32) as u64 });
+        arrival.top_up_at = Some(now + if label.is_spare { SPARE_QUIET } else { QUIET });
         block.bytes.reserve_exact(needed * symbol.len() - block.bytes.len());
         block.bytes.extend_from_slice(symbol);
         block.indices.push(index);
@@ -169,7 +169,7 @@ impl Inbox {
             arrival.asked_at.get_or_insert(io.now);
             let round_trip = self.round_trips.get(&arrival.from).copied().unwrap_or(FIRST_ROUND_TRIP);
             arrival.top_up_at = Some(io.now + round_trip * 5 / 4 + (1 + u64::from(arrival.attempts)) * QUIET);
-            let margin = if round_trip < FAR { Margin(crate::knob!("TOP_UP_MARGIN", NEAR_MARGIN.0)) } else { FAR_MARGIN };
+            let margin = if round_trip < FAR { NEAR_MARGIN } else { FAR_MARGIN };
             let request = |block: u8| {
                 // The indices above the highest that has come are sure to be new.
                 let highest = arrival.blocks[usize::from(block)].indices.iter().max();
