@@ -50,6 +50,7 @@ The last column names the later entry that has superseded all or part of one. En
 | [strangers](strangers.md) | What can a stranger take from the transport? | |
 | [relay](relay.md) | How does the log reach 10,000 followers? | Its figures: [follower-cost](follower-cost.md) |
 | [follower-cost](follower-cost.md) | What do followers cost themselves and the gateways? | |
+| [parcels](parcels.md) | What must a follower cost, and how near is the relay to that? | |
 
 ## Disks and machines
 
