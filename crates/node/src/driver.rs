@@ -219,7 +219,9 @@ impl Turns for Driver {
             self.machine.handle(started, Input::Loss(Loss { datagrams, run, fleeting }));
             self.shared.network().set_sends_are_dear(!self.machine.status(started).has_headroom);
         }
-        if !self.shared.gateway {
+        if self.shared.gateway {
+            self.machine.handle(started, Input::Unrelayed(self.shared.unrelayed_bytes.load(Relaxed)));
+        } else {
             self.machine.handle(started, Input::ReadDelay(Span::from_micros(self.shared.read_delay.load(Relaxed))));
             self.machine.handle(started, Input::Assembling(*self.shared.assembling_since.lock()));
         }

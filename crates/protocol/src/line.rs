@@ -20,7 +20,10 @@ const PAUSE: Span = Span::from_ms(100);
 #[derive(Default)]
 pub(crate) struct Line {
     /// See [`crate::Input::Line`].
+    pub bytes_per_s: Option<u64>,
     pub limit_bytes_per_s: Option<u64>,
+    /// See [`crate::Input::Unrelayed`].
+    pub unrelayed_bytes: usize,
     /// When the copies sent so far will be within their share.
     paid_at: Moment,
     /// No piece is copied until then.
@@ -33,8 +36,10 @@ impl Line {
         self.limit_bytes_per_s.map_or(usize::MAX, |rate| (rate.saturating_mul(span.micros()) / 1_000_000) as usize)
     }
 
+    /// The limit loosens because the line is not full, and a narrow one is not full because it sends no copies. So the rate
+    /// counts for as long as it is known.
     pub fn is_narrow(&self) -> bool {
-        self.limit_bytes_per_s.is_some_and(|rate| rate < NARROW_BYTES_PER_S)
+        self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).any(|rate| rate < NARROW_BYTES_PER_S)
     }
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
@@ -81,5 +86,11 @@ mod tests {
         assert!((100..=750).contains(&copied(None)), "{}", copied(None));
         assert!((1..=100).contains(&copied(Some(30_000_000))));
         assert_eq!(copied(Some(NARROW_BYTES_PER_S - 1)), 0);
+    }
+
+    #[test]
+    fn a_narrow_line_sends_no_copies_however_far_its_limit_has_loosened() {
+        let mut line = Line { bytes_per_s: Some(2_500_000), limit_bytes_per_s: Some(400_000_000), ..Line::default() };
+        assert!(!line.affords_piece_copies(Moment::from_ms(1), 1_000));
     }
 }

@@ -217,9 +217,9 @@ impl Gateway {
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s, limit_bytes_per_s }, _) => {
-                self.strain.line_bytes_per_s = bytes_per_s;
-                base.ctx.line.limit_bytes_per_s = limit_bytes_per_s;
+                (base.ctx.line.bytes_per_s, base.ctx.line.limit_bytes_per_s) = (bytes_per_s, limit_bytes_per_s);
             }
+            (Input::Unrelayed(bytes), _) => base.ctx.line.unrelayed_bytes = bytes,
             (Input::Loss(loss), _) => base.ctx.loss = loss,
             (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
@@ -242,6 +242,7 @@ impl Gateway {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     self.outbox.logged(ctx, &fragments, &certificate);
+                    self.rounds.saved(&fragments);
                     let openings = fragments.iter().filter_map(|fragment| fragment.opening());
                     ctx.outputs.extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
                 }
@@ -317,7 +318,7 @@ impl Gateway {
                 declines: self.strain.reason(),
                 lateness: self.strain.lateness(),
                 forwarded_bytes_per_s: self.outbox.carriage.bytes_per_s(ctx.now),
-                line_bytes_per_s: self.strain.line_bytes_per_s,
+                line_bytes_per_s: ctx.line.bytes_per_s,
                 headroom: self.headroom.get(ctx.now),
             };
             self.pacemaker.poll(base, &mut self.roster, voter, health);
