@@ -140,9 +140,8 @@ impl Detector {
                 self.silences.note(ctx.now, length);
             }
             self.alive_at = alive_at;
-            // News from collectors bypasses the queue on the leader's line. If saving stalls, its own word must pass through it.
-            let is_hearsay = alive_at > self.leader_heard_at && !chain.best.header.closing;
-            self.detour = if is_hearsay { queueing.saturating_sub(USUAL_QUEUE) } else { Span::ZERO };
+            // A queue on the leader's line holds up its signs of life, and drops some when it is full.
+            self.detour = queueing.saturating_sub(USUAL_QUEUE);
         }
     }
 
