@@ -18,8 +18,6 @@ const SILENCE_MARGIN: Span = Span::from_ms(35);
 const MEMORY: Span = Span::from_ms(3_000);
 /// A newly saved fragment shows that its leader was alive about this long before.
 const SAVE_TRIP: Span = Span::from_ms(20);
-/// [`LEAST_SILENCE`] allows for this much of a queue on the leader's line.
-const USUAL_QUEUE: Span = Span::from_ms(10);
 /// How long a new leader gets for a takeover. This is the time that the backoff doubles.
 const ATTEMPT: Span = Span::from_ms(125);
 /// What a leader that is heard gets on top, to open its slot, save something, order a gateway's transactions or close.
@@ -91,8 +89,6 @@ pub(super) struct Detector {
     successor: Heard,
     /// The last sign of life from whoever must extend the log next.
     alive_at: Moment,
-    /// How much later than usual the next may come.
-    detour: Span,
     silences: Silences,
     backoff: u32,
     attempt: Option<Attempt>,
@@ -114,16 +110,14 @@ impl Detector {
         }
     }
 
-    /// Takes note of the log's progress, and of how long the leader was silent before it. This gateway's transactions have
-    /// lately spent `queueing` in queues.
-    pub fn observe(&mut self, ctx: &Context, chain: &Chain, queueing: Span) {
+    /// Takes note of the log's progress, and of how long the leader was silent before it.
+    pub fn observe(&mut self, ctx: &Context, chain: &Chain) {
         if chain.running() != self.running {
             if self.attempt.take().is_none() {
                 self.backoff /= 2;
             }
             (self.running, self.running_since) = (chain.running(), ctx.now);
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
-            self.detour = Span::ZERO;
         }
         // A successor that waits for a closing says nothing about the leader that owes it.
         let alive_at = if chain.best.header.closing {
@@ -140,8 +134,6 @@ impl Detector {
                 self.silences.note(ctx.now, length);
             }
             self.alive_at = alive_at;
-            // A queue on the leader's line holds up its signs of life, and drops some when it is full.
-            self.detour = queueing.saturating_sub(USUAL_QUEUE);
         }
     }
 
@@ -160,7 +152,7 @@ impl Detector {
     }
 
     fn silent_at(&self) -> Moment {
-        (self.alive_at + (self.silences.limit() + self.detour).min(MOST_SILENCE)).max(self.woke_at + WAKING)
+        (self.alive_at + self.silences.limit()).max(self.woke_at + WAKING)
     }
 
     /// When to look again, unless something more is heard.

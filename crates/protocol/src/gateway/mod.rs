@@ -292,7 +292,7 @@ impl Gateway {
 
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
-        self.pacemaker.detector.observe(&base.ctx, &base.chain, self.outbox.queueing());
+        self.pacemaker.detector.observe(&base.ctx, &base.chain);
         self.release_held(base);
         let ticked = base.ctx.now >= self.next_tick(base);
         self.watch_itself(base, ticked);

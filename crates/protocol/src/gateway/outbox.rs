@@ -187,11 +187,6 @@ impl Outbox {
         self.next_flush.unwrap_or(Moment::NEVER)
     }
 
-    /// By how much its recent trips have exceeded the shortest.
-    pub fn queueing(&self) -> Span {
-        self.save_time.saturating_sub(self.credit.base_trip())
-    }
-
     /// Each piece is a message to the leader, and perhaps to each witness. Waiting a share of the whole trip lets a busy
     /// gateway send far fewer, and a busy leader lengthens the trip.
     pub fn flush_interval(&self, ctx: &Context) -> Span {
