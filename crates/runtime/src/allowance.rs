@@ -13,6 +13,7 @@ pub struct Allowance {
 }
 
 const BURST: Micros = 250;
+const LONGEST_JOB: Micros = 1_000;
 
 impl Allowance {
     /// Whether a job may start now. If it does, [`Allowance::pay`] must follow.
@@ -20,9 +21,10 @@ impl Allowance {
         self.paid_at.load(Relaxed) <= now + BURST
     }
 
-    pub fn pay(&self, started: Micros, ended: Micros) {
+    /// Pays for as much work as `jobs` of the largest that the caller takes on.
+    pub fn pay(&self, started: Micros, ended: Micros, jobs: usize) {
         // A thread that lost the processor meanwhile has not been busy for that long.
-        let spent = ended.saturating_sub(started).min(4 * BURST);
+        let spent = ended.saturating_sub(started).min(LONGEST_JOB * jobs as Micros);
         self.paid_at.store(self.paid_at.load(Relaxed).max(started) + 2 * spent, Relaxed);
     }
 }
@@ -39,7 +41,7 @@ mod tests {
         let offer = || {
             let admitted = allowance.admits(clock.get());
             if admitted {
-                allowance.pay(clock.replace(clock.get() + 50), clock.get());
+                allowance.pay(clock.replace(clock.get() + 50), clock.get(), 1);
             }
             admitted
         };
@@ -53,5 +55,15 @@ mod tests {
             })
             .count();
         assert!((495..=505).contains(&done), "{done}");
+    }
+
+    #[test]
+    fn many_jobs_are_paid_in_full_but_a_wait_for_a_core_is_not() {
+        let admits_after = |jobs| {
+            let allowance = Allowance::default();
+            allowance.pay(0, 5_000, jobs);
+            [5_000, 10_000].map(|now| allowance.admits(now))
+        };
+        assert_eq!([1, 8].map(admits_after), [[true, true], [false, true]]);
     }
 }
