@@ -216,7 +216,7 @@ impl Driver {
         let started = self.now();
         if is_light && !peers.is_empty() && self.allowance.admits(started) {
             self.inline(|out| self.send_by_peer(&small, out));
-            return self.allowance.pay(started, self.now(), 1);
+            return self.allowance.pay(started, self.now());
         }
         small.drain(..).for_each(|job| self.share_out(job, &mut shares));
         self.hand_over(&mut shares);

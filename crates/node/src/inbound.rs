@@ -103,15 +103,14 @@ impl Inbound {
             _ = shared.offer([Input::CoreWait { percent }], 0);
         }
         let has_time = self.allowance.admits(started);
-        // What it takes off the lanes' hands, counted in the largest messages that it would take.
-        let (mut here, mut jobs) = (Vec::new(), 0f32);
+        let (mut here, mut spared_a_thread) = (Vec::new(), false);
         for (from, bytes) in messages {
             let length = bytes.len();
             match self.route(&from, &bytes) {
                 Route::Nowhere => shared.metrics.dropped("malformed"),
                 Route::Here => here.push((from, bytes)),
                 Route::Lane { lane, inline_bytes } if has_time && length <= inline_bytes && lane.is_idle() => {
-                    jobs += length as f32 / inline_bytes as f32;
+                    spared_a_thread = true;
                     here.push((from, bytes));
                 }
                 Route::Lane { lane, .. } => {
@@ -122,9 +121,9 @@ impl Inbound {
             }
         }
         process(shared, here);
-        if jobs > 0.0 {
-            let (inbound, jobs) = (self.clone(), jobs.ceil() as usize);
-            shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros(), jobs));
+        if spared_a_thread {
+            let inbound = self.clone();
+            shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros()));
         }
     }
 

@@ -13,7 +13,6 @@ pub struct Allowance {
 }
 
 const BURST: Micros = 250;
-const LONGEST_JOB: Micros = 1_000;
 
 impl Allowance {
     /// Whether a job may start now. If it does, [`Allowance::pay`] must follow.
@@ -21,10 +20,9 @@ impl Allowance {
         self.paid_at.load(Relaxed) <= now + BURST
     }
 
-    /// Pays for as much work as `jobs` of the largest that the caller takes on.
-    pub fn pay(&self, started: Micros, ended: Micros, jobs: usize) {
+    pub fn pay(&self, started: Micros, ended: Micros) {
         // A thread that lost the processor meanwhile has not been busy for that long.
-        let spent = ended.saturating_sub(started).min(LONGEST_JOB * jobs as Micros);
+        let spent = ended.saturating_sub(started).min(4 * BURST);
         self.paid_at.store(self.paid_at.load(Relaxed).max(started) + 2 * spent, Relaxed);
     }
 }
@@ -41,7 +39,7 @@ mod tests {
         let offer = || {
             let admitted = allowance.admits(clock.get());
             if admitted {
-                allowance.pay(clock.replace(clock.get() + 50), clock.get(), 1);
+                allowance.pay(clock.replace(clock.get() + 50), clock.get());
             }
             admitted
         };
@@ -55,15 +53,5 @@ mod tests {
             })
             .count();
         assert!((495..=505).contains(&done), "{done}");
-    }
-
-    #[test]
-    fn many_jobs_are_paid_in_full_but_a_wait_for_a_core_is_not() {
-        let admits_after = |jobs| {
-            let allowance = Allowance::default();
-            allowance.pay(0, 5_000, jobs);
-            [5_000, 10_000].map(|now| allowance.admits(now))
-        };
-        assert_eq!([1, 8].map(admits_after), [[true, true], [false, true]]);
     }
 }
