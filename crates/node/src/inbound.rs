@@ -28,9 +28,9 @@ const MAX_TRANSACTION_THREADS: usize = 8;
 /// Strangers' proofs are checked ahead of other work at this rate, each counting as at least 4 KiB.
 const PROOF_BYTES_PER_S: u64 = 500_000;
 
-/// A gateway's message up to this size is cheaper to handle than to pass to a thread that is asleep.
+/// A round's messages for one lane, up to this much in all, are cheaper to handle than to pass to a thread that is asleep.
 const INLINE_BYTES: usize = 8 << 10;
-/// So is a shard up to this size, which only has to be hashed.
+/// So are shards up to this much, which only have to be hashed.
 const INLINE_SHARD_BYTES: usize = 96 << 10;
 
 /// Where a message is decoded and checked.
@@ -38,11 +38,26 @@ enum Route<'a> {
     Nowhere,
     /// On the receiving thread.
     Here,
-    /// On this lane's threads, or here if it is no larger than `inline_bytes` and they would have to be woken.
+    /// On this lane's threads, or here if the round has at most `inline_bytes` for them and they would have to be woken.
     Lane {
         lane: &'a Arc<Lane<Bytes>>,
         inline_bytes: usize,
     },
+}
+
+/// One round's messages for one lane.
+struct Portion<'a> {
+    lane: &'a Arc<Lane<Bytes>>,
+    inline_bytes: usize,
+    messages: Vec<(PublicKey, Bytes)>,
+}
+
+impl Portion<'_> {
+    /// The limit is on the whole round. A thread that has fallen behind finds many small messages and an idle lane, and would
+    /// stay behind if it checked them all.
+    fn is_light(&self) -> bool {
+        self.messages.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= self.inline_bytes && self.lane.is_idle()
+    }
 }
 
 pub struct Inbound {
@@ -102,29 +117,41 @@ impl Inbound {
         {
             _ = shared.offer([Input::CoreWait { percent }], 0);
         }
-        let has_time = self.allowance.admits(started);
-        let (mut here, mut spared_a_thread) = (Vec::new(), false);
-        for (from, bytes) in messages {
-            let length = bytes.len();
-            match self.route(&from, &bytes) {
-                Route::Nowhere => shared.metrics.dropped("malformed"),
-                Route::Here => here.push((from, bytes)),
-                Route::Lane { lane, inline_bytes } if has_time && length <= inline_bytes && lane.is_idle() => {
-                    spared_a_thread = true;
-                    here.push((from, bytes));
-                }
-                Route::Lane { lane, .. } => {
-                    if !lane.push(from, bytes, length) {
-                        shared.metrics.overflowed(lane.name());
-                    }
-                }
+        let (mut here, portions) = self.sort(messages);
+        let (has_time, mut spared_a_thread) = (self.allowance.admits(started), false);
+        for mut portion in portions {
+            if has_time && portion.is_light() {
+                spared_a_thread = true;
+                here.append(&mut portion.messages);
+                continue;
             }
+            let weighed = portion.messages.into_iter().map(|(from, bytes)| (from, bytes.len(), bytes));
+            let refused = portion.lane.push_all(weighed);
+            (0..refused).for_each(|_| shared.metrics.overflowed(portion.lane.name()));
         }
         process(shared, here);
         if spared_a_thread {
             let inbound = self.clone();
             shared.runtime.then(move || inbound.allowance.pay(started, inbound.shared.runtime.micros()));
         }
+    }
+
+    /// Parts a round into what is always handled here, and a portion for each lane.
+    fn sort(&self, messages: Vec<(PublicKey, Bytes)>) -> (Vec<(PublicKey, Bytes)>, Vec<Portion<'_>>) {
+        let (mut here, mut portions) = (Vec::new(), Vec::<Portion>::new());
+        for (from, bytes) in messages {
+            match self.route(&from, &bytes) {
+                Route::Nowhere => self.shared.metrics.dropped("malformed"),
+                Route::Here => here.push((from, bytes)),
+                Route::Lane { lane, inline_bytes } => {
+                    match portions.iter_mut().find(|portion| Arc::ptr_eq(portion.lane, lane)) {
+                        Some(portion) => portion.messages.push((from, bytes)),
+                        None => portions.push(Portion { lane, inline_bytes, messages: vec![(from, bytes)] }),
+                    }
+                }
+            }
+        }
+        (here, portions)
     }
 
     fn route(&self, from: &PublicKey, bytes: &Bytes) -> Route<'_> {
