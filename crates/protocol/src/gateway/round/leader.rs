@@ -296,6 +296,8 @@ impl Leader {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
             let is_queued = crate::knob("BEATS") > 0
                 && self.unsaved.front().is_some_and(|oldest| ctx.since(oldest.signed_at) > crate::knob("BEATS") * MS);
+            let unsaved_kib = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum::<usize>() as u64 >> 10;
+            let is_queued = is_queued || (1..=unsaved_kib).contains(&crate::knob("BEATS_KIB"));
             let is_routine = !is_queued && delivery == Delivery::Gossip && !held.header.closing && !last_time;
             let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
             let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;
