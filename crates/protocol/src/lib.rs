@@ -38,13 +38,3 @@ pub use node::Node;
 pub use outline::{Outline, Share, checksum};
 pub use stretch::{Stretch, Vouched};
 pub use time::{Moment, Span};
-
-/// A variant's setting, from the environment.
-pub(crate) fn knob(name: &str) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(name, value)| Some((name.strip_prefix("V_")?.into(), value.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|(known, _)| known == name).map_or(0, |(_, value)| *value)
-}

@@ -385,17 +385,8 @@ impl Repair {
             if bytes > 0 {
                 // A handoff may wait for what is not saved or has only just been. Catching up must not fill the line.
                 let is_unsaved = answer.fragments.last().is_some_and(|last| last.id().position > chain.held.position());
-                let next = ctx.duty(chain.running() + 1).zip(ctx.schedule.id_of(&to));
-                let is_next = next.is_some_and(|(duty, asker)| match crate::knob("URGENT") {
-                    1 => duty.leader == asker,
-                    2 => duty.involves(asker),
-                    _ => false,
-                }) && tip.is_some();
-                let delivery = if class == 1 && (is_next || is_unsaved || bytes < RECENT_BYTES) {
-                    Delivery::Urgent
-                } else {
-                    Delivery::Bulk
-                };
+                let delivery =
+                    if class == 1 && (is_unsaved || bytes < RECENT_BYTES) { Delivery::Urgent } else { Delivery::Bulk };
                 ctx.send_keys(vec![to], delivery, Message::Log(answer));
             }
         }

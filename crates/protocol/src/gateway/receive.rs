@@ -44,7 +44,7 @@ impl Gateway {
     }
 
     fn receive_in_round(&mut self, base: &mut Base, from: GatewayId, slot: Slot, message: Message) {
-        let (ctx, chain) = (&mut base.ctx, &mut base.chain);
+        let Base { ctx, chain, .. } = base;
         let armed = self.voter().map_or(Slot(0), Voter::bound);
         let Some(round) = self.rounds.get_mut(slot) else { return };
         let from_leader = from == round.duty.leader;
@@ -120,14 +120,6 @@ impl Gateway {
             Message::Propose { fragment, origins } if from_leader => {
                 chain.insert(ctx, fragment.clone(), false);
                 let header = fragment.header();
-                if crate::knob("EARLY") > 0
-                    && armed > slot
-                    && ctx.leads(armed)
-                    && !ctx.witnesses(slot)
-                    && let Some(missing) = chain.missing(&header.hash())
-                {
-                    base.repair.want(ctx, missing, round.duty.witnesses, crate::Span::from_ms(crate::knob("EARLY")));
-                }
                 certificate = round.receipts.header(header);
                 if header.closing {
                     round.closing = Some(header.header);

@@ -90,14 +90,6 @@ impl Outbox {
             }
             // More than this is waiting only if the credit has shrunk, or what was saved has lost.
             let window = (2 * self.credit_bytes(ctx)).min(WINDOW_BYTES);
-            let window = if Some(slot) == next && crate::knob("FIRST") > 0 {
-                window.min(
-                    ((crate::knob("FIRST") as usize) << 10)
-                        .max(self.carriage.bytes_per_s(ctx.now) as usize * crate::knob("RATE") as usize / 1000),
-                )
-            } else {
-                window
-            };
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);

@@ -294,11 +294,7 @@ impl Leader {
             held.header.slot == self.slot && !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
-            let is_queued = crate::knob("BEATS") > 0
-                && self.unsaved.front().is_some_and(|oldest| ctx.since(oldest.signed_at) > crate::knob("BEATS") * MS);
-            let unsaved_kib = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum::<usize>() as u64 >> 10;
-            let is_queued = is_queued || (1..=unsaved_kib).contains(&crate::knob("BEATS_KIB"));
-            let is_routine = !is_queued && delivery == Delivery::Gossip && !held.header.closing && !last_time;
+            let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time;
             let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
             let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;
             let audience: Vec<GatewayId> = audience.iter().copied().filter(needs_it).collect();
