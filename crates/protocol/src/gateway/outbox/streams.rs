@@ -12,6 +12,7 @@ use crate::{
 
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
+const LEAST_OPENING_BYTES: usize = 64 << 10;
 const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
@@ -89,7 +90,8 @@ impl Outbox {
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
             // More than this is waiting only if the credit has shrunk, or what was saved has lost.
-            let window = (2 * self.credit_bytes(ctx)).min(WINDOW_BYTES);
+            let most = if Some(slot) == next { self.opening_window(ctx) } else { WINDOW_BYTES };
+            let window = (2 * self.credit_bytes(ctx)).min(most);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
                     self.next_flush = Some(flush_at);
@@ -104,6 +106,13 @@ impl Outbox {
             }
             self.streams.insert(slot, stream);
         }
+    }
+
+    /// What a leader gets before its slot runs: this gateway's traffic of a handoff's few trips. Whole windows from all gateways
+    /// would crowd out the end of the log, which that leader needs before it can order any of them.
+    fn opening_window(&self, ctx: &Context) -> usize {
+        let bytes = u64::from(self.carriage.bytes_per_s(ctx.now)) * (3 * self.credit.base_trip()) / (1_000 * MS);
+        (bytes as usize).clamp(LEAST_OPENING_BYTES, WINDOW_BYTES)
     }
 
     /// Leaders forget what they have not taken, and are sent all that is waiting.

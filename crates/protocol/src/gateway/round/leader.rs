@@ -34,6 +34,9 @@ const BEAT: Span = Span::from_ms(25);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
+/// With this much unsaved, the leader's line may have a queue, and every gateway gets every beat. Collectors' answers bypass
+/// that queue, so a gateway that heard only those would meet it all at once when saving stalls, and take it for silence.
+const BUSY_BYTES: usize = 256 * 1024;
 const THIN_BYTES: usize = 4 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
@@ -135,6 +138,10 @@ impl Leader {
         self.opening.is_none() && self.tip.closing
     }
 
+    fn unsaved_bytes(&self) -> usize {
+        self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum()
+    }
+
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
     pub fn hand_over_to(&mut self, slot: Slot, armed: Slot, now: Moment) {
         if slot > self.slot && self.successor.is_none_or(|(known, _)| known != armed) {
@@ -150,7 +157,7 @@ impl Leader {
     pub fn extend(&mut self, base: &mut Base, seen: &mut Seen, intake: &mut Intake, grant: &mut Grant, clock_ms: u64) {
         let Base { ctx, chain, .. } = base;
         let saved = chain.held.position();
-        let mut unsaved_bytes: usize = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum();
+        let mut unsaved_bytes = self.unsaved_bytes();
         while let Some(done) = self.unsaved.pop_front_if(|first| first.fragment.id().position <= saved) {
             // An opening also waits for the handoff, which says nothing about the slot.
             if done.fragment.header().sequence > 0 {
@@ -294,7 +301,8 @@ impl Leader {
             held.header.slot == self.slot && !held.is_checkpoint() && self.checkpoint.due(ctx.now, CHECKPOINT_EVERY);
         if held.header.slot == self.slot {
             let delivery = if vote || held.header.sequence == 0 { Delivery::Urgent } else { Delivery::Gossip };
-            let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time;
+            let is_busy = self.unsaved_bytes() >= BUSY_BYTES;
+            let is_routine = delivery == Delivery::Gossip && !held.header.closing && !last_time && !is_busy;
             let has_seen = |id: &GatewayId| self.answered_at.get(id).is_some_and(|at| ctx.since(*at) < BEAT / 2);
             let needs_it = |id: &GatewayId| !(is_routine && has_seen(id)) || Some(*id) == ctx.me;
             let audience: Vec<GatewayId> = audience.iter().copied().filter(needs_it).collect();
