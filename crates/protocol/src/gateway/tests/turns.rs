@@ -188,3 +188,56 @@ fn a_gateway_speaks_once_in_an_instant_however_often_it_changes_its_mind() {
     }
     assert_eq!(rig.sent().filter(|sent| matches!(sent, Message::Presence(_))).count(), 1);
 }
+
+/// Whether a gateway that has just been answered gets the next beat, while so many further transactions of 32 KiB are unsaved.
+fn is_shown_the_beat(unsaved: u64) -> bool {
+    let mut rig = Rig::voting();
+    let (answered, transactions) = (rig.me, rig.transactions(1 + unsaved, 32 << 10));
+    let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
+    (base.ctx.me, base.ctx.key) = (Some(*me), key(*me));
+    let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
+    let opening = Opening { votes: Vec::new(), basis: Basis::Closing(parent) };
+    let mut leader = Leader::new(base, Slot(1), duty, parent, opening, 16 * MS);
+    let (mut intake, mut grant) = (Intake::default(), Grant::new(0));
+    let piece = |part: &[Transaction]| Piece { entries: part.iter().collect(), relies_on: Vec::new(), copied: true };
+
+    intake.add(answered, 0, (0, 1), piece(&transactions[..1]), false);
+    leader.extend(base, seen, &mut intake, &mut grant, 0);
+    let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
+    let signatures = vec![(0, Signature([0; 64]))];
+    let receipts = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
+    base.chain.certify(&mut base.ctx, Arc::new(receipts));
+    for (transactions, offset) in transactions[1..].chunks(2).zip(1..) {
+        intake.add(answered, 0, (offset, offset + 1), piece(transactions), false);
+        leader.extend(base, seen, &mut intake, &mut grant, 0);
+    }
+
+    base.ctx.outputs.clear();
+    leader.show(&mut base.ctx, &base.chain, &[answered], false);
+    rig.sent().any(|message| matches!(message, Message::Certified { .. }))
+}
+
+#[test]
+fn a_leader_with_much_unsaved_spares_nobody_its_beat() {
+    assert_eq!([2, 10].map(is_shown_the_beat), [false, true]);
+}
+
+#[test]
+fn a_coming_leader_gets_little_of_a_backlog_until_its_slot_runs() {
+    let mut rig = Rig::voting();
+    for transaction in rig.transactions(200, 1_000) {
+        rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
+    }
+    let [coming, running] = [(None, Some(Slot(1))), (Some(Slot(1)), None)].map(|(running, next)| {
+        rig.base.ctx.now += 10 * MS;
+        rig.gateway.outbox.forward(&mut rig.base.ctx, running, next, false);
+        let to_leader = |output| match output {
+            Output::Send { delivery: crate::Delivery::Urgent, message: Message::Forward { entries, .. }, .. } => {
+                entries.len()
+            }
+            _ => 0,
+        };
+        rig.base.ctx.outputs.drain(..).map(to_leader).sum::<usize>()
+    });
+    assert!((30..100).contains(&coming) && coming + running == 200, "{coming}, then {running}");
+}
