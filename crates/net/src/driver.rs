@@ -200,6 +200,31 @@ impl Driver {
 
     /// Sends messages now or passes them to workers. The small ones for one peer leave together.
     pub fn send(&self, mut jobs: Vec<Job>) {
+        if ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("CALLER").map_or(0, |v| v.parse().unwrap())); *K }) == 1 {
+            let mut shares: Vec<Vec<Job>> = self.workers.iter().map(|_| Vec::new()).collect();
+            let (mut own, mut room_bytes) = (Vec::new(), 128 << 10);
+            let is_idle = |worker: &Worker| worker.backlog.load(Relaxed) == 0;
+            for job in jobs {
+                let (class, bytes) = (job.message.class, job.message.shape.message_bytes);
+                let work_bytes = (bytes + 4096) * job.to.len();
+                let suits = if class.is_urgent() {
+                    self.workers[BACKGROUND + 1..].iter().all(is_idle)
+                } else {
+                    class != Class::Bulk && bytes <= SMALL_BYTES && is_idle(&self.workers[BACKGROUND])
+                };
+                if work_bytes <= room_bytes && suits {
+                    room_bytes -= work_bytes;
+                    own.push(job);
+                } else {
+                    self.share_out(job, &mut shares);
+                }
+            }
+            self.hand_over(&mut shares);
+            if !own.is_empty() {
+                self.inline(|out| self.send_by_peer(&own, out));
+            }
+            return;
+        }
         let is_small =
             |job: &mut Job| job.message.class != Class::Bulk && job.message.shape.message_bytes <= SMALL_BYTES;
         let mut small: Vec<Job> = jobs.extract_if(.., is_small).collect();

@@ -44,7 +44,7 @@ pub use handshake::Entropy;
 pub use limits::Bucket;
 pub use message::{Class, MAX_MESSAGE_BYTES};
 pub use network::Network;
-pub use socket::{Socket, UdpSocket};
+pub use socket::{MAX_RECEIVED_BATCHES, MAX_RECEIVED_BYTES, Socket, UdpSocket};
 pub use stats::{LinkStats, Stats, UsualLoss};
 use tidewater_erasure as code;
 pub use wire::PLAIN_OVERHEAD_BYTES;

@@ -14,6 +14,11 @@ use rustix::event::{PollFd, PollFlags, poll};
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// The most that one UDP send can carry, segmented or not.
 const MAX_SEND_BYTES: usize = 65_507;
+/// One [`Socket::receive`] reads on while there is more, until it has this many batches or bytes. So a receiver that has
+/// fallen behind takes larger rounds, which cost less for each message, and catches up.
+pub const MAX_RECEIVED_BATCHES: usize = 512;
+pub const MAX_RECEIVED_BYTES: usize = 256 << 10;
+/// The batches that one system call reads.
 const RECEIVE_SLOTS: usize = 32;
 const SLOT_BYTES: usize = 1 << 16;
 
@@ -110,14 +115,21 @@ impl Socket for UdpSocket {
         let mut chunks = memory.chunks_mut(SLOT_BYTES);
         let mut slots: [_; RECEIVE_SLOTS] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); RECEIVE_SLOTS];
-        let count = match self.state.recv((&self.socket).into(), &mut slots, &mut metas) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-            other => other?,
-        };
-        for (slot, meta) in slots.iter_mut().zip(&metas).take(count).filter(|(_, meta)| meta.len > 0) {
-            let mut from = meta.addr;
-            from.set_ip(from.ip().to_canonical());
-            each(from, &mut slot[..meta.len], meta.stride);
+        let mut round_bytes = 0;
+        for _ in 0..MAX_RECEIVED_BATCHES / RECEIVE_SLOTS {
+            let count = match self.state.recv((&self.socket).into(), &mut slots, &mut metas) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+                other => other?,
+            };
+            for (slot, meta) in slots.iter_mut().zip(&metas).take(count).filter(|(_, meta)| meta.len > 0) {
+                let mut from = meta.addr;
+                from.set_ip(from.ip().to_canonical());
+                round_bytes += meta.len;
+                each(from, &mut slot[..meta.len], meta.stride);
+            }
+            if ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("ROUNDS").map_or(0, |v| v.parse().unwrap())); *K }) == 0 || count < RECEIVE_SLOTS || round_bytes >= MAX_RECEIVED_BYTES {
+                break;
+            }
         }
         Ok(())
     }

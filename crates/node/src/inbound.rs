@@ -102,22 +102,36 @@ impl Inbound {
         {
             _ = shared.offer([Input::CoreWait { percent }], 0);
         }
-        let has_time = self.allowance.admits(started);
+        let has_time = self.allowance.admits(started) && messages.len() < ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("BEHIND").map_or(usize::MAX, |v| v.parse().unwrap())); *K });
         let (mut here, mut spared_a_thread) = (Vec::new(), false);
+        let (once, inline) = ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("ONCE").map_or(0, |v| v.parse().unwrap())); *K }, { static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("INLINE").map_or(0, |v| v.parse().unwrap())); *K });
+        let mut portions: Vec<(&Arc<Lane<Bytes>>, usize, Vec<(PublicKey, usize, Bytes)>)> = Vec::new();
         for (from, bytes) in messages {
             let length = bytes.len();
             match self.route(&from, &bytes) {
                 Route::Nowhere => shared.metrics.dropped("malformed"),
                 Route::Here => here.push((from, bytes)),
-                Route::Lane { lane, inline_bytes } if has_time && length <= inline_bytes && lane.is_idle() => {
+                Route::Lane { lane, inline_bytes } if inline == 0 && has_time && length <= inline_bytes && lane.is_idle() && !portions.iter().any(|p| Arc::ptr_eq(p.0, lane)) => {
                     spared_a_thread = true;
                     here.push((from, bytes));
                 }
+                Route::Lane { lane, inline_bytes } if once == 1 => match portions.iter_mut().find(|p| Arc::ptr_eq(p.0, lane)) {
+                    Some(portion) => portion.2.push((from, length, bytes)),
+                    None => portions.push((lane, inline_bytes, vec![(from, length, bytes)])),
+                },
                 Route::Lane { lane, .. } => {
                     if !lane.push(from, bytes, length) {
                         shared.metrics.overflowed(lane.name());
                     }
                 }
+            }
+        }
+        for (lane, inline_bytes, items) in portions {
+            let most = if inline_bytes == INLINE_BYTES { 24 << 10 } else { inline_bytes };
+            if inline == 1 && items.iter().map(|item| item.1).sum::<usize>() <= most {
+                here.extend(items.into_iter().map(|(from, _, bytes)| (from, bytes)));
+            } else {
+                (0..lane.push_all(items)).for_each(|_| shared.metrics.overflowed(lane.name()));
             }
         }
         process(shared, here);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_rules::PublicKey;
 use tidewater_runtime::{Next, Priority, Runtime, Thread};
 
@@ -64,18 +64,30 @@ impl<T: Send + 'static> Lane<T> {
     /// Never waits. Returns whether there was room.
     #[must_use]
     pub fn push(self: &Arc<Self>, from: PublicKey, item: T, bytes: usize) -> bool {
-        let mut state = self.state.lock();
-        let queued = state.queue.push(from, item, bytes);
-        self.recruit(&mut state);
-        queued
+        self.push_all([(from, bytes, item)]) == 0
     }
 
-    fn recruit(self: &Arc<Self>, state: &mut State<T>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
+    /// Queues items, each after its sender and its size, with one wake-up for all. Returns how many found no room.
+    #[must_use]
+    pub fn push_all(self: &Arc<Self>, items: impl IntoIterator<Item = (PublicKey, usize, T)>) -> usize {
+        let mut state = self.state.lock();
+        let mut refused = 0;
+        for (from, bytes, item) in items {
+            refused += usize::from(!state.queue.push(from, item, bytes));
+        }
+        self.recruit(state);
+        refused
+    }
+
+    /// Lets go of the lock before it wakes a thread, which may take this one's core at once.
+    fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("WAKE").map_or(WAKE_BYTES, |v| v.parse().unwrap())); *K }) {
             return;
         }
         if let Some(place) = state.idle.pop() {
-            return state.threads[place].wake();
+            let thread = state.threads[place].clone();
+            if ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("ONCE").map_or(0, |v| v.parse().unwrap())); *K }) == 1 { drop(state); }
+            return thread.wake();
         }
         let (lane, place) = (self.clone(), state.threads.len());
         match self.runtime.spawn(self.spec.name, self.spec.priority, move || lane.serve(place)) {
@@ -96,8 +108,7 @@ impl<T: Send + 'static> Lane<T> {
             state.idle.push(place);
             return Next::WhenWoken;
         }
-        self.recruit(&mut state);
-        drop(state);
+        self.recruit(state);
         (self.work)(batch);
         Next::Now
     }

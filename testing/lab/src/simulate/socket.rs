@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Mutex};
 
+use tidewater_net::{MAX_RECEIVED_BATCHES, MAX_RECEIVED_BYTES};
+
 use super::{
     costs::Unit,
     step::{Effect, Outward, cause, charge},
@@ -101,11 +103,15 @@ impl tidewater_net::Socket for Socket {
     }
 
     fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
-        let mut taken = 0;
-        while taken < BATCHES_PER_CALL
+        let (mut taken, mut round_bytes, mut calls) = (0, 0, 0);
+        while (taken < BATCHES_PER_CALL || (({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("ROUNDS").map_or(0, |v| v.parse().unwrap())); *K }) == 1 && taken < MAX_RECEIVED_BATCHES && round_bytes < MAX_RECEIVED_BYTES))
             && let Some(mut batch) = self.take()
         {
-            charge(Unit::ReceiveCall, usize::from(taken == 0));
+            if taken >= calls * BATCHES_PER_CALL {
+                charge(Unit::ReceiveCall, 1);
+                calls += 1;
+            }
+            round_bytes += batch.bytes.len();
             charge(Unit::ReceivedBatch, self.pieces(&batch));
             charge(Unit::ReceivedByte, batch.bytes.len());
             charge(Unit::OpenedDatagram, batch.datagrams());
