@@ -168,7 +168,7 @@ impl Inbound {
             None => (&self.shards, INLINE_SHARD_BYTES),
             Some(Channel::Notes) => return Route::Here,
             Some(Channel::Votes) => (&self.votes, INLINE_BYTES),
-            Some(Channel::Transactions) => (&self.transactions, INLINE_BYTES),
+            Some(Channel::Transactions) => (&self.transactions, ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TX").map_or(INLINE_BYTES, |v| v.parse().unwrap())); *K })),
             Some(Channel::Log) => (&self.log, 0),
         };
         Route::Lane { lane, inline_bytes }

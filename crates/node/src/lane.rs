@@ -81,7 +81,7 @@ impl<T: Send + 'static> Lane<T> {
 
     /// Lets go of the lock before it wakes a thread, which may take this one's core at once.
     fn recruit(self: &Arc<Self>, mut state: MutexGuard<State<T>>) {
-        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * WAKE_BYTES {
+        if state.busy() == self.spec.threads || state.queue.bytes() <= state.busy() * ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("WAKE").map_or(WAKE_BYTES, |v| v.parse().unwrap())); *K }) {
             return;
         }
         if let Some(place) = state.idle.pop() {

@@ -48,7 +48,7 @@ impl Carriage {
     pub fn plan(&mut self, ctx: &Context, roster: &Roster, slot: Slot, base_trip: Span, log_bytes_per_s: u64) {
         let saves_messages = (roster.audience.len() > FEW_GATEWAYS && !ctx.has_headroom) || base_trip < SHORT_TRIP;
         // Copies are what the gateways on duty mend each other's losses from.
-        let is_worthwhile = saves_messages && !ctx.loss.is_heavy_in_runs() && !ctx.loss.takes_whole_sends();
+        let is_worthwhile = ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("CARRY").map_or(1, |v| v.parse().unwrap())); *K }) == 1 && saves_messages && !ctx.loss.is_heavy_in_runs() && !ctx.loss.takes_whole_sends();
         self.allowance = is_worthwhile.then(|| Some((slot, allowance(ctx, roster, slot, log_bytes_per_s)?))).flatten();
     }
 

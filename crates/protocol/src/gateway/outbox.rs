@@ -190,7 +190,7 @@ impl Outbox {
     /// Each piece is a message to the leader, and perhaps to each witness. Waiting a share of the whole trip lets a busy
     /// gateway send far fewer, and a busy leader lengthens the trip.
     pub fn flush_interval(&self, ctx: &Context) -> Span {
-        let sparing = (self.save_time / 6).min(10 * MS);
+        let sparing = (self.save_time / 6).max(Span::from_micros(({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("FLUSH").map_or(0, |v| v.parse().unwrap())); *K }) as u64)).min(10 * MS);
         let parts = if ctx.loss.is_heavy_in_runs() { 10 } else { 16 };
         if ctx.has_headroom { (self.save_time / parts).max(SHORT_BATCH).min(sparing) } else { sparing }
     }

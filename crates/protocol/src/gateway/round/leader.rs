@@ -52,7 +52,7 @@ const TAIL_BYTES: usize = 64 * 1024;
 fn cut_period(ctx: &Context, save_time: Span, ready_bytes: usize) -> Span {
     let (parts, least) = if ctx.has_headroom && !ctx.loss.is_heavy_in_runs() { (10, SHORT_BATCH) } else { (5, 3 * MS) };
     let half = (save_time / 2).min(if ready_bytes < THIN_BYTES { 8 * MS } else { least });
-    (save_time / parts).max(half).clamp(Span::from_micros(400), BEAT)
+    (save_time / parts).max(half).clamp(Span::from_micros(400), Span::from_micros(({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("CUT").map_or(BEAT.micros() as usize, |v| v.parse().unwrap())); *K }) as u64))
 }
 
 struct Unsaved {
