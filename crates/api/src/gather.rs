@@ -38,7 +38,7 @@ const ROUND_BYTES: usize = 1 << 20;
 /// A stream that brings this much may have been held back by its window, so the next round follows at once.
 const BUSY_BYTES: usize = 16 << 10;
 /// Another thread joins the check for each this many transactions, which take ten times as long as waking it.
-const SHARE: usize = 128;
+fn share_of() -> usize { ({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("SHARE").map_or(128, |v| v.parse().unwrap())); *K }) }
 /// The key of the pipe that ends the thread. Streams' keys are their sessions' numbers.
 const STOP: u64 = u64::MAX;
 
@@ -119,7 +119,7 @@ fn run(watched: &Watched, runtime: &Handle, _stop: PipeReader) {
         if let Some(server) = round.streams.first().map(|(_, stream)| stream.peer.server.clone())
             && !round.tickets.is_empty()
         {
-            more |= round.tickets.len() >= SHARE;
+            more |= round.tickets.len() >= 128;
             round.submit(&server, runtime);
             gathering = server.answers.gathering();
             due = Instant::now() + if more { Duration::ZERO } else { gathering };
@@ -148,7 +148,7 @@ impl Round {
 }
 
 fn check(server: &Server, runtime: &Handle, transactions: &[Transaction]) -> Vec<Result<(), Refusal>> {
-    let threads = (transactions.len() / SHARE).clamp(1, MAX_CHECKERS);
+    let threads = (transactions.len() / share_of()).clamp(1, MAX_CHECKERS);
     if threads == 1 {
         return Transaction::check_each(&server.chain, transactions);
     }

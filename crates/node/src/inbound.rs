@@ -117,6 +117,7 @@ impl Inbound {
         {
             _ = shared.offer([Input::CoreWait { percent }], 0);
         }
+        let _watch = tidewater_runtime::Watch::new("receive", messages.len());
         let (mut here, portions) = self.sort(messages);
         let (has_time, mut spared_a_thread) = (self.allowance.admits(started), false);
         for mut portion in portions {

@@ -109,6 +109,7 @@ impl<T: Send + 'static> Lane<T> {
             return Next::WhenWoken;
         }
         self.recruit(state);
+        let _watch = tidewater_runtime::Watch::new(self.spec.name, batch.len());
         (self.work)(batch);
         Next::Now
     }

@@ -111,6 +111,7 @@ impl<T: Turns> Pump<T> {
         waiting.bytes = 0;
         let inputs = std::mem::take(&mut waiting.inputs);
         drop(waiting);
+        let _watch = tidewater_runtime::Watch::new("turn", inputs.len());
         self.machine.lock().as_mut().map(|machine| machine.turn(inputs))
     }
 

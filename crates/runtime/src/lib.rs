@@ -156,3 +156,29 @@ impl Runtime {
         }
     }
 }
+
+/// Appends a line to `$STALLS` if it lives for over 3 ms.
+pub struct Watch(&'static str, usize, u64, u64);
+fn read(clock: libc::clockid_t) -> u64 {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    unsafe { libc::clock_gettime(clock, &mut time) };
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000
+}
+static STALLS: std::sync::LazyLock<Option<std::fs::File>> = std::sync::LazyLock::new(|| {
+    std::fs::File::options().create(true).append(true).open(std::env::var("STALLS").ok()?).ok()
+});
+impl Watch {
+    pub fn new(what: &'static str, count: usize) -> Option<Watch> {
+        STALLS.as_ref().map(|_| Watch(what, count, read(libc::CLOCK_MONOTONIC), read(libc::CLOCK_THREAD_CPUTIME_ID)))
+    }
+}
+impl Drop for Watch {
+    fn drop(&mut self) {
+        let end = read(libc::CLOCK_MONOTONIC);
+        if end - self.2 > 3_000 {
+            let (cpu, tid) = (read(libc::CLOCK_THREAD_CPUTIME_ID) - self.3, unsafe { libc::gettid() });
+            let line = format!("{} {} {tid} {} {end} {cpu}\n", self.0, self.1, self.2);
+            _ = io::Write::write_all(&mut STALLS.as_ref().unwrap(), line.as_bytes());
+        }
+    }
+}

@@ -27,7 +27,7 @@ impl Priority {
         let (turn_micros, nicer) = match self {
             Priority::Inherited => return,
             Priority::Brief => (100, 0),
-            Priority::Lengthy => (1_500, 0),
+            Priority::Lengthy => (({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("TURN").map_or(1500, |v| v.parse().unwrap())); *K }) as u64, 0),
             Priority::Background => (4_000, 10),
         };
         BACKGROUND.set(self == Priority::Background);
