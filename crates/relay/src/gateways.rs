@@ -140,9 +140,13 @@ impl Gateways {
         }
     }
 
+    pub fn has_followers(&self, now: u64, key: &PublicKey) -> bool {
+        self.feeding.get(key).is_some_and(|until| *until > now)
+    }
+
     /// The live gateways that lack a bundle, or need its shards for their followers.
     pub fn targets(&self, now: u64, holders: &[GatewayId]) -> Vec<GatewayId> {
-        let feeds = |key: &PublicKey| self.feeding.get(key).is_some_and(|until| *until > now);
-        self.alive().filter(|(id, key)| !holders.contains(id) || feeds(key)).map(|(id, _)| id).collect()
+        let needs = |(id, key): &(GatewayId, PublicKey)| !holders.contains(id) || self.has_followers(now, key);
+        self.alive().filter(needs).map(|(id, _)| id).collect()
     }
 }

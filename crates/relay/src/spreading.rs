@@ -94,8 +94,10 @@ impl Relay {
             for (id, key) in
                 to.iter().filter(|id| seen.insert(**id)).filter_map(|id| Some((id, self.gateways.key(*id)?)))
             {
-                // A holder among many gets no shard to spare.
-                match self.gateways.many && holders.contains(id) {
+                // Among many, a holder gets no shard to spare, and followers wait for each shard of their gateway's stripe.
+                let feeds_it = passing.bundle.on_stripe(stripe_of(*id)).contains(&index)
+                    && self.gateways.has_followers(self.io.now, &key);
+                match self.gateways.many && (holders.contains(id) || (feeds_it && crate::knob!("FEEDERS_FIRST", 0) > 0.0)) {
                     true => exact.push(Recipient { key, margin: RELAY_MARGIN }),
                     false => spare.push(Recipient { key, margin: SPREAD_MARGIN }),
                 }
