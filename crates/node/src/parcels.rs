@@ -72,12 +72,7 @@ struct Worker {
 impl Worker {
     fn step(&mut self) -> Next {
         let now = self.shared.runtime.micros();
-        static YIELD: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var("FEED_AHEAD").map_or(0, |v| v.parse().unwrap()));
-        let mut next = (0..self.queues.len()).find(|queue| self.refill(*queue, now));
-        if next == Some(FOR_GATEWAYS) && now < self.coded[FOR_GATEWAYS].0 + *YIELD * 1_000 && self.refill(1, now) {
-            next = Some(1);
-        }
+        let next = (0..self.queues.len()).find(|queue| self.refill(*queue, now));
         self.shared.unrelayed_bytes.store(self.queues[FOR_GATEWAYS].lock().coded_bytes, Relaxed);
         let Some(queue) = next else { return Next::WhenWoken };
         let (network, (came_at, coded)) = (self.shared.network(), &mut self.coded[queue]);

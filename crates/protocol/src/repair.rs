@@ -258,18 +258,12 @@ impl Repair {
             // leader can sign a fragment for a slot to come, and nobody has anything after that.
             self.resume = resume.filter(|resume| ctx.me.is_none() && *resume < best);
             let after = resume.unwrap_or(held).max(chain.root().position);
-            if ctx.me.is_none() && std::env::var("FETCHES").is_ok() {
-                eprint!("{}", format!("F {} ask {} {} {} {}\n", ctx.key.public().0[0] as u32 * 256 + ctx.key.public().0[1] as u32, ctx.unix_ms % 1_000_000, source.0[0] as u32 * 256 + source.0[1] as u32, ctx.schedule.id_of(&source).is_some(), lacking));
-            }
             ctx.send_keys(vec![source], Delivery::Urgent, Message::Fetch { after, tip });
         }
     }
 
     /// Notes a peer's answer, which `news` says brought a fragment, after the chain has taken it in.
     pub fn answered(&mut self, ctx: &Context, chain: &Chain, from: PublicKey, answer: &Segment, news: bool) {
-        if ctx.me.is_none() && std::env::var("FETCHES").is_ok() {
-            eprint!("{}", format!("F {} got {} {} {} {}\n", ctx.key.public().0[0] as u32 * 256 + ctx.key.public().0[1] as u32, ctx.unix_ms % 1_000_000, from.0[0] as u32 * 256 + from.0[1] as u32, news, answer.size() >> 10));
-        }
         let Some(last) = answer.fragments.last() else {
             // The peer has declined, so nothing is on its way.
             if self.asked.pop_back_if(|(asked, _)| *asked == from).is_some() {

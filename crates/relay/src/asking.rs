@@ -41,7 +41,7 @@ impl AskDebt {
 
 impl Relay {
     fn wait(&self) -> u64 {
-        if self.gateways.seated() { GATEWAY_WAIT } else { crate::knob!("FOLLOWER_WAIT", FOLLOWER_WAIT / MS) as u64 * MS }
+        if self.gateways.seated() { GATEWAY_WAIT } else { FOLLOWER_WAIT }
     }
 
     /// Sets the time by which a new bundle should be complete.
@@ -71,7 +71,6 @@ impl Relay {
                 continue;
             }
             let wishes = if self.gateways.seated() { self.gateway_wishes(at) } else { self.follower_wishes(at) };
-            self.trace("W", at, wishes.len(), 0);
             let (wait, passing) = (self.wait(), &mut self.bundles.passing[at]);
             for (helper, indices) in wishes {
                 self.io.stats.repairs_asked += 1;
@@ -117,7 +116,7 @@ impl Relay {
         stripes.sort_by_key(|stripe| (*stripe == standby) != standby_parent.is_some());
         stripes.truncate(bundle.needs().div_ceil(bundle.manifest.stripe_shards()) + usize::from(passing.tries > 0));
         let debt = self.ask_debt.0 + stripes.len() * BUNDLES_PER_ASK;
-        if debt > crate::knob!("ASK_BURST", ASK_BURST) as usize * BUNDLES_PER_ASK {
+        if debt > ASK_BURST * BUNDLES_PER_ASK {
             return Vec::new();
         }
         self.ask_debt.0 = debt;

@@ -24,10 +24,6 @@ const MAX_SLACK: u64 = 500 * MS;
 /// A parent is late if its shards come this long after the bundle's first.
 pub(crate) const LATE: u64 = 90 * MS;
 
-pub(crate) fn late() -> u64 {
-    crate::knob!("LATE", LATE / MS) as u64 * MS
-}
-
 /// A bundle and what the node has done about it. The `u8` fields hold a bit for each stripe, and the masks of
 /// type `u64` one for each shard.
 pub(crate) struct Passing {
@@ -119,7 +115,7 @@ impl Bundles {
     pub fn note_push(&mut self, io: &Io, at: usize, indices: &[u8], stripes: u8) {
         let passing = &mut self.passing[at];
         passing.fed |= stripes;
-        if io.read_until() <= passing.first_seen + passing.allow(late()) {
+        if io.read_until() <= passing.first_seen + passing.allow(LATE) {
             passing.punctual |= stripes;
         }
         let (before, half) = (passing.arrived.count_ones(), u32::from(passing.bundle.manifest.data_shards / 2).max(2));
@@ -152,7 +148,7 @@ impl Bundles {
         self.passing.push_back(Passing {
             bundle,
             first_seen: io.now,
-            slack: (2 * self.usual_wait).saturating_sub(CALM_WAIT).min(crate::knob!("MAX_SLACK", MAX_SLACK / MS) as u64 * MS),
+            slack: (2 * self.usual_wait).saturating_sub(CALM_WAIT).min(MAX_SLACK),
             held: false,
             delivered: false,
             pushed: 0,

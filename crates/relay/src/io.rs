@@ -79,7 +79,6 @@ pub struct Stats {
 pub(crate) struct Io {
     pub me: PublicKey,
     pub now: u64,
-    pub unix_ms: u64,
     /// See [`crate::Relay::set_read_delay`].
     pub read_delay: u64,
     /// See [`crate::Relay::set_interner`].
@@ -94,7 +93,6 @@ impl Io {
         Io {
             me,
             now,
-            unix_ms: 0,
             read_delay: 0,
             intern: Box::new(|bytes| bytes),
             rng: SeedableRng::seed_from_u64(seed),

@@ -34,24 +34,3 @@ pub use wire::{CHANNEL, carries_shard};
 
 /// A millisecond, in the microseconds of every timer here.
 const MS: u64 = 1_000;
-
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|v| v.parse().ok()).unwrap_or($default as f64)
-        });
-        *V
-    }};
-}
-pub(crate) use knob;
-
-impl Relay {
-    pub(crate) fn trace(&self, what: &str, at: usize, a: usize, b: usize) {
-        if knob!("TRACE", 0) > 0.0 {
-            let p = &self.bundles.passing[at];
-            let me = u32::from_le_bytes(*self.io.me.0.first_chunk().unwrap());
-            let line = format!("T {what} {me} {} {} {} {} {a} {b}\n", u8::from(self.gateways.seated()) + u8::from(p.held), u32::from_le_bytes(p.bundle.topic()), self.io.unix_ms % 1_000_000, p.tries);
-            eprint!("{line}");
-        }
-    }
-}

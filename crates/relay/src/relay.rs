@@ -10,7 +10,7 @@ use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
     asking::AskDebt,
     bundle::{STRIPES, Stripe, home_stripe},
-    bundles::{Bundles, late},
+    bundles::{Bundles, LATE},
     children::{Capacity, Children, Offer},
     gateways::Gateways,
     io::{Io, Shunned},
@@ -161,7 +161,6 @@ impl Relay {
             return Ok(());
         }
         let at = self.launch(slot, &bytes, holders, targets);
-        self.trace("L", at, bytes.len(), self.bundles.passing[at].bundle.manifest.spread_shards as usize);
         self.bundles.passing[at].delivered = true;
         self.pass_on(at);
         Ok(())
@@ -318,7 +317,7 @@ impl Relay {
     /// Scores the parents on each bundle whose shards should all have come.
     fn judge_parents(&mut self) {
         for passing in &mut self.bundles.passing {
-            if passing.judged || self.io.read_until() <= passing.first_seen + passing.allow(late()) {
+            if passing.judged || self.io.read_until() <= passing.first_seen + passing.allow(LATE) {
                 continue;
             }
             passing.judged = true;
@@ -366,7 +365,6 @@ impl Relay {
 
     fn advance(&mut self, now: Now) {
         self.io.now = self.io.now.max(now.at.micros());
-        self.io.unix_ms = now.unix_ms;
         let clock = self.schedule.genesis().slot_at(now.unix_ms);
         if std::mem::replace(&mut self.present.clock, clock) != clock && self.present.running.is_none() {
             self.update_gateways();

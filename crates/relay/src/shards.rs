@@ -65,10 +65,6 @@ impl Relay {
         if errand != Errand::Answer {
             let carries = |stripe: &u8| passing.bundle.on_stripe(*stripe).eq(indices.iter().copied());
             let stripes = parent_of & (0..STRIPES).filter(carries).map(|stripe| 1 << stripe).sum::<u8>();
-            if stripes != 0 {
-                let stripe = stripes.trailing_zeros();
-                self.trace("R", at, stripe as usize, self.parents.path(stripe as u8).map_or(0, <[_]>::len));
-            }
             self.bundles.note_push(&self.io, at, indices, stripes);
         }
         if let Errand::Spread { to } = errand {
@@ -150,9 +146,7 @@ impl Relay {
         {
             self.io.stats.delivered += 1;
             self.io.outputs.push_back(Output::Deliver(bytes));
-            self.trace("D", at, self.parents.depth(), self.children.len());
         }
-        let passing = &mut self.bundles.passing[at];
         for (peer, indices) in std::mem::take(&mut passing.waiting) {
             self.serve(at, peer, indices);
         }
@@ -178,7 +172,6 @@ impl Relay {
                 // A child that lost all of it could not know, so the transport has to repair it.
                 return self.io.send(to.iter().map(|child| child.key).collect(), Delivery::Bulk, message);
             }
-            self.trace("P", at, stripe as usize, to.len());
             self.for_followers.spend(to.len() * message.len());
             self.send_parcel(at, message, &to, false);
         }

@@ -94,10 +94,11 @@ impl Relay {
             for (id, key) in
                 to.iter().filter(|id| seen.insert(**id)).filter_map(|id| Some((id, self.gateways.key(*id)?)))
             {
-                // Among many, a holder gets no shard to spare, and followers wait for each shard of their gateway's stripe.
+                // Among many, a holder gets no shard to spare, and followers wait for each of their gateway's stripe.
+                // Those gateways come first, since sending to all takes most of a beat.
                 let feeds_it = passing.bundle.on_stripe(stripe_of(*id)).contains(&index)
                     && self.gateways.has_followers(self.io.now, &key);
-                match self.gateways.many && (holders.contains(id) || (feeds_it && crate::knob!("FEEDERS_FIRST", 0) > 0.0)) {
+                match self.gateways.many && (holders.contains(id) || feeds_it) {
                     true => exact.push(Recipient { key, margin: RELAY_MARGIN }),
                     false => spare.push(Recipient { key, margin: SPREAD_MARGIN }),
                 }

@@ -1,6 +1,7 @@
 //! From the leader to the gateways.
 
 use super::*;
+use crate::gateways::stripe_of;
 
 /// The leader among so many gateways, and the holders of its slot.
 fn leader_among(gateways: u32) -> (Bench, Vec<u32>) {
@@ -131,4 +132,23 @@ fn among_many_a_witness_gets_only_the_shards_that_it_feeds_and_asks_for_no_more(
     assert_eq!(*wanted, [2 * stripe as u8 + 1]);
     assert_eq!(bench.give(key(from).public(), [&shards[2 * stripe as usize + 1]]).shards().len(), 2);
     assert!((0..12).all(|_| bench.wait(100).wants().is_empty()) && bench.relay.stats().incomplete == 0);
+}
+
+#[test]
+fn among_many_a_spreader_serves_first_those_whose_followers_wait_for_its_shard() {
+    let leader = schedule_of(20).duty(SLOT).unwrap().leader;
+    let mut others = Vec::from_iter((0..20).filter(|id| *id != leader));
+    let mut spreader = Bench::within(others.remove(0), schedule_of(20));
+    let last_of = |stripe| *others.iter().rfind(|id| stripe_of(**id) == stripe).unwrap();
+    for feeder in [last_of(2), last_of(3)] {
+        spreader.tell(key(feeder).public(), Message::Feeding);
+    }
+    let mut bundle = bundle(leader, SLOT, &payload(1, 200_000), &[], 20);
+    let index = bundle.on_stripe(3).start;
+    let errand = Message::shards(&mut bundle, vec![index], Errand::Spread { to: others.clone() }).unwrap();
+    let seen = spreader.give(key(leader).public(), [&errand]);
+
+    let first = last_of(3);
+    others.sort_by_key(|id| *id != first);
+    assert_eq!(seen.shards(), Vec::from_iter(others.iter().map(|id| (key(*id).public(), index))));
 }

@@ -168,15 +168,6 @@ impl<'a> Watch<'a> {
 /// What the report's one figure of lag hides, if faults hit followers: how the others fared, and how long those that
 /// came back were seen to lag.
 pub fn describe_faults_on_followers(findings: &Findings) -> Option<String> {
-    if std::env::var("LAGS").is_ok() {
-        for (node, samples) in &findings.lags.0 {
-            let hit = findings.history.on(node).count();
-            for sample in samples {
-                let lag = Lags([(String::new(), vec![*sample])].into()).behind(&findings.saving).quantile_ms(1.0);
-                eprintln!("G {node} {hit} {} {} {:.0}", sample.0, sample.2, lag.unwrap_or(0.0));
-            }
-        }
-    }
     let is_hit = |(node, _): &(String, _)| findings.history.on(node).next().is_some();
     let (hit, spared): (BTreeMap<_, _>, _) = findings.lags.0.clone().into_iter().partition(is_hit);
     let p99_ms = |samples| Lags(samples).behind(&findings.saving).quantile_ms(0.99);
