@@ -116,18 +116,28 @@ fn followers_that_fail_in_every_way_do_not_stall_the_rest() {
 }
 
 /// The witnesses' disks stall, so MiBs wait for their receipts, and then the leader dies.
-#[test]
-fn followers_get_a_long_adopted_tail_from_the_relay() {
+fn take_over_a_long_tail(network: &str) {
     let faults = "fault=[
         { at_s = 0, offset_ms = 500, target = 'witnesses', count = 10, action = 'slow-disk', for_s = 1 },
         { at_s = 0, offset_ms = 1300, target = 'leader', action = 'kill', for_s = 2 },
     ]";
     let load = ["rate=[[0, 2000]]", "traffic.payload_bytes=[[2000, 1.0]]", "duration_s=3", "warmup_s=2"];
-    let played = play_with(&[&load[..], &["gateways=20", "followers=20", faults]].concat(), |_| {});
+    let played = play_with(&[&load[..], &["gateways=20", "followers=20", network, faults]].concat(), |_| {});
     assert_eq!(played.report.takeovers, 1);
     let fetched = played.metric(Role::Follower, "tidewater_fetched_bytes_total");
     let fetchers = fetched.iter().filter(|bytes| **bytes > 100_000.0).count();
     assert!(fetchers <= 2, "{fetched:?}");
+}
+
+#[test]
+fn followers_get_a_long_adopted_tail_from_the_relay() {
+    take_over_a_long_tail("network.zone_rtt_ms=12");
+}
+
+/// Among near gateways the opening is final within a beat or two.
+#[test]
+fn a_checkpoint_does_not_cut_the_relaying_of_an_adopted_tail_short() {
+    take_over_a_long_tail("network.zone_rtt_ms=2");
 }
 
 /// The lag of running gateways behind the first that the relay serves. The leader and its witnesses are further on.

@@ -1,6 +1,8 @@
 //! What a leader hands to the relay, and when.
 
-use tidewater_rules::{Duty, Header, Position, Slot};
+use std::{collections::VecDeque, sync::Arc};
+
+use tidewater_rules::{Duty, Fragment, Header, Position, Slot};
 
 use crate::{
     Output, Span,
@@ -30,7 +32,10 @@ pub(super) enum Haste {
 pub(super) struct Publisher {
     slot: Slot,
     duty: Duty,
-    published: Position,
+    /// Oldest first. They are kept here since a checkpoint takes them out of the chain, maybe before their turn.
+    unpublished: VecDeque<Arc<Fragment>>,
+    /// The last fragment that has been put there.
+    queued: Position,
     published_checkpoint: Position,
     /// What was left over when it last published.
     backlog_bytes: usize,
@@ -45,7 +50,7 @@ impl Publisher {
         // The relay passes a witness by, which can only go by what was saved.
         let (held, was_witness) = (chain.held.position(), ctx.witnesses(parent.slot));
         let relayed = if was_witness { held } else { held.min(repair.relayed_until) };
-        let (mut published, mut backlog_bytes, mut repeated_bytes) = (parent.position(), 0, 0);
+        let (mut unpublished, mut backlog_bytes, mut repeated_bytes) = (VecDeque::new(), 0, 0);
         for link in chain.ancestry(&parent.hash()).take_while(|_| is_takeover) {
             let (header, bytes) = (link.fragment.header(), link.fragment.size());
             repeated_bytes += if header.position() <= relayed { bytes } else { 0 };
@@ -53,10 +58,10 @@ impl Publisher {
                 break;
             }
             backlog_bytes += bytes;
-            published = chain.connected(&header.parent).map_or(header.position(), Header::position);
+            unpublished.push_front(link.fragment.clone());
         }
         let (published_checkpoint, every) = Default::default();
-        Publisher { slot, duty, published, published_checkpoint, backlog_bytes, every }
+        Publisher { slot, duty, unpublished, queued: parent.position(), published_checkpoint, backlog_bytes, every }
     }
 
     /// Relays the saved log, if it is time.
@@ -66,24 +71,30 @@ impl Publisher {
         if chain.held.header.slot < slot {
             return;
         }
-        let log_after = |after| chain.log_after(after).take_while(move |fragment| fragment.header().slot <= slot);
-        let mut unpublished_bytes: usize = log_after(self.published).map(|fragment| fragment.size()).sum();
+        for fragment in chain.log_after(self.queued).take_while(|fragment| fragment.header().slot <= slot) {
+            self.queued = fragment.id().position;
+            self.unpublished.push_back(fragment.clone());
+        }
+        let mut unpublished_bytes: usize = self.unpublished.iter().map(|fragment| fragment.size()).sum();
         let is_pressing = haste != Haste::None || unpublished_bytes >= PUBLISH_BYTES;
         if !self.every.due(ctx.now, if is_pressing { Span::ZERO } else { PUBLISH_EVERY }) {
             return;
         }
         let kept_bytes = if haste == Haste::Last { 0 } else { self.backlog_bytes.saturating_sub(CATCH_UP_BYTES) };
         while unpublished_bytes > kept_bytes {
-            let due = log_after(self.published).take_while(|fragment| {
-                let is_due = unpublished_bytes > kept_bytes;
+            let mut previous = None;
+            let due = self.unpublished.iter().take_while(|fragment| {
+                // A segment is consecutive, and a later slot may have moved the log to another branch.
+                let follows = previous.replace(fragment.id().hash).is_none_or(|hash| hash == fragment.header().parent);
+                let is_due = follows && unpublished_bytes > kept_bytes;
                 unpublished_bytes -= if is_due { fragment.size() } else { 0 };
                 is_due
             });
             let mut segment = segment(chain, due);
-            let Some(last) = segment.fragments.last() else { break };
-            self.published = last.id().position;
+            let Some(last_slot) = segment.fragments.last().map(|last| last.header().slot) else { break };
+            self.unpublished.drain(..segment.fragments.len());
             // After a takeover the slot is ahead of the clock, and nodes take its fragments only with proof that it runs.
-            if segment.certificates.last().is_none_or(|certificate| certificate.header.slot < self.published.slot) {
+            if segment.certificates.last().is_none_or(|certificate| certificate.header.slot < last_slot) {
                 segment.certificates.push(chain.held.clone());
             }
             if chain.checkpoint.position() > self.published_checkpoint {
