@@ -60,9 +60,10 @@ impl Gateway {
         self.refuse_overdue(base);
     }
 
-    /// Refuses what has been held through a whole turn.
+    /// Refuses what has been held since before a turn that can no longer save it.
     fn refuse_overdue(&mut self, base: &mut Base) {
-        let Some(began_at) = self.turn.follow(base.chain.running(), base.chain.progress_at) else { return };
+        let trip = self.outbox.credit.trip();
+        let Some(began_at) = self.turn.follow(base.chain.running(), base.chain.progress_at, trip) else { return };
         for submission in self.outbox.clients.take_held_before(began_at) {
             if let Some(Submission { ticket, transaction, .. }) = self.answer_if_decided(base, submission) {
                 self.refused.insert(base.ctx.now, &transaction.id());

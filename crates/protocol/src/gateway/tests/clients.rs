@@ -137,6 +137,14 @@ fn what_was_refused_gets_only_spare_credit() {
     assert_eq!([0, 1, 200].map(|n| rig.gateway.outbox.holds(&all[n].id())), [true, false, true]);
 }
 
+fn grow(rig: &mut Rig, after_ms: u64, slot: u64) {
+    rig.base.ctx.now += after_ms * MS;
+    let mut best = Certificate::clone(&rig.base.chain.best);
+    best.header.header.slot = Slot(slot);
+    (rig.base.chain.best, rig.base.chain.progress_at) = (Arc::new(best), rig.base.ctx.now);
+    rig.gateway.release_held(&mut rig.base);
+}
+
 /// Says how many are refused and how many still wait, once a turn in which the log grew for `growing_ms` has ended.
 fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
     let mut rig = Rig::voting();
@@ -146,13 +154,6 @@ fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
         for transaction in some.iter().cloned() {
             rig.gateway.outbox.submit(&rig.base.ctx, Submission { ticket: 0, client: CLIENT, transaction });
         }
-    };
-    let grow = |rig: &mut Rig, after_ms: u64, slot: u64| {
-        rig.base.ctx.now += after_ms * MS;
-        let mut best = Certificate::clone(&rig.base.chain.best);
-        best.header.header.slot = Slot(slot);
-        (rig.base.chain.best, rig.base.chain.progress_at) = (Arc::new(best), rig.base.ctx.now);
-        rig.gateway.release_held(&mut rig.base);
     };
     submit(&mut rig, &all[..100]);
     grow(&mut rig, 5_000, 1);
@@ -167,5 +168,29 @@ fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
 fn what_is_held_through_a_whole_turn_is_refused_and_a_stall_refuses_nothing() {
     // Four are in flight, and ten came during the turn.
     assert_eq!(after_a_turn_on_a_narrow_line(1_900), (96, 14));
+    assert_eq!(after_a_turn_on_a_narrow_line(700), (96, 14));
     assert_eq!(after_a_turn_on_a_narrow_line(100), (0, 110));
+}
+
+/// If it were forwarded now, it would have only the next turn, and could not be refused any more.
+#[test]
+fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
+    let refused_after = |trip_ms: u64| {
+        let mut rig = Rig::voting();
+        rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+        for transaction in rig.transactions(100, 1_000) {
+            rig.gateway.outbox.submit(&rig.base.ctx, Submission { ticket: 0, client: CLIENT, transaction });
+        }
+        let Context { now, line, .. } = &mut rig.base.ctx;
+        for _sample in 0..2 {
+            *now += trip_ms * MS;
+            rig.gateway.outbox.credit.saved(*now, Slot(1), now.saturating_sub(trip_ms * MS), 4_000, line);
+        }
+        grow(&mut rig, 1, 1);
+        (1..=20).map(|step| 100 * step).find(|_| {
+            grow(&mut rig, 100, 1);
+            rig.gateway.outbox.clients.waiting() < 100
+        })
+    };
+    assert_eq!([25, 600, 1_400].map(refused_after), [2_000, 1_400, 1_000].map(Some));
 }
