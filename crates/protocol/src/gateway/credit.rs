@@ -1,13 +1,15 @@
 //! How many bytes may be on their way to being saved.
 //!
 //! A window should close only if that shortens the trip, and delay alone does not tell: busy processors and loss lengthen
-//! trips by a tenth of a second, whatever is in flight. So two limits apply.
+//! trips by a tenth of a second, whatever is in flight. So these limits apply.
 //!
 //! - Once its holder's line has run full, the window is at most what that line carries in a set time.
 //! - Beyond that it only bounds the queue, as in FAST TCP, with a tolerance above the noise. The quickest round of a slot is
 //!   taken for distance. Past the tolerance the window moves halfway to what would have crossed in the tolerated time, plus
 //!   a step. So it settles where its holder has one step in the queue beyond the tolerance, and holders that share a queue
 //!   get equal rates. Within the tolerance it grows by an eighth and a step at most, so it overshoots little.
+//! - A queue that takes much of a slot to cross leaves too few rounds to tell it from distance. So whatever the cause of the
+//!   delay, the window is at most what is saved in a set time.
 
 use tidewater_rules::Slot;
 
@@ -17,8 +19,10 @@ use crate::{Moment, Span, line::Line};
 const FIRST_TRIP: Span = Span::from_ms(25);
 /// A silence is unusual once it is this much longer than a trip.
 const SILENCE_MARGIN: Span = Span::from_ms(25);
-/// The narrowest window, on the slowest line.
-const LEAST_BYTES: usize = 4 << 10;
+/// The narrowest window that the holder's own line sets.
+const LEAST_LINE_BYTES: usize = 4 << 10;
+/// The narrowest of all, for when many share a slow leader.
+const LEAST_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
@@ -26,7 +30,9 @@ pub(super) struct Terms {
     pub tolerance: Span,
     /// How long the line may need for a window, if it limits it.
     pub line_time: Span,
-    /// The least window that delay alone leaves, and what it grows by in a round without a queue.
+    /// How long a window may take to be saved.
+    pub longest_trip: Span,
+    /// The least window that a shorter delay leaves, and what it grows by in a round without a queue.
     pub step_bytes: usize,
     /// A window that is not used grows up to this, so that a surge finds room.
     pub idle_bytes: usize,
@@ -37,14 +43,16 @@ pub(super) struct Terms {
 #[derive(Clone, Copy)]
 struct Round {
     began_at: Moment,
+    /// The window at that moment.
+    first_bytes: usize,
     trips: u64,
     sum_of_trips: Span,
     most_in_flight: usize,
 }
 
 impl Round {
-    fn new(began_at: Moment) -> Round {
-        Round { began_at, trips: 0, sum_of_trips: Span::ZERO, most_in_flight: 0 }
+    fn new(began_at: Moment, first_bytes: usize) -> Round {
+        Round { began_at, first_bytes, trips: 0, sum_of_trips: Span::ZERO, most_in_flight: 0 }
     }
 
     fn mean_trip(&self) -> Span {
@@ -72,14 +80,14 @@ fn scale(bytes: usize, numerator: Span, denominator: Span) -> usize {
 
 impl Credit {
     pub fn new(terms: Terms) -> Credit {
-        let last_round = Round { trips: 1, sum_of_trips: FIRST_TRIP, ..Round::new(Moment::START) };
+        let last_round = Round { trips: 1, sum_of_trips: FIRST_TRIP, ..Round::new(Moment::START, 0) };
         Credit {
             terms,
             bytes: terms.idle_bytes,
             slot: Slot(0),
             base_trip: FIRST_TRIP,
             is_base_stale: true,
-            round: Round::new(Moment::START),
+            round: Round::new(Moment::START, terms.idle_bytes),
             last_round,
             draining_rounds: 0,
         }
@@ -103,7 +111,7 @@ impl Credit {
     }
 
     fn line_bytes(&self, line: &Line) -> usize {
-        line.bytes_in(self.terms.line_time).max(LEAST_BYTES)
+        line.bytes_in(self.terms.line_time).max(LEAST_LINE_BYTES)
     }
 
     /// The window once nothing has been saved for `silence`. It closes gradually, so a stall leaves little to send again.
@@ -122,14 +130,16 @@ impl Credit {
         if slot > self.slot {
             self.drain_queue();
             self.slot = slot;
-            self.round = Round::new(now);
+            self.round = Round::new(now, self.bytes);
             self.is_base_stale = true;
         }
         self.round.trips += 1;
         self.round.sum_of_trips += trip;
         self.round.most_in_flight = self.round.most_in_flight.max(in_flight);
-        if sent_at >= self.round.began_at {
-            self.last_round = std::mem::replace(&mut self.round, Round::new(now));
+        let ceiling = self.ceiling(now, trip, line);
+        let ends_round = sent_at >= self.round.began_at;
+        if ends_round {
+            self.last_round = self.round;
             let is_first = std::mem::take(&mut self.is_base_stale);
             self.base_trip = if is_first { self.trip() } else { self.base_trip.min(self.trip()) };
             match self.draining_rounds.checked_sub(1) {
@@ -139,6 +149,17 @@ impl Credit {
             // So that it opens gradually when the line's limit goes.
             self.bytes = self.bytes.min(self.line_bytes(line));
         }
+        self.bytes = self.bytes.min(ceiling);
+        if ends_round {
+            self.round = Round::new(now, self.bytes);
+        }
+    }
+
+    /// What would be saved in the longest trip, at this round's pace. It needs no round to end, since behind a long queue none
+    /// does. No round spans a handoff, so the wait for a takeover does not count, and one pause leaves a quarter at least.
+    fn ceiling(&self, now: Moment, trip: Span, line: &Line) -> usize {
+        let bytes = self.round.first_bytes.min(self.line_bytes(line));
+        scale(bytes, self.terms.longest_trip, trip.min(now.since(self.round.began_at))).max(bytes / 4).max(LEAST_BYTES)
     }
 
     /// Each slot has its own distances. A standing queue would pass for distance, and grow by the tolerance with every
@@ -179,6 +200,7 @@ mod tests {
     const TERMS: Terms = Terms {
         tolerance: Span::from_ms(25),
         line_time: Span::from_ms(40),
+        longest_trip: Span::from_ms(800),
         step_bytes: 16 << 10,
         idle_bytes: 256 << 10,
         max_bytes: 8 << 20,
@@ -248,6 +270,48 @@ mod tests {
         let before = path.holders[0].bytes;
         (0..10).for_each(|_| _ = path.run_slot(1_000_000, 450 * MS));
         assert!(path.holders[0].bytes >= before);
+    }
+
+    /// Gateways with windows of 10,000 bytes, 400 ms from a leader that saves 88 bytes a millisecond. Each keeps its window full of
+    /// transactions of 250 bytes. Gives the longest trip in each slot.
+    fn trips_behind_a_slow_leader(gateways: usize) -> Vec<u64> {
+        let mut line = Line::default();
+        line.limit_bytes_per_s = Some(250_000);
+        let mut holders: Vec<_> = (0..gateways).map(|_| (Credit::new(TERMS), 0)).collect();
+        let (mut queue, mut now, mut longest) = (std::collections::VecDeque::new(), Moment::START, vec![0; 12]);
+        while now < Moment::from_ms(24_000) {
+            for (n, (credit, in_flight)) in holders.iter_mut().enumerate() {
+                if *in_flight < credit.bytes_after(Span::ZERO, &line) {
+                    *in_flight += 250;
+                    queue.push_back((n, now));
+                }
+            }
+            if let Some((n, sent_at)) = queue.pop_front_if(|(_, sent_at)| now.since(*sent_at) >= 400 * MS) {
+                let ((credit, in_flight), slot) = (&mut holders[n], now.ms() / 2_000);
+                credit.saved(now, Slot(1 + slot), sent_at, *in_flight, &line);
+                *in_flight -= 250;
+                longest[slot as usize] = now.since(sent_at).ms().max(longest[slot as usize]);
+            }
+            now += 250 * MS / 88;
+        }
+        longest
+    }
+
+    #[test]
+    fn a_queue_that_takes_most_of_a_slot_does_not_pass_for_distance() {
+        for (gateways, settled_from) in [(12, 2), (64, 6)] {
+            let trips = trips_behind_a_slow_leader(gateways);
+            assert!(trips[settled_from..].iter().all(|trip| (600..=1_100).contains(trip)), "{trips:?} for {gateways}");
+        }
+    }
+
+    #[test]
+    fn the_wait_for_a_takeover_narrows_no_window() {
+        let mut credit = Credit::new(TERMS);
+        for ms in 5_000..5_020 {
+            credit.saved(Moment::from_ms(ms), Slot(3), Moment::START, 100_000, &Line::default());
+        }
+        assert_eq!(credit.bytes, TERMS.idle_bytes);
     }
 
     #[test]

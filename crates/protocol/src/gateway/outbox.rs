@@ -44,6 +44,8 @@ const TERMS: Terms = Terms {
     tolerance: Span::from_ms(250),
     // The leader's line takes the windows of all gateways at once after a handoff.
     line_time: Span::from_ms(10),
+    // What is forwarded cannot be refused, so even a short turn must have time for every gateway's window.
+    longest_trip: Span::from_ms(800),
     step_bytes: 32 << 10,
     // A surge of 70 Mbit/s at the usual trip.
     idle_bytes: 256 << 10,

@@ -43,6 +43,7 @@ impl Grant {
         let terms = Terms {
             tolerance: TOLERANCE,
             line_time: LINE_TIME,
+            longest_trip: Span::MAX,
             step_bytes: STEP_BYTES,
             idle_bytes,
             max_bytes: MAX_BYTES,
