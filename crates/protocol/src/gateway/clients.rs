@@ -45,9 +45,14 @@ impl Windows {
     }
 }
 
-/// The most that is in flight with this much credit, when clients within their shares come on top of a full window.
+/// The most that is in flight with this much credit, when clients within their shares come on top of a full window. Nothing
+/// follows a transaction that is several times the credit: it uses up its stream's share of a turn, and what is held can be refused.
 fn most_in_flight(credit_bytes: usize) -> usize {
-    2 * credit_bytes + MAX_PAYLOAD_BYTES
+    2 * credit_bytes + MAX_PAYLOAD_BYTES.min(credit_bytes)
+}
+
+fn is_appeal(client: Client) -> bool {
+    matches!(client, Client::Gateway(_))
 }
 
 #[derive(Clone, Copy, Default)]
@@ -128,6 +133,8 @@ pub(super) struct Clients {
     holding: usize,
     waiting: Usage,
     in_flight_bytes: usize,
+    /// The part of that which other gateways have appealed.
+    adopted_bytes: usize,
 }
 
 impl Clients {
@@ -174,7 +181,12 @@ impl Clients {
     /// Whether `client` can send more and still leave new transactions a quarter of the credit.
     pub fn has_spare_credit(&self, client: Client, ahead: &Usage, service: Service) -> bool {
         self.accounts.get(&client).is_none_or(|account| account.held.is_empty())
-            && self.in_flight_bytes + ahead.total.bytes < service.windows.all_bytes / 4 * 3
+            && self.used_bytes(client) + ahead.total.bytes < service.windows.all_bytes / 4 * 3
+    }
+
+    /// How much of the credit is taken, for `client`. Appeals get what its own clients leave, and take nothing from them.
+    fn used_bytes(&self, client: Client) -> usize {
+        self.in_flight_bytes - if is_appeal(client) { 0 } else { self.adopted_bytes }
     }
 
     fn in_flight_of(&self, client: Client) -> usize {
@@ -189,8 +201,9 @@ impl Clients {
     fn fits_common_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
         let has_turn = self.turns.first().is_none_or(|(_, first)| *first == client);
         let is_within_share = (self.in_flight_of(client) + bytes) * (self.holding + 1) <= windows.all_bytes;
-        (has_turn && self.in_flight_bytes < windows.all_bytes)
-            || (is_within_share && self.in_flight_bytes < most_in_flight(windows.all_bytes))
+        let used_bytes = self.used_bytes(client);
+        (has_turn && used_bytes < windows.all_bytes)
+            || (is_within_share && used_bytes < most_in_flight(windows.all_bytes))
     }
 
     /// Whether a transaction may be sent now.
@@ -264,6 +277,7 @@ impl Clients {
         account.waiting.add(transaction);
         account.in_flight_bytes += transaction.bytes().len();
         self.in_flight_bytes += transaction.bytes().len();
+        self.adopted_bytes += if is_appeal(client) { transaction.bytes().len() } else { 0 };
         self.waiting.add(transaction);
     }
 
@@ -284,6 +298,7 @@ impl Clients {
             entry.remove();
         }
         self.in_flight_bytes -= in_flight_bytes;
+        self.adopted_bytes -= if is_appeal(client) { in_flight_bytes } else { 0 };
         self.waiting.remove(transaction);
     }
 }

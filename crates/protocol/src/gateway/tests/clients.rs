@@ -75,6 +75,31 @@ fn a_light_client_passes_a_full_window_and_full_queues() {
 }
 
 #[test]
+fn appeals_neither_take_a_narrow_credit_from_clients_nor_pile_up_in_its_stream() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(10_000, TRIP));
+    for appeal in (0..63).flat_map(|n| [n; 8]).map(|n| submission(Client::Gateway(n), 1, 900)) {
+        if clients.covers(appeal.client, &appeal.transaction, windows) {
+            clients.sent(appeal.client, &appeal.transaction);
+        }
+    }
+    let adopted_bytes = clients.in_flight_bytes();
+    assert!((10_000..32_000).contains(&adopted_bytes), "{adopted_bytes}");
+    (0..40).for_each(|n| _ = submit(&mut clients, &submission(Client::Trusted(n / 10), 2, 900), windows));
+    assert!(clients.in_flight_bytes() >= adopted_bytes + 10_000);
+}
+
+/// The leader serves streams evenly, so what followed it would wait for the rest of the turn.
+#[test]
+fn nothing_is_forwarded_behind_a_transaction_that_dwarfs_the_credit() {
+    let (mut clients, windows) = (Clients::default(), Windows::new(10_000, TRIP));
+    let large = submission(Client::Trusted(0), 1, 100_000);
+    assert!(submit(&mut clients, &large, windows));
+    assert!(!submit(&mut clients, &submission(Client::Trusted(1), 2, 100), windows));
+    clients.resolved(large.client, &large.transaction);
+    assert!(clients.release(windows).is_some());
+}
+
+#[test]
 fn a_queue_has_room_for_a_second_and_for_small_senders_two() {
     let (mut clients, new) = (Clients::default(), submission(CLIENT, 1, 1_000));
     let windows = Windows::new(100 * new.transaction.bytes().len(), TRIP);
