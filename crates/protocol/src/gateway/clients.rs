@@ -45,10 +45,12 @@ impl Windows {
     }
 }
 
-/// The most that is in flight with this much credit, when clients within their shares come on top of a full window. Nothing
-/// follows a transaction that is several times the credit: it uses up its stream's share of a turn, and what is held can be refused.
+/// The most that is in flight with this much credit, when clients within their shares come on top of a full window.
+///
+/// Nothing follows a transaction that dwarfs a narrow credit. That uses up its stream's share of a turn, and what is still held
+/// can be refused.
 fn most_in_flight(credit_bytes: usize) -> usize {
-    2 * credit_bytes + MAX_PAYLOAD_BYTES.min(credit_bytes)
+    2 * credit_bytes + if credit_bytes < MAX_PAYLOAD_BYTES / 4 { 0 } else { MAX_PAYLOAD_BYTES }
 }
 
 fn is_appeal(client: Client) -> bool {

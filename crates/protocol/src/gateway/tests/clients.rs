@@ -83,7 +83,7 @@ fn appeals_neither_take_a_narrow_credit_from_clients_nor_pile_up_in_its_stream()
         }
     }
     let adopted_bytes = clients.in_flight_bytes();
-    assert!((10_000..32_000).contains(&adopted_bytes), "{adopted_bytes}");
+    assert!((10_000..22_000).contains(&adopted_bytes), "{adopted_bytes}");
     (0..40).for_each(|n| _ = submit(&mut clients, &submission(Client::Trusted(n / 10), 2, 900), windows));
     assert!(clients.in_flight_bytes() >= adopted_bytes + 10_000);
 }
