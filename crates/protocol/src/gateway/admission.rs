@@ -52,12 +52,12 @@ impl Gateway {
         if base.ctx.since(base.chain.progress_at) >= STALLED {
             self.stalled_at = base.ctx.now;
         }
+        self.refuse_overdue(base);
         while let Some(submission) = self.outbox.release_held(&base.ctx) {
             if let Some(Submission { ticket, client, transaction }) = self.answer_if_decided(base, submission) {
                 self.outbox.push(&base.ctx, client, Some(ticket), transaction);
             }
         }
-        self.refuse_overdue(base);
     }
 
     /// Refuses what has been held since before a turn that can no longer save it.

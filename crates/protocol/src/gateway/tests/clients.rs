@@ -197,6 +197,21 @@ fn what_is_held_through_a_whole_turn_is_refused_and_a_stall_refuses_nothing() {
     assert_eq!(after_a_turn_on_a_narrow_line(100), (0, 110));
 }
 
+#[test]
+fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
+    let all = rig.transactions(100, 1_000);
+    for transaction in all.iter().cloned() {
+        rig.gateway.outbox.submit(&rig.base.ctx, Submission { ticket: 0, client: CLIENT, transaction });
+    }
+    grow(&mut rig, 1, 1);
+    grow(&mut rig, 900, 1);
+    rig.base.ctx.line.limit_bytes_per_s = None;
+    grow(&mut rig, 900, 2);
+    assert_eq!(all.iter().filter(|transaction| rig.gateway.outbox.holds(&transaction.id())).count(), 4);
+}
+
 /// If it were forwarded now, it would have only the next turn, and could not be refused any more.
 #[test]
 fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
