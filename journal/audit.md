@@ -415,7 +415,7 @@ Whatever narrows the credit, the fault is the same: a gateway takes a second's w
 | After (`33dad9c`) | 26 | 15,186 |
 
 The 26 were not held. They had been forwarded, and were ordered one turn late, while leaders served every gateway's stream slowly. A check that excused a moving stream would have excused the first
-fault too, so it is unchanged, and the scenario still fails. Also left as it is: other gateways' appeals count against a narrow credit, and can leave its own clients only their even shares.
+fault too, so it is unchanged. Other gateways' appeals also counted against a narrow credit. [Both were mended later](credit.md#forwarded-and-ordered-a-turn-late).
 
 ## An overloaded peak
 

@@ -94,3 +94,52 @@ Whole scenarios at `a211d6b`, seeds 11 to 13, or 11 alone where there is one fig
   transactions against 84%. All of the lab's users at a gateway are one client, so they now share one queue of up to 2 s with the flood.
 - At 160,000 tx/s, 78% of the slowest waits were in forwarding, all at one gateway. The likely limit is the cost of sending its copies. Both cases call for
   a busy gateway that sends one copy and lets others spread it.
+
+## Forwarded, and ordered a turn late
+
+The audit's [`narrow-and-far`](audit.md#held-and-never-refused) allows a transaction two whole turns. A trace of each gateway's credit showed why some needed three.
+
+A turn saved about 175 KB, and twelve windows of 10 KB made a standing queue of 1.2 to 1.6 s at the leader. A slot then held one round, which was its quickest and so passed for distance.
+No window ever narrowed. A submission could be held for all of its first turn, and then needed most of the second. A short turn, or one transaction of 128 KiB ahead of it, was enough.
+Streams were not restarted unfairly, and the two gateways whose trace was read had adopted no appeal.
+
+| Option | Why, or why not |
+| --- | --- |
+| Refuse what was forwarded | A leader may still order it. |
+| A wider grant on far lines | It moves the overload, and leaves a takeover more to fetch. Not tried. |
+| The leader serves the oldest first | Light gateways would wait behind a flood at every handoff. Not tried. |
+| A cap on the trip that counts as distance | One adjustment a slot is too slow, and with trips of over 2 s no round ends. Not tried. |
+| Refuse a trip before the first turn ends | Chosen. The second turn is then to spare. |
+| A credit of at most what is saved in 0.8 s | Chosen. Every answer applies it, and a takeover's wait does not count. |
+
+Each row adds to the one above. The machine's load average was 19 to 43, apart from the first run's.
+
+| Variant | Commit | Findings, by seed | With 24 gateways, seed 9113 |
+| --- | --- | --- | --: |
+| Before | `e66ff22` | 9101: 980, and 4 with the trace | 3,872 |
+| Refuse a trip early, and count a turn that grew for half a second | `920afa2` | 9101: 8 | |
+| The limit of 0.8 s | `b035daa` | not run alone | |
+| Appeals count apart, and at most three credits are in flight | `ef9afe3` | 9101, 9111, 9112: 0 | 19 |
+| Two credits if it is under 32 KiB, and otherwise as before | `5b3eae6` | 9101: 2 | |
+| Refuse before new room is given out | `f8bb746`, run as `586f4b9` | 9101, 9114 to 9117: 0 | 9 |
+
+The log took 15,800 to 16,800 entries in the last row's runs, against 16,800 and 17,300 before. `throttled-flood` and `throttled-handoffs` passed with seed 9101.
+
+- Most of the 980 followed a turn that a takeover cut short. The audit counts one of 0.75 s, and gateways counted only one of a second.
+- The 8 were all at one gateway, just after a turn that ordered 128 KiB. Clients within their shares could follow such a transaction, and the leader's even service then passed their stream over.
+- The 2 followed a takeover, whose first answer freed a gateway's credit and showed the new slot at once. Held submissions were released before the overdue ones were refused.
+  A test shows that order to be wrong. The run had no trace to prove it the cause.
+- It was a wrong guess that three credits would leave other lines alone. A pause closes any credit to 32 KiB, so it changed the short `narrow-lines`: over seeds 1 to 12 the mean slow spell went from 1.96 to 2.08 s.
+  With `5b3eae6`, four of six seeds gave the earlier figures exactly, and the other two were no slower.
+
+These are shortened runs of `simulate`, with seed 1 and then seed 2. The change of the handoff in `0302d4b` came in between, so `censors` and `hog` compare with `e66ff22`, and the others with `0302d4b`.
+
+| Scenario | Before | After (`586f4b9`) |
+| --- | --- | --- |
+| `censors`: longest wait | 844 | 848 |
+| `hog`: p99; least served Mbit/s | 41.5; 38.7 | 41.1; 38.4 |
+| `overload`: slow spell, s; refused | 7.25, 7.25; 509, 0 | the same |
+| `narrow-lines`: slow spell, s | 2, 1.5 | 2.25, 1.5 |
+
+**What is left.** Windows start at what the line allows, and 24 of them are more than a turn. All 9 findings with 24 gateways were sent in the first 3.1 s, and a larger set will have more.
+A first window that is a share of the leader's would mend that, at a cost to a lone gateway's surge. Nor does anything bound many gateways that each forward 128 KiB at once. That needs grants from the leader.
