@@ -30,13 +30,15 @@ The last column names the later entry that has superseded all or part of one. En
 | [outlines-and-batching](outlines-and-batching.md) | How many messages can a leader or witness afford? | |
 | [standing-in](standing-in.md) | How is a lost copy made up for, under every kind of loss? | |
 | [mirroring](mirroring.md) | What helps where losses take whole sends, and what may a copy cost? | |
-| [carrying](carrying.md) | When does the leader carry a piece, and how long does a batch wait? | |
+| [carrying](carrying.md) | When does the leader carry a piece, and how long does a batch wait? | The receiving thread: [threads](threads.md) |
 | [gathering](gathering.md) | How often must a transaction wake a thread? | |
 | [overload](overload.md) | Why did the first version collapse under load? | The windows and refusals: [credit](credit.md) |
 | [slow-lines](slow-lines.md) | What should happen on a line that is slower than the load? | In part: [one-budget](one-budget.md), [credit](credit.md) |
 | [credit](credit.md) | How are lines, the leader and a gateway shared, and a censor replaced? | The leader's window, in part: [relay-pace](relay-pace.md) |
 | [relay-pace](relay-pace.md) | What keeps a leader from outrunning its relay, and a narrow line from filling? | |
+| [flooded-handoff](flooded-handoff.md) | What holds up a handoff when every line is full? | |
 | [runtime](runtime.md) | Which threads does a message pass through? | |
+| [threads](threads.md) | What may the receiving thread check itself? | |
 | [signatures](signatures.md) | Who checks which signatures, and with what code? | |
 
 ## Transport and relay
