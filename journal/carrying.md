@@ -43,7 +43,7 @@ On one machine, `lan`'s tail came from a receiving thread that fell behind. `a19
 | Without it, ignoring measured lines | 103 |
 | Without it, and with two copies to the leader | 1,176 |
 
-These are single runs. Separate machines come first, so it is out again. Keeping the larger rounds alone is the next thing to try. The other figures in the manual are of `6c40e29`,
+These are single runs. Separate machines come first, so it is out again. Keeping the larger rounds alone is the next thing to try. The other figures in the manual were then of `6c40e29`,
 which had it: seeds 21 and 22 on real machines, and 8201 in virtual time. The two runs with 2,000 followers are of the relay's own branch, before the merge.
 
 ## Windows that close on noise
