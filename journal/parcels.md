@@ -58,7 +58,7 @@ tidewater-lab run scenarios/late-proof.toml --out run --seed 9328
 
 **The real run.** Its 235 nodes shared 32 threads with two simulations and other work. The load went from 4 to 260, the machine was 84% busy, and followers' lag had a p50 of 8.6 s.
 The four proofs reached half of all nodes within 85 ms, and nine tenths within 590. The last had them after 1.8, 0.9, 3.2 and 1.2 s, and three followers were over the promised 2 s.
-None of the three was one that stuttered. Where their proofs waited was not traced, and the run was not repeated.
+None of the three was one that stuttered. Where their proofs waited was not traced. [Later runs](figures-of-0.2.0.md#a-proof-that-comes-late) on an idle machine failed too.
 
 **The lag of 1,577 ms was the restarted followers' own.** In a short run their catching up is over 1% of all samples. With seed 9313 the p99 is 1,610 for all, and 121 for the others.
 Over the whole scenario it moves to the p99.9, which is 1,794.
