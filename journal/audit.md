@@ -422,6 +422,51 @@ fault too, so it is unchanged. Other gateways' appeals also counted against a na
 The lab's `peak` ran for 8 s on real processes, on a machine that was far too busy (`b661b10`). Seed 9111 saved 11% and had no violation. Seed 9112 had `saving_not_resumed`: at a load average of 360 each of the 64 gateways got 0.09 cores,
 takeovers followed each other every few seconds, and no new transaction was saved in the 10 s after the traffic. No answer was wrong, and the 59,251 settled entries passed every check.
 
+## The last check of 0.2.0
+
+All ran on `32304b4`, on one machine. The audit ran four scenarios at once, at load averages of up to 145, and nothing was run again to make it pass. The upgrades started on `7de8819`.
+
+| Check | Size | Outcome |
+| --- | --- | --- |
+| The audit, seed 9102 | 47 scenarios | No violation. 234 saved promises lost, all in the three scenarios that wipe every holder and sign off. |
+| Reported cases | 9 programs | All pass. |
+| `sim --mix crashes` | seeds 9102000 to 9116999 | No violation |
+| `sim --mix liars` | the same | **Two fail** |
+| `sim --mix losses` | seeds 9102000 to 9106999 | No violation |
+| `scripts/mutants` | 29 wrong variants and a sound one | All 29 are caught, and the sound one passes. |
+| `fuzz/run 120` | all ten targets, 15,111,129 inputs | No crash. `gateway` got only 13,286 inputs, and `store` 8,903. |
+
+The campaigns are a sixth of the 210,000 runs that [passed on `cf29bb9`](checking-the-counting-rule.md). Separate machines, the peak load and `scripts/crowd` were not part of this check.
+
+### Two failures, both open
+
+Both replay exactly. Neither seed was tried on earlier code.
+
+**`liars` 9107505: a saved fragment did not settle.** The leader of slot 10 signed two fragments at sequence 19. Five of seven witnesses gave receipts for one. The other went to a sixth alone, and grew to
+sequence 34. One of the five sealed 1.5 s after the first seals, and the successor had opened 0.5 s before that, with four holders heard. So the longer branch won. The leader was slashed, and no claim was found unpaid.
+Promise 1 excuses a signer's rival at the same position. The simulator also demands a fault of a witness or a later leader, and does not count the plan's 5% loss as one. Whether loss made that seal late was not traced.
+
+**`liars` 9108554: a proof after 2.5 s.** The ledger was down from 11.6 to 14.4 s, with a lookahead of two slots. The leader of slot 6 equivocated at 12.04 s, and nine gateways had the proof within 2 ms. Gateway 5 followed nothing
+of that slot until 14.5 s, and then got the proof. Without the ledger's outages the seed passes. Probably it lacked that slot's schedule, and so could not verify the proof; that was not confirmed. Promise 3 has no such exception.
+
+### Refusals, tests and exceptions
+
+A held submission is now refused sooner. Only a client's queue of unforwarded submissions is refused, and each is first held against what is in flight and against the log. The runs had 356,796 refusals as `overloaded`,
+and `refusal_is_final` found none ordered. That check judges only transactions whose every submission was refused.
+
+No test or scenario was weakened since `fe3f1d5`. Two helpers were taken out of tests with the same settings, and the rest are additions.
+
+`throttled-flood` saved nothing for 14.9 s under its faults, against 11.9 s before. On the slow lines one takeover after another was sealed for and saved nothing. The audit asks for no progress then, and the cause was not traced.
+
+Each of the ten promises has a check in the audit, and the 50 ms has none. [The limits](../docs/limits.md) have these exceptions, which [the earlier list](#the-promises-against-the-requirements) lacks:
+
+| The promise | The exception |
+| --- | --- |
+| No censorship for long | As an overload of narrow lines begins, a forwarded transaction can wait for a third turn. A leader that gives way on every appeal can delay users until its slot ends. |
+| The ledger bears the loss of a minority | A replica that starts needs every other one, so a restart while one is down holds up settlement. |
+| A sign-off's losses are paid for | Only once another entry has settled at the index. If a whole slot was hidden, only a node that held its opening can claim. |
+| A proof within one slot | Starved followers have now taken 3.2 s. |
+
 ## Whole runs
 
 | Commit | Seed | Where | Transactions | Faults | Claims paid | Violations |
@@ -449,6 +494,8 @@ takeovers followed each other every few seconds, and no new transaction was save
 | `cf29bb9` | 8103 | 35 scenarios | 5,553,156 | 1,018 | 843 | 59, in `throttled-flood` |
 | `b661b10` | 9101 | 44 scenarios | 4,963,967 | 1,193 | 1,305 | 0 |
 | `b661b10` | 9101 | 2 new scenarios | 150,997 | 16 | 93 | 1,840, [held and never refused](#held-and-never-refused) |
+| `586f4b9` | 9101, 9114 to 9117 | `narrow-and-far` | 326,692 | 5 | | 0 |
+| `32304b4` | 9102 | 47 scenarios | 6,035,412 | 1,226 | 1,396 | 0 |
 
 Both failures of seed 8103 are `no_censorship`. [They are taken to be the audit's own](#the-audits-own-delay-taken-for-censorship).
 
