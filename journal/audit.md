@@ -424,7 +424,7 @@ takeovers followed each other every few seconds, and no new transaction was save
 
 ## The last check of 0.2.0
 
-All ran on `32304b4`, on one machine. The audit ran four scenarios at once, at load averages of up to 145, and nothing was run again to make it pass. The upgrades started on `7de8819`.
+These ran on `32304b4`, on one machine. The audit ran four scenarios at once, at load averages of up to 145, and nothing was run again to make it pass. The upgrades started on `7de8819`.
 
 | Check | Size | Outcome |
 | --- | --- | --- |
@@ -436,7 +436,11 @@ All ran on `32304b4`, on one machine. The audit ran four scenarios at once, at l
 | `scripts/mutants` | 29 wrong variants and a sound one | All 29 are caught, and the sound one passes. |
 | `fuzz/run 120` | all ten targets, 15,111,129 inputs | No crash. `gateway` got only 13,286 inputs, and `store` 8,903. |
 
-The campaigns are a sixth of the 210,000 runs that [passed on `cf29bb9`](checking-the-counting-rule.md). Separate machines, the peak load and `scripts/crowd` were not part of this check.
+The campaigns are a sixth of the 210,000 runs that [passed on `cf29bb9`](checking-the-counting-rule.md). The peak load and `scripts/crowd` were not part of this check.
+
+Power was cut on the same commit, with seed 9103. Twelve two-core machines had a gateway each, buffered writes and round trips of 10 ms, and three replicas and two followers among them. A thirteenth sent
+20,000 transactions a second for 156 s. All twelve were frozen and cut at 10, 40, 600 and 1,300 ms into a slot, and six, with the ledger's majority, at 1,000 and 1,990 ms. Every cut erased an unsynced test file.
+No promise lost, of 2,763,397 saved and 1,385,779 signed ones, and the longest stall was 3.9 s. Freezing lets a sync finish, and those disks tear no block. There were no liars, and no control without syncs.
 
 ### Two failures, both open
 
@@ -448,6 +452,7 @@ Promise 1 excuses a signer's rival at the same position. The simulator also dema
 
 **`liars` 9108554: a proof after 2.5 s.** The ledger was down from 11.6 to 14.4 s, with a lookahead of two slots. The leader of slot 6 equivocated at 12.04 s, and nine gateways had the proof within 2 ms. Gateway 5 followed nothing
 of that slot until 14.5 s, and then got the proof. Without the ledger's outages the seed passes. Probably it lacked that slot's schedule, and so could not verify the proof; that was not confirmed. Promise 3 has no such exception.
+The cure would be to pass signed epochs between nodes, which is not built.
 
 ### Refusals, tests and exceptions
 
@@ -465,7 +470,7 @@ Each of the ten promises has a check in the audit, and the 50 ms has none. [The 
 | No censorship for long | As an overload of narrow lines begins, a forwarded transaction can wait for a third turn. A leader that gives way on every appeal can delay users until its slot ends. |
 | The ledger bears the loss of a minority | A replica that starts needs every other one, so a restart while one is down holds up settlement. |
 | A sign-off's losses are paid for | Only once another entry has settled at the index. If a whole slot was hidden, only a node that held its opening can claim. |
-| A proof within one slot | Starved followers have now taken 3.2 s. |
+| A proof within one slot | Starved followers have now taken [5.8 s](figures-of-0.2.0.md#a-proof-that-comes-late). |
 
 ## Whole runs
 
@@ -496,6 +501,7 @@ Each of the ten promises has a check in the audit, and the 50 ms has none. [The 
 | `b661b10` | 9101 | 2 new scenarios | 150,997 | 16 | 93 | 1,840, [held and never refused](#held-and-never-refused) |
 | `586f4b9` | 9101, 9114 to 9117 | `narrow-and-far` | 326,692 | 5 | | 0 |
 | `32304b4` | 9102 | 47 scenarios | 6,035,412 | 1,226 | 1,396 | 0 |
+| `32304b4` | 9103 | 13 machines | 2,974,836 | 6 | | 0 |
 
 Both failures of seed 8103 are `no_censorship`. [They are taken to be the audit's own](#the-audits-own-delay-taken-for-censorship).
 
