@@ -192,10 +192,10 @@ fn first_block() -> Vec<Sample> {
     let (chain, time_ms, mut state) = (genesis.chain(), genesis.block_ms, State::new(genesis));
     let command = tidewater_inbox::Command::Seal { entropy: Hash::ZERO }.into();
     let seal = Command::Inbox { command, time_ms, pieces: Vec::new() };
-    state.apply(seal.clone());
+    state.apply(seal.clone()).unwrap();
     let publish = Command::Publish { height: 1, endorsements: vec![(0, state.unsigned[0].endorse(&chain, &key(8)))] };
     let mut samples = vec![stored(&seal), stored(&state), stored(&publish)];
-    let published = state.apply(publish).1.unwrap();
+    let published = state.apply(publish).unwrap().1.unwrap();
     samples.extend([stored(&state), stored::<Record>(&published.record)]);
     samples
 }

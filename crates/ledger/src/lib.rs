@@ -23,5 +23,6 @@ mod serve;
 mod state;
 mod upload;
 
+pub use raft::replay::Mismatch;
 pub use replica::{Config, Replica, Settings};
 pub use tidewater_ledger_client::Status;

@@ -17,9 +17,10 @@ use tokio::time::timeout;
 
 use crate::{
     archive::{Key, PieceId},
-    raft::{Snapshot, SnapshotMeta, Types, Vote},
+    raft::{Snapshot, SnapshotMeta, Types, Vote, rejoin::OTHER_RULES},
     replica::Shared,
     secure::{Handshake, SecureLink},
+    state::RULES,
 };
 
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -33,7 +34,7 @@ const MAX_IDLE_LINKS: usize = 24;
 pub enum Message {
     /// [`Pulse`].
     Ping,
-    /// [`Standing`](crate::raft::rejoin::Standing).
+    /// [`Standing`](crate::raft::rejoin::Standing). The message and its answer both have [`RULES`] as body.
     Stand,
     /// Raft's.
     Append(AppendEntriesRequest<Types>),
@@ -150,7 +151,8 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
     let raft = || shared.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"));
     match message {
         Message::Ping => reply(shared.pulse()),
-        Message::Stand => reply(shared.standing()),
+        Message::Stand if body[..] == [RULES] => Ok((reply(shared.standing())?.0, body)),
+        Message::Stand => Err(io::Error::other(OTHER_RULES)),
         Message::Image => {
             let image = shared.journal.image().clone();
             Ok((reply(())?.0, postcard::to_stdvec(&image).map_err(invalid)?.into()))

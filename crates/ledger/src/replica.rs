@@ -22,7 +22,7 @@ use tidewater_rules::{Genesis, Hash, Schedule, SecretKey, Slot, encode};
 use tidewater_store::{Disk, claim_folder};
 use tokio::{
     net::TcpSocket,
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, oneshot},
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -41,10 +41,11 @@ use crate::{
         journal::Journal,
         machine::{Alive, Machine, Views},
         network::Network,
+        replay::Mismatch,
         stall::StallWatch,
     },
     serve::{self, Limits},
-    state::{Command, State},
+    state::Command,
     upload::Uploads,
 };
 
@@ -178,6 +179,13 @@ impl Replica {
         status
     }
 
+    /// Waits until the replica has stopped taking part for good, and gives the cause.
+    pub async fn mismatch(&self) -> Mismatch {
+        let mut noted = self.shared.views.mismatch.subscribe();
+        let noted = noted.wait_for(Option::is_some).await.ok().and_then(|mismatch| mismatch.clone());
+        noted.expect("the sender lives as long as the replica")
+    }
+
     pub fn clock_offsets(&self) -> ClockOffsets {
         self.shared.times().offsets((self.shared.wall)())
     }
@@ -226,10 +234,9 @@ impl Shared {
         let found_height = archive.highest_block();
         let head: Option<Arc<Record>> = archive.decode(Key::Block(found_height));
         let last_block_ms = head.as_ref().map_or(genesis.time_ms, |head| head.block().time_ms);
-        let head = watch::Sender::new(head);
         Ok(Shared {
             peers: Arc::new(Peers::new(base.clone(), key.clone(), me, gate.clone(), names)),
-            views: Views { state: watch::Sender::new(State::new(genesis)), head },
+            views: Views::new(&genesis, head),
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
@@ -352,6 +359,10 @@ impl Shared {
             // Raft's shutdown does not wait for its state machine, which would apply what it has queued to the next one's state.
             machine.recv().await;
             let Err(error) = outcome else { return };
+            if let Some(mismatch) = &*self.views.mismatch.borrow() {
+                self.wait_for(mismatch.to_string());
+                return;
+            }
             if self.wait_for(format!("Raft has stopped: {error}")) {
                 tracing::error!(%error, "Raft has stopped and will be started again");
             }

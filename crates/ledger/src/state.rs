@@ -10,7 +10,14 @@ use tidewater_rules::{
     SignedEpoch,
 };
 
-use crate::archive::{Piece, Record};
+use crate::{
+    archive::{Piece, Record},
+    raft::replay::Mismatch,
+};
+
+/// Replicas take part together only if they have the same number here. A release that adds a kind of entry raises it, since
+/// an earlier program stops at such an entry.
+pub const RULES: u8 = 1;
 
 /// A replica's place in the genesis file, and its signatures on a block and then on each of the block's epochs.
 pub type Endorsement = (u32, Vec<Signature>);
@@ -78,13 +85,13 @@ impl State {
         self.unsigned.iter().flat_map(|unsigned| &unsigned.pieces).chain(&self.pieces)
     }
 
-    pub fn apply(&mut self, command: Command) -> (Response, Option<Published>) {
-        match command {
+    pub fn apply(&mut self, command: Command) -> Result<(Response, Option<Published>), Mismatch> {
+        Ok(match command {
             Command::Inbox { command, time_ms, pieces } => {
                 (self.execute(*command, time_ms, pieces).unwrap_or_else(Response::Rejected), None)
             }
-            Command::Publish { height, endorsements } => (Response::Ready, self.publish(height, &endorsements)),
-        }
+            Command::Publish { height, endorsements } => (Response::Ready, self.publish(height, &endorsements)?),
+        })
     }
 
     fn execute(
@@ -111,8 +118,22 @@ impl State {
         Ok(Response::Ready)
     }
 
-    fn publish(&mut self, height: u64, endorsements: &[Endorsement]) -> Option<Published> {
-        let unsigned = self.unsigned.pop_front_if(|unsigned| unsigned.sealed.block.height == height)?;
+    fn publish(&mut self, height: u64, endorsements: &[Endorsement]) -> Result<Option<Published>, Mismatch> {
+        // A leader that does not know what became of its proposal makes it again.
+        if self.latest.as_ref().is_some_and(|latest| height <= latest.block().height) {
+            return Ok(None);
+        }
+        let (genesis, chain) = (self.inbox.genesis(), self.inbox.schedule().chain());
+        let fits = |unsigned: &mut Arc<Unsigned>| {
+            let signed = |(replica, signatures): &Endorsement| {
+                let replica = genesis.ledger.get(*replica as usize);
+                replica.is_some_and(|replica| unsigned.is_endorsed(chain, &replica.key, signatures))
+            };
+            unsigned.sealed.block.height == height && endorsements.iter().all(signed)
+        };
+        let unsigned = self.unsigned.pop_front_if(fits);
+        let unsigned =
+            unsigned.ok_or_else(|| Mismatch(format!("block {height} does not fit its stored signatures")))?;
         let Unsigned { sealed, pieces, epoch, slashed } = Arc::unwrap_or_clone(unsigned);
         let signatures =
             |n: usize| endorsements.iter().map(|(replica, signatures)| (*replica, signatures[n])).collect();
@@ -121,6 +142,6 @@ impl State {
             sealed.epochs.into_iter().zip(1..).map(|(value, n)| LedgerSigned { value, signatures: signatures(n) });
         let record = Arc::new(Record { head: Head { block, epoch, slashed }, pieces });
         self.latest = Some(record.clone());
-        Some(Published { record, leaves: sealed.fragments, epochs: epochs.collect() })
+        Ok(Some(Published { record, leaves: sealed.fragments, epochs: epochs.collect() }))
     }
 }

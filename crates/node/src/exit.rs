@@ -27,7 +27,7 @@ impl std::error::Error for Diverged {}
 
 /// The status that a process ends with after `error`. Status 2 is taken: it means a mistake on the command line.
 pub fn exit_status(error: &Error) -> u8 {
-    if error.is::<Diverged>() { 3 } else { 1 }
+    if error.is::<Diverged>() || error.is::<tidewater_ledger::Mismatch>() { 3 } else { 1 }
 }
 
 /// Ends the process by `end` after a short time, unless it has ended by then. A write to a full pipe never returns, and

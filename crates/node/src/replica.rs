@@ -76,11 +76,13 @@ pub async fn run(
     tokio::spawn(address_book.keep());
     let service = Arc::new(Service { name: config.name, names, hosts, replica });
     tokio::spawn(tidewater_api::replica::serve(bind_api(config.api.listen)?, service.clone()));
-    tokio::spawn(clock_watch::watch(move || service.replica.clock_offsets()));
+    let watched = service.clone();
+    tokio::spawn(clock_watch::watch(move || watched.replica.clock_offsets()));
     tracing::info!(peers = %listen, api = %config.api.listen, "listening");
     tokio::select! {
         _ = signals.next() => Ok(()),
         cause = data_folder::until_gone(&config.data_dir) => Err(cause),
+        mismatch = service.replica.mismatch() => Err(mismatch.into()),
     }
 }
 

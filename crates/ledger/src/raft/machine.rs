@@ -13,10 +13,15 @@ use openraft::{
 use tidewater_rules::{Genesis, encode};
 use tokio::sync::{mpsc, watch};
 
-use super::{Encoded, LogId, Snapshot, SnapshotMeta, Types, image::Change, journal::Journal};
+use super::{
+    Encoded, LogId, Snapshot, SnapshotMeta, Types,
+    image::Change,
+    journal::Journal,
+    replay::{Mismatch, store},
+};
 use crate::{
-    archive::{Archive, Key, Record, blocking},
-    state::{Command, Published, State},
+    archive::{Archive, Record, blocking},
+    state::{Command, State},
 };
 
 /// What the rest of the replica sees of the state machine.
@@ -25,9 +30,23 @@ pub struct Views {
     pub state: watch::Sender<State>,
     /// The highest signed block known. Unlike the state, it does not go back when Raft restarts.
     pub head: watch::Sender<Option<Arc<Record>>>,
+    /// Set once, for good.
+    pub mismatch: watch::Sender<Option<Mismatch>>,
 }
 
 impl Views {
+    pub fn new(genesis: &Genesis, head: Option<Arc<Record>>) -> Views {
+        let state = watch::Sender::new(State::new(genesis.clone()));
+        Views { state, head: watch::Sender::new(head), mismatch: Default::default() }
+    }
+
+    /// Keeps a mismatch, which Raft passes on only as text.
+    fn note(&self, error: &io::Error) {
+        if let Some(mismatch) = error.get_ref().and_then(|cause| cause.downcast_ref::<Mismatch>()) {
+            self.mismatch.send_replace(Some(mismatch.clone()));
+        }
+    }
+
     fn announce(&self, record: Option<Arc<Record>>) {
         let height = |record: &Option<Arc<Record>>| record.as_ref().map(|record| record.block().height);
         if height(&record) > height(&self.head.borrow()) {
@@ -72,9 +91,10 @@ impl Machine {
     }
 
     async fn execute(&mut self, command: &[u8]) -> io::Result<Encoded> {
-        let (command, mut result) = (Command::try_from_slice(command)?, None);
+        let unknown = |error| Mismatch(format!("this program cannot read one of its entries ({error})"));
+        let (command, mut result) = (Command::try_from_slice(command).map_err(unknown)?, None);
         self.views.state.send_modify(|state| result = Some(state.apply(command)));
-        let (response, published) = result.expect("the closure has run");
+        let (response, published) = result.expect("the closure has run")?;
         if let Some(published) = published {
             let (archive, record) = (self.archive.clone(), published.record.clone());
             // Before any snapshot that leaves this block out.
@@ -83,16 +103,6 @@ impl Machine {
         }
         Ok(Encoded(encode(&response).into()))
     }
-}
-
-fn store(archive: &Archive, Published { record, leaves, epochs }: Published) -> io::Result<()> {
-    let height = record.block().height;
-    let mut files: Vec<_> = epochs.iter().map(|epoch| (Key::Epoch(epoch.value.number), encode(epoch))).collect();
-    files.extend((!leaves.is_empty()).then(|| (Key::Leaves(height), encode(&leaves))));
-    files.push((Key::Block(height), encode(&record)));
-    // After a restart, most are there already.
-    files.retain(|(key, bytes)| archive.read(*key).is_none_or(|stored| stored != *bytes));
-    files.iter().try_for_each(|(key, bytes)| archive.write(*key, bytes))
 }
 
 impl RaftStateMachine<Types> for Machine {
@@ -111,7 +121,9 @@ impl RaftStateMachine<Types> for Machine {
             let mut response = Encoded::default();
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(command) => response = self.execute(&command.0).await?,
+                EntryPayload::Normal(command) => {
+                    response = self.execute(&command.0).await.inspect_err(|error| self.views.note(error))?;
+                }
                 EntryPayload::Membership(members) => {
                     self.applied.last_membership = StoredMembershipOf::<Types>::new(Some(entry.log_id), members);
                 }
@@ -181,7 +193,7 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let journal = Journal::open(Arc::new(OsDisk), dir.path().join("raft"), ()).unwrap();
             journal.rewrite(|_| {}).await.unwrap();
-            let views = Views { state: watch::Sender::new(State::new(genesis.clone())), head: Default::default() };
+            let views = Views::new(&genesis, None);
             let archive = Archive::open(Arc::new(OsDisk), dir.path(), Arc::new(())).unwrap();
             Ok((dir, journal.clone(), Machine::new(&genesis, views, journal, archive, mpsc::channel(1).0).unwrap()))
         }

@@ -5,6 +5,7 @@ pub mod journal;
 pub mod machine;
 pub mod network;
 pub mod rejoin;
+pub mod replay;
 pub mod stall;
 
 use std::fmt;

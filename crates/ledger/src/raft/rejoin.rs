@@ -7,17 +7,20 @@
 //! It must hear from everyone, however long that takes. One that is out of reach may be the only other member of a
 //! majority that this replica has forgotten. Or it may still be counting what this replica told it earlier, and complete
 //! that majority after the others have answered.
+//!
+//! Only a replica with the same rules is answered or believed, so none meets a kind of entry that it does not know.
 
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::{LogId, Vote, higher, image::Image};
-use crate::{peer::Message, replica::Shared};
+use crate::{peer::Message, replica::Shared, state::RULES};
 
 const RETRY: Duration = Duration::from_millis(50);
+pub const OTHER_RULES: &str = "it runs a program with other rules";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
@@ -64,15 +67,7 @@ impl Shared {
     }
 
     async fn survey(&self) -> Result<Image, String> {
-        let (replicas, others): (Vec<usize>, Vec<Standing>) = self.peers.ask_all(&Message::Stand).unzip().await;
-        let silent = self.peers.others().filter(|replica| !replicas.contains(replica));
-        let names: Vec<&str> = silent.map(|replica| self.base.genesis().ledger[replica].name.as_str()).collect();
-        if !names.is_empty() {
-            return Err(format!(
-                "a start needs every other replica, and these have not answered: {}",
-                names.join(", ")
-            ));
-        }
+        let (replicas, others): (Vec<usize>, Vec<Standing>) = self.ask_standings().await?.into_iter().unzip();
         let own = self.standing();
         let Rejoin { vote, reach } = decide(&own, &others)?;
         let mut image = Image::default();
@@ -85,6 +80,26 @@ impl Shared {
         Ok(image)
     }
 
+    /// Gives the standing of every other replica, or says whose is missing.
+    async fn ask_standings(&self) -> Result<Vec<(usize, Standing)>, String> {
+        let ask = async |replica| (replica, self.peers.call(replica, &Message::Stand, &[RULES]).await);
+        let (mut standings, mut silent, mut unlike) = (Vec::new(), Vec::new(), Vec::new());
+        for (replica, answer) in join_all(self.peers.others().map(ask)).await {
+            let name = self.base.genesis().ledger[replica].name.as_str();
+            match answer {
+                Ok((standing, rules)) if rules[..] == [RULES] => standings.push((replica, standing)),
+                Err(error) if error.to_string() != OTHER_RULES => silent.push(name),
+                _ => unlike.push(name),
+            }
+        }
+        for (names, fault) in [(unlike, "run a program with other rules"), (silent, "have not answered")] {
+            if !names.is_empty() {
+                return Err(format!("a start needs every other replica, and these {fault}: {}", names.join(", ")));
+            }
+        }
+        Ok(standings)
+    }
+
     async fn image_of(&self, replica: usize) -> Option<Image> {
         let ((), body) = self.peers.call(replica, &Message::Image, &[]).await.ok()?;
         postcard::from_bytes(&body).ok()
@@ -93,7 +108,69 @@ impl Shared {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use borsh::BorshDeserialize;
+    use tidewater_ledger_client::{
+        link::{Link, MAX_REQUEST},
+        system_clock,
+        wire::Hello,
+    };
+    use tidewater_rules::{Genesis, Member, Schedule, SecretKey};
+    use tokio::net::TcpListener;
+
     use super::*;
+    use crate::{Config, Replica, peer::Peers, secure::Handshake};
+
+    /// The released programs neither send their rules nor look at the asker's.
+    #[tokio::test]
+    async fn a_replica_neither_believes_nor_answers_one_of_an_earlier_release() {
+        let (key, wait) = (|n| SecretKey::from_seed([n; 32]), Duration::from_secs(60));
+        let host = std::net::Ipv4Addr::new(127, 251, rand::random(), 1);
+        let earlier = TcpListener::bind((host, 0)).await.unwrap();
+        let addresses = [std::net::TcpListener::bind((host, 0)).unwrap().local_addr(), earlier.local_addr()];
+        let addresses = addresses.map(Result::unwrap);
+        let replica = |n: u8| tidewater_rules::Replica {
+            name: format!("ledger-{n}"),
+            key: key(20 + n).public(),
+            address: addresses[usize::from(n)].to_string(),
+        };
+        let member = |id| Member {
+            id,
+            name: format!("gateway-{id}"),
+            key: key(id as u8).public(),
+            zone: "zone".into(),
+            address: "127.0.0.1:1".into(),
+            api: "http://127.0.0.1:1".into(),
+        };
+        let genesis = Genesis::new("test", 0, vec![replica(0), replica(1)], (0..8).map(member).collect());
+        let (base, dir) = (Schedule::new(genesis.clone()), tempfile::tempdir().unwrap());
+        let chain = *base.chain();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = earlier.accept().await {
+                tokio::spawn(async move {
+                    let mut link = Link::new(stream, wait)?;
+                    let hello = Hello::try_from_slice(&link.receive(wait, MAX_REQUEST).await?.0)?;
+                    let handshake = Handshake { chain: &chain, key: &key(21), peer: key(20).public() };
+                    let mut link = handshake.accept(link, hello.exchange.unwrap()).await?;
+                    link.receive(wait).await?;
+                    link.send(&postcard::to_stdvec(&Ok::<_, String>(blank())).unwrap(), &[]).await
+                });
+            }
+        });
+        let (dir, clock, (names, settings)) = (dir.path().into(), system_clock(), Default::default());
+        let config = Config { genesis, key: key(20), dir, listen: addresses[0], clock, gate: None, names, settings };
+        let replica = Replica::start(config, Arc::new(tidewater_store::OsDisk)).await.unwrap();
+        let says_why = async {
+            while !replica.status().waiting_for.unwrap().ends_with("other rules: ledger-1") {
+                sleep(RETRY).await;
+            }
+        };
+        tokio::time::timeout(wait, says_why).await.unwrap();
+        let peers = Peers::new(base, key(21), 1, None, Default::default());
+        assert_eq!(peers.call::<Standing>(0, &Message::Stand, &[]).await.unwrap_err().to_string(), OTHER_RULES);
+        assert!(peers.call::<Standing>(0, &Message::Stand, &[RULES]).await.is_ok());
+    }
 
     fn intact(term: u64, index: u64) -> Standing {
         let vote = Vote::new_committed(term, 1);

@@ -7,6 +7,7 @@
 //! takeover by late seals, a sign-off for which five witnesses were slashed, a paid claim, and an entry that is not final.
 //! `0.2.0` is a whole cluster of genesis 3, with a takeover, a sign-off and its charge, a paid claim, a lost promise that
 //! is still in its gateway's `promises/`, and an entry that is not final.
+//! `ledger-orders` has only replicas, and the ledger's own tests replay it.
 
 use std::{collections::BTreeMap, fs, path::Path, process::Command};
 
