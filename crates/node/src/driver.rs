@@ -188,6 +188,9 @@ impl Driver {
             Event::Recovered => tracing::info!("willing to lead again"),
             Event::LostTurn { slot, reason, .. } => tracing::warn!(slot = slot.0, reason, "lost a turn"),
             Event::Sealed { slot } => tracing::info!(slot = slot.0, "sealed the earlier slots"),
+            Event::SetAside { slot, signer, reason } => {
+                tracing::warn!(slot = slot.0, signer, reason, "set a seal aside")
+            }
             Event::Rejected { position, reason } => {
                 tracing::warn!(slot = position.slot.0, sequence = position.sequence, reason, "refused a fragment");
             }

@@ -179,6 +179,7 @@ impl Metrics {
                 "lost_turn"
             }
             Event::Sealed { .. } => "sealed",
+            Event::SetAside { .. } => "set_aside",
             Event::Rejected { .. } => "rejected",
             Event::Rejoined { .. } => "rejoined",
             Event::Rewound { .. } => "rewound",

@@ -248,6 +248,12 @@ pub enum Event {
     Sealed {
         slot: Slot,
     },
+    /// As the leader of `slot`, this node does without a gateway's seal.
+    SetAside {
+        slot: Slot,
+        signer: GatewayId,
+        reason: &'static str,
+    },
     /// As a witness, this node has refused a fragment.
     Rejected {
         position: Position,

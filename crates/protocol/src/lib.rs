@@ -28,6 +28,7 @@ pub use gateway::{
     attendance::{Attendance, Attendee, Condition},
     furthest_wish,
     headroom::Headroom,
+    inquest::Testimony,
 };
 pub use io::{
     CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission,

@@ -9,7 +9,7 @@ use tidewater_rules::{
     Vote, VoteKind,
 };
 
-use crate::{Headroom, Outline, ShardList, Stretch, Vouched, parity};
+use crate::{Headroom, Outline, ShardList, Stretch, Testimony, Vouched, parity};
 
 /// The most transaction bytes in a [`Message::Forward`]. A leader takes any such piece whole.
 pub(crate) const MAX_PIECE_BYTES: usize = MAX_FRAGMENT_BYTES / 2;
@@ -218,6 +218,8 @@ pub enum Message {
         slot: Slot,
         shard: Vec<u8>,
     },
+    /// Gateway to gateways, in a long stall.
+    Testimony(Testimony),
 }
 
 impl Message {
@@ -345,6 +347,7 @@ impl Verify for Message {
             | Message::Deal { .. }
             | Message::Pass { .. }
             | Message::Tail { .. }
+            | Message::Testimony(_)
             | Message::Ping { .. }
             | Message::Echo { .. }
             | Message::Fetch { .. }

@@ -108,6 +108,9 @@ pub struct Outcome {
     pub slowest_proof_ms: u64,
     /// The longest time from a submission to its being answered as saved.
     pub slowest_answer_ms: u64,
+    /// The most slots that an honest seal has listed as armed, and the most headers that one has reported.
+    pub most_armed: usize,
+    pub most_reported: usize,
     /// Two runs of one plan have the same digest.
     pub digest: Option<Hash>,
 }

@@ -65,6 +65,8 @@ pub enum Action {
     Isolate,
     Mute,
     Deafen,
+    /// It gets no message of over 1,000 bytes, as behind a path with a small MTU.
+    SmallMtu,
     /// Half of its messages are lost, and the rest take up to a second.
     Flaky,
     SlowDisk,

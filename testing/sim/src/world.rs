@@ -27,6 +27,7 @@ pub const RESUME_WITHIN: u64 = 10 * SECOND;
 /// And everything must have been answered, spread and settled within this much more.
 const SETTLE_WITHIN: u64 = 30 * SECOND;
 pub const ROUND: u64 = SECOND / 4;
+const SMALL_MTU_BYTES: usize = 1_000;
 
 /// What the chains of earlier versions have in their genesis. It must have no effect.
 const OLD_GRACE_MS: u64 = 2_000;
@@ -43,6 +44,16 @@ pub enum Happening {
     Round,
     Fault(Fault),
     Undo(Vec<usize>, Action),
+}
+
+impl Happening {
+    fn bytes(&self) -> usize {
+        match self {
+            Happening::Message(_, _, letter) => encode(&letter.message).len(),
+            Happening::Relayed(_, _, bytes) => bytes.len(),
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -364,6 +375,12 @@ impl<'a> World<'a> {
                 if let Some(offence) = (!host.lied).then(|| host.statements.add(&message)).flatten() {
                     self.oracle.violation(format!("honest node {index} contradicted itself: {offence:?}"));
                 }
+                if let (Message::Seal(seal), false) = (&message, host.lied) {
+                    let Outcome { most_armed, most_reported, .. } = &mut self.oracle.outcome;
+                    *most_armed = seal.armed.len().max(*most_armed);
+                    *most_reported =
+                        seal.reports.iter().flat_map(|report| report.headers()).count().max(*most_reported);
+                }
                 if delivery == Delivery::Parity && matches!(message, Message::Lend { .. }) {
                     self.oracle.count("copy mirrored");
                 }
@@ -499,7 +516,10 @@ impl<'a> World<'a> {
             }
             let distance = if sender.zone == receiver.zone { 50 } else { self.plan.delay_us };
             let delay = distance + self.rng.u64(..=if flaky { SECOND } else { self.plan.jitter_us / 2 });
-            self.agenda.add(self.time + delay, happening(to));
+            let happening = happening(to);
+            if !receiver.has(Action::SmallMtu) || happening.bytes() <= SMALL_MTU_BYTES {
+                self.agenda.add(self.time + delay, happening);
+            }
         }
     }
 }

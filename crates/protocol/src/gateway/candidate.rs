@@ -28,8 +28,8 @@ pub(super) const SIGN_OFF_WAIT: Span = Span::from_ms(1_000);
 const RESTARTED_WAIT: Span = Span::from_ms(150);
 /// The same where the seals show two branches. Only a proven liar's slot costs this, so it allows for several lost seals.
 const CONTESTED_WAIT: Span = Span::from_ms(500);
-/// An honest seal is far smaller, and a quorum of larger ones would not fit in an opening.
-const MAX_SEAL_BYTES: usize = 64 * 1024;
+/// No honest seal is larger, since the voter bounds its lists. A quorum of larger ones would not fit in an opening.
+pub(super) const MAX_SEAL_BYTES: usize = 64 * 1024;
 
 #[derive(Default)]
 pub(super) struct Candidate {
@@ -43,6 +43,8 @@ pub(super) struct Candidate {
     wanted: BTreeMap<Hash, Moment>,
     /// The slot that it could open but for the seals that it still hopes for, and since when.
     patient_since: Option<(Slot, Moment)>,
+    /// The gateways whose seals it has done without, for which slot, and why.
+    set_aside: BTreeMap<GatewayId, (Slot, &'static str)>,
     pub waiting_for: Option<String>,
     notify: Every,
 }
@@ -59,12 +61,33 @@ impl Candidate {
         }
     }
 
-    pub fn seal(&mut self, ctx: &Context, seal: Arc<SignedSeal>) {
+    pub fn seal(&mut self, ctx: &mut Context, seal: Arc<SignedSeal>) {
         let progress = |seal: &Seal| (seal.slot, seal.signed_off_below);
         let newer = self.seals.get(&seal.signer).is_none_or(|old| progress(old) <= progress(&seal));
-        if ctx.leads(seal.slot) && newer && borsh::object_length(&*seal).is_ok_and(|bytes| bytes <= MAX_SEAL_BYTES) {
-            self.seals.insert(seal.signer, seal);
+        if !(ctx.leads(seal.slot) && newer) {
+            return;
         }
+        if borsh::object_length(&*seal).is_ok_and(|bytes| bytes <= MAX_SEAL_BYTES) {
+            self.seals.insert(seal.signer, seal);
+        } else {
+            self.set_aside(ctx, &seal, "it is too large");
+        }
+    }
+
+    /// Tells the operator, once for each gateway and slot. A liar can seal for any slot, so only a later one is news.
+    fn set_aside(&mut self, ctx: &mut Context, &Seal { slot, signer, .. }: &Seal, reason: &'static str) {
+        if self.set_aside.get(&signer).is_none_or(|(told, _)| *told < slot) {
+            self.set_aside.insert(signer, (slot, reason));
+            ctx.event(Event::SetAside { slot, signer, reason });
+        }
+    }
+
+    /// What it waits for, if `lacking` is what a walk over the `usable` seals lacks. The words end as those of `lacking` do.
+    fn wait_for(&mut self, usable: &[Arc<SignedSeal>], lacking: String) {
+        let is_unused = |id: &GatewayId| usable.iter().all(|seal| seal.signer != *id);
+        let aside = self.set_aside.iter().filter(|(id, (slot, _))| *slot == self.armed && is_unused(id));
+        let named = aside.map(|(id, (_, reason))| format!("a seal of gateway {id} that can be used ({reason})"));
+        self.waiting_for = Some(Vec::from_iter(named.chain([lacking])).join(", or "));
     }
 
     /// Whether a slot of its own is armed and has yet to be opened.
@@ -175,18 +198,21 @@ impl Candidate {
         let slot = self.armed;
         let floor = voter.floor(chain).clone();
         let mut seals: Vec<_> = self.seals.values().filter(|seal| seal.slot == slot).cloned().collect();
-        seals.first()?;
+        if seals.is_empty() && self.set_aside.values().all(|(of, _)| *of != slot) {
+            return None;
+        }
         loop {
             let plain: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
             let outcome = walk(&ctx.schedule, slot, &floor.header, &plain);
-            self.waiting_for = Some(match &outcome {
+            let lacking = match &outcome {
                 Ok(_) => "the fragments that the seals report".into(),
                 Err(Invalid::Takeover(unresolved)) => unresolved.to_string(),
                 Err(other) => format!("a valid takeover ({other})"),
-            });
+            };
+            self.wait_for(&seals, lacking);
             let outcome = outcome.ok()?;
             let tip = outcome.parent;
-            match seen.validate(ctx, chain, &tip.hash) {
+            let reason = match seen.validate(ctx, chain, &tip.hash) {
                 Validity::Valid => {
                     if self.awaits_last_seals(ctx, &floor.header, &plain, &outcome, &in_reach) {
                         self.waiting_for = Some("the last seals of a takeover".into());
@@ -208,9 +234,10 @@ impl Candidate {
                     if ctx.since(*self.wanted.entry(tip.hash).or_insert(ctx.now)) < FETCH_WAIT {
                         return None;
                     }
+                    "its fragments have not arrived"
                 }
-                Validity::Invalid(_) => {}
-            }
+                Validity::Invalid(_) => "its fragments are invalid",
+            };
             // A seal counts only with the fragments that it reports. After a sign-off, so does the floor of a gateway that
             // has not signed: it may be receipts for what nobody holds any more.
             let given_up = |seal: &Seal| {
@@ -219,7 +246,9 @@ impl Candidate {
                     && !seal.floor.is_checkpoint()
             };
             let before = seals.len();
-            seals.retain(|seal| !vouches_for(seal, &tip) && !given_up(seal));
+            for seal in seals.extract_if(.., |seal| vouches_for(seal, &tip) || given_up(seal)) {
+                self.set_aside(ctx, &seal, reason);
+            }
             if seals.len() == before {
                 return None;
             }

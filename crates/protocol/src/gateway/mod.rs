@@ -11,6 +11,7 @@ mod credit;
 mod detector;
 pub(crate) mod headroom;
 mod impasse;
+pub(crate) mod inquest;
 mod outbox;
 mod overdue;
 mod pacemaker;
@@ -37,6 +38,7 @@ use tidewater_rules::{FragmentId, GatewayId, MAX_LIARS, PublicKey, Slot, Votes};
 use self::{
     candidate::Candidate,
     detector::Health,
+    inquest::Inquest,
     outbox::Outbox,
     pacemaker::Pacemaker,
     pulse::Pulse,
@@ -90,6 +92,7 @@ pub(crate) struct Gateway {
     seen: Seen,
     witness: Witness,
     candidate: Candidate,
+    inquest: Inquest,
     /// The bytes that the log has taken, under any leader.
     logged: Fading,
     headroom: headroom::Verdict,
@@ -135,6 +138,7 @@ impl Gateway {
             seen: Seen::default(),
             witness: Witness::new(witnessed),
             candidate: Candidate::default(),
+            inquest: Inquest::default(),
             logged: Fading::default(),
             headroom: headroom::Verdict::default(),
             arrears: Arrears::default(),
@@ -333,6 +337,7 @@ impl Gateway {
                 self.standby.tell(base, &self.roster, *tip, self.pacemaker.said().wish);
             }
             self.standby.fetch(base, voter);
+            self.inquest.poll(base, &self.roster.audience, voter, &self.witness.receipts);
             let is_bereft = impasse::remains(base, &self.roster, voter).is_some();
             voter.poll(base, &self.witness.receipts, is_bereft);
             let since = self.pacemaker.fresh_since(&base.ctx);

@@ -186,6 +186,7 @@ impl Gateway {
                 self.candidate.seal(ctx, seal);
                 self.stirred = true;
             }
+            Message::Testimony(testimony) => self.inquest.hear(ctx, from, testimony),
             Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
             Message::Restarted { nonce } => {
                 self.roster.hear_restart(from);

@@ -18,6 +18,7 @@ mod links;
 mod probes;
 mod proofs;
 mod rounds;
+mod seals;
 mod standing_in;
 mod streams;
 mod takeovers;

@@ -23,6 +23,11 @@ const REPEAT_EVERY: Span = Span::from_ms(100);
 const CHECKPOINT_SPREAD: Span = Span::from_ms(300);
 /// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
 const EARLY_SEQUENCES: u32 = 8;
+/// A seal reports this many slots at most, the last that the gateway has witnessed. No walk goes below a report of a seal
+/// that it uses, so the seal says nothing of earlier slots. The second serves if the others have found the first void.
+pub(super) const MAX_REPORTS: usize = 2;
+/// The same for the slots that it has armed. A walk could pass so many only if they were void, and those are forgotten.
+pub(super) const MAX_ARMED: usize = 512;
 
 /// The fragments of one slot on which its leader has asked for a checkpoint, newest first.
 #[derive(Default)]
@@ -45,6 +50,8 @@ pub(super) struct Voter {
     pub votes: Votes,
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fit_from: Slot,
+    /// It has forgotten void slots below this one. Its seals mark that like a restart, so that they prove no lie.
+    forgot_below: Slot,
     /// What the journal was last given.
     stored: Votes,
     arm_vote: Option<ArmVote>,
@@ -66,6 +73,7 @@ impl Voter {
             stored: votes.clone(),
             votes,
             fit_from: horizon + 1,
+            forgot_below: Slot(0),
             arm_vote: None,
             agreed: Slot(0),
             repeat_arm: Every::default(),
@@ -142,6 +150,14 @@ impl Voter {
         self.store(ctx);
     }
 
+    /// Forgets that it armed the slots that are void. It keeps the last, which its next arming vote must name.
+    pub fn forget_armed(&mut self, is_void: impl Fn(Slot) -> bool) {
+        let last = self.votes.armed.last().copied();
+        for void in self.votes.armed.extract_if(.., |slot| Some(*slot) != last && is_void(*slot)) {
+            self.forgot_below = self.forgot_below.max(void + 1);
+        }
+    }
+
     /// Sends its open votes to their leader, and repeats them. `receipts` is the last fragment that it has given a receipt
     /// for in each slot. With `is_bereft`, nobody has been able to serve the last saved fragment.
     pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>, is_bereft: bool) {
@@ -200,18 +216,26 @@ impl Voter {
         assert!(slot <= self.stored.sealed, "a seal for slot {slot} is journalled before it is signed");
         let is_open = |tip: &FragmentId| tip.position > floor.position() && tip.position.slot < slot;
         let mut covers_from = self.votes.covers_from;
-        let mut reports = Vec::new();
-        for tip in receipts.values().filter(|tip| is_open(tip)) {
-            match report(chain, &tip.hash, &floor.header) {
-                Some(report) => reports.push(report),
-                None => covers_from = covers_from.max(tip.position.slot + 1),
+        let mut reports: Vec<Report> = Vec::new();
+        for tip in receipts.values().rev().filter(|tip| is_open(tip)) {
+            match report(chain, &tip.hash, &floor.header).filter(|_| reports.len() < MAX_REPORTS) {
+                Some(report) => reports.insert(0, report),
+                None => {
+                    covers_from = covers_from.max(tip.position.slot + 1);
+                    break;
+                }
             }
+        }
+        let spoken_of = floor.header.slot.max(covers_from)..slot;
+        let mut armed = Vec::from_iter(self.votes.armed.iter().copied().filter(|armed| spoken_of.contains(armed)));
+        if let Some(left_out) = armed.drain(..armed.len().saturating_sub(MAX_ARMED)).next_back() {
+            covers_from = left_out + 1;
         }
         Seal {
             covers_from,
-            restarted_below: self.fit_from,
+            restarted_below: self.fit_from.max(self.forgot_below),
             signed_off_below: self.votes.signed_off_below,
-            armed: self.votes.armed.iter().copied().filter(|armed| (floor.header.slot..slot).contains(armed)).collect(),
+            armed,
             reports,
             ..Seal::blank(slot, self.me, floor)
         }

@@ -7,6 +7,7 @@ mod dealing;
 mod hostile;
 mod liars;
 mod nuisances;
+mod stalls;
 mod witnesses;
 
 use tidewater_rules::WitnessRule;

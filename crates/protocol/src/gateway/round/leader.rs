@@ -72,6 +72,9 @@ pub(in crate::gateway) struct Leader {
     tip: Header,
     /// Goes into the first fragment.
     opening: Option<Opening>,
+    /// The takeover before its own saved nothing. Each that fails adds its fragments to the tail that the next must fetch, so
+    /// this one signs only an empty opening until that is saved.
+    is_wary: bool,
     /// The armed slot that it hands over to, and since when it knows of one.
     successor: Option<(Slot, Moment)>,
     unsaved: VecDeque<Unsaved>,
@@ -119,6 +122,7 @@ impl Leader {
             outliner: Outliner::default(),
             tip: parent,
             opening: Some(opening),
+            is_wary: is_takeover && parent.slot > chain.running(),
             successor: None,
             unsaved: VecDeque::new(),
             save_time,
@@ -171,9 +175,13 @@ impl Leader {
         self.next_cut = Moment::NEVER;
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = grant.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
-        let window_full = self.unsaved.len() >= MAX_UNSAVED_FRAGMENTS || room == 0;
+        self.is_wary &= saved.slot < self.slot;
+        let window_full = self.unsaved.len() >= if self.is_wary { 1 } else { MAX_UNSAVED_FRAGMENTS } || room == 0;
         if self.is_closed() || window_full || chain.connected(&self.tip.hash()).is_none() {
             return;
+        }
+        if self.is_wary {
+            return self.cut(base, seen, None, false, self.duty.witnesses.to_vec());
         }
         let left_ms = ctx.schedule.genesis().slot_start_ms(self.slot + 1).saturating_sub(clock_ms);
         let closing =

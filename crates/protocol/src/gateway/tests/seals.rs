@@ -1,0 +1,143 @@
+//! Seals stay small, and say all that a takeover needs.
+
+use std::collections::BTreeMap;
+
+use tidewater_rules::{
+    ArmVote, MAX_REPORT_HEADERS, Position, Seal, SignedSeal, Statement, Verify, Vote, encode, walk::walk,
+};
+
+use super::*;
+use crate::Testimony;
+
+impl Rig {
+    fn voter(&mut self) -> (&mut Voter, &mut Base) {
+        let Standing::Voting(voter) = &mut self.gateway.standing else { panic!("it was voting") };
+        (voter, &mut self.base)
+    }
+
+    /// Its schedule reaches far, and it has armed every slot below `end` and sealed for that one.
+    fn having_armed(gateways: GatewayId, end: Slot) -> Rig {
+        let mut rig = Rig::among(gateways).into_voting();
+        let first = rig.base.ctx.schedule.epoch(Slot(0)).unwrap().clone();
+        let later = tidewater_rules::Epoch { number: 1, first_slot: first.end_slot, end_slot: Slot(20_000), ..first };
+        rig.base.ctx.schedule.insert(later);
+        let (voter, base) = rig.voter();
+        voter.votes.armed = Slot(1).until(end).collect();
+        voter.seal(&mut base.ctx, end);
+        rig
+    }
+
+    /// The leader of each of these slots signs the longest chain that a witness takes, and this gateway takes it.
+    fn witness_in_vain(&mut self, slots: impl Iterator<Item = Slot>) {
+        let Base { ctx, chain, .. } = &mut self.base;
+        let mut tip = chain.held.header.header;
+        for slot in slots {
+            let mut opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(tip) }));
+            for _ in 0..MAX_REPORT_HEADERS {
+                let leader = key(ctx.leader(slot).unwrap());
+                let fragment =
+                    Fragment::sign(ctx.schedule.chain(), &leader, &tip, opening.take(), Default::default(), false);
+                tip = fragment.header().header;
+                chain.insert(ctx, Arc::new(fragment), true);
+            }
+            self.gateway.witness.receipts.insert(slot, tip.id());
+        }
+    }
+
+    fn next_seal(&mut self) -> Arc<SignedSeal> {
+        let receipts = self.gateway.witness.receipts.clone();
+        let (voter, base) = self.voter();
+        base.ctx.now += 100 * MS;
+        voter.poll(base, &receipts, false);
+        base.ctx.synced(u64::MAX);
+        let to_itself: Vec<Message> = base.ctx.loopback.drain(..).collect();
+        let seal = |sent| if let Message::Seal(seal) = sent { Some(seal) } else { None };
+        self.sent().chain(to_itself).find_map(seal).unwrap()
+    }
+
+    /// Whether any of its arming votes or receipts proves the seal false.
+    fn is_convicted_by(&self, seal: &Seal) -> bool {
+        let signature = Signature([0; 64]);
+        let arm = |slot| Statement::Arm(ArmVote { slot, previous: slot - 1, signer: self.me, signature });
+        let receipt = |tip: &FragmentId| {
+            Statement::Vote(Vote { kind: VoteKind::Receipt, fragment: *tip, signer: self.me, signature })
+        };
+        let receipts = self.gateway.witness.receipts.values().map(receipt);
+        Slot(1).until(seal.slot).map(arm).chain(receipts).any(|statement| statement.convicts(seal))
+    }
+}
+
+#[test]
+fn lying_leaders_in_a_row_cannot_make_a_seal_too_large_or_change_its_takeover() {
+    let mut rig = Rig::having_armed(8, Slot(13));
+    let witnessed = Vec::from_iter(Slot(1).until(Slot(12)).filter(|slot| rig.base.ctx.witnesses(*slot)));
+    rig.witness_in_vain(witnessed.iter().copied());
+    let seal = rig.next_seal();
+    assert!(witnessed.len() > 6 && encode(&*seal).len() <= candidate::MAX_SEAL_BYTES);
+    assert!(!rig.is_convicted_by(&seal));
+
+    // It is the only holder, and the walk needs its seal for a quorum.
+    let (schedule, floor) = (&rig.base.ctx.schedule, &seal.floor);
+    let other =
+        |signer| Seal { armed: Slot(1).until(Slot(13)).collect(), ..Seal::blank(Slot(13), signer, floor.clone()) };
+    let others: Vec<Seal> = (0..8).filter(|id| *id != rig.me).take(5).map(other).collect();
+    let outcome = walk(schedule, Slot(13), &floor.header, &Vec::from_iter(others.iter().chain([&seal.seal])));
+    assert_eq!(outcome.unwrap().parent, *rig.gateway.witness.receipts.values().next_back().unwrap());
+}
+
+#[test]
+fn the_largest_honest_seal_is_one_that_a_leader_takes() {
+    let mut rig = Rig::having_armed(8, Slot(10_000));
+    rig.witness_in_vain(Slot(9_000).until(Slot(9_004)));
+    let mut seal = SignedSeal::clone(&rig.next_seal());
+    assert_eq!((seal.armed.len(), seal.reports.len()), (voter::MAX_ARMED, voter::MAX_REPORTS));
+    assert!(!rig.is_convicted_by(&seal));
+    assert_eq!(seal.verify(&rig.base.ctx.schedule), Ok(()));
+    Arc::make_mut(&mut seal.seal.floor).signatures = vec![(0, Signature([0; 64])); tidewater_rules::MAX_GATEWAYS];
+    assert!(encode(&seal).len() <= candidate::MAX_SEAL_BYTES);
+}
+
+#[test]
+fn an_armed_slot_is_forgotten_only_if_enough_witnesses_have_sealed_it_and_none_has_witnessed_it() {
+    let (slot, none) = (Slot(50), Testimony { from: Slot(1), sealed: Slot(100), witnessed: Slot(0) });
+    for (last, own_receipt, is_forgotten) in [
+        (vec![none], false, true),
+        (vec![], false, false),
+        (vec![none], true, false),
+        (vec![Testimony { from: slot + 1, ..none }], false, false),
+        (vec![Testimony { sealed: slot, ..none }], false, false),
+        (vec![none, Testimony { witnessed: slot, ..none }], false, false),
+    ] {
+        let mut rig = Rig::having_armed(24, Slot(100));
+        let duty = rig.base.ctx.duty(slot).unwrap();
+        let said = vec![none; duty.rule.seals - 1].into_iter().chain(last.clone());
+        let bystanders = (0..24).filter(|id| !duty.witnesses.contains(id)).map(|id| (id, none));
+        for (id, testimony) in duty.witnesses.into_iter().zip(said).chain(bystanders) {
+            rig.hear(id, Message::Testimony(testimony));
+        }
+        let receipt = FragmentId { position: Position { slot, sequence: 0 }, hash: tidewater_rules::Hash::ZERO };
+        let receipts = BTreeMap::from_iter(own_receipt.then_some((slot, receipt)));
+        let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
+        rig.gateway.inquest.poll(&mut rig.base, &[], voter, &receipts);
+        let seal = rig.next_seal();
+        assert_eq!(!seal.armed.contains(&slot), is_forgotten, "{last:?}, {own_receipt}");
+        assert!(seal.armed.contains(&Slot(99)) && !rig.is_convicted_by(&seal));
+    }
+}
+
+#[test]
+fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
+    let mut rig = Rig::voting();
+    let slot = Slot(2).onwards().find(|slot| rig.base.ctx.leads(*slot)).unwrap();
+    let (floor, signature) = (rig.base.chain.held.clone(), Signature([0; 64]));
+    let seal = Seal { armed: vec![Slot(1); candidate::MAX_SEAL_BYTES / 8], ..Seal::blank(slot, 5, floor) };
+    for signer in 0..8 {
+        rig.hear(signer, Message::Arm(ArmVote { slot, previous: Slot(1), signer, signature }));
+        rig.hear(5, Message::Seal(Arc::new(SignedSeal { seal: seal.clone(), signature })));
+    }
+    rig.gateway.poll(&mut rig.base);
+    let is_told = |output: &&Output| matches!(output, Output::Event(Event::SetAside { signer: 5, .. }));
+    assert_eq!(rig.base.ctx.outputs.iter().filter(is_told).count(), 1);
+    let waiting_for = rig.gateway.candidate.waiting_for.unwrap();
+    assert!(waiting_for.starts_with("a seal of gateway 5 that can be used (it is too large), or "), "{waiting_for}");
+}

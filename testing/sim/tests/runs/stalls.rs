@@ -1,0 +1,27 @@
+//! Minutes in which nothing can be saved. The chain must come out of them as it does out of seconds.
+
+use tidewater_sim::{Action::*, Plan, Target, Target::*};
+
+use crate::{count, each_seed};
+
+/// A clean handoff's opening would get through, so the leader pauses too.
+fn small_mtu(seed: u64, target: Target, for_ms: u64) -> Plan {
+    let plan = Plan { heal_ms: 3_000 + for_ms, bursts_per_s: 1, ..Plan::calm(seed, 8) };
+    plan.with(3_000, target, SmallMtu, Some(for_ms)).with(3_000, Leader, Pause, Some(1_000))
+}
+
+/// Each opening gets four receipts of five, so each of those witnesses has one more slot to report.
+#[test]
+fn takeovers_that_open_and_save_nothing_do_not_outgrow_the_seals() {
+    let outcomes = each_seed(1, |seed| small_mtu(seed, Witnesses(3), 300_000));
+    assert!(count(&outcomes, "takeover") > 30, "{outcomes:?}");
+    // The slot that failed first and one takeover may have a full window each, and the others only their openings.
+    assert!(outcomes[0].most_reported <= 2 * 64, "{outcomes:?}");
+}
+
+/// Each attempt arms one more slot, and no witness gets an opening.
+#[test]
+fn takeovers_that_reach_no_witness_do_not_outgrow_the_seals() {
+    let outcomes = each_seed(1, |seed| small_mtu(seed, All, 300_000));
+    assert!((32..=70).contains(&outcomes[0].most_armed), "{outcomes:?}");
+}
