@@ -195,7 +195,8 @@ impl Driver {
                 tracing::warn!(slot = position.slot.0, sequence = position.sequence, reason, "refused a fragment");
             }
             Event::Rejoined { from, blank, stale } => tracing::info!(from = from.0, blank, stale, "voting again"),
-            Event::Rewound { index } => tracing::warn!(index, "a lying leader's saved entries were replaced"),
+            Event::Renumbered { former, id } => tracing::info!(former, id, "going on under a new id"),
+            Event::Rewound { index } => tracing::warn!(index, "saved entries were replaced"),
             Event::Diverged { position } => self.shared.fail(crate::exit::Diverged(position).into()),
             Event::Stage { .. } => {}
         }

@@ -182,6 +182,7 @@ impl Metrics {
             Event::SetAside { .. } => "set_aside",
             Event::Rejected { .. } => "rejected",
             Event::Rejoined { .. } => "rejoined",
+            Event::Renumbered { .. } => "renumbered",
             Event::Rewound { .. } => "rewound",
             Event::Diverged { .. } => "diverged",
         };

@@ -18,7 +18,7 @@ pub(crate) enum Deferred {
 
 pub(crate) struct Context {
     pub key: SecretKey,
-    /// Its number, if it runs as a gateway and an epoch has named it.
+    /// Its latest number, if it runs as a gateway and an epoch has named it.
     pub me: Option<GatewayId>,
     pub schedule: Schedule,
     pub now: Moment,

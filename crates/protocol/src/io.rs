@@ -266,7 +266,12 @@ pub enum Event {
         blank: bool,
         stale: bool,
     },
-    /// Saved entries from `index` on were replaced, which takes a leader that signed conflicting fragments.
+    /// This gateway has registered again. It rejoins under its new `id`.
+    Renumbered {
+        former: GatewayId,
+        id: GatewayId,
+    },
+    /// Saved entries from `index` on were replaced, which takes a lie or a sign-off.
     Rewound {
         index: u64,
     },

@@ -70,12 +70,12 @@ impl World<'_> {
             Action::LedgerDown => self.ledger.outages += 1,
             Action::Leave => self.order(hosts[0], tidewater_inbox::Action::Leave),
             Action::Join => {
-                let host = self.plan.gateways + self.joined;
+                self.register(self.plan.gateways + self.joined);
                 self.joined += 1;
-                let (stake, new) =
-                    (self.ledger.schedule.genesis().stake, member(host, &self.hosts[host].key, self.plan));
-                let tidewater_rules::Member { name, zone, address, api, .. } = new;
-                self.order(host, tidewater_inbox::Action::Register { stake, name, zone, address, api });
+            }
+            Action::RegisterAgain => {
+                self.order(hosts[0], tidewater_inbox::Action::Withdraw);
+                self.register(hosts[0]);
             }
             Action::SignOff => {
                 let slot = self.oracle.highest_saved.slot + 1;
@@ -136,6 +136,12 @@ impl World<'_> {
             self.oracle.signed_off_below = self.oracle.signed_off_below.max(slot + 1);
             self.at(self.time, Happening::Input(index, Input::SignOff(slot).into()));
         }
+    }
+
+    fn register(&mut self, host: usize) {
+        let stake = self.ledger.schedule.genesis().stake;
+        let tidewater_rules::Member { name, zone, address, api, .. } = member(host, &self.hosts[host].key, self.plan);
+        self.order(host, tidewater_inbox::Action::Register { stake, name, zone, address, api });
     }
 
     fn order(&mut self, host: usize, action: tidewater_inbox::Action) {

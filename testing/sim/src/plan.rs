@@ -80,6 +80,8 @@ pub enum Action {
     Leave,
     /// A spare gateway registers.
     Join,
+    /// One that has left withdraws its stake, and registers with the same key.
+    RegisterAgain,
     /// Every running gateway's operator signs off the running slot and the next.
     SignOff,
     /// Each signs off the slot that its own gateway's status names, if it names one.

@@ -486,6 +486,7 @@ impl<'a> World<'a> {
                 self.note_rejoin(index, from, blank);
                 vec![(stale, "stale disk"), (blank && !stale, "empty disk")]
             }
+            Event::Renumbered { .. } => vec![(true, "new id")],
             Event::Rejected { .. } => vec![(true, "fragment rejected")],
             Event::Rewound { .. } => vec![(true, "rewind")],
             Event::Diverged { position } => {

@@ -162,8 +162,25 @@ impl Gateway {
     }
 
     pub fn follow_schedule(&mut self, ctx: &mut Context, chain: &Chain) {
-        ctx.me = ctx.me.or(ctx.schedule.id_of(&ctx.key.public()));
+        if let Some(id) = ctx.schedule.id_of(&ctx.key.public())
+            && let Some(former) = ctx.me.replace(id).filter(|former| *former != id)
+        {
+            ctx.event(Event::Renumbered { former, id });
+            self.start_anew(ctx);
+        }
         self.roster.follow_schedule(ctx, chain.root().position.slot);
+    }
+
+    /// Rejoins as after a restart, which makes a new voter. Its votes, its receipts and the ids in the log belong to its key
+    /// and not to its number, so they stay.
+    fn start_anew(&mut self, ctx: &mut Context) {
+        let (votes, signed_off_below) = match &mut self.standing {
+            Standing::Voting(voter) => (Some(voter.votes.clone()), Slot(0)),
+            Standing::Rejoining { rejoin, votes, signed_off_below } => {
+                (votes.take().filter(|votes| !rejoin.exposes(votes.wished)), *signed_off_below)
+            }
+        };
+        self.standing = Standing::Rejoining { rejoin: Rejoin::new(ctx.random()), votes, signed_off_below };
     }
 
     /// The highest slot that it expects fragments of.
@@ -305,7 +322,9 @@ impl Gateway {
             self.rejoin(base);
             self.chase.take_if(|chase| chase.is_over(&base.ctx, &base.chain));
             let epoch = base.ctx.schedule.epoch(base.chain.running());
-            self.hears_quorum = epoch.is_ok_and(|epoch| self.roster.alive(base.ctx.now).count() >= epoch.quorum());
+            self.hears_quorum = epoch.is_ok_and(|epoch| {
+                self.roster.alive(base.ctx.now).filter(|(id, _)| epoch.member(*id).is_some()).count() >= epoch.quorum()
+            });
         }
         self.arrears.report(&mut base.ctx, &base.chain, self.outbox.credit.base_trip());
         let growing_for = base.ctx.since(self.stalled_at);

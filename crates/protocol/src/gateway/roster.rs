@@ -45,7 +45,9 @@ pub(super) struct Roster {
 impl Roster {
     pub fn follow_schedule(&mut self, ctx: &Context, final_slot: Slot) {
         let epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > final_slot);
-        self.audience = epochs.flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
+        // A key that has registered again speaks only under its latest id.
+        self.audience =
+            epochs.flat_map(|epoch| &epoch.members).filter_map(|member| ctx.schedule.id_of(&member.key)).collect();
         self.audience.sort_unstable();
         self.audience.dedup();
         self.peers.retain(|id, _| self.audience.binary_search(id).is_ok());

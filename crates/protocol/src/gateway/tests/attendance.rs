@@ -50,3 +50,22 @@ fn a_running_chain_shows_who_is_down_and_waits_for_nobody() {
     assert_eq!(Vec::from_iter(not_up.map(|peer| (peer.id, peer.condition))), [(down, Condition::Down)]);
     assert_eq!(missing(&status), []);
 }
+
+#[test]
+fn members_of_a_coming_set_do_not_make_up_the_running_sets_quorum() {
+    for (members_up, hears_quorum) in [(5, false), (6, true)] {
+        let mut rig = Rig::voting();
+        let first = Rig::among(12).base.ctx.schedule.epoch(Slot(0)).unwrap().clone();
+        let first_slot = rig.base.ctx.schedule.end_slot();
+        rig.base.ctx.schedule.insert(tidewater_rules::Epoch {
+            number: 1,
+            first_slot,
+            end_slot: first_slot + 9,
+            ..first
+        });
+        rig.gateway.follow_schedule(&mut rig.base.ctx, &rig.base.chain);
+        (0..members_up).chain(8..12).for_each(|id| rig.hear(id, Message::Presence(Presence::default())));
+        rig.gateway.poll(&mut rig.base);
+        assert_eq!(rig.gateway.hears_quorum, hears_quorum);
+    }
+}

@@ -141,3 +141,30 @@ fn a_seal_that_is_set_aside_is_logged_once_and_named_in_the_status() {
     let waiting_for = rig.gateway.candidate.waiting_for.unwrap();
     assert!(waiting_for.starts_with("a seal of gateway 5 that can be used (it is too large), or "), "{waiting_for}");
 }
+
+/// A blank record would deny what its key has signed, and without the ids it would order a transaction twice.
+#[test]
+fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id() {
+    let mut rig = Rig::having_armed(8, Slot(3));
+    let transactions = rig.transactions(1, 0);
+    rig.gateway.seen.finalize(&[rig.saved(&rig.base.chain.held.header, &transactions).0]);
+    rig.witness_in_vain([Slot(2)].into_iter());
+    let before = rig.next_seal();
+
+    let mut later = rig.base.ctx.schedule.epochs().next_back().unwrap().clone();
+    let again = Member { id: 8, ..later.members.remove(rig.me as usize) };
+    later.members.push(again);
+    (later.number, later.first_slot, later.end_slot) = (2, later.end_slot, later.end_slot + 9);
+    rig.base.ctx.schedule.insert(later);
+    rig.gateway.follow_schedule(&mut rig.base.ctx, &rig.base.chain);
+    rig.gateway.poll(&mut rig.base);
+    let nonce = rig.sent().find_map(|sent| if let Message::Restarted { nonce } = sent { Some(nonce) } else { None });
+    let (former, nonce, floor) = (rig.me, nonce.unwrap(), before.floor.clone());
+    for peer in (0..8).filter(|id| *id != former) {
+        rig.hear(peer, Message::Horizon { nonce, wished: Slot(1), seen: Slot(0), floor: floor.clone() });
+    }
+    rig.gateway.rejoin(&mut rig.base);
+
+    assert_eq!(rig.next_seal().seal, Seal { signer: 8, restarted_below: Slot(4), ..before.seal.clone() });
+    assert_eq!(rig.gateway.seen.index_of(&transactions[0].id(), Slot(9)), Some(0));
+}
