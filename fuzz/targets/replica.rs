@@ -4,6 +4,8 @@
 #![no_main]
 #![allow(dead_code)]
 
+#[path = "../../crates/ledger/src/admission.rs"]
+mod admission;
 #[path = "../../crates/ledger/src/answer.rs"]
 mod answer;
 #[path = "../../crates/ledger/src/archive.rs"]
@@ -26,6 +28,8 @@ mod heal;
 mod lead;
 #[path = "../../crates/ledger/src/lookup.rs"]
 mod lookup;
+#[path = "../../crates/ledger/src/members.rs"]
+mod members;
 #[path = "../../crates/ledger/src/peer.rs"]
 mod peer;
 #[path = "../../crates/ledger/src/raft/mod.rs"]

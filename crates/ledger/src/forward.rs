@@ -1,23 +1,27 @@
 //! Carrying a connection on to the leader, for a client that reaches this replica and not that one.
 
-use std::io;
+use std::{io, net::IpAddr};
 
+use borsh::BorshDeserialize;
 use tidewater_ledger_client::{
     PATIENCE,
-    link::Link,
+    link::{Link, invalid},
     wire::{Hello, Response},
 };
-use tidewater_rules::encode;
+use tidewater_rules::{Hash, PublicKey, Purpose, Signature, encode};
 
-use crate::{replica::Shared, serve::IDLE_TIMEOUT};
+use crate::{
+    replica::Shared,
+    serve::{Caller, IDLE_TIMEOUT},
+};
 
 /// Joins `client` to the replica at place `leader` until either hangs up, or says why it cannot.
-pub async fn forward(shared: &Shared, mut client: Link, leader: u32) -> io::Result<()> {
+pub async fn forward(shared: &Shared, mut client: Link, caller: &Caller, leader: u32) -> io::Result<()> {
     // The second connection takes a descriptor too.
-    let permit = shared.limits.clients.try_acquire();
-    let onward = match permit {
-        Ok(_) => client.busy(dial(shared, leader)).await?,
-        Err(_) => Err(io::Error::other("it has too many clients")),
+    let seat = shared.limits.clients.enter(caller.source, &caller.occupant, 1);
+    let onward = match seat {
+        Some(_) => client.busy(dial(shared, leader, caller.address)).await?,
+        None => Err(io::Error::other("it has too many clients")),
     };
     match onward {
         Ok(onward) => {
@@ -31,13 +35,29 @@ pub async fn forward(shared: &Shared, mut client: Link, leader: u32) -> io::Resu
     }
 }
 
-async fn dial(shared: &Shared, leader: u32) -> io::Result<Link> {
+async fn dial(shared: &Shared, leader: u32, client: IpAddr) -> io::Result<Link> {
     if shared.status().leader != Some(leader) || leader as usize == shared.me {
         return Err(io::Error::other("it does not follow that replica"));
     }
     let replica = &shared.base.genesis().ledger[leader as usize];
     let mut link = Link::connect(&shared.peers.names, &replica.address, PATIENCE).await?;
     link.set_gate(shared.gate.clone(), Some(replica.key));
-    link.send(&encode(&Hello::new(shared.base.chain(), Some(shared.key.public()), None)), &[]).await?;
+    let chain = shared.base.chain();
+    let signature = shared.key.sign(Purpose::Ledger, chain, &digest(client, replica.key).0);
+    link.send(&encode(&Hello::new(chain, Some(shared.key.public()), None)), &encode(&(client, signature))).await?;
     Ok(link)
+}
+
+fn digest(client: IpAddr, leader: PublicKey) -> Hash {
+    Hash::tagged("forwarded-client", &(client, leader))
+}
+
+/// The client's address, from the body of a hello. Without it all of a replica's clients would have one share.
+pub fn forwarded_address(shared: &Shared, hello: &Hello, body: &[u8]) -> io::Result<IpAddr> {
+    let (client, signature) = <(IpAddr, Signature)>::try_from_slice(body)?;
+    let signed = digest(client, shared.key.public());
+    match hello.from.filter(|key| shared.is_replica(key) && hello.exchange.is_none()) {
+        Some(key) if key.verify(Purpose::Ledger, shared.base.chain(), &signed.0, &signature) => Ok(client),
+        _ => Err(invalid("no replica forwards this client")),
+    }
 }

@@ -3,6 +3,7 @@
 //! Raft orders small commands for the deterministic state in `tidewater-inbox`. Everything that grows with the chain
 //! (blocks, epochs, batch data) lies in an archive of immutable files, which replicas copy from each other as needed.
 
+mod admission;
 mod answer;
 mod archive;
 mod clock;
@@ -15,6 +16,7 @@ mod gateway_clocks;
 mod heal;
 mod lead;
 mod lookup;
+mod members;
 mod peer;
 mod raft;
 mod replica;

@@ -1,84 +1,63 @@
-//! The TCP port: tells replicas from clients, and bounds what the clients can use.
+//! The TCP port: tells replicas from clients, and takes the clients' requests through [admission](crate::admission).
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures_util::FutureExt;
 use tidewater_ledger_client::{
     link::{Lengths, Link, MAX_REQUEST, invalid},
     wire::{Hello, Request, Response, VERSION},
 };
 use tidewater_rules::{PublicKey, encode};
+use tidewater_shares::{Occupant, Seat, Source, Turn};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep, sleep_until, timeout},
+    sync::{OwnedSemaphorePermit, oneshot},
+    time::{sleep, timeout},
 };
 
+pub use crate::admission::{Limits, stranger_places};
 use crate::{
-    answer::{Failure, QUEUE_TIMEOUT, unavailable},
-    forward::forward,
+    admission::{Progress, busy, turn},
+    answer::{Failure, unavailable},
+    forward::{forward, forwarded_address},
     peer,
     replica::Shared,
     secure::Handshake,
     upload,
 };
 
-const HELLO: Lengths = Lengths { head: 256, body: 0 };
+/// Only a replica that forwards a client sends a body.
+const HELLO: Lengths = Lengths { head: 256, body: 128 };
 /// How long a connection has to say who it is.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a client has to send one request, or to take one response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// What a submission takes of [`Limits::submitted_bytes`] at the least, so that 256 run at once at most.
-const LEAST_SUBMISSION_BYTES: usize = 256 << 10;
 
-pub struct Limits {
-    /// Connections that have not said who they are.
-    strangers: Arc<Semaphore>,
-    pub clients: Semaphore,
-    /// Pages and answers to queries, which are large, from being made until they are sent.
-    large_answers: Semaphore,
-    /// The same for followers' pages.
-    follower_pages: Semaphore,
-    /// When the next of those may go.
-    next_follower_page: Mutex<Instant>,
-    submitted_bytes: Semaphore,
-    /// Submissions whose signatures are being checked.
-    pub checks: Arc<Semaphore>,
+/// A client, as far as it is known.
+pub struct Caller {
+    /// Its own, also if a replica forwards it.
+    pub address: IpAddr,
+    pub source: Source,
+    /// By its own word.
+    key: Option<PublicKey>,
+    pub occupant: Arc<Occupant>,
 }
 
-/// How many connections may have yet to say who they are, beside this many clients.
-pub fn stranger_places(clients: usize) -> usize {
-    (clients / 8).clamp(32, 1_024)
-}
-
-impl Limits {
-    pub fn new(clients: usize) -> Limits {
-        Limits {
-            strangers: Arc::new(Semaphore::new(stranger_places(clients))),
-            clients: Semaphore::new(clients.min(Semaphore::MAX_PERMITS)),
-            large_answers: Semaphore::new(64),
-            follower_pages: Semaphore::new(32),
-            next_follower_page: Mutex::new(Instant::now()),
-            submitted_bytes: Semaphore::new(64 << 20),
-            checks: Arc::new(Semaphore::new(2)),
-        }
-    }
-
-    /// Waits for the turn of a follower's page that takes `time`. One whose follower hangs up first takes none.
-    async fn turn(&self, time: Duration) {
-        let mut next = self.next_follower_page.lock().await;
-        let start = Instant::now().max(*next);
-        sleep_until(*next).await;
-        *next = start + time;
-    }
-}
-
+/// Accepts whoever comes, since the next may be a replica. Room is made by displacing another.
 pub async fn accept(shared: Arc<Shared>, listener: TcpListener) {
-    while let Ok(permit) = shared.limits.strangers.clone().acquire_owned().await {
+    let limits = &shared.limits;
+    while let Ok(descriptor) = limits.descriptors.clone().acquire_owned().await {
         match listener.accept().await {
-            Ok((stream, _)) => shared.spawn(greet(shared.clone(), stream, permit)),
+            Ok((stream, from)) => {
+                let (address, occupant) = (from.ip(), Occupant::new());
+                let caller = Caller { address, source: limits.members.source(address), key: None, occupant };
+                if let Some(seat) = limits.strangers.enter(caller.source, &caller.occupant, 1) {
+                    shared.spawn(converse(shared.clone(), stream, caller, seat, descriptor));
+                }
+            }
             Err(error) => {
                 tracing::warn!(%error, "a connection could not be accepted");
                 sleep(Duration::from_millis(100)).await;
@@ -87,112 +66,177 @@ pub async fn accept(shared: Arc<Shared>, listener: TcpListener) {
     }
 }
 
-async fn greet(shared: Arc<Shared>, stream: TcpStream, stranger: OwnedSemaphorePermit) -> io::Result<()> {
-    let mut link = Link::new(stream, TRANSFER_TIMEOUT)?;
-    let (head, _) = timeout(HELLO_TIMEOUT, link.receive(HELLO_TIMEOUT, HELLO)).await??;
-    if !head.starts_with(&VERSION.to_le_bytes()) {
-        return refuse(link, "it speaks version 1 of the ledger's protocol").await;
-    }
-    let (hello, chain) = (Hello::try_from_slice(&head)?, shared.base.chain());
-    if hello.chain != chain.hash {
-        return refuse(link, "it serves another chain").await;
-    }
-    link.set_gate(shared.gate.clone(), hello.from);
-    if let Some(exchange) = hello.exchange {
-        let peer = shared.base.genesis().ledger.iter().map(|replica| replica.key).find(|key| Some(*key) == hello.from);
-        let handshake = Handshake { chain, key: &shared.key, peer: peer.ok_or_else(|| invalid("it is no replica"))? };
-        let link = timeout(HELLO_TIMEOUT, handshake.accept(link, exchange)).await??;
-        drop(stranger);
+async fn converse(
+    shared: Arc<Shared>,
+    stream: TcpStream,
+    mut caller: Caller,
+    stranger: Seat,
+    descriptor: OwnedSemaphorePermit,
+) -> io::Result<()> {
+    let (mut link, occupant) = (Link::new(stream, TRANSFER_TIMEOUT)?, caller.occupant.clone());
+    let Some(hello) = occupant.stay(greet(&shared, &mut link, &mut caller)).await else { return turn_away(link) };
+    if let Some(exchange) = hello?.exchange {
+        let peer = caller.key.filter(|key| shared.is_replica(key)).ok_or_else(|| invalid("it is no replica"))?;
+        link.set_gate(shared.gate.clone(), caller.key);
+        let handshake = Handshake { chain: shared.base.chain(), key: &shared.key, peer };
+        let Some(link) = occupant.stay(timeout(HELLO_TIMEOUT, handshake.accept(link, exchange))).await else {
+            return Ok(());
+        };
+        let link = link??;
+        shared.meet_replica(peer, caller.address);
+        drop((stranger, descriptor));
         return peer::serve(shared, link).await;
     }
-    let Ok(_client) = shared.limits.clients.try_acquire() else { return refuse(link, "it has too many clients").await };
-    drop(stranger);
-    loop {
-        let lengths = link.next(IDLE_TIMEOUT).await?;
-        if lengths.head > MAX_REQUEST.head || lengths.body > MAX_REQUEST.body {
-            return refuse(link, "the request is too long").await;
-        }
-        let Ok(request) = Request::try_from_slice(&timeout(TRANSFER_TIMEOUT, link.read(lengths.head)).await??) else {
-            return refuse(link, "the request is malformed").await;
-        };
-        if let Request::Forward(leader) = request
-            && lengths.body == 0
-        {
-            return forward(&shared, link, leader).await;
-        }
-        shared.respond(&mut link, hello.from, request, lengths.body).await?;
+    link.set_gate(Some(Progress::gate(occupant.clone(), shared.gate.clone())), caller.key);
+    let (mut place, mut is_sending) = (Some(stranger), false);
+    match occupant.stay(shared.serve(&mut link, &mut caller, &mut place, &mut is_sending)).await {
+        Some(leader) => occupant.stay(forward(&shared, link, &caller, leader?)).await.unwrap_or(Ok(())),
+        None if is_sending => Ok(()),
+        None => turn_away(link),
     }
+}
+
+async fn greet(shared: &Shared, link: &mut Link, caller: &mut Caller) -> io::Result<Hello> {
+    let (head, body) = timeout(HELLO_TIMEOUT, link.receive(HELLO_TIMEOUT, HELLO)).await??;
+    if !head.starts_with(&VERSION.to_le_bytes()) {
+        return Err(refuse(link, "it speaks version 1 of the ledger's protocol").await);
+    }
+    let hello = Hello::try_from_slice(&head)?;
+    if hello.chain != shared.base.chain().hash {
+        return Err(refuse(link, "it serves another chain").await);
+    }
+    if !body.is_empty() {
+        caller.address = forwarded_address(shared, &hello, &body)?;
+    }
+    caller.key = hello.from;
+    caller.occupant.touch();
+    Ok(hello)
+}
+
+fn farewell(why: &str) -> Vec<u8> {
+    encode(&Response::Unavailable { leader: None, why: why.into() })
 }
 
 /// Says why the connection ends. Closing with input unread would reset it, and could lose the message.
-async fn refuse(mut link: Link, why: &str) -> io::Result<()> {
-    let farewell = async {
-        link.send(&encode(&Response::Unavailable { leader: None, why: why.into() }), &[]).await?;
+async fn refuse(link: &mut Link, why: &str) -> io::Error {
+    let parting = async {
+        link.send(&farewell(why), &[]).await?;
         link.skip(MAX_REQUEST.head).await
     };
-    timeout(Duration::from_millis(200), farewell).await?
+    _ = timeout(Duration::from_millis(200), parting).await;
+    invalid(why)
+}
+
+/// Says why without waiting, since another has the connection's place already.
+fn turn_away(mut link: Link) -> io::Result<()> {
+    let why = farewell("it is at its limit of clients or of their bytes, and another has taken this one's place");
+    link.send(&why, &[]).now_or_never().unwrap_or(Ok(()))
 }
 
 impl Shared {
-    pub fn is_gateway(&self, key: &PublicKey) -> bool {
-        self.views.state.borrow().inbox.schedule().id_of(key).is_some()
-    }
-
-    async fn respond(
+    /// Answers requests, until one asks for the connection to be forwarded to the leader that this gives.
+    async fn serve(
         self: &Arc<Self>,
         link: &mut Link,
-        from: Option<PublicKey>,
-        request: Request,
-        body: usize,
-    ) -> io::Result<()> {
-        // A crowd of followers that has fallen behind must leave room on the replica's link for settlement.
-        let follower_page = matches!(request, Request::Read(_)) && from.is_some_and(|key| !self.is_gateway(&key));
-        let (limit, weight) = match request {
-            Request::Submit => (&self.limits.submitted_bytes, body.max(LEAST_SUBMISSION_BYTES)),
-            _ if body > 0 => return Err(invalid("the request takes no body")),
-            _ if follower_page => (&self.limits.follower_pages, 1),
-            Request::Read(_) | Request::Query(_) => (&self.limits.large_answers, 1),
-            _ => (&self.limits.large_answers, 0),
-        };
-        let permit = link.busy(timeout(QUEUE_TIMEOUT, limit.acquire_many(weight as u32))).await?;
-        let plain = |response| (response, Bytes::new());
-        let reply = match request {
-            _ if permit.is_err() => {
-                timeout(TRANSFER_TIMEOUT, link.skip(body)).await??;
-                Err(unavailable("it is busy"))
+        caller: &mut Caller,
+        place: &mut Option<Seat>,
+        is_sending: &mut bool,
+    ) -> io::Result<u32> {
+        let mut seated_as = None;
+        loop {
+            caller.source = self.limits.members.source(caller.address);
+            if seated_as.replace(caller.source) != Some(caller.source) {
+                *place = None;
+                let seat = self.limits.clients.enter(caller.source, &caller.occupant, 1);
+                *place = Some(seat.ok_or_else(|| invalid("it has too many clients"))?);
             }
-            Request::Submit => {
-                let body = timeout(TRANSFER_TIMEOUT, link.read(body)).await??;
-                link.busy(self.submit(body)).await?.map(plain)
+            let lengths = timeout(IDLE_TIMEOUT, link.next(IDLE_TIMEOUT)).await??;
+            if lengths.head > MAX_REQUEST.head || lengths.body > MAX_REQUEST.body {
+                return Err(refuse(link, "the request is too long").await);
             }
-            Request::Post(posting) => upload::receive(self, link, posting).await?.map(plain),
-            Request::Piece | Request::End => return Err(invalid("there is no upload")),
-            request => link.busy(self.answer(&request)).await?,
-        };
-        let (response, body) = reply.unwrap_or_else(|failure| match failure {
-            Failure::Rejected(rejection) => plain(Response::Rejected(rejection)),
-            Failure::Unavailable(why) => plain(Response::Unavailable { leader: self.status().leader, why }),
-        });
-        if follower_page && !body.is_empty() {
-            let time = Duration::from_secs_f64(body.len() as f64 / self.settings.follower_read_bytes_per_s as f64);
-            link.busy(self.limits.turn(time)).await?;
+            let Some((head, seat)) = self.read(link, caller, lengths.head).await? else {
+                return Err(refuse(link, "it is at its limit of requests' bytes").await);
+            };
+            let Ok(request) = Request::try_from_slice(&head) else {
+                return Err(refuse(link, "the request is malformed").await);
+            };
+            drop(head);
+            // Any other request is a few bytes, once it is decoded.
+            let _seat = matches!(request, Request::Post(_)).then_some(seat);
+            caller.occupant.touch();
+            let reply = match request {
+                Request::Submit => match self.read(link, caller, lengths.body).await? {
+                    Some((body, seat)) => link.busy(self.submit_in_turn(body, seat)).await?.map(Reply::plain),
+                    None => Err(busy("submitted bytes")),
+                },
+                _ if lengths.body > 0 => return Err(invalid("the request takes no body")),
+                Request::Forward(leader) => return Ok(leader),
+                Request::Post(posting) => match link.busy(turn(&self.limits.postings, caller.source, "uploads")).await?
+                {
+                    Ok(_turn) => upload::receive(self, link, posting).await?.map(Reply::plain),
+                    Err(failure) => Err(failure),
+                },
+                Request::Piece | Request::End => return Err(invalid("there is no upload")),
+                request => link.busy(self.answer_in_turn(caller, &request)).await?,
+            };
+            let reply = reply.unwrap_or_else(|failure| match failure {
+                Failure::Rejected(rejection) => Reply::plain(Response::Rejected(rejection)),
+                Failure::Unavailable(why) => Reply::plain(Response::Unavailable { leader: self.status().leader, why }),
+            });
+            *is_sending = true;
+            timeout(TRANSFER_TIMEOUT, link.send(&reply.head, &reply.body)).await??;
+            *is_sending = false;
         }
-        timeout(TRANSFER_TIMEOUT, link.send(&encode(&response), &body)).await?
+    }
+
+    async fn read(&self, link: &mut Link, caller: &Caller, length: usize) -> io::Result<Option<(Bytes, Seat)>> {
+        timeout(TRANSFER_TIMEOUT, self.limits.read(link, (caller.source, &caller.occupant), length)).await?
+    }
+
+    async fn submit_in_turn(self: &Arc<Self>, body: Bytes, seat: Seat) -> Result<Response, Failure> {
+        let turn = self.limits.turn_to_submit(seat.source(), &body).await?;
+        let (shared, (report, outcome)) = (self.clone(), oneshot::channel());
+        // The check and Raft go on if the client hangs up, so it is they that hold the turn.
+        self.spawn(async move {
+            let _held: (Turn, Seat) = (turn, seat);
+            _ = report.send(shared.submit(body).await);
+        });
+        outcome.await.map_err(|_| unavailable("it is stopping"))?
+    }
+
+    async fn answer_in_turn(&self, caller: &Caller, request: &Request) -> Result<Reply, Failure> {
+        let Caller { address, source, key, ref occupant } = *caller;
+        // A crowd of followers that has fallen behind must leave room on the replica's link for settlement.
+        let is_paced = matches!(request, Request::Read(_)) && key.is_some_and(|key| !self.is_gateway(&key));
+        let _turn = match request {
+            _ if is_paced => Some(turn(&self.limits.follower_pages, source, "followers' pages").await?),
+            Request::Read(_) | Request::Query(_) | Request::Proof(_) => {
+                Some(turn(&self.limits.reads, source, "reads").await?)
+            }
+            _ => None,
+        };
+        if let Request::Time(Some(report)) = request {
+            self.meet_gateway(report, address);
+        }
+        let (response, body) = self.answer(request).await?;
+        if is_paced && !body.is_empty() {
+            let time = Duration::from_secs_f64(body.len() as f64 / self.settings.follower_read_bytes_per_s as f64);
+            self.limits.pace(time).await;
+        }
+        let head = encode(&response);
+        let seat = self.limits.hold_answer(source, occupant, head.len() + body.len()).await?;
+        Ok(Reply { head, body, _seat: Some(seat) })
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use futures_util::FutureExt;
+struct Reply {
+    head: Vec<u8>,
+    body: Bytes,
+    _seat: Option<Seat>,
+}
 
-    use super::*;
-
-    #[tokio::test]
-    async fn a_page_that_is_never_sent_holds_up_no_other() {
-        let (limits, hour) = (Limits::new(1), Duration::from_secs(3_600));
-        limits.turn(hour).await;
-        let next = *limits.next_follower_page.lock().await;
-        assert!(limits.turn(hour).now_or_never().is_none());
-        assert_eq!(*limits.next_follower_page.lock().await, next);
+impl Reply {
+    fn plain(response: Response) -> Reply {
+        Reply { head: encode(&response), body: Bytes::new(), _seat: None }
     }
 }

@@ -1,5 +1,6 @@
 #[path = "../common/mod.rs"]
 mod common;
+mod crowd;
 mod faults;
 mod late;
 mod reach;

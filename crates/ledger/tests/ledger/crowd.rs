@@ -1,0 +1,184 @@
+//! Strangers that hold all they can of a replica's port.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use borsh::BorshDeserialize;
+use tidewater_inbox::{Outcome, Query};
+use tidewater_ledger_client::{
+    ClockReport, Cursor,
+    link::{Link, MAX_REQUEST, MAX_RESPONSE},
+    wire::{Hello, Request, Response},
+};
+use tidewater_rules::{PublicKey, Slot, encode};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpSocket, TcpStream},
+};
+
+use crate::common::*;
+
+const WAIT: Duration = Duration::from_secs(30);
+/// The address that all else in a test calls from.
+const OWN: [u8; 4] = [127, 0, 0, 1];
+
+fn address(n: u8) -> [u8; 4] {
+    [127, 0, 5, n]
+}
+
+async fn with_places(replicas: u32, max_clients: usize) -> Cluster {
+    let mut cluster = Cluster::plan(replicas, 1, |_| {});
+    cluster.nodes.iter_mut().for_each(|node| node.config.settings.max_clients = max_clients);
+    cluster.started().await
+}
+
+impl Cluster {
+    async fn dial(&self, replica: usize, from: [u8; 4]) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(16 << 10).unwrap();
+        socket.bind(SocketAddr::from((from, 0))).unwrap();
+        socket.connect(self.nodes[replica].config.listen).await.unwrap()
+    }
+
+    async fn greet(&self, replica: usize, from: [u8; 4], key: Option<PublicKey>) -> Link {
+        let mut link = Link::new(self.dial(replica, from).await, WAIT).unwrap();
+        link.send(&encode(&Hello::new(&self.genesis.chain(), key, None)), &[]).await.unwrap();
+        link
+    }
+
+    /// A client that has had an answer, and so has its place.
+    async fn seated(&self, from: [u8; 4], key: Option<PublicKey>) -> Link {
+        let mut link = self.greet(0, from, key).await;
+        assert!(is_served(&mut link).await);
+        link
+    }
+}
+
+async fn ask(link: &mut Link, request: &Request) -> io::Result<Response> {
+    link.send(&encode(request), &[]).await?;
+    Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await?.0)
+}
+
+async fn is_served(link: &mut Link) -> bool {
+    matches!(ask(link, &Request::Status).await, Ok(Response::Status(_)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn silent_connections_keep_nobody_waiting() {
+    let (mut cluster, mut silent) = (with_places(1, 64).await, Vec::new());
+    for _ in 0..400 {
+        silent.push(cluster.dial(0, OWN).await);
+    }
+    cluster.seated(OWN, None).await;
+    cluster.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_clients_make_way_and_displace_only_their_own() {
+    let (mut cluster, mut idle) = (with_places(1, 16).await, Vec::new());
+    let mut modest = cluster.seated(address(1), None).await;
+    for _ in 0..48 {
+        idle.push(cluster.seated(OWN, None).await);
+    }
+    let farewell = Response::try_from_slice(&idle[0].receive(WAIT, MAX_RESPONSE).await.unwrap().0).unwrap();
+    assert!(matches!(farewell, Response::Unavailable { why, .. } if why.contains("limit of clients")));
+    assert!(is_served(&mut modest).await);
+    cluster.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_keeps_its_places_by_a_fresh_signature_and_not_by_its_name() {
+    let (cluster, name) = (with_places(1, 16).await, Some(key(0).public()));
+    let report = Request::Time(Some(ClockReport::sign(&cluster.genesis.chain(), &key(0), 1)));
+    let (mut links, mut crowd) = (Vec::new(), Vec::new());
+    // The second address plays the first one's report again.
+    for from in [address(1), address(2)] {
+        for _ in 0..4 {
+            let mut link = cluster.seated(from, name).await;
+            ask(&mut link, &report).await.unwrap();
+            assert!(is_served(&mut link).await);
+            links.push(link);
+        }
+    }
+    for n in 10..58 {
+        crowd.push(cluster.seated(address(n), name).await);
+    }
+    for (n, link) in links.iter_mut().enumerate() {
+        assert_eq!(is_served(link).await, n < 4, "{n}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forwarded_clients_count_by_their_own_addresses() {
+    let mut cluster = Cluster::plan(3, 1, |_| {});
+    cluster.nodes.iter_mut().for_each(|node| node.config.settings.max_clients = 16);
+    let cluster = cluster.started().await;
+    // Through both followers, so that the leader is the first to be full.
+    let forwarded = async |n: usize, from| loop {
+        let ranks = cluster.by_rank().await;
+        let mut link = cluster.greet(ranks[1 + n % 2], from, None).await;
+        if let Ok(Response::Ready) = ask(&mut link, &Request::Forward(ranks[0] as u32)).await {
+            assert!(is_served(&mut link).await);
+            return (link, ranks[0]);
+        }
+    };
+    let (mut modest, leader) = within(forwarded(0, address(1))).await;
+    let (mut greedy, mut direct) = (Vec::new(), Vec::new());
+    for n in 0..14 {
+        greedy.push(within(forwarded(n, address(2))).await);
+    }
+    for _ in 0..14 {
+        direct.push(cluster.greet(leader, address(3), None).await);
+        assert!(is_served(direct.last_mut().unwrap()).await);
+    }
+    assert!(is_served(&mut modest).await);
+
+    let mut forger = Link::new(cluster.dial(leader, address(2)).await, WAIT).unwrap();
+    let hello = Hello::new(&cluster.genesis.chain(), Some(cluster.genesis.ledger[(leader + 1) % 3].key), None);
+    forger.send(&encode(&hello), &encode(&(std::net::IpAddr::from(address(4)), [7u8; 64]))).await.unwrap();
+    assert!(!is_served(&mut forger).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_submissions_keep_out_no_proof_even_from_their_own_address() {
+    let (cluster, mut stalled) = (Cluster::running(1).await, Vec::new());
+    let hello = encode(&Hello::new(&cluster.genesis.chain(), None, None));
+    let start = [encode(&(hello.len() as u32, 0u32)), hello, encode(&(1u32, MAX_REQUEST.body as u32, Request::Submit))];
+    // Nine send nearly all that they announce, and the rest none of it.
+    for n in 0..24 {
+        let mut stream = cluster.dial(0, OWN).await;
+        stream.write_all(&start.concat()).await.unwrap();
+        if n >= 15 {
+            _ = within(stream.write_all(&vec![0; MAX_REQUEST.body - 1])).await;
+        }
+        stalled.push(stream);
+    }
+    let (offence, liar) = (cluster.chain.offence(Slot(1)), cluster.chain.schedule.duty(Slot(1)).unwrap().leader);
+    let report = encode(&tidewater_inbox::Request::Report { offence, reporter: key(20).public() });
+    assert_eq!(report[0], 1, "proofs have their queue by this byte");
+    let mut link = cluster.greet(0, OWN, None).await;
+    link.send(&encode(&Request::Submit), &report).await.unwrap();
+    let answer = Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await.unwrap().0).unwrap();
+    assert!(matches!(answer, Response::Outcome(Outcome::Slashed(id)) if id == liar), "{answer:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_pages_keep_out_no_query_and_no_other_reader() {
+    let (mut cluster, mut stalled) = (Cluster::plan(1, 1, |_| {}).started().await, Vec::new());
+    let entries = [(); 10].map(|()| cluster.chain.entries(4, 50_000));
+    let large = cluster.chain.extend(cluster.chain.now(), entries);
+    cluster.chain.post(&cluster.client, &large).await;
+    cluster.settled().await;
+    for _ in 0..120 {
+        let mut link = cluster.greet(0, address(1), None).await;
+        // More than the kernel's buffers take.
+        for _ in 0..4 {
+            _ = link.send(&encode(&Request::Read(Cursor::Index(0))), &[]).await;
+        }
+        _ = link.next(WAIT).await;
+        stalled.push(link);
+    }
+    let mut link = cluster.greet(0, address(2), None).await;
+    let query = Request::Query(Query::account(key(0).public()));
+    assert!(matches!(ask(&mut link, &query).await, Ok(Response::Answer(..))));
+    assert!(matches!(ask(&mut link, &Request::Read(Cursor::Index(0))).await, Ok(Response::Page(_))));
+}
