@@ -34,7 +34,7 @@ const MAX_IDLE_LINKS: usize = 24;
 pub enum Message {
     /// [`Pulse`].
     Ping,
-    /// [`Standing`](crate::raft::rejoin::Standing). The message and its answer both have [`RULES`] as body.
+    /// With [`RULES`] as body. Nothing, with those and a [`Standing`](crate::raft::rejoin::Standing) as body.
     Stand,
     /// Raft's.
     Append(AppendEntriesRequest<Types>),
@@ -147,15 +147,19 @@ fn reply(value: impl Serialize) -> io::Result<(Vec<u8>, Bytes)> {
     Ok((postcard::to_stdvec(&Ok::<_, String>(value)).map_err(invalid)?, Bytes::new()))
 }
 
+fn reply_in_body(value: impl Serialize) -> io::Result<(Vec<u8>, Bytes)> {
+    Ok((reply(())?.0, postcard::to_stdvec(&value).map_err(invalid)?.into()))
+}
+
 async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(Vec<u8>, Bytes)> {
     let raft = || shared.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"));
     match message {
         Message::Ping => reply(shared.pulse()),
-        Message::Stand if body[..] == [RULES] => Ok((reply(shared.standing())?.0, body)),
+        Message::Stand if body[..] == [RULES] => reply_in_body((RULES, shared.standing())),
         Message::Stand => Err(io::Error::other(OTHER_RULES)),
         Message::Image => {
             let image = shared.journal.image().clone();
-            Ok((reply(())?.0, postcard::to_stdvec(&image).map_err(invalid)?.into()))
+            reply_in_body(image)
         }
         Message::Append(request) => {
             reply(raft()?.append_entries(request).await.map_err(io::Error::other)?.map_err(StreamAppendError::from))

@@ -4,7 +4,7 @@ use std::{
     future::Future,
     io,
     net::SocketAddr,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, wire::Response};
 use tidewater_names::Names;
-use tidewater_rules::{Genesis, Hash, Schedule, SecretKey, Slot, encode};
+use tidewater_rules::{Genesis, Hash, PublicKey, Schedule, SecretKey, Slot, encode};
 use tidewater_store::{Disk, claim_folder};
 use tokio::{
     net::TcpSocket,
@@ -38,7 +38,7 @@ use crate::{
     raft::{
         self, Encoded, Raft,
         image::Image,
-        journal::Journal,
+        journal::{self, Journal},
         machine::{Alive, Machine, Views},
         network::Network,
         replay::Mismatch,
@@ -49,6 +49,7 @@ use crate::{
     upload::Uploads,
 };
 
+const JOURNAL: &str = "raft";
 const PING_EVERY: Duration = Duration::from_millis(250);
 /// A replica is not ready after this long without its leader, or as leader without a majority.
 const CONTACT: Duration = Duration::from_millis(1_500);
@@ -148,7 +149,24 @@ pub(crate) struct Shared {
     tasks: TaskTracker,
 }
 
+/// The place of `key` in the genesis file, and the mark of its journal.
+fn identify(genesis: &Genesis, key: PublicKey) -> io::Result<(usize, Hash)> {
+    let me = genesis.ledger.iter().position(|replica| replica.key == key);
+    let me = me.ok_or_else(|| invalid("the key belongs to no ledger replica of the genesis file"))?;
+    Ok((me, Hash::tagged("replica", &(genesis.chain().hash, key))))
+}
+
 impl Replica {
+    /// Prepares the folder of a replica whose ledger has never run. A ledger begins only once a majority has had this.
+    pub fn init(genesis: &Genesis, key: PublicKey, dir: &Path, disk: Arc<dyn Disk>) -> io::Result<()> {
+        let (_, owner) = identify(genesis, key)?;
+        let _lock = claim_folder(&*disk, dir).map_err(io::Error::other)?;
+        if disk.list(dir)?.iter().any(|name| [JOURNAL, "blocks"].contains(&name.as_str())) {
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already holds a journal or blocks"));
+        }
+        journal::create(disk, dir.join(JOURNAL), owner)
+    }
+
     /// Opens the data folder and listens. It joins the other replicas in the background: see [`Replica::status`].
     pub async fn start(config: Config, disk: Arc<dyn Disk>) -> io::Result<Replica> {
         let (listen, (release, released)) = (config.listen, oneshot::channel());
@@ -220,13 +238,11 @@ impl Shared {
         let Config { genesis, key, dir, clock: wall, gate, names, settings, .. } = config;
         genesis.validate()?;
         settings.validate()?;
-        let me = genesis.ledger.iter().position(|replica| replica.key == key.public());
-        let me = me.ok_or_else(|| invalid("the key belongs to no ledger replica of the genesis file"))?;
+        let (me, owner) = identify(&genesis, key.public())?;
         let (replicas, base) = (genesis.ledger.len(), Schedule::new(genesis.clone()));
         let lock = claim_folder(&*disk, &dir).map_err(io::Error::other)?;
         let claim = Arc::new((lock, release));
-        let journal = Journal::open(disk.clone(), dir.join("raft"), claim.clone())?;
-        let owner = Hash::tagged("replica", &(base.chain().hash, key.public()));
+        let journal = Journal::open(disk.clone(), dir.join(JOURNAL), claim.clone())?;
         if journal.image().owner.is_some_and(|found| found != owner) {
             return Err(invalid(format!("{} belongs to another chain or another replica", dir.display())));
         }

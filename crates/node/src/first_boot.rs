@@ -1,13 +1,15 @@
 //! Marking a node's first boot.
 //!
 //! An empty disk may be a lost one, so a node that finds one says nothing of earlier slots. If every gateway did so, no
-//! chain could begin. `init` is the operator's word that this key has signed nothing yet.
+//! chain could begin. `init` is the operator's word that this key has signed nothing yet. Likewise, replicas that all find empty
+//! disks found no ledger without it.
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use tidewater_client::{keys, read_genesis};
-use tidewater_store::{OsDisk, Owner, Store, claim_folder};
+use tidewater_ledger::Replica;
+use tidewater_store::{OsDisk, Owner, Store};
 
 use crate::{Config, Role, read_text, write_atomically};
 
@@ -15,8 +17,8 @@ use crate::{Config, Role, read_text, write_atomically};
 ///
 /// A note beside the key outlives the data folder, so that a wiped node is not initialised again by mistake.
 pub fn init(config: &Config) -> Result<()> {
-    let chain = read_genesis(&config.genesis)?.chain();
-    let key = keys::load(&config.key)?.public();
+    let genesis = read_genesis(&config.genesis)?;
+    let (chain, key) = (genesis.chain(), keys::load(&config.key)?.public());
     let note = config.key.with_added_extension("chains");
     let chains = if note.exists() { read_text(&note)? } else { String::new() };
     ensure!(
@@ -26,8 +28,10 @@ pub fn init(config: &Config) -> Result<()> {
         note.display()
     );
     let prepared = match config.role {
-        Role::Ledger => claim_folder(&OsDisk, &config.data_dir).map(drop),
-        Role::Gateway | Role::Follower => Store::init(&config.data_dir, &Owner { chain, key }, Arc::new(OsDisk)),
+        Role::Ledger => Replica::init(&genesis, key, &config.data_dir, Arc::new(OsDisk)).map_err(Error::from),
+        Role::Gateway | Role::Follower => {
+            Store::init(&config.data_dir, &Owner { chain, key }, Arc::new(OsDisk)).map_err(Error::from)
+        }
     };
     prepared.with_context(|| format!("cannot initialise {}", config.data_dir.display()))?;
     write_atomically(&note, &format!("{chains}{}\n", chain.hash))

@@ -24,6 +24,7 @@ use openraft::{
 };
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_ledger_client::link::invalid;
+use tidewater_rules::Hash;
 use tidewater_store::{BLOCK_BYTES, Disk, DiskFile, Mode};
 use tokio::sync::oneshot;
 
@@ -86,6 +87,11 @@ pub fn replay(path: &Path, mut rest: &[u8]) -> io::Result<Image> {
     }
 }
 
+/// Writes a journal that has nothing but its owner.
+pub fn create(disk: Arc<dyn Disk>, path: PathBuf, owner: Hash) -> io::Result<()> {
+    Writer::new(disk, path).write(&[Image::default().edited(|image| image.owner = Some(owner))])
+}
+
 impl Journal {
     /// Reads the journal. The first change must be a [`Change::Image`].
     ///
@@ -93,7 +99,7 @@ impl Journal {
     pub fn open(disk: Arc<dyn Disk>, path: PathBuf, keep: impl Send + 'static) -> io::Result<Journal> {
         let image = read(&*disk, &path)?;
         let (jobs, queue) = mpsc::channel();
-        let writer = Writer { disk, path, salt: rand::random(), file: None };
+        let writer = Writer::new(disk, path);
         thread::Builder::new().name("ledger-journal".into()).spawn(move || {
             writer.run(queue);
             drop(keep);
@@ -135,6 +141,10 @@ struct Writer {
 }
 
 impl Writer {
+    fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Writer {
+        Writer { disk, path, salt: rand::random(), file: None }
+    }
+
     fn run(mut self, queue: mpsc::Receiver<Job>) {
         while let Ok(first) = queue.recv() {
             let jobs = [first].into_iter().chain(queue.try_iter());
@@ -236,7 +246,6 @@ impl RaftLogStorage<Types> for Journal {
 #[cfg(test)]
 mod tests {
     use tidewater_faultdisk::FaultDisk;
-    use tidewater_rules::Hash;
     use tidewater_store::OsDisk;
 
     use super::*;

@@ -12,14 +12,25 @@
 
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use futures_util::future::join_all;
+use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{LogId, Vote, higher, image::Image};
-use crate::{peer::Message, replica::Shared, state::RULES};
+use super::{Entry, LogId, Vote, higher, image::Image};
+use crate::{
+    archive::blocking,
+    peer::Message,
+    replica::Shared,
+    state::{Command, RULES, State},
+};
 
 const RETRY: Duration = Duration::from_millis(50);
+/// After a survey that has failed although all have answered.
+const RETRY_REFUSED: Duration = Duration::from_secs(1);
+const UNFOUNDED: &str =
+    "no replica has the ledger's log, and only `init` founds one; if the ledger has run before, check the data folders";
 pub const OTHER_RULES: &str = "it runs a program with other rules";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,6 +40,8 @@ pub struct Standing {
     pub reach: Option<LogId>,
     /// The highest block in its archive.
     pub height: u64,
+    /// Whether it has a journal, if only the empty one that `init` writes.
+    pub has_journal: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -43,31 +56,55 @@ fn decide(own: &Standing, others: &[Standing]) -> Result<Rejoin, &'static str> {
     if reach.is_none() && all().any(|standing| standing.height > 0) {
         return Err("every Raft journal is lost, and starting anew would fork the blocks that exist");
     }
+    // A minority can have slept through the founding, or have been given `init` by mistake.
+    if reach.is_none() && 2 * all().filter(|standing| standing.has_journal).count() <= all().count() {
+        return Err(UNFOUNDED);
+    }
     let vote = all().map(|standing| standing.vote).fold(None, higher);
     Ok(Rejoin { vote, reach })
+}
+
+/// The highest block whose signatures a log has.
+fn signed_height(image: &Image) -> u64 {
+    let published = |entry: &Entry| match &entry.payload {
+        EntryPayload::Normal(command)
+            if let Ok(Command::Publish { height, .. }) = Command::try_from_slice(&command.0) =>
+        {
+            Some(height)
+        }
+        _ => None,
+    };
+    let state = image.snapshot.as_ref().and_then(|(_, state)| State::try_from_slice(state).ok());
+    let compacted = state.and_then(|state| state.latest).map_or(0, |record| record.block().height);
+    image.entries.values().filter_map(published).fold(compacted, u64::max)
 }
 
 impl Shared {
     pub fn standing(&self) -> Standing {
         let height = self.height().max(self.found_height);
         let image = self.journal.image();
-        Standing { vote: image.vote, reach: image.reach(), height }
+        Standing { vote: image.vote, reach: image.reach(), height, has_journal: image.owner.is_some() }
     }
 
     /// Waits until all the others have answered. Gives the highest vote, with the highest log if that is not its own.
     pub async fn rejoin(&self) -> Image {
         loop {
-            match self.survey().await {
-                Ok(image) => return image,
-                Err(why) if self.wait_for(why.clone()) => tracing::info!(why, "waiting to rejoin"),
-                Err(_) => {}
+            let (why, pause) = match self.ask_standings().await {
+                Ok(standings) => match self.take_highest(standings).await {
+                    Ok(image) => return image,
+                    Err(why) => (why, RETRY_REFUSED),
+                },
+                Err(why) => (why, RETRY),
+            };
+            if self.wait_for(why.clone()) {
+                tracing::info!(why, "waiting to rejoin");
             }
-            sleep(RETRY).await;
+            sleep(pause).await;
         }
     }
 
-    async fn survey(&self) -> Result<Image, String> {
-        let (replicas, others): (Vec<usize>, Vec<Standing>) = self.ask_standings().await?.into_iter().unzip();
+    async fn take_highest(&self, standings: Vec<(usize, Standing)>) -> Result<Image, String> {
+        let (replicas, others): (Vec<usize>, Vec<Standing>) = standings.into_iter().unzip();
         let own = self.standing();
         let Rejoin { vote, reach } = decide(&own, &others)?;
         let mut image = Image::default();
@@ -76,18 +113,28 @@ impl Shared {
             let copy = self.image_of(replicas[at]).await.filter(|copy| copy.reach() >= reach);
             image = copy.ok_or("the replica with the highest log has not handed it over")?;
         }
+        let highest = if image.reach().is_some() { image.clone() } else { self.journal.image().clone() };
+        let logged = blocking(move || signed_height(&highest)).await;
+        let archived = others.iter().fold(own.height, |height, other| height.max(other.height));
+        if logged < archived {
+            return Err(format!(
+                "no Raft journal goes beyond block {logged}, and going on from there would fork the blocks up to {archived}"
+            ));
+        }
         image.vote = higher(image.vote, vote);
         Ok(image)
     }
 
     /// Gives the standing of every other replica, or says whose is missing.
     async fn ask_standings(&self) -> Result<Vec<(usize, Standing)>, String> {
-        let ask = async |replica| (replica, self.peers.call(replica, &Message::Stand, &[RULES]).await);
+        let ask = async |replica| (replica, self.peers.call::<()>(replica, &Message::Stand, &[RULES]).await);
         let (mut standings, mut silent, mut unlike) = (Vec::new(), Vec::new(), Vec::new());
         for (replica, answer) in join_all(self.peers.others().map(ask)).await {
             let name = self.base.genesis().ledger[replica].name.as_str();
             match answer {
-                Ok((standing, rules)) if rules[..] == [RULES] => standings.push((replica, standing)),
+                Ok(((), body)) if let Ok((RULES, standing)) = postcard::from_bytes(&body) => {
+                    standings.push((replica, standing))
+                }
                 Err(error) if error.to_string() != OTHER_RULES => silent.push(name),
                 _ => unlike.push(name),
             }
@@ -110,7 +157,6 @@ impl Shared {
 mod tests {
     use std::sync::Arc;
 
-    use borsh::BorshDeserialize;
     use tidewater_ledger_client::{
         link::{Link, MAX_REQUEST},
         system_clock,
@@ -168,13 +214,13 @@ mod tests {
         };
         tokio::time::timeout(wait, says_why).await.unwrap();
         let peers = Peers::new(base, key(21), 1, None, Default::default());
-        assert_eq!(peers.call::<Standing>(0, &Message::Stand, &[]).await.unwrap_err().to_string(), OTHER_RULES);
-        assert!(peers.call::<Standing>(0, &Message::Stand, &[RULES]).await.is_ok());
+        assert_eq!(peers.call::<()>(0, &Message::Stand, &[]).await.unwrap_err().to_string(), OTHER_RULES);
+        assert!(peers.call::<()>(0, &Message::Stand, &[RULES]).await.is_ok());
     }
 
     fn intact(term: u64, index: u64) -> Standing {
         let vote = Vote::new_committed(term, 1);
-        Standing { vote: Some(vote), reach: Some(LogId::new(vote.leader_id, index)), height: 1 }
+        Standing { vote: Some(vote), reach: Some(LogId::new(vote.leader_id, index)), height: 1, has_journal: true }
     }
 
     fn blank() -> Standing {
@@ -191,7 +237,11 @@ mod tests {
 
     #[test]
     fn a_chain_starts_only_once() {
-        assert_eq!(decide(&blank(), &[blank(), blank()]), Ok(Rejoin { vote: None, reach: None }));
-        assert!(decide(&blank(), &[blank(), Standing { height: 4, ..blank() }]).is_err());
+        let founder = || Standing { has_journal: true, ..blank() };
+        assert_eq!(decide(&blank(), &[founder(), founder()]), Ok(Rejoin { vote: None, reach: None }));
+        assert!(decide(&founder(), &[founder(), Standing { height: 4, ..blank() }]).is_err());
+        assert_eq!(decide(&blank(), &[blank(), blank()]), Err(UNFOUNDED));
+        assert_eq!(decide(&founder(), &[blank(), blank()]), Err(UNFOUNDED));
+        assert_eq!(decide(&founder(), &[founder(), blank(), blank()]), Err(UNFOUNDED));
     }
 }

@@ -108,6 +108,7 @@ impl Cluster {
                 names: Default::default(),
                 settings: Settings { snapshot_entries: 16, ..Settings::default() },
             };
+            Replica::init(&genesis, config.key.public(), &config.dir, Arc::new(tidewater_store::OsDisk)).unwrap();
             Node { replica: None, config, disk: FaultDisk::new(), cut, skew_ms }
         };
         let (nodes, client) = ((0..replicas).map(node).collect(), Client::new(genesis.clone()));

@@ -2,6 +2,7 @@
 mod common;
 mod crowd;
 mod faults;
+mod founding;
 mod late;
 mod reach;
 mod service;
