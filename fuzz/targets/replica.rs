@@ -42,7 +42,7 @@ mod secure;
 mod serve;
 #[path = "../../crates/ledger/src/state.rs"]
 mod state;
-#[path = "../../crates/ledger/src/upload.rs"]
+#[path = "../../crates/ledger/src/upload/mod.rs"]
 mod upload;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {

@@ -15,13 +15,13 @@ use crate::{
 };
 
 /// The largest batch, by [`Segment::size`].
-const MAX_BATCH_BYTES: u64 = 512 * 1024 * 1024;
+pub const MAX_BATCH_BYTES: u64 = 512 * 1024 * 1024;
 /// How many slots a poster's clock may run ahead of the ledger's.
 const EARLY_SLOTS: u64 = 1;
 /// How many slots after its own a small batch may arrive.
 const LATE_SLOTS: u64 = 2;
 /// A batch gets one more slot for each so many bytes: an upload at 32 Mbit/s is in time.
-const BYTES_PER_LATE_SLOT: u64 = 8_000_000;
+pub const BYTES_PER_LATE_SLOT: u64 = 8_000_000;
 
 /// "As leader of `slot`, I post the log up to this checkpoint." The checkpoint commits to all of the batch's data.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +67,17 @@ pub struct BatchSummary {
     pub opened: Vec<Slot>,
     /// The gateways whose signatures it holds.
     pub signers: BTreeSet<GatewayId>,
+}
+
+impl BatchSummary {
+    /// Adds what follows it, whose poster then stands for the whole.
+    pub fn append(&mut self, next: &BatchSummary) {
+        (self.slot, self.tip) = (next.slot, next.tip);
+        self.bytes += next.bytes;
+        self.fragments.extend(&next.fragments);
+        self.opened.extend(&next.opened);
+        self.signers.extend(&next.signers);
+    }
 }
 
 /// Checks a batch piece by piece, keeping only its summary.
@@ -131,6 +142,11 @@ impl BatchCheck {
             summary.signers.extend(seals.iter().map(|seal| seal.signer));
         }
         Ok(())
+    }
+
+    /// The summary of the pieces so far. Nothing shows that they are the log until a checkpoint follows.
+    pub fn so_far(self) -> BatchSummary {
+        BatchSummary { tip: self.last.unwrap_or(self.summary.tip), ..self.summary }
     }
 
     pub fn finish(self) -> Result<BatchSummary, Rejection> {

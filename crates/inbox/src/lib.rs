@@ -22,7 +22,7 @@ mod slashing;
 mod state;
 
 pub use accounts::Account;
-pub use batch::{BatchCheck, BatchSummary, Posting, check_batch};
+pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, MAX_BATCH_BYTES, Posting, check_batch};
 pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};

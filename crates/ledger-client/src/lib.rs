@@ -5,6 +5,7 @@ mod client;
 pub mod link;
 mod page;
 mod time;
+mod upload;
 pub mod wire;
 
 use std::{
@@ -17,6 +18,7 @@ pub use client::{Client, Error, PATIENCE};
 pub use link::{Direction, Gate};
 pub use page::{Page, Pages};
 pub use time::{CLOCK_TOLERANCE_MS, ClockOffsets, ClockReport, Times};
+pub use upload::Upload;
 pub use wire::{Cursor, Head, Status};
 
 /// Reads a wall clock, in Unix milliseconds.

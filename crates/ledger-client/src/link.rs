@@ -21,6 +21,8 @@ pub const MAX_REQUEST: Lengths = Lengths { head: 32 << 10, body: 8 << 20 };
 pub const MAX_RESPONSE: Lengths = Lengths { head: 8 << 20, body: MAX_REQUEST.body };
 /// How often a replica shows that it is still working on an answer.
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
+/// How long a large frame may stand still. On a lossy line TCP waits for seconds, and a new connection loses what was sent.
+pub const BULK_PATIENCE: Duration = Duration::from_secs(8);
 const SPLICE_BYTES: usize = 32 << 10;
 /// The most that passes a [`Gate`] at once.
 const GATED_PIECE_BYTES: usize = 64 << 10;
@@ -140,12 +142,21 @@ impl Link {
 
     /// Reads a head or a body of `length` bytes, which the caller has found acceptable.
     pub async fn read(&mut self, length: usize) -> io::Result<Bytes> {
-        let mut bytes = Vec::with_capacity(length);
+        self.read_part(length, false).await
+    }
+
+    async fn read_part(&mut self, length: usize, telling: bool) -> io::Result<Bytes> {
+        let (mut bytes, mut told_at) = (Vec::with_capacity(length), Instant::now());
+        let patience = if telling { BULK_PATIENCE } else { self.patience };
         while bytes.len() < length {
             let piece = self.piece_bytes().min(length - bytes.len());
-            match timeout(self.patience, self.stream.read_buf(&mut (&mut bytes).limit(piece))).await?? {
+            match timeout(patience, self.stream.read_buf(&mut (&mut bytes).limit(piece))).await?? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 read => self.carry(Direction::In, read).await,
+            }
+            if telling && told_at.elapsed() >= KEEP_ALIVE {
+                self.send(&[], &[]).await?;
+                told_at = Instant::now();
             }
         }
         Ok(bytes.into())
@@ -161,11 +172,21 @@ impl Link {
 
     /// Reads the head and the body of the next frame, neither of which may be longer than its limit.
     pub async fn receive(&mut self, wait: Duration, limit: Lengths) -> io::Result<(Bytes, Bytes)> {
+        self.receive_frame(wait, limit, false).await
+    }
+
+    /// Like [`Link::receive`] for a request, with keep-alives while it arrives. On a slow line that goes on long after its
+    /// sender has written it, and has begun to wait for the answer.
+    pub async fn receive_telling(&mut self, wait: Duration, limit: Lengths) -> io::Result<(Bytes, Bytes)> {
+        self.receive_frame(wait, limit, true).await
+    }
+
+    async fn receive_frame(&mut self, wait: Duration, limit: Lengths, telling: bool) -> io::Result<(Bytes, Bytes)> {
         let lengths = self.next(wait).await?;
         if lengths.head > limit.head || lengths.body > limit.body {
             return Err(invalid("the frame is too long"));
         }
-        Ok((self.read(lengths.head).await?, self.read(lengths.body).await?))
+        Ok((self.read_part(lengths.head, telling).await?, self.read_part(lengths.body, telling).await?))
     }
 
     /// Passes bytes both ways between two links, until one closes or both have been silent for `idle`.

@@ -82,6 +82,10 @@ pub enum Request {
     /// After [`Response::Ready`] the connection leads to the replica at this place, which must be the leader.
     Forward(u32),
     Time(Option<ClockReport>),
+    /// Like [`Request::Tip`], for a poster that can go on from where an unfinished upload stopped.
+    Starts,
+    /// A [`Request::Piece`] that is answered with [`Response::Ready`] once the next may come.
+    Step,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -106,6 +110,8 @@ pub enum Response {
         why: String,
     },
     Time(Times),
+    /// The fragments that an upload can follow: the inbox's tip, and then some that may or may not be on the log.
+    Starts(Vec<Header>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -83,6 +83,11 @@ impl Shared {
                 self.uploads.quiet().await;
                 Some(Response::Tip(*self.views.state.borrow().inbox.tip()))
             }
+            Request::Starts => {
+                self.leading()?;
+                self.uploads.quiet().await;
+                Some(Response::Starts(self.upload_starts()))
+            }
             Request::Query(query) => self.query(&query).await?,
             _ => {
                 if let Some(reply) = self.archived(request).await? {

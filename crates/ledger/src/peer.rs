@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_ledger_client::{
     Gate,
-    link::{Link, invalid},
+    link::{BULK_PATIENCE, Link, invalid},
 };
 use tidewater_names::Names;
 use tidewater_rules::{Schedule, SecretKey};
@@ -24,8 +24,10 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_millis(1_500);
-/// The longest that a call may take, even while the other end shows that it is alive.
+/// The longest that a small call may take, even while the other end shows that it is alive.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A message has a second more for each so many bytes, which the other end confirms as they arrive.
+const LEAST_BYTES_PER_S: u64 = 2_000;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_IDLE_LINKS: usize = 24;
 
@@ -108,9 +110,12 @@ impl Peers {
         body: &[u8],
     ) -> io::Result<(T, Bytes)> {
         let mut link = self.link(replica).await?;
-        link.link.max_busy = limit;
-        link.send(&postcard::to_stdvec(message).map_err(invalid)?, body).await?;
-        let (head, body) = timeout(CALL_TIMEOUT, link.receive(PATIENCE.min(limit))).await??;
+        let head = postcard::to_stdvec(message).map_err(invalid)?;
+        let way = Duration::from_secs((head.len() + body.len()) as u64 / LEAST_BYTES_PER_S);
+        let more = |silence: Duration| (silence + way).min(BULK_PATIENCE);
+        (link.link.max_busy, link.link.patience) = (limit + way, more(PATIENCE));
+        link.send(&head, body).await?;
+        let (head, body) = timeout(CALL_TIMEOUT + way, link.receive(more(PATIENCE.min(limit)))).await??;
         let mut idle = self.idle[replica].lock();
         if idle.len() < MAX_IDLE_LINKS {
             idle.push(link);
@@ -133,8 +138,11 @@ impl Peers {
 pub async fn serve(shared: Arc<Shared>, mut link: SecureLink) -> io::Result<()> {
     link.link.patience = PATIENCE;
     loop {
-        let (head, body) = link.receive(IDLE_TIMEOUT).await?;
+        let (head, body) = link.receive_telling(IDLE_TIMEOUT).await?;
         let message = postcard::from_bytes(&head).map_err(invalid)?;
+        if matches!(message, Message::Stand) {
+            link.link.busy(shared.note_start(&link.peer)).await?;
+        }
         let (head, body) = match link.link.busy(answer(&shared, message, body)).await? {
             Ok(answer) => answer,
             Err(error) => (postcard::to_stdvec(&Err::<(), _>(error.to_string())).map_err(invalid)?, Bytes::new()),

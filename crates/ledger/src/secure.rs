@@ -31,6 +31,7 @@ impl Tagger {
 
 pub struct SecureLink {
     pub link: Link,
+    pub peer: PublicKey,
     sent: Tagger,
     received: Tagger,
 }
@@ -76,7 +77,7 @@ impl Handshake<'_> {
         }
         let shared = secret.diffie_hellman(&theirs.into());
         let tagger = |transcript: Hash| Tagger(blake3::keyed_hash(shared.as_bytes(), &transcript.0).into(), 0);
-        Ok(SecureLink { link, sent: tagger(sent), received: tagger(received) })
+        Ok(SecureLink { link, peer: self.peer, sent: tagger(sent), received: tagger(received) })
     }
 }
 
@@ -86,7 +87,17 @@ impl SecureLink {
     }
 
     pub async fn receive(&mut self, wait: Duration) -> io::Result<(Bytes, Bytes)> {
-        let (mut head, body) = self.link.receive(wait, LIMIT).await?;
+        let frame = self.link.receive(wait, LIMIT).await?;
+        self.untag(frame)
+    }
+
+    /// See [`Link::receive_telling`].
+    pub async fn receive_telling(&mut self, wait: Duration) -> io::Result<(Bytes, Bytes)> {
+        let frame = self.link.receive_telling(wait, LIMIT).await?;
+        self.untag(frame)
+    }
+
+    fn untag(&mut self, (mut head, body): (Bytes, Bytes)) -> io::Result<(Bytes, Bytes)> {
         let tag = head.split_off(head.len().saturating_sub(blake3::OUT_LEN));
         if self.received.next(&head, &body) == tag[..] { Ok((head, body)) } else { Err(invalid("a tag is wrong")) }
     }

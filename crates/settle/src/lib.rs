@@ -30,7 +30,7 @@ use crate::{epochs::Epochs, report::Reports, time::LedgerTimes};
 pub struct Settings {
     /// A node that is further behind the settled log than this skips ahead, and leaves the part between to the ledger.
     pub max_catch_up_slots: u64,
-    /// The size of a batch while there is a backlog. It is passed only where checkpoints are further apart.
+    /// The most that a gateway posts in one piece. It sends less on a slow or lossy line, and never much over 2 MiB.
     pub batch_bytes: usize,
 }
 

@@ -5,14 +5,16 @@ mod common;
 
 use std::{
     path::Path,
+    pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use common::*;
 use parking_lot::Mutex;
 use tidewater_inbox::{Query, Standing};
-use tidewater_ledger_client::{ClockOffsets, system_clock};
-use tidewater_rules::{Genesis, Level, Offence, Record, Segment, Slot, VALIDITY_SLOTS, Verify};
+use tidewater_ledger_client::{Client, ClockOffsets, Direction, Gate, system_clock};
+use tidewater_rules::{Genesis, Level, Offence, PublicKey, Record, Segment, Slot, VALIDITY_SLOTS, Verify};
 use tidewater_settle::{Config, Settings, Settler, Update};
 use tidewater_store::{Log, Options, OsDisk, Owner, Store, Writer};
 use tokio::{sync::mpsc, task::JoinSet};
@@ -102,6 +104,38 @@ async fn leaders_post_what_is_final_and_drain_a_backlog() {
     assert_eq!(gateways.iter().map(fetched).sum::<u64>(), 0);
 }
 
+/// One line to the ledger, which all that pass through it share.
+struct Line(tokio::sync::Mutex<()>);
+
+impl Gate for Line {
+    fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(async {})
+    }
+
+    fn carry(&self, _: Option<PublicKey>, _: Direction, bytes: usize) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        const BYTES_PER_S: f64 = 400_000.0;
+        Box::pin(async move {
+            if bytes > 4_096 {
+                let _turn = self.0.lock().await;
+                tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S)).await;
+            }
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stretch_between_checkpoints_settles_on_a_line_that_needs_several_turns_for_it() {
+    let mut cluster = Cluster::plan(1, 1, |_| {}).started().await;
+    cluster.client = cluster.client.clone().with_gate(key(0).public(), Some(Arc::new(Line(Default::default()))));
+    let gateways: Vec<Node> = (0..GATEWAYS).map(|n| node(&cluster, n, Settings::default())).collect();
+    let stretch = cluster.chain.extend(Slot(1), vec![cluster.chain.entries(1, 50_000); 60]);
+    gateways.iter().for_each(|gateway| append(&gateway.writer, &stretch));
+    until(|| gateways[0].log.settled_position() == cluster.chain.tip.position()).await;
+    assert!(gateways.iter().filter(|gateway| gateway.settler.status().posted_bytes > 0).count() > 1);
+    cluster.client = Client::new(cluster.genesis.clone());
+    cluster.check().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger() {
     let short = |genesis: &mut Genesis| (genesis.epoch_slots, genesis.lookahead_slots) = (4, 8);
@@ -148,7 +182,7 @@ async fn a_proof_outlasts_a_stopped_ledger_and_reaches_every_node() {
     let offence = cluster.chain.offence(Slot(1));
     reporter.settler.report(offence.clone());
     // Longer than a gateway waits before its first attempt.
-    tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
+    tokio::time::sleep(Duration::from_millis(1_200)).await;
     cluster.start(0).await;
     until(|| !bystander.seen.lock().offences.is_empty()).await;
     assert_eq!(bystander.seen.lock().offences, [offence]);

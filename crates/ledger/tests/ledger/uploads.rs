@@ -1,0 +1,109 @@
+//! Uploads that are slow, cut short, or made by a liar.
+
+use std::sync::Arc;
+
+use tidewater_inbox::Posting;
+use tidewater_ledger_client::{Client, Upload};
+use tidewater_rules::{Entries, Fragment, Segment, Slot};
+
+use crate::common::*;
+
+/// Some of a batch's fragments, with its checkpoint if they end it.
+fn piece(batch: &Segment, range: std::ops::Range<usize>) -> Segment {
+    let certificates = if range.end == batch.fragments.len() { batch.certificates.clone() } else { Vec::new() };
+    Segment { fragments: batch.fragments[range].to_vec(), certificates }
+}
+
+/// An upload by the leader of the slot that `choose` makes of the present one.
+async fn begin<'a>(client: &'a Client, chain: &Chain, batch: &Segment, choose: impl Fn(Slot) -> Slot) -> Upload<'a> {
+    within(async {
+        loop {
+            let slot = choose(chain.now());
+            let posting =
+                Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, batch.certificates[0].clone());
+            match client.upload(&posting).await {
+                Ok(upload) => return upload,
+                Err(_) => pause().await,
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_next_poster_goes_on_from_an_upload_that_broke_off_whatever_a_liar_adds() {
+    let mut cluster = Cluster::running(3).await;
+    let (client, chain) = (cluster.client.clone(), &mut cluster.chain);
+    let batch = chain.small(chain.tip.slot);
+    let (first, honest) = (batch.fragments[0].header().header, chain.now() + 1);
+    begin(&client, chain, &batch, |now| now.max(honest)).await.send(&piece(&batch, 0..1)).await.unwrap();
+
+    let fork =
+        Fragment::sign(chain.schedule.chain(), &chain.leader(first.slot), &first, None, chain.entries(1, 1), false);
+    let lie = Segment { fragments: vec![Arc::new(fork)], certificates: Vec::new() };
+    let mut liar = begin(&client, chain, &batch, |now| now).await;
+    liar.send(&lie).await.unwrap();
+    assert!(client.upload_starts().await.unwrap().contains(lie.fragments[0].header()));
+
+    let mut next = begin(&client, chain, &batch, |now| now + 1).await;
+    next.send(&piece(&batch, 1..3)).await.unwrap();
+    next.finish().await.unwrap();
+    assert_eq!(client.upload_starts().await.unwrap(), [chain.tip]);
+    cluster.settled().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_counts_though_the_turn_ends_while_it_is_sent_and_though_its_upload_goes_no_further() {
+    let mut cluster = Cluster::plan(1, 4, |_| {}).started().await;
+    let (client, chain) = (cluster.client.clone(), &mut cluster.chain);
+    let batch = chain.small(Slot(1));
+    let mut further = Chain { schedule: chain.schedule.clone(), tip: chain.tip, headers: Vec::new() };
+    let later = further.extend(Slot(1), [Entries::default()]);
+    let mut upload = begin(&client, chain, &later, |now| now - 2).await;
+    let over_ms = cluster.genesis.slot_start_ms(chain.now() + 1);
+    within(async {
+        while client.latest().await.unwrap().is_none_or(|head| head.block.value.time_ms < over_ms) {
+            pause().await;
+        }
+    })
+    .await;
+    let refusal = upload.send(&batch).await.unwrap_err();
+    assert!(refusal.to_string().contains("but the ledger is in slot"), "{refusal}");
+    cluster.settled().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_whose_holder_was_wiped_is_stored_again_before_its_batch_is_accepted() {
+    // No block comes, so no replica fetches the piece for one.
+    let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 200_000).started().await;
+    let (client, ranks) = (cluster.client.clone(), cluster.by_rank().await);
+    let (holder, absent) = (ranks[1], ranks[2]);
+    let batch = cluster.chain.small(Slot(1));
+    let holds_first = |cluster: &Cluster, n| {
+        let files = std::fs::read_dir(cluster.data(n).join("pieces/0/0")).into_iter().flatten();
+        files.flatten().any(|file| file.file_name().to_string_lossy().starts_with("1-0-"))
+    };
+    cluster.stop(absent).await;
+    let mut upload = begin(&client, &cluster.chain, &batch, |now| now + 1).await;
+    upload.send(&piece(&batch, 0..1)).await.unwrap();
+    // It has no checkpoint, and is refused only once it is stored.
+    assert!(upload.finish().await.unwrap_err().to_string().contains("lacks the batch's checkpoint"));
+    cluster.stop(holder).await;
+    std::fs::remove_dir_all(cluster.data(holder).join("pieces")).unwrap();
+    cluster.start(holder).await;
+    cluster.start(absent).await;
+    cluster.all_ready().await;
+
+    let rest = async |from| {
+        let mut upload = begin(&client, &cluster.chain, &batch, |now| now + 1).await;
+        upload.send(&piece(&batch, from..3)).await?;
+        upload.finish().await
+    };
+    // Another replica may lead by now, and that one has no stage.
+    if rest(1).await.is_err() {
+        cluster.chain.post(&client, &batch).await;
+    }
+    assert!((0..3).filter(|&n| holds_first(&cluster, n)).count() >= 2);
+}
