@@ -68,9 +68,18 @@ export class Client {
     return signTransaction(this.verifier.chain, key, nonce, await this.#clock.expiry(patience(options)), bytes);
   }
 
-  /** Signs, submits and waits. After `UnconfirmedError`, retry with `submit`: a second `send` is a second transaction. */
+  /**
+   * Signs, submits and waits. After `UnconfirmedError`, retry with `submit`: a second `send` is a second transaction.
+   * A signal that fires after the signing gives that error too, since the caller has no other way to the bytes.
+   */
   async send(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Preconfirmation> {
-    return this.#submit(await this.sign(key, payload, options), options);
+    const transaction = await this.sign(key, payload, options);
+    options.signal?.throwIfAborted();
+    return this.#submit(transaction, options).catch((error: unknown) => {
+      if (!options.signal?.aborted || error !== options.signal.reason) throw error;
+      const interrupted = new Error("the send was interrupted", { cause: error });
+      throw new UnconfirmedError(transaction.bytes, new NoAnswerError(new Map([[this.#nodes.first, interrupted]])));
+    });
   }
 
   /** Submits signed bytes through as many gateways as it takes. They are ordered once, however often they are sent. */
@@ -108,12 +117,8 @@ export class Client {
 
   /** After no gateway gave a promise: finds one from an earlier submission, or throws the error that says what to do. */
   async #recover(transaction: Transaction, failed: NoAnswerError, options: CallOptions): Promise<Preconfirmation> {
-    const refusals = [...failed.failures.values()].flatMap((failure) =>
-      failure instanceof NodeError && failure.retryAfterMs === null ? [failure.reason] : [],
-    );
-    if (refusals.length === 0) throw new UnconfirmedError(transaction.bytes, failed);
-    const tooFar = refusals.includes("expiry_too_far") && this.#clock.isOutOfReach(transaction.expiry);
-    check(!tooFar, `the transaction's expiry, slot ${transaction.expiry}, is too far ahead`);
+    const isForGood = (failure: Error) => failure instanceof NodeError && failure.retryAfterMs === null;
+    if (![...failed.failures.values()].some(isForGood)) throw new UnconfirmedError(transaction.bytes, failed);
     const inquiry = new Inquiry(this.#nodes.fork(), patience(options), transaction);
     const found = await inquiry.settle({ wait: false }).catch((error: unknown) => {
       throw error instanceof NoAnswerError ? new UnconfirmedError(transaction.bytes, failed) : error;
@@ -145,7 +150,7 @@ export class Client {
       if (!promise) throw new NodeError(`the entry is not ${lasting} yet`, "unknown", 0);
       return promise;
     });
-    if (winner.id !== held.id) throw new BrokenPromiseError(held);
+    if (winner.id !== held.id) throw new BrokenPromiseError(held, transactionOf(held)?.bytes);
     return preconfirmation(this.verifier, winner, transactionOf(held));
   }
 

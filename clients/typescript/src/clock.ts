@@ -2,7 +2,6 @@ import { check, NodeError } from "./errors.js";
 import { Status } from "./formats.js";
 import type { Nodes, Patience } from "./nodes.js";
 import { SLOT_MS, slotAt } from "./schedule.js";
-import { VALIDITY_SLOTS } from "./transaction.js";
 import type { Verifier } from "./verifier.js";
 
 /** A gateway takes an expiry from 0 to 30 slots ahead, so this leaves room for error on both sides. */
@@ -28,12 +27,6 @@ export class Clock {
 
   forget() {
     this.#reading = undefined;
-  }
-
-  /** Whether an expiry lies beyond any slot that can be scheduled yet, by this machine's clock. */
-  isOutOfReach(expiry: number): boolean {
-    const { genesis } = this.verifier;
-    return expiry > slotAt(genesis, Date.now()) + genesis.lookahead_slots + genesis.epoch_slots + VALIDITY_SLOTS;
   }
 
   async expiry(patience: Patience): Promise<number> {

@@ -54,11 +54,20 @@ export class ExpiredError extends Error {
   }
 }
 
-/** Another transaction has the promised position for good. Pass `preconfirmation` to `Client.claim`. */
+/**
+ * Another transaction has the promised position for good, and `Client.claim` gets compensation for that. The transaction
+ * itself is usually ordered again, so do not sign its payload again unless `Client.outcome` says `never_ordered`.
+ */
 export class BrokenPromiseError extends Error {
   override name = "BrokenPromiseError";
-  constructor(readonly preconfirmation: Preconfirmation) {
-    super(`another transaction took index ${preconfirmation.index}`);
+  constructor(
+    readonly preconfirmation: Preconfirmation,
+    /** For `submit` or `outcome`. Absent only if the preconfirmation has none. */
+    readonly transaction?: Uint8Array,
+  ) {
+    super(
+      `another transaction took index ${preconfirmation.index}; this one may be ordered again, so ask for its outcome`,
+    );
   }
 }
 

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { bytesToHex } from "@noble/hashes/utils.js";
 import {
+  BrokenPromiseError,
   Client,
   ExpiredError,
   InvalidError,
@@ -11,7 +13,7 @@ import {
   UnconfirmedError,
 } from "@tidewater/client";
 
-import { Branch, chain, genesis, type Methods, reads, refuse, serve, transaction, user } from "./mock.js";
+import { Branch, chain, genesis, type Methods, type Params, reads, refuse, serve, transaction, user } from "./mock.js";
 
 const SHORT = { timeoutMs: 1500 };
 /** Valid in slots 8 to 40. */
@@ -91,5 +93,37 @@ test("a transaction that no gateway could take is invalid, and not worth another
   const altered = sign(chain, 20).fill(1, 61, 62);
   await assert.rejects(client.submit(altered), new InvalidError("the sender's signature is wrong"));
   await assert.rejects(client.submit(sign("ab".repeat(32), 20)), /InvalidError.*another chain/);
-  await assert.rejects(client.submit(sign(chain, Date.now())), /InvalidError.*expiry/);
+});
+
+test("no word of a gateway ends a submission, whatever this machine's clock says of the expiry", async (context) => {
+  const { bytes } = transaction("far ahead", 900_000);
+  for (const cause of ["expiry_too_far", "bad_signature", "not_a_gateway", "expired"]) {
+    const client = new Client(genesis, [await serve(context, forgetful(new Branch("a"), cause))]);
+    await assert.rejects(client.submit(bytes), { name: "UnconfirmedError", transaction: bytes });
+  }
+});
+
+test("a send that is interrupted gives the bytes that have left", async (context) => {
+  const stop = new AbortController();
+  let offered = "";
+  const tw_submit = (params: Params) => ((offered = params.transaction), stop.abort(), new Promise(() => undefined));
+  const client = new Client(genesis, [await serve(context, { ...forgetful(new Branch("a")), tw_submit })]);
+  const hasBytes = (error: unknown) => error instanceof UnconfirmedError && bytesToHex(error.transaction) === offered;
+  await assert.rejects(client.send(user, "pay", { signal: stop.signal }), hasBytes);
+});
+
+test("a broken promise leads to the outcome of its transaction", async (context) => {
+  const [loser, winner] = [new Branch("ab"), new Branch("aXb")];
+  winner.final = 3;
+  const url = await serve(context, {
+    ...reads(() => winner),
+    tw_submit: () => loser.promise(1, "saved"),
+    tw_outcome: () => ({ promise: winner.promise(2, "final"), checkpoint: winner.checkpoint() }),
+  });
+  const client = new Client(genesis, [url]);
+  const error = await client.submit(transaction("b").bytes, { wait: "final" }).catch((error: unknown) => error);
+  assert(error instanceof BrokenPromiseError && error.transaction);
+  assert.match(error.message, /outcome/);
+  const found = await client.outcome(error.transaction);
+  assert.equal(found.outcome === "ordered" && found.preconfirmation.index, 2);
 });

@@ -165,7 +165,7 @@ impl Waiting {
         let at = At { index: promise.index, level: self.level, timeout_ms: MAX_WAIT_MS };
         match Box::pin(peer.await_promise(at)).await {
             Ok(Some(winner)) if winner.id == id => Ok(winner),
-            Ok(Some(_)) => Err(unknown("its leader signed a conflicting fragment, which has won")),
+            Ok(Some(_)) => Err(unknown("another entry has taken its position, and it may be ordered again")),
             _ => Err(unknown("it was saved, but the evidence for more is not at hand")),
         }
     }

@@ -4,7 +4,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -100,6 +100,19 @@ impl Client {
         Err(failure.expect("a client has at least one node"))
     }
 
+    /// The first answer that is not null. `None` if some node answered, and none that did has one.
+    pub(crate) async fn find<T, F: Future<Output = Result<Option<T>, Error>>>(
+        &self,
+        question: impl Fn(Rpc) -> F,
+    ) -> Result<Option<T>, Error> {
+        let is_answered = AtomicBool::new(false);
+        let found = self.ask(|node| async {
+            let absent = node.no_answer("it has none");
+            question(node).await?.ok_or(absent).inspect_err(|_| is_answered.store(true, Relaxed))
+        });
+        found.await.map(Some).or_else(|error| if is_answered.load(Relaxed) { Ok(None) } else { Err(error) })
+    }
+
     /// Makes sure that the verifier knows the schedule of `slot`.
     pub async fn learn_slot(&self, slot: Slot) -> Result<(), Error> {
         if self.verifier.schedule().epoch(slot).is_ok() {
@@ -150,18 +163,17 @@ impl Client {
         if same { Ok(status) } else { Err(Error::WrongChain { url: node.url(), chain: status.chain }) }
     }
 
-    /// The strongest promise for a transaction. `None` is only a node's word that it holds none: to learn whether the
-    /// transaction went through, call [`Client::outcome`].
+    /// A promise for a transaction, from the first node that has one. `None` is only the nodes' word that they hold none:
+    /// to learn whether the transaction went through, call [`Client::outcome`].
     pub async fn lookup(&self, id: Hash) -> Result<Option<Promise>, Error> {
-        self.ask(|node| async move {
-            let Some(promise) = node.call::<Option<Promise>>("tw_lookup", Lookup { id }).await? else {
-                return Ok(None);
-            };
-            require(promise.id == id, "the promise is for another transaction")?;
-            self.verify_promise(&promise, Level::Saved).await?;
-            Ok(Some(promise))
-        })
-        .await
+        self.find(|node| self.lookup_at(node, id)).await
+    }
+
+    pub(crate) async fn lookup_at(&self, node: Rpc, id: Hash) -> Result<Option<Promise>, Error> {
+        let Some(promise) = node.call::<Option<Promise>>("tw_lookup", Lookup { id }).await? else { return Ok(None) };
+        require(promise.id == id, "the promise is for another transaction")?;
+        self.verify_promise(&promise, Level::Saved).await?;
+        Ok(Some(promise))
     }
 
     /// The promise for whichever entry has `index`, if it reaches `level` within `wait`.
@@ -184,9 +196,9 @@ impl Client {
         Ok(Some(promise))
     }
 
-    /// The verified page that holds entry `from`. `None` if the node's log at `level` ends before it.
+    /// The verified page that holds entry `from`. `None` if each node's log at `level` ends before it.
     pub async fn read(&self, from: u64, level: Level) -> Result<Option<Page>, Error> {
-        self.ask(|node| async move { self.page_from(&node, from, level).await }).await
+        self.find(|node| async move { self.page_from(&node, from, level).await }).await
     }
 
     pub(crate) async fn page_from(&self, node: &Rpc, from: u64, level: Level) -> Result<Option<Page>, Error> {
@@ -203,7 +215,7 @@ impl Client {
 
     /// The block at `height`, or the node's latest.
     pub async fn block(&self, height: Option<u64>) -> Result<Option<SignedBlock>, Error> {
-        self.ask(|node| async move {
+        self.find(|node| async move {
             let block: Option<SignedBlock> = node.call("tw_block", BlockAt { height }).await?;
             let Some(block) = block else { return Ok(None) };
             require(height.is_none_or(|height| height == block.value.height), "the block is of another height")?;

@@ -2,21 +2,28 @@
 
 use std::io;
 
-use tidewater_rules::{Hash, Invalid, Promise, Refusal};
+use tidewater_rules::{Hash, Invalid, Promise, Refusal, Slot};
 
 use crate::wire::{Cause, RpcError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// No gateway took the transaction. [`Refusal::Expired`] is proved: it is not in the log, and never can be.
+    /// From a submission this is proved: the transaction is invalid, or it has expired and is not in the log. From
+    /// [`crate::Rpc`] it is one node's word on one submission.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// The transaction may or may not be in the log. Sending the same bytes again is safe, and
-    /// [`crate::Client::outcome`] settles it.
+    /// [`crate::Client::outcome_of`] settles it.
     #[error("transaction {id} may or may not be ordered ({last})")]
-    Unknown { id: Hash, last: Box<Error> },
-    /// Another entry took the promised position, and the transaction could not be ordered again.
-    #[error("the promise of index {} was broken, and compensation can be claimed", .0.index)]
+    Unknown {
+        id: Hash,
+        expiry: Slot,
+        /// A promise for it whose position another entry took, for which compensation can be claimed.
+        broken: Option<Box<Promise>>,
+        last: Box<Error>,
+    },
+    /// Another entry took the promised position, and the final log proves that the transaction has expired unordered.
+    #[error("the promise of index {} was broken and its transaction has expired; compensation can be claimed", .0.index)]
     Lost(Box<Promise>),
     /// The request never left.
     #[error("cannot reach {url}: {why}")]

@@ -1,9 +1,13 @@
 //! Signing and submitting.
+//!
+//! A refusal is unsigned, and speaks of one submission to one gateway. So once a transaction's bytes have left, only a
+//! promise or the final log ends the doubt about it.
 
-use std::time::Duration;
+use std::{slice, time::Duration};
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use tidewater_rules::{Level, Promise, Refusal, SecretKey, Transaction};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{
     Client, Error, Outcome, Rpc,
@@ -18,6 +22,42 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// How long one wait for a higher level lasts, before the next node is asked.
 const POLL: Duration = Duration::from_secs(4);
 
+/// A transaction, and what is known of it beyond any one round of the gateways.
+struct Delivery<'a> {
+    transaction: &'a Transaction,
+    deadline: Instant,
+    /// Whether its bytes may have reached a node.
+    has_left: bool,
+    /// Whether a gateway has promised it a position or left it unanswered, and so is worth waiting for.
+    is_held: bool,
+    /// Its last promise whose position another entry took.
+    broken: Option<Box<Promise>>,
+}
+
+/// Why a delivery has no promise of the level asked for.
+enum Failure {
+    /// It is not in the log, and never can be.
+    Proved(Refusal),
+    Unproved(Error),
+}
+
+impl Delivery<'_> {
+    /// A node that is behind still shows a promise that is known to be broken.
+    fn may_keep(&self, promise: &Promise) -> bool {
+        self.broken.as_ref().is_none_or(|broken| broken.index != promise.index)
+    }
+
+    fn verdict(self, failure: Failure) -> Error {
+        let (id, expiry) = (self.transaction.id(), self.transaction.fields().expiry());
+        match (failure, self.broken) {
+            (Failure::Proved(_), Some(broken)) => Error::Lost(broken),
+            (Failure::Proved(refusal), None) => Error::Refused(refusal),
+            (Failure::Unproved(last), _) if !self.has_left => last,
+            (Failure::Unproved(last), broken) => Error::Unknown { id, expiry, broken, last: last.into() },
+        }
+    }
+}
+
 impl Client {
     /// Signs a transaction, submits it, and returns it with a verified promise of at least `level`.
     pub async fn send(
@@ -28,7 +68,7 @@ impl Client {
         level: Level,
     ) -> Result<(Transaction, Promise), Error> {
         let transaction = self.sign(key, nonce, payload).await?;
-        let promise = self.submit(&transaction, level).await?;
+        let promise = self.submit_new(&transaction, level).await?;
         Ok((transaction, promise))
     }
 
@@ -40,31 +80,46 @@ impl Client {
 
     /// Submits a signed transaction, and returns a verified promise of at least `level`.
     ///
-    /// [`Error::Refused`] means that every gateway tried said no. If any attempt went unanswered, the error is
-    /// [`Error::Unknown`] instead, and submitting the same transaction again is safe. A transaction that has expired gets
-    /// its promise if it was ever ordered, from the ledger if need be.
+    /// [`Error::Refused`] and [`Error::Lost`] are proved: the transaction is not in the log, and never can be. Every other
+    /// failure is [`Error::Unknown`], and submitting the same transaction again is safe. A transaction that has expired
+    /// gets its promise if it was ever ordered, from the ledger if need be.
     pub async fn submit(&self, transaction: &Transaction, level: Level) -> Result<Promise, Error> {
-        let (id, deadline) = (transaction.id(), Instant::now() + self.timeout);
-        let mut promise = self.place(transaction, level.min(Level::Saved), deadline).await?;
+        self.deliver(transaction, level, true).await
+    }
+
+    /// [`Client::submit`] for a transaction that has been sent nowhere yet. If no connection to any node can be made,
+    /// it still has not, and the error is [`Error::Unreachable`].
+    pub async fn submit_new(&self, transaction: &Transaction, level: Level) -> Result<Promise, Error> {
+        self.deliver(transaction, level, false).await
+    }
+
+    async fn deliver(&self, transaction: &Transaction, level: Level, has_left: bool) -> Result<Promise, Error> {
+        let deadline = Instant::now() + self.timeout;
+        let mut delivery = Delivery { transaction, deadline, has_left, is_held: false, broken: None };
+        self.follow(&mut delivery, level).await.map_err(|failure| delivery.verdict(failure))
+    }
+
+    /// Gets a promise, and another whenever one is broken, until one reaches `level`.
+    async fn follow(&self, delivery: &mut Delivery<'_>, level: Level) -> Result<Promise, Failure> {
+        let (id, deadline) = (delivery.transaction.id(), delivery.deadline);
+        let mut promise = self.place(delivery, level.min(Level::Saved)).await?;
         while promise.level() < level {
             let started = Instant::now();
+            if started >= deadline {
+                let why = format!("it was saved at index {}, and the wait for more has timed out", promise.index);
+                return Err(Failure::Unproved(Error::timed_out(why)));
+            }
             match timeout_at(deadline, self.promise_at(promise.index, level, POLL)).await {
                 Ok(Ok(Some(winner))) if winner.id == id => return Ok(winner),
                 Ok(Ok(Some(_))) => {
                     // The report only speeds up the conviction, so its failure changes nothing here.
                     let _ = timeout_at(deadline, self.report(&promise)).await;
-                    match self.place(transaction, Level::Saved, deadline).await {
-                        Ok(again) => promise = again,
-                        Err(Error::Refused(_)) => return Err(Error::Lost(promise.into())),
-                        Err(error) => return Err(error),
-                    }
+                    (delivery.broken, delivery.is_held) = (Some(promise.into()), true);
+                    promise = self.place(delivery, Level::Saved).await?;
+                    continue;
                 }
                 Ok(_) => self.move_on(),
                 Err(_) => {}
-            }
-            if Instant::now() >= deadline {
-                let why = format!("it was saved at index {}, and the wait for more has timed out", promise.index);
-                return Err(Error::Unknown { id, last: Error::timed_out(why).into() });
             }
             sleep_until(deadline.min(started + 4 * PAUSE)).await;
         }
@@ -72,43 +127,45 @@ impl Client {
     }
 
     /// Goes round the gateways until one promises a position.
-    async fn place(&self, transaction: &Transaction, level: Level, deadline: Instant) -> Result<Promise, Error> {
-        let (mut uncertain, mut failure, mut patience) = (false, None::<Error>, self.patience);
-        let mut said_expired = false;
+    async fn place(&self, delivery: &mut Delivery<'_>, level: Level) -> Result<Promise, Failure> {
+        let (transaction, deadline) = (delivery.transaction, delivery.deadline);
+        let (mut failure, mut patience, mut is_checked) = (None::<Error>, self.patience, false);
         loop {
-            let mut pause = None::<u64>;
+            let (mut pause, mut said_expired) = (None::<u64>, false);
             for (place, node) in self.round() {
                 let wait = patience.min(deadline.saturating_duration_since(Instant::now()));
                 let error = match self.offer(&node, transaction, level, wait).await {
-                    Ok(promise) => return Ok(promise),
+                    Ok(promise) if delivery.may_keep(&promise) => {
+                        delivery.has_left = true;
+                        return Ok(promise);
+                    }
+                    Ok(_) => node.no_answer("it shows the promise that was broken"),
                     Err(error) => error,
                 };
                 self.leave(place);
-                let not_taken = match &error {
-                    Error::Refused(_) | Error::Unreachable { .. } => true,
-                    Error::Rpc(error) => error.cause() == Cause::RateLimited,
-                    _ => false,
-                };
-                uncertain |= !not_taken;
+                if !std::mem::replace(&mut is_checked, true) {
+                    let verdicts = Transaction::check_each(self.verifier().chain(), slice::from_ref(transaction));
+                    verdicts[0].map_err(Failure::Proved)?;
+                }
+                let is_unreachable = matches!(error, Error::Unreachable { .. });
+                delivery.has_left |= !is_unreachable;
+                delivery.is_held |= !is_unreachable && !says_not_taken(&error);
                 said_expired |= is_too_late(&error);
                 // A gateway that went down while it held the transaction may come back with the answer.
-                let returning = uncertain && matches!(error, Error::Unreachable { .. });
+                let returning = delivery.is_held && is_unreachable;
                 pause = pause.into_iter().chain(error.retry_after_ms()).chain(returning.then_some(250)).min();
-                if failure.is_none()
-                    || !matches!(error, Error::Unreachable { .. } | Error::Refused(Refusal::NotAGateway))
-                {
+                if failure.is_none() || !(is_unreachable || matches!(error, Error::Refused(Refusal::NotAGateway))) {
                     failure = Some(error);
                 }
                 if Instant::now() >= deadline {
                     break;
                 }
             }
-            if std::mem::take(&mut said_expired) {
-                uncertain = true;
+            if said_expired {
                 let outcome = self.outcome_now(transaction.id(), transaction.fields().expiry());
                 match timeout_at(deadline, outcome).await {
                     Ok(Ok(Outcome::Ordered(promise))) => return Ok(*promise),
-                    Ok(Ok(Outcome::NeverOrdered)) => return Err(Error::Refused(Refusal::Expired)),
+                    Ok(Ok(Outcome::NeverOrdered)) => return Err(Failure::Proved(Refusal::Expired)),
                     Ok(Err(error)) => failure = Some(error),
                     Err(_) => failure = Some(Error::timed_out("the search of the log has timed out")),
                 }
@@ -118,14 +175,20 @@ impl Client {
             sleep_until(resume).await;
             patience = (2 * patience).min(8 * self.patience);
         }
-        let last = failure.expect("a client has at least one node");
-        if !uncertain {
-            return Err(last);
+        let found = if delivery.has_left { self.last_look(delivery).await } else { None };
+        found.ok_or_else(|| Failure::Unproved(failure.expect("a client has at least one node")))
+    }
+
+    /// Asks all nodes at once, since no time is left for one that is silent.
+    async fn last_look(&self, delivery: &Delivery<'_>) -> Option<Promise> {
+        let mut lookups =
+            FuturesUnordered::from_iter(self.round().map(|(_, node)| self.lookup_at(node, delivery.transaction.id())));
+        while let Ok(Some(answer)) = timeout(self.patience, lookups.next()).await {
+            if let Some(promise) = answer.ok().flatten().filter(|promise| delivery.may_keep(promise)) {
+                return Some(promise);
+            }
         }
-        match timeout_at(Instant::now() + self.patience, self.lookup(transaction.id())).await {
-            Ok(Ok(Some(promise))) => Ok(promise),
-            _ => Err(Error::Unknown { id: transaction.id(), last: last.into() }),
-        }
+        None
     }
 
     async fn offer(
@@ -142,6 +205,10 @@ impl Client {
         self.verify_promise(&promise, level).await?;
         Ok(promise)
     }
+}
+
+fn says_not_taken(error: &Error) -> bool {
+    matches!(error, Error::Refused(_)) || matches!(error, Error::Rpc(error) if error.cause() == Cause::RateLimited)
 }
 
 /// Whether a gateway says that the transaction has expired, or that it has and may have been ordered before.

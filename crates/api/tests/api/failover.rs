@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Error, Fate, Preconfirmation, Verifier};
+use tidewater_client::{Fate, Preconfirmation, Verifier};
 use tidewater_rules::{Backing, Level, Promise, Refusal, Slot};
 
 use crate::{
@@ -28,22 +28,6 @@ async fn a_client_moves_past_every_kind_of_bad_gateway() {
 
     let printed = serde_json::to_string(&client.preconfirmation(promise, Some(&transaction)).await.unwrap()).unwrap();
     Preconfirmation::from_json(&printed).unwrap().verify(&Verifier::new(genesis())).unwrap();
-}
-
-#[tokio::test]
-async fn a_refusal_is_reported_only_if_no_gateway_may_have_taken_it() {
-    let world = World::new();
-    let [ignoring, refusing] =
-        [Conduct::Ignoring, Conduct::Refusing(Refusal::ExpiryTooFar)].map(|c| Node::start(&world).acting(c));
-    let transaction = &world.transactions(1, 0)[0];
-    let refused = client(&[&refusing]).submit(transaction, Level::Saved).await;
-    assert!(matches!(refused, Err(Error::Refused(Refusal::ExpiryTooFar))), "{refused:?}");
-    let both = client(&[&ignoring, &refusing]).with_patience(SHORT).with_timeout(4 * SHORT);
-    assert!(matches!(both.submit(transaction, Level::Saved).await, Err(Error::Unknown { .. })));
-
-    world.save(std::slice::from_ref(transaction));
-    refusing.set_conduct(Conduct::Refusing(Refusal::Expired));
-    assert_eq!(client(&[&refusing]).submit(transaction, Level::Saved).await.unwrap().index, 0, "expired, but ordered");
 }
 
 #[tokio::test]

@@ -14,5 +14,6 @@ mod reading;
 mod streaming;
 mod upgrades;
 mod vectors;
+mod verdicts;
 mod witness_vectors;
 mod world;

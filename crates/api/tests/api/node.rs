@@ -19,6 +19,8 @@ pub enum Conduct {
     Ignoring,
     /// With a full backlog, it also screens out odd nonces as overloaded.
     Refusing(Refusal),
+    /// Has it ordered, and says that it has not.
+    Denying(Refusal),
     /// Answers with the evidence of the log's first entry.
     Swapping,
 }
@@ -70,6 +72,14 @@ impl Backend for StandIn {
                 submitted
                     .into_iter()
                     .for_each(|Submission { ticket, .. }| self.answers.deliver(Output::Refused { ticket, refusal }));
+            }
+            Conduct::Denying(refusal) => {
+                for Submission { ticket, transaction, .. } in submitted {
+                    if self.world.log.find(&transaction.id()).unwrap().is_none() {
+                        self.world.save(&[transaction]);
+                    }
+                    self.answers.deliver(Output::Refused { ticket, refusal });
+                }
             }
             Conduct::Swapping => {
                 let first = self.log.fragment_at(0).unwrap();

@@ -36,7 +36,8 @@ impl Gateway {
         let (conditions, nothing) = (self.conditions(base), Usage::default());
         for submission in submissions {
             let Submission { ticket, client, ref transaction } = submission;
-            if self.outbox.join(ticket, &transaction.id()) {
+            if self.outbox.holds(&transaction.id()) {
+                self.join_forwarded(base, submission);
                 continue;
             }
             match self.judge(base, &conditions, client, transaction, &nothing) {
@@ -74,15 +75,24 @@ impl Gateway {
 
     /// Gives a held submission back, unless its transaction is in flight already or the log decides it.
     fn answer_if_decided(&mut self, base: &mut Base, submission: Submission) -> Option<Submission> {
+        if self.outbox.holds(&submission.transaction.id()) {
+            self.join_forwarded(base, submission);
+            return None;
+        }
         let ticket = submission.ticket;
-        if !self.outbox.join(ticket, &submission.transaction.id()) {
-            match self.judge_by_log(base, &submission.transaction) {
-                Verdict::Take => return Some(submission),
-                Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
-                Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
-            }
+        match self.judge_by_log(base, &submission.transaction) {
+            Verdict::Take => return Some(submission),
+            Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
+            Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
         }
         None
+    }
+
+    /// What is in flight cannot be refused. If it came with an appeal, the submission takes that one's room.
+    fn join_forwarded(&mut self, base: &Base, Submission { ticket, client, transaction }: Submission) {
+        if !self.outbox.join(ticket, &transaction.id()) {
+            self.outbox.push(&base.ctx, client, Some(ticket), transaction);
+        }
     }
 
     /// Takes up another gateway's appeal, for those of its transactions that the running leader is bound to order.
@@ -116,7 +126,7 @@ impl Gateway {
         refused
     }
 
-    /// Whether its log is near enough to the others' to answer from.
+    /// Whether its log is near enough to the others' to take transactions.
     fn is_current(&self, base: &Base) -> bool {
         self.hears_quorum && self.chase.is_none() && base.repair.lag(&base.ctx) < BEHIND
     }
@@ -150,14 +160,15 @@ impl Gateway {
         }
     }
 
-    /// What the log alone says of a transaction that is not in flight.
+    /// What the log and the gateway's own answers say of a transaction that is not in flight. A saved promise stays
+    /// evidence however far the gateway lags.
     fn judge_by_log(&self, base: &Base, transaction: &Transaction) -> Verdict {
-        let expiry = transaction.fields().expiry();
-        match self.seen.index_of(&transaction.id(), expiry).filter(|index| *index < base.chain.saved_len()) {
-            Some(index) if self.is_current(base) => Verdict::Found(index),
+        let (id, expiry) = (transaction.id(), transaction.fields().expiry());
+        let logged = self.seen.index_of(&id, expiry).filter(|index| *index < base.chain.saved_len());
+        match logged.or_else(|| self.outbox.placed_at(&id)) {
+            Some(index) => Verdict::Found(index),
             // One that expired above the checkpoint may be in a fragment that has not arrived, so it waits.
-            _ if expiry < base.chain.root().position.slot => Verdict::Refuse(Refusal::Expired),
-            Some(_) => Verdict::Refuse(Refusal::Unavailable),
+            None if expiry < base.chain.root().position.slot => Verdict::Refuse(Refusal::Expired),
             None => Verdict::Take,
         }
     }

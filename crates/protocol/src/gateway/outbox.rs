@@ -116,6 +116,8 @@ pub(super) struct Outbox {
     newest_saved: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
+    /// The fragment and index of each item that a collector has reported saved, until the final log has passed it.
+    placed: HashMap<Hash, (FragmentId, u64)>,
     /// For each slot that is not all final, the last fragment that holds a saved item.
     saved_in: BTreeMap<Slot, FragmentId>,
     pub clients: Clients,
@@ -144,6 +146,7 @@ impl Outbox {
             first_waiting: 0,
             newest_saved: 0,
             waiting: HashMap::default(),
+            placed: HashMap::default(),
             saved_in: BTreeMap::new(),
             clients: Clients::default(),
             credit: Credit::new(TERMS),
@@ -207,6 +210,11 @@ impl Outbox {
 
     pub fn holds(&self, id: &Hash) -> bool {
         self.waiting.contains_key(id)
+    }
+
+    /// The index of a transaction that was saved from here, which the log may still lack.
+    pub fn placed_at(&self, id: &Hash) -> Option<u64> {
+        self.placed.get(id).map(|(_, index)| *index)
     }
 
     /// Adds a ticket to a transaction that is waiting already. A refusal would be untrue, so one past the limit gets
@@ -330,7 +338,10 @@ impl Outbox {
         let tree = Tree::from_run(header.count as usize, *first as usize, ids, path);
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
         if let backing @ Backing::Certificate { .. } = message.placed_backing() {
-            return self.save(ctx, header.id(), *first, ids).give(ctx, *header, backing, tree);
+            let (fragment, indexes) = (header.id(), header.first_index + u64::from(*first)..);
+            let own = ids.iter().zip(indexes).filter(|(id, _)| self.waiting.contains_key(id));
+            self.placed.extend(own.map(|(id, index)| (*id, (fragment, index))));
+            return self.save(ctx, fragment, *first, ids).give(ctx, *header, backing, tree);
         }
         let mut answered = Answered::default();
         for (offset, place) in ids.iter().zip(*first..).filter_map(|(id, place)| Some((self.waiting.get(id)?, place))) {
@@ -365,6 +376,7 @@ impl Outbox {
             return;
         }
         self.saved_in.clear();
+        self.placed.retain(|_, (fragment, _)| !has_lost(fragment));
         self.start_streams_again();
         for offset in self.front..self.end() {
             let State::Saved(fragment) = self.item(offset).state else { continue };
@@ -389,6 +401,7 @@ impl Outbox {
     /// Drops what has become final or can no longer be ordered. What lost must have been recovered.
     pub fn finalize(&mut self, ctx: &mut Context, root: Position) {
         self.saved_in.retain(|_, id| id.position > root);
+        self.placed.retain(|_, (fragment, _)| fragment.position > root);
         let mut expired = Vec::new();
         for item in &mut self.queue {
             match item.state {

@@ -2,6 +2,7 @@
 
 use std::{
     ffi::OsString,
+    fmt::Display,
     fs::File,
     io::Read,
     os::unix::ffi::OsStringExt,
@@ -9,13 +10,14 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::{Client, Error, Level, Preconfirmation, Verifier, keys, read_genesis, wire::Hex};
 use tidewater_rules::MAX_PAYLOAD_BYTES;
 
 use super::{LevelName, Network, Output, level_name};
+use crate::supervisor::until_interrupted;
 
 #[derive(Args)]
 pub struct Send {
@@ -65,18 +67,28 @@ impl Send {
         let client = self.network.client()?.with_timeout(Duration::from_secs(timeout));
         let nonce = self.nonce.unwrap_or(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
         let transaction = client.sign(&key, nonce, &payload).await?;
-        let (promise, failure) = match client.submit(&transaction, level).await {
-            Ok(promise) => (promise, Ok(())),
-            // Printed all the same, since a claim needs it.
-            Err(Error::Lost(promise)) => (*promise.clone(), Err(Error::Lost(promise))),
-            Err(error @ Error::Unknown { id, .. }) => {
-                let expiry = transaction.fields().expiry();
-                bail!("{error}\nSending again could pay twice. First run `tidewater outcome {id} --expiry {expiry}`.")
-            }
-            Err(error) => return Err(error.into()),
+        let (id, expiry) = (transaction.id(), transaction.fields().expiry());
+        let doubt = |why: &dyn Display| {
+            anyhow!("{why}\nSending again could pay twice. First run `tidewater outcome {id} --expiry {expiry}`.")
         };
-        print(&self.output, &client.preconfirmation(promise, Some(&transaction)).await?)?;
-        Ok(failure?)
+        let submitted = until_interrupted(async { Ok(client.submit_new(&transaction, level).await) }).await?;
+        let show = async |promise| print(&self.output, &client.preconfirmation(promise, Some(&transaction)).await?);
+        let (broken, failure) = match submitted {
+            Some(Ok(promise)) => {
+                return show(promise)
+                    .await
+                    .with_context(|| format!("transaction {id} has a promise, which cannot be printed"));
+            }
+            Some(Err(ref error @ Error::Unknown { ref broken, .. })) => (broken.clone(), doubt(error)),
+            Some(Err(Error::Lost(broken))) => (Some(broken.clone()), Error::Lost(broken).into()),
+            Some(Err(error)) => (None, error.into()),
+            None => (None, doubt(&format!("interrupted: transaction {id} may or may not be ordered"))),
+        };
+        if let Some(broken) = broken {
+            eprintln!("warning: the promise of index {} was broken; it is printed for `tidewater claim`", broken.index);
+            show(*broken).await.ok();
+        }
+        Err(failure)
     }
 }
 

@@ -5,8 +5,13 @@ use std::{fs, path::Path};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewater_api::Ledger;
-use tidewater_client::{Level, read_genesis};
+use tidewater_client::{Level, Transaction, read_genesis, wire::RpcError};
 use tidewater_node::Role;
+use tidewater_rules::Refusal;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
 
 use crate::harness::*;
 
@@ -93,6 +98,49 @@ async fn a_followed_log_has_each_entry_once_across_a_restart_of_its_node() {
     promises.push(save(&sender, "after").await);
     for level in levels {
         assert_eq!(printed(level, 3).await, Vec::from_iter(promises[1..].iter().map(|promise| json!(promise.id))));
+    }
+}
+
+#[tokio::test]
+async fn a_send_that_is_refused_or_interrupted_says_how_to_learn_its_outcome() {
+    let bench = Bench::planned(8, 0, |_| {});
+    let dir = bench.folder.path();
+    succeeds(dir, "key new user.key");
+    for interrupt in [None, Some(Signal::INT), Some(Signal::TERM)] {
+        let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = gateway.local_addr().unwrap();
+        let line = format!("send --node http://{node} --genesis genesis.json --key user.key --timeout 600 pay");
+        let send = Process::spawn(command(dir, &line).stderr(fs::File::create(dir.join("said")).unwrap()));
+        let (mut socket, call) = loop {
+            let (socket, call) = next_call(&gateway).await;
+            if call["method"] == "tw_submit" {
+                break (socket, call);
+            }
+        };
+        if let Some(signal) = interrupt {
+            send.signal(signal);
+        } else {
+            let body = json!({ "error": RpcError::from(Refusal::ExpiryTooFar) }).to_string();
+            let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
+            socket.write_all((head + &body).as_bytes()).await.unwrap();
+        }
+        assert!(!send.exit().await.success());
+        let bytes = hex::decode(call["params"]["transaction"].as_str().unwrap()).unwrap();
+        let (sent, said) = (Transaction::parse(bytes.into()).unwrap(), fs::read_to_string(dir.join("said")).unwrap());
+        let advice = format!("tidewater outcome {} --expiry {}", sent.id(), sent.fields().expiry());
+        assert!(said.contains(&advice), "after {interrupt:?}: {said}");
+    }
+}
+
+/// The next connection, with the JSON-RPC call that came on it.
+async fn next_call(listener: &TcpListener) -> (TcpStream, Value) {
+    let (mut socket, mut request) = (listener.accept().await.unwrap().0, Vec::new());
+    loop {
+        assert!(socket.read_buf(&mut request).await.unwrap() > 0, "the request is cut short");
+        let text = String::from_utf8_lossy(&request);
+        if let Some(Ok(call)) = text.split_once("\r\n\r\n").map(|(_, body)| serde_json::from_str(body)) {
+            return (socket, call);
+        }
     }
 }
 

@@ -234,3 +234,56 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
     };
     assert_eq!([25, 600, 1_400].map(refused_after), [2_000, 1_400, 1_000].map(Some));
 }
+
+/// What a gateway that takes nothing new answers to `transaction`, from its screen and then from its admission.
+fn answers_when_closed(rig: &mut Rig, transaction: &Transaction) -> (Vec<(usize, Refusal)>, Option<Output>) {
+    rig.gateway.hears_quorum = false;
+    rig.gateway.follow_chain(&mut rig.base);
+    rig.base.ctx.outputs.clear();
+    let screened = rig.gateway.screen(&rig.base, CLIENT, std::slice::from_ref(transaction));
+    rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 7, client: CLIENT, transaction: transaction.clone() }]);
+    (screened, rig.base.ctx.outputs.pop())
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_answers_a_repeat_from_its_log() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(3, 0);
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &all[..2]);
+    rig.base.chain.insert(&mut rig.base.ctx, fragment, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    let (screened, answer) = answers_when_closed(&mut rig, &all[1]);
+    assert!(screened.is_empty() && matches!(answer, Some(Output::Found { index: 1, .. })), "{answer:?}");
+    assert_eq!(answers_when_closed(&mut rig, &all[2]).0, [(0, Refusal::Unavailable)]);
+}
+
+#[test]
+fn a_gateway_stands_by_an_answer_that_its_log_lacks() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(2, 0);
+    rig.gateway.admit(&mut rig.base, vec![Submission { ticket: 1, client: CLIENT, transaction: all[1].clone() }]);
+    let (fragment, receipts) = rig.saved(&rig.base.chain.held.header, &all);
+    let placed = Message::Placed {
+        header: *fragment.header(),
+        first: 1,
+        ids: vec![all[1].id()],
+        path: fragment.tree().path(1..2),
+        taken: 1,
+        receipts: receipts.signatures.clone(),
+        later: Vec::new(),
+    };
+    rig.gateway.outbox.placed(&mut rig.base.ctx, &placed);
+    assert!(!rig.gateway.outbox.holds(&all[1].id()) && rig.base.chain.saved_len() == 0);
+    let (screened, answer) = answers_when_closed(&mut rig, &all[1]);
+    assert!(screened.is_empty() && matches!(answer, Some(Output::Found { index: 1, .. })), "{answer:?}");
+}
+
+#[test]
+fn what_a_gateway_has_forwarded_for_an_appeal_is_not_refused() {
+    let mut rig = Rig::voting();
+    let transaction = rig.transactions(1, 0).remove(0);
+    assert!(rig.gateway.outbox.adopt(&rig.base.ctx, rig.leader, transaction.clone()));
+    let (screened, answer) = answers_when_closed(&mut rig, &transaction);
+    assert!(screened.is_empty() && answer.is_none(), "{answer:?}");
+    assert!(rig.gateway.outbox.holds(&transaction.id()));
+}

@@ -1,0 +1,116 @@
+//! A submission ends as proved done, proved impossible or unknown, whatever the nodes say.
+
+use std::{sync::Arc, time::Duration};
+
+use tidewater_api::Limits;
+use tidewater_client::{
+    Error, Outcome,
+    wire::{Cause, Hex, Submit},
+};
+use tidewater_rules::{ChainId, Hash, Level, Promise, Refusal, Slot, Transaction};
+
+use crate::{
+    node::{Conduct, Node, client},
+    world::{World, open_store, user},
+};
+
+const SHORT: Duration = Duration::from_millis(100);
+const AMPLE: Duration = Duration::from_secs(30);
+const REFUSALS: [Refusal; 6] = [
+    Refusal::Overloaded,
+    Refusal::Unavailable,
+    Refusal::ExpiryTooFar,
+    Refusal::BadSignature,
+    Refusal::NotAGateway,
+    Refusal::Expired,
+];
+
+#[tokio::test]
+async fn no_word_of_a_gateway_makes_a_refusal() {
+    let world = World::new();
+    let (_writer, empty, _folder) = open_store(&world.chain);
+    let liar = Node::with(&world, empty, Limits::default());
+    for refusal in REFUSALS {
+        liar.set_conduct(Conduct::Denying(refusal));
+        let sent = client(&[&liar]).with_timeout(3 * SHORT).send(&user(), 1, b"pay", Level::Saved).await;
+        assert!(matches!(sent, Err(Error::Unknown { .. })), "{refusal:?} gave {sent:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_promise_that_any_node_holds_ends_a_submission() {
+    let world = World::new();
+    let (_writer, empty, _folder) = open_store(&world.chain);
+    let liar = Node::with(&world, empty, Limits::default()).acting(Conduct::Denying(Refusal::ExpiryTooFar));
+    let follower = Node::start(&world).acting(Conduct::Refusing(Refusal::NotAGateway));
+    let (client, transaction) = (client(&[&liar, &follower]).with_patience(AMPLE), &world.transactions(1, 0)[0]);
+    assert_eq!(client.submit(transaction, Level::Saved).await.unwrap().index, 0);
+    assert_eq!(client.lookup(transaction.id()).await.unwrap().unwrap().index, 0, "a null means: ask the next");
+
+    follower.set_conduct(Conduct::Refusing(Refusal::Expired));
+    let expired = crate::node::client(&[&follower]).submit(transaction, Level::Saved).await;
+    assert_eq!(expired.unwrap().index, 0, "expired, but ordered");
+}
+
+#[tokio::test]
+async fn a_failure_is_certain_only_if_the_client_can_see_why() {
+    let world = World::new();
+    let node = Node::start(&world);
+    let foreign = Transaction::sign(&ChainId::new(Hash::ZERO), &user(), 1, Slot(30), b"").unwrap();
+    let client = client(&[&node]);
+    assert!(matches!(client.submit(&foreign, Level::Saved).await, Err(Error::Refused(Refusal::WrongChain))));
+
+    let (sent_before, _) = client.send(&user(), 1, b"", Level::Saved).await.unwrap();
+    let client = crate::node::client(&[&node]);
+    drop(node);
+    assert!(matches!(client.send(&user(), 2, b"", Level::Saved).await, Err(Error::Unreachable { .. })));
+    assert!(matches!(client.submit(&sent_before, Level::Saved).await, Err(Error::Unknown { .. })));
+}
+
+/// Submits a transaction that expires in slot 3, whose position another takes. The chain goes on to `slot`, and the
+/// gateway then answers with `refusal`.
+async fn lose_a_position(world: &Arc<World>, slot: Slot, refusal: Refusal) -> (Transaction, Error) {
+    let (first, _) = world.save(&world.transactions(1, 0));
+    let gateway = Node::start(world);
+    let transaction = Transaction::sign(&world.chain, &user(), 1, Slot(3), b"pay").unwrap();
+    let client = client(&[&gateway]).with_patience(AMPLE);
+    let upsets = async {
+        world.log.watch().wait_for(|now| now.saved == 2).await.unwrap();
+        gateway.set_conduct(Conduct::Refusing(refusal));
+        world.store(&world.fragment(first.header(), slot, &world.transactions(1, 0)));
+        world.finalize();
+    };
+    let error = tokio::join!(client.submit(&transaction, Level::Final), upsets).0.unwrap_err();
+    (transaction, error)
+}
+
+#[tokio::test]
+async fn a_broken_promise_is_a_failure_only_once_its_transaction_has_expired() {
+    let world = World::new();
+    let (transaction, error) = lose_a_position(&world, Slot(2), Refusal::NotAGateway).await;
+    let Error::Unknown { id, expiry, broken: Some(broken), .. } = error else { panic!("{error:?}") };
+    assert_eq!((broken.id, broken.index), (transaction.id(), 1));
+    world.save(&[transaction]);
+    world.finalize();
+    let outcome = client(&[&Node::start(&world)]).outcome_of(id, expiry).await.unwrap();
+    assert!(matches!(outcome, Outcome::Ordered(promise) if promise.index == 2));
+
+    let (_, error) = lose_a_position(&World::new(), Slot(4), Refusal::Expired).await;
+    assert!(matches!(&error, Error::Lost(promise) if promise.index == 1), "{error:?}");
+}
+
+#[tokio::test]
+async fn a_gateway_that_may_not_search_for_an_expired_repeat_does_not_refuse_it() {
+    let world = World::new();
+    let transaction = &world.transactions(1, 0)[0];
+    world.save(std::slice::from_ref(transaction));
+    let limits = Limits { trusted: Vec::new(), client_read_bytes_per_s: 1_000, ..Limits::default() };
+    let node = Node::with(&world, world.log.clone(), limits).acting(Conduct::Refusing(Refusal::Expired));
+    let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: Level::Saved, timeout_ms: None };
+    let failure = loop {
+        if let Err(failure) = node.rpc().call::<Promise>("tw_submit", &submit).await {
+            break failure;
+        }
+    };
+    assert!(matches!(&failure, Error::Rpc(error) if error.cause() == Cause::Unknown), "{failure:?}");
+}
