@@ -44,6 +44,11 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether the node holds all that the ledger had been given before the node started.
+    fn has_caught_up_with_ledger(&self) -> bool {
+        false
+    }
+
     fn registration(&self) -> Option<Registration> {
         None
     }

@@ -153,6 +153,12 @@ impl Server {
             let why = format!("by this node's clock and its peers' word, no slot after {furthest} can have begun");
             return Err(RpcError::new(Cause::InvalidParams, why));
         }
+        // The chain could otherwise go on from below its settled log, and never settle again.
+        if self.backend.status().hears_too_few_disks && !self.backend.has_caught_up_with_ledger() {
+            let why = "so many disks are lost that only the ledger knows how far the chain has come; try again once this \
+                       gateway has seen a new block and has fetched the settled log";
+            return Err(RpcError::new(Cause::LedgerUnavailable, why));
+        }
         tracing::warn!(slot = command.slot.0, "the operator has signed a slot off");
         self.backend.sign_off(command.slot);
         Ok(true)

@@ -1,6 +1,9 @@
 //! The node, as its client API sees it.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
@@ -21,8 +24,18 @@ pub struct NodeBackend {
     pub settler: Settler,
     pub ledger: tidewater_ledger_client::Client,
     pub registration: OwnRegistration,
+    /// The height of the first block that it has seen. A batch that the inbox took before its start is in the next at the latest.
+    pub first_height: Arc<OnceLock<u64>>,
     /// The last one, and until when it is given out.
     pub status: Mutex<(u64, Status)>,
+}
+
+/// Fills in [`NodeBackend::first_height`].
+pub async fn note_first_height(settler: Settler, first_height: Arc<OnceLock<u64>>) {
+    while settler.status().height == 0 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    first_height.get_or_init(|| settler.status().height);
 }
 
 impl Backend for NodeBackend {
@@ -82,6 +95,13 @@ impl Backend for NodeBackend {
 
     fn peers(&self, status: &Status) -> Vec<PeerStatus> {
         attendance::peers(&self.core.shared, status)
+    }
+
+    fn has_caught_up_with_ledger(&self) -> bool {
+        let (ledger, own) = (self.settler.status(), self.log.checkpoint().header);
+        self.first_height.get().is_some_and(|first| ledger.height > *first)
+            && !ledger.behind
+            && (own.slot, own.end_index()) >= (ledger.settled_slot, ledger.settled)
     }
 
     fn registration(&self) -> Option<Registration> {

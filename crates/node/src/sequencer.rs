@@ -21,7 +21,7 @@ use crate::{
     Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
     attendance,
-    backend::NodeBackend,
+    backend::{NodeBackend, note_first_height},
     claiming::{AnswerQueue, Claiming},
     clock_watch, data_folder,
     outlets::ApiAndLedger,
@@ -156,6 +156,8 @@ fn start(
         tokio::spawn(registration.clone().follow(me, ledger.clone(), settler.clone()));
         tokio::spawn(attendance::log_changes(core.shared.clone()));
     }
+    let first_height = Arc::default();
+    tokio::spawn(note_first_height(settler.clone(), Arc::clone(&first_height)));
     let saved = log.lengths().saved;
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
@@ -164,6 +166,7 @@ fn start(
         settler,
         ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
         registration,
+        first_height,
         status: Default::default(),
     });
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);

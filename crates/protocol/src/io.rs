@@ -92,7 +92,8 @@ pub enum Input {
     Peers(Vec<PublicKey>),
     /// The node is about to stop: take no new duty and no new transaction. See [`Status::safe_to_stop`].
     Drain,
-    /// The operator accepts that the missing witnesses of this slot and of earlier ones are gone for good.
+    /// The operator accepts that the missing witnesses of this slot and of earlier ones are gone for good. While
+    /// [`Status::hears_too_few_disks`], the node must first have been given the ledger's whole log and schedule.
     SignOff(Slot),
 }
 
@@ -300,6 +301,8 @@ pub struct Status {
     pub next_slot: Option<Slot>,
     /// The last slot in which, as far as it has heard, any gateway can have signed.
     pub highest_wish: Slot,
+    /// A whole quorum may have lost its disks, and with them its votes and the end of the final log.
+    pub hears_too_few_disks: bool,
     /// The length of the log up to the highest saved fragment heard of, which this node may not hold yet.
     pub known: u64,
     /// The same for the highest one that it holds.

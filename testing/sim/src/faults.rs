@@ -82,6 +82,7 @@ impl World<'_> {
                 self.oracle.signed_off_below = slot + 1;
                 hosts.iter().for_each(|host| self.at(self.time, Happening::Input(*host, Input::SignOff(slot).into())));
             }
+            Action::SignOffSlot(slot) => hosts.iter().for_each(|host| self.sign_off(*host, Some(Slot(slot)))),
             Action::SignOffAsTold => hosts.iter().for_each(|host| self.sign_off(*host, self.named_slot(*host))),
             Action::SignOffHighest => {
                 let highest = hosts.iter().filter_map(|host| self.named_slot(*host)).max();

@@ -84,6 +84,8 @@ pub enum Action {
     RegisterAgain,
     /// Every running gateway's operator signs off the running slot and the next.
     SignOff,
+    /// Each signs off this slot, whatever the statuses say.
+    SignOffSlot(u64),
     /// Each signs off the slot that its own gateway's status names, if it names one.
     SignOffAsTold,
     /// Each signs off the highest slot that any of them names.

@@ -241,3 +241,13 @@ async fn the_status_keeps_the_last_lost_turn_after_its_event_has_gone() {
     let lost = status.lost_turn.unwrap();
     assert_eq!((lost.slot, &*lost.reason), (Slot(7), "its line is too slow"));
 }
+
+#[tokio::test]
+async fn with_too_few_disks_left_a_sign_off_waits_for_the_ledger() {
+    let world = World::new();
+    for has_caught_up in [false, true] {
+        let node = Node::start(&world).acting(Conduct::Bereft(has_caught_up));
+        let outcome = node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await;
+        assert_eq!([outcome.is_ok(), node.backend.signed_off.lock().unwrap().is_some()], [has_caught_up; 2]);
+    }
+}

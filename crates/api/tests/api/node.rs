@@ -23,6 +23,8 @@ pub enum Conduct {
     Denying(Refusal),
     /// Answers with the evidence of the log's first entry.
     Swapping,
+    /// Nearly every disk of its set is lost, and it has or has not caught up with the ledger.
+    Bereft(bool),
 }
 
 pub struct StandIn {
@@ -66,7 +68,7 @@ impl Backend for StandIn {
         let conduct = self.conduct.lock().unwrap();
         match *conduct {
             Conduct::Honest => self.order(submitted),
-            Conduct::Ignoring => {}
+            Conduct::Ignoring | Conduct::Bereft(_) => {}
             Conduct::Refusing(Refusal::Overloaded) => return Err(Refusal::Overloaded),
             Conduct::Refusing(refusal) => {
                 submitted
@@ -103,7 +105,12 @@ impl Backend for StandIn {
 
     fn status(&self) -> Status {
         let ready = matches!(*self.conduct.lock().unwrap(), Conduct::Honest);
-        Status { ready, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
+        let hears_too_few_disks = matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(_));
+        Status { ready, hears_too_few_disks, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
+    }
+
+    fn has_caught_up_with_ledger(&self) -> bool {
+        matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(true))
     }
 
     fn schedule(&self) -> Schedule {

@@ -127,8 +127,9 @@ impl Gateway {
         votes: Option<Votes>,
         witnessed: Vec<FragmentId>,
     ) -> Self {
+        let nonce = ctx.random();
         let mut gateway = Gateway {
-            standing: Standing::Rejoining { rejoin: Rejoin::new(ctx.random()), votes, signed_off_below: Slot(0) },
+            standing: Standing::Rejoining { rejoin: Rejoin::new(ctx, nonce), votes, signed_off_below: Slot(0) },
             roster: Roster::default(),
             pacemaker: Pacemaker::default(),
             pulse: Pulse::default(),
@@ -180,7 +181,8 @@ impl Gateway {
                 (votes.take().filter(|votes| !rejoin.exposes(votes.wished)), *signed_off_below)
             }
         };
-        self.standing = Standing::Rejoining { rejoin: Rejoin::new(ctx.random()), votes, signed_off_below };
+        let nonce = ctx.random();
+        self.standing = Standing::Rejoining { rejoin: Rejoin::new(ctx, nonce), votes, signed_off_below };
     }
 
     /// The highest slot that it expects fragments of.
@@ -248,8 +250,9 @@ impl Gateway {
             (Input::CoreWait { percent }, _) => self.note_core_wait(base, percent),
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::SignOff(slot), Standing::Voting(voter)) => voter.sign_off(&mut base.ctx, slot.saturating_add(1)),
-            (Input::SignOff(slot), Standing::Rejoining { signed_off_below, .. }) => {
-                *signed_off_below = slot.saturating_add(1)
+            (Input::SignOff(slot), Standing::Rejoining { rejoin, signed_off_below, .. }) => {
+                rejoin.sign_off(&base.ctx, base.chain.running());
+                *signed_off_below = slot.saturating_add(1).max(*signed_off_below);
             }
             (Input::Message(_) | Input::Synced(_) | Input::Schedule(_), _) => {}
             (Input::Peers(_) | Input::ReadDelay(_) | Input::Assembling(_), _) => {}

@@ -189,7 +189,7 @@ impl Gateway {
             Message::Testimony(testimony) => self.inquest.hear(ctx, from, testimony),
             Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
             Message::Restarted { nonce } => {
-                self.roster.hear_restart(from);
+                self.roster.hear_restart(ctx, from, nonce);
                 self.tell_horizon(ctx, chain, from, nonce);
             }
             Message::Horizon { nonce, wished, seen, .. } => {
@@ -220,7 +220,11 @@ impl Gateway {
             Standing::Voting(voter) => Some(voter.votes.wished),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
                 let believed = votes.as_ref().map(|votes| votes.wished).filter(|wished| !rejoin.exposes(*wished));
-                believed.max(signed_off_below.checked_sub(1))
+                let signed_off = signed_off_below.checked_sub(1);
+                believed.map_or_else(
+                    || signed_off.map(|slot| rejoin.stand_in(ctx, chain.running(), slot)),
+                    |wished| Some(wished).max(signed_off),
+                )
             }
         };
         if let Some(wished) = wished {

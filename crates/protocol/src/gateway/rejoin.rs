@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot};
 
+use super::roll_call::blocking;
 use crate::{
     Delivery, Message, Moment, Span,
     chain::Chain,
@@ -30,8 +31,18 @@ pub(super) fn credible(ctx: &Context, mut wishes: Vec<Slot>) -> Slot {
     wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(Slot(0)).max(by_the_clock)
 }
 
+/// Whether every quorum that can have wished for a slot from `running` on includes a gateway that `remembers`.
+pub(super) fn is_remembered(ctx: &Context, running: Slot, remembers: impl Fn(GatewayId) -> bool) -> bool {
+    let furthest = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
+    let mut epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > running && epoch.first_slot <= furthest);
+    ctx.schedule.epoch(running).is_ok()
+        && epochs.all(|epoch| epoch.members.iter().filter(|member| remembers(member.id)).count() >= blocking(epoch))
+}
+
 pub(super) struct Rejoin {
     nonce: u64,
+    /// No gateway can have wished for a later slot before this one started, by the clock or by the ledger's schedule.
+    pub furthest: Slot,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     enough_since: Option<Moment>,
@@ -39,8 +50,9 @@ pub(super) struct Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(nonce: u64) -> Rejoin {
-        Rejoin { nonce, answers: BTreeMap::new(), enough_since: None, ask: Every::default() }
+    pub fn new(ctx: &Context, nonce: u64) -> Rejoin {
+        let furthest = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
+        Rejoin { nonce, furthest, answers: BTreeMap::new(), enough_since: None, ask: Every::default() }
     }
 
     pub fn answer(&mut self, from: GatewayId, nonce: u64, wished: Slot, seen: Slot) {
@@ -57,6 +69,25 @@ impl Rejoin {
     /// The highest wish that each peer knows of.
     pub fn wishes(&self) -> Vec<Slot> {
         self.answers.values().map(|(wished, seen)| *wished.max(seen)).collect()
+    }
+
+    pub fn has_answer(&self, from: GatewayId) -> bool {
+        self.answers.contains_key(&from)
+    }
+
+    /// With too few disks left, a sign-off comes only once the ledger has been read, so no vote lies beyond the schedule.
+    pub fn sign_off(&mut self, ctx: &Context, running: Slot) {
+        if !is_remembered(ctx, running, |id| self.has_answer(id)) {
+            self.furthest = self.furthest.min(ctx.schedule.end_slot() - 1);
+        }
+    }
+
+    /// What a gateway with no record gives as its highest wish, once its operator has signed `slot` off. Others take their
+    /// horizons from that, so it must bound what was forgotten even if the operator has named too low a slot.
+    pub fn stand_in(&self, ctx: &Context, running: Slot, slot: Slot) -> Slot {
+        let credible = credible(ctx, self.wishes());
+        let heard = self.wishes().into_iter().filter(|wish| *wish <= credible).fold(slot.max(running), Slot::max);
+        if is_remembered(ctx, running, |id| self.has_answer(id)) { heard } else { heard.max(self.furthest) }
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.

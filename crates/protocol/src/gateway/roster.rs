@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{Epoch, GatewayId, MAX_LIARS, Position, SLOT_MS, Slot, walk::Unresolved};
 
-use super::clock::{Clock, Reading};
+use super::{
+    clock::{Clock, Reading},
+    rejoin::furthest_wish,
+};
 use crate::{
     Moment, Presence, Span,
     context::{Context, MS},
@@ -39,6 +42,8 @@ pub(super) struct Roster {
     /// The members of every epoch that is not over, in order.
     pub audience: Vec<GatewayId>,
     peers: BTreeMap<GatewayId, Peer>,
+    /// Those that have asked for their horizon and not spoken since: the question's number, and their clock's bound on wishes.
+    starting: BTreeMap<GatewayId, (u64, Slot)>,
     clock: Clock,
 }
 
@@ -51,6 +56,7 @@ impl Roster {
         self.audience.sort_unstable();
         self.audience.dedup();
         self.peers.retain(|id, _| self.audience.binary_search(id).is_ok());
+        self.starting.retain(|id, _| self.audience.binary_search(id).is_ok());
     }
 
     /// Notes a presence, and says whether it bears on the next handoff.
@@ -62,6 +68,7 @@ impl Roster {
         if overtaken || self.audience.binary_search(&from).is_err() {
             return false;
         }
+        self.starting.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
         let clocks = Reading::new(ctx, presence.unix_ms, presence.chain_ms);
@@ -71,8 +78,16 @@ impl Roster {
     }
 
     /// A gateway that asks for its horizon is down until its next presence, however recent the last was.
-    pub fn hear_restart(&mut self, gateway: GatewayId) {
+    pub fn hear_restart(&mut self, ctx: &Context, gateway: GatewayId, nonce: u64) {
         self.peers.entry(gateway).and_modify(|peer| peer.restarted = true);
+        if self.starting.get(&gateway).is_none_or(|(asked, _)| *asked != nonce) {
+            self.starting.insert(gateway, (nonce, furthest_wish(ctx.schedule.genesis(), ctx.unix_ms)));
+        }
+    }
+
+    /// The highest slot that those who are starting can have wished for before, by this gateway's clock.
+    pub fn forgotten_by_the_clock(&self) -> Option<Slot> {
+        self.starting.values().map(|(_, slot)| *slot).max()
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {

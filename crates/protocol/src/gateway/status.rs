@@ -25,6 +25,23 @@ impl Gateway {
         wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
     }
 
+    /// If so many gateways are starting without a record that only the clock bounds their votes, the slot to sign off.
+    fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
+        let (is_remembered, own) = match &self.standing {
+            Standing::Voting(_) => {
+                let is_up = |id| self.roster.alive(ctx.now).any(|(alive, _)| alive == id);
+                (self.hears_quorum || rejoin::is_remembered(ctx, chain.running(), is_up), None)
+            }
+            Standing::Rejoining { rejoin, votes, .. } => {
+                let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && votes.is_some());
+                (rejoin::is_remembered(ctx, chain.running(), remembers), votes.is_none().then_some(rejoin.furthest))
+            }
+        };
+        // Their clocks may be a little ahead of this one.
+        let furthest = own.max(self.roster.forgotten_by_the_clock()).filter(|_| !is_remembered)? + 1;
+        Some(furthest.min(ctx.schedule.end_slot() - 1))
+    }
+
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
     fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
         match self.voter().filter(|_| self.hears_quorum) {
@@ -39,7 +56,9 @@ impl Gateway {
         // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
         status.ready &= self.voter().is_some_and(|voter| voter.fit_from <= running);
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
-        status.highest_wish = self.highest_wish(ctx).max(running);
+        let forgotten = self.forgotten_up_to(base);
+        status.highest_wish = self.highest_wish(ctx).max(running).max(forgotten.unwrap_or_default());
+        status.hears_too_few_disks = forgotten.is_some();
         status.pending = self.outbox.clients.waiting();
         status.gateways_alive = self.roster.alive(ctx.now).count();
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();

@@ -131,7 +131,9 @@ fn a_bare_quorum_tries_no_slot_before_all_its_blank_signers_have_rejoined() {
 
 #[test]
 fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
-    each_seed(3, |seed| short(seed, 12).with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOff, None));
+    each_seed(3, |seed| {
+        short(seed, 12).with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOffHighest, None)
+    });
 }
 
 /// The leader and its witnesses go on saving, and the rest cannot rejoin, or rejoin with no record of the slot.
@@ -225,4 +227,23 @@ fn a_sign_off_restarts_the_chain_after_random_losses() {
     let mut outcomes = each_seed(10, |n| Plan { version: 2, ..Plan::drawn(seeds[n as usize], Mix::Losses) });
     outcomes.extend(each_seed(12, |seed| Plan::of(seed, Mix::Losses)));
     assert!(count(&outcomes, "saved fragment signed off") > 0);
+}
+
+/// The survivors, if any, have been away, so no disk shows how far the others have voted. What only those held is gone, and
+/// the run reports that. Operators sign off too low a slot first, or at once the one that the statuses name.
+#[test]
+fn no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten() {
+    for (wiped, away) in [(&[0, 1, 2, 3, 4, 5, 6, 7][..], &[][..]), (&[0, 1, 2, 3, 4, 5], &[6, 7])] {
+        for too_low_first in [false, true] {
+            let plan = Plan { heal_ms: 26_000, ..Plan::calm(0, 8) }
+                .with(2_500, Hosts(away), PowerLoss, Some(11_000))
+                .with(13_000, Hosts(wiped), Wipe, Some(500))
+                .with(25_000, All, SignOffHighest, None);
+            let plan = if too_low_first { plan.with(15_000, All, SignOffSlot(2), None) } else { plan };
+            let mut violations = run(&plan, false).violations;
+            violations
+                .retain(|found| ["contradicted", "convicted", "not resumed"].iter().any(|kind| found.contains(kind)));
+            assert_eq!(violations, Vec::<String>::new(), "{away:?} away, too low first: {too_low_first}");
+        }
+    }
 }

@@ -355,7 +355,7 @@ fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots
     {
         let mut rig = Rig::among(14);
         let (ctx, audience) = (&mut rig.base.ctx, Vec::from_iter(0..14));
-        let mut rejoin = Rejoin::new(7);
+        let mut rejoin = Rejoin::new(ctx, 7);
         for (place, peer) in (0..14).filter(|id| *id != rig.me).take(answering).enumerate() {
             rejoin.answer(peer, 7, if place < ahead { Slot(4) } else { Slot(1) }, Slot(0));
         }
@@ -396,5 +396,22 @@ fn a_coming_leader_says_what_its_takeover_lacks_only_while_the_log_stands_still(
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
         assert_eq!(status.waiting_for.as_deref(), named);
+    }
+}
+
+/// Three disks of eight meet every quorum. With two, only the clock shows how far the others may have voted.
+#[test]
+fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
+    for (disks, expected) in [(3, Slot(5)), (2, Slot(17))] {
+        let mut rig = Rig::rejoining();
+        let mut rejoin = Rejoin::new(&rig.base.ctx, 7);
+        let peers = Vec::from_iter((0..8).filter(|id| *id != rig.me));
+        peers[..disks].iter().for_each(|peer| rejoin.answer(*peer, 7, Slot(5), Slot(0)));
+        rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
+        rig.gateway.handle(&mut rig.base, Input::SignOff(Slot(0)));
+        rig.hear(peers[6], Message::Restarted { nonce: 1 });
+        let told =
+            rig.sent().find_map(|sent| if let Message::Horizon { wished, .. } = sent { Some(wished) } else { None });
+        assert_eq!(told, Some(expected));
     }
 }

@@ -1,0 +1,37 @@
+# E9: a sign-off makes gateways contradict their forgotten votes
+
+**Found by** the project's own campaign of lost disks, `losses` seed 33331 on an earlier commit, which a model ran. The plans were then changed to leave three disks, and the manual got a warning.
+
+**How it showed.** Every disk of a set was wiped. The statuses named slot 0, the operators signed it off, and the gateways voted again in slots that they had voted in. That can be slashed.
+
+**Cause.** A gateway with an empty disk takes its horizon from its peers' highest wishes. When too few have a disk, a peer that had been signed off gave the operator's slot as its wish.
+So the horizon rested on that slot being high enough, and nothing checked it. It did not take the loss of every disk: survivors that had been away name too low a slot,
+and a mistyped slot outvotes survivors that know better.
+
+**Fix.** Such a peer's answer is a true bound, whatever its operator named.
+
+- It is at least every credible wish that the peer has heard. Each vote needed a quorum's synced wishes, so that is enough if it has heard more disks than can be outside a quorum.
+- Otherwise it is at least 17 slots past its clock at its start, which is the furthest that any gateway can have wished, or the end of the ledger's schedule if that is nearer.
+- The statuses name that slot, so one sign-off is still enough. After too low a one they name the right one.
+
+With so few disks the end of the final log may be gone too, and the chain could go on from below its settled log. So in that state, and only then, `tw_signOff` is refused as
+`ledger_unavailable` until the gateway has seen a second block and holds the settled log. The second block has any batch that the inbox took before the loss.
+A chain that has lost every disk thereby resumes from its settled log.
+
+**Wrong turns.** Going by the clock alone left a chain with a schedule of four slots waiting 24 s for the slot to be published. Going by the clock whenever the usual horizon
+cannot be had was dropped unbuilt, since it would start the next slot 32 s early after far smaller losses.
+
+**What is left.** The bound by the clock fails if the chain had [leapt ahead on wrong clocks](../docs/protocol.md#time) and no disk shows it. With just enough disks left,
+two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
+
+**Cost.** After the loss of a quorum's disks, the next slot starts up to 32 s early and its leader keeps the log that long. A sign-off waits up to one block.
+
+## Tests
+
+- Simulator: `no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten` (no disk left, or two that had been away), and the unit test `a_sign_off_of_too_low_a_slot_lowers_no_horizon`.
+  Both were seen to fail without the fix. A simulated run with five disks of twelve left and a mistyped slot passed without it too, and was dropped.
+- `with_too_few_disks_left_a_sign_off_waits_for_the_ledger` in the API's tests.
+- On real processes, by a script that is not kept: all eight folders were deleted in slot 10. A sign-off 2 s later was refused. Another 8 s later the statuses named slot 28,
+  saving resumed 1.3 s after its sign-off, and the log settled on with no proof of lying. 400 seeds of `losses` passed.
+- **One test was wrong, and was changed.** `a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks` signed off the running slot and the next, whatever the statuses named.
+  In one seed that is not enough once the horizon respects the survivors' wishes. It now signs off the slot that the statuses name, as the manual says. Its faults, seeds and limits are the same.
