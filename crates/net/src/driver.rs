@@ -32,6 +32,8 @@ use crate::{
 
 /// Small messages to this many peers or fewer are sent by their caller, which costs no more than waking a worker.
 const INLINE_PEERS: usize = 8;
+/// Nor does a caller send more messages than this itself.
+const INLINE_MESSAGES: usize = 256;
 /// A large message is shared out among workers in portions of at least this much work.
 const PORTION_BYTES: usize = 256 << 10;
 /// A system call and the receiver's wake-up take as long as sealing this many bytes.
@@ -214,7 +216,7 @@ impl Driver {
             peers.len() <= INLINE_PEERS && self.workers[self.worker_of(class, key)].backlog.load(Relaxed) == 0
         });
         let started = self.now();
-        if is_light && !peers.is_empty() && self.allowance.admits(started) {
+        if is_light && small.len() <= INLINE_MESSAGES && !peers.is_empty() && self.allowance.admits(started) {
             self.inline(|out| self.send_by_peer(&small, out));
             return self.allowance.pay(started, self.now());
         }

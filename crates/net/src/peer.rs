@@ -135,7 +135,9 @@ impl Peer {
     /// A small message goes straight to its session, and leaves with the next send.
     fn accept(&mut self, now: Micros, shared: &Shared, message: &Arc<Outgoing>, out: &mut Output) {
         let (class, small) = (message.class, message.shape.message_bytes <= SMALL_BYTES);
-        if class == Class::Gossip && small && !self.path.may_send(now, shared, false) {
+        let is_crowded = |at: usize| !class.is_repaired() && self.sessions[at].is_crowded(self.path.priority);
+        let is_rationed = class == Class::Gossip && small && !self.path.may_send(now, shared, false);
+        if is_rationed || small && self.usable(now).is_some_and(is_crowded) {
             shared.counters.messages_dropped.add(1);
         } else if class != Class::Bulk
             && small

@@ -22,7 +22,7 @@ use crate::{
     transmissions::Transmissions,
     wire::{
         Body, DATAGRAM_OVERHEAD_BYTES, Kind, LossCounts, PREFIX_BYTES, Report, SEALED_HEADER_BYTES, Shard, Stamp,
-        UDP_IP_HEADER_BYTES, prefix,
+        UDP_IP_HEADER_BYTES, WINDOW_BLOCKS, prefix,
     },
 };
 
@@ -45,6 +45,8 @@ const OPENING_DATAGRAMS: usize = 32;
 /// A report on datagrams older than this says nothing of the queues that there are now.
 const STALE_AFTER: Micros = 50 * MS;
 const MAX_DEPARTURES: usize = 512;
+/// Each send looks at all blocks that wait. The classes that have no window stop at this many: with priority, and without.
+const MAX_WAITING_BLOCKS: (usize, usize) = (3 * WINDOW_BLOCKS, 512);
 
 /// What every step of a session needs.
 pub struct Step<'a> {
@@ -179,6 +181,10 @@ impl Session {
 
     pub fn has_room(&self, class: Class, window: usize) -> bool {
         self.outbound[class as usize].has_room(window)
+    }
+
+    pub fn is_crowded(&self, priority: bool) -> bool {
+        self.transmissions.blocks() >= if priority { MAX_WAITING_BLOCKS.0 } else { MAX_WAITING_BLOCKS.1 }
     }
 
     pub fn is_late(&self, class: Class, time: Micros) -> bool {
@@ -431,7 +437,7 @@ impl Session {
         });
         if let Some((burst, plan)) = repair {
             step.shared.counters.repairs.add(1);
-            self.transmissions.add(step.now, burst, plan);
+            self.transmissions.replace(step.now, burst, plan);
         }
     }
 
@@ -445,7 +451,7 @@ impl Session {
         step.shared.counters.probes.add(1);
         self.probes += 1;
         if let Some(burst) = self.outbound[Class::Urgent as usize].tail() {
-            self.transmissions.add(now, burst, Plan::at_once(1, persistence(self.probes as usize)));
+            self.transmissions.replace(now, burst, Plan::at_once(1, persistence(self.probes as usize)));
         }
         self.ping(step);
         let (doublings, longest) = match step.path.priority {

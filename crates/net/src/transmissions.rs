@@ -128,10 +128,15 @@ impl Transmissions {
         Self { list: Vec::new(), has_news: false, timer_at: NEVER }
     }
 
-    /// Takes a new block, or a repair, which replaces what is left of the block's redundancy.
+    /// Takes a repair, which replaces what is left of the block's redundancy.
+    pub fn replace(&mut self, now: Micros, burst: Burst, plan: Plan) {
+        self.retain(|class, sequence| (class, sequence) != (burst.header.class, burst.header.sequence));
+        self.add(now, burst, plan);
+    }
+
+    /// Takes a new block.
     pub fn add(&mut self, now: Micros, burst: Burst, plan: Plan) {
         let Burst { message, header, first_index } = burst;
-        self.retain(|class, sequence| (class, sequence) != (header.class, header.sequence));
         let linger_until = now + plan.linger;
         self.list.push(Transmission {
             message,
@@ -153,6 +158,10 @@ impl Transmissions {
         if self.list.is_empty() {
             self.timer_at = NEVER;
         }
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.list.len()
     }
 
     /// Whether a long block of this class has yet to leave in full.

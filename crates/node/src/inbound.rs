@@ -1,6 +1,9 @@
 //! Sorts what the network receives into lanes, so that slow work never holds up urgent work.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,6 +17,7 @@ use tidewater_runtime::{
 };
 
 use crate::{
+    driver::Command,
     lane::{Lane, Spec},
     queue::Bounds,
     relaying::Job,
@@ -27,6 +31,8 @@ const MIB: usize = 1 << 20;
 const MAX_TRANSACTION_THREADS: usize = 8;
 /// Strangers' proofs are checked ahead of other work at this rate, each counting as at least 4 KiB.
 const PROOF_BYTES_PER_S: u64 = 500_000;
+/// What all nodes that are not gateways may have handled together: twenty a second for each that has a place in the transport.
+const STRANGERS_MESSAGES_PER_S: u64 = 20_000;
 
 /// A round's messages for one lane, up to this much in all, are cheaper to handle than to pass to a thread that is asleep.
 const INLINE_BYTES: usize = 8 << 10;
@@ -77,14 +83,21 @@ pub struct Inbound {
 
 impl Inbound {
     pub fn new(shared: &Arc<Shared>) -> Inbound {
+        let spec = |name, priority, threads, bytes, sender_bytes, batch_bytes| Spec {
+            name,
+            threads,
+            bounds: Bounds { bytes, sender_bytes },
+            batch_bytes,
+            priority,
+        };
         let lane = |name, priority, threads, bytes, sender_bytes, batch_bytes| {
-            let (spec, shared) =
-                (Spec { name, threads, bounds: Bounds { bytes, sender_bytes }, batch_bytes, priority }, shared.clone());
+            let (spec, shared) = (spec(name, priority, threads, bytes, sender_bytes, batch_bytes), shared.clone());
             Lane::new(shared.runtime, spec, move |batch| process(&shared, batch))
         };
         // A follower has no urgent work to yield to, and the answers to its fetches come from strangers.
         let yielding = if shared.gateway { Background } else { Lengthy };
         let [voting, checking] = [2, MAX_TRANSACTION_THREADS].map(|most| shared.runtime.cores().min(most));
+        let (strangers, own) = (spec("strangers", yielding, 1, 16 * MIB, 4 * MIB, 16 << 10), shared.clone());
         Inbound {
             shared: shared.clone(),
             votes: lane("votes", Brief, voting, 8 * MIB, MIB / 2, 32 << 10),
@@ -94,7 +107,9 @@ impl Inbound {
             shards: lane("shards", yielding, 1, 32 * MIB, 16 * MIB, 256 << 10),
             proofs: lane("proofs", Brief, 1, 4 * MIB, 64 << 10, 16 << 10),
             strangers_proofs: Mutex::new(Bucket::new(PROOF_BYTES_PER_S, PROOF_BYTES_PER_S / 2)),
-            strangers: lane("strangers", yielding, 1, 16 * MIB, 4 * MIB, 16 << 10),
+            strangers: Lane::paced(shared.runtime, strangers, STRANGERS_MESSAGES_PER_S, move |batch| {
+                process_strangers(&own, batch)
+            }),
             allowance: Allowance::default(),
             starvation: Mutex::default(),
         }
@@ -127,7 +142,9 @@ impl Inbound {
             }
             let weighed = portion.messages.into_iter().map(|(from, bytes)| (from, bytes.len(), bytes));
             let refused = portion.lane.push_all(weighed);
-            (0..refused).for_each(|_| shared.metrics.overflowed(portion.lane.name()));
+            if refused > 0 {
+                shared.metrics.overflowed_by(portion.lane.name(), refused);
+            }
         }
         process(shared, here);
         if spared_a_thread {
@@ -180,6 +197,42 @@ fn is_relayed(bytes: &[u8]) -> bool {
 }
 
 fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
+    let Decoded { messages, message_bytes, jobs, job_bytes } = decode(shared, batch);
+    if !messages.is_empty() {
+        shared.admit(messages, message_bytes);
+    }
+    if !jobs.is_empty() && !shared.relay.offer(jobs, job_bytes) {
+        shared.metrics.overflowed("relay");
+    }
+}
+
+fn process_strangers(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
+    let Decoded { mut messages, message_bytes, jobs, job_bytes } = decode(shared, batch);
+    // A follower has one request under way. Refusals of many would use up what all followers may be sent.
+    let mut askers = HashSet::new();
+    messages.reverse();
+    messages.retain(|(from, message)| !matches!(message, Message::Fetch { .. }) || askers.insert(*from));
+    messages.reverse();
+    if !messages.is_empty() {
+        let commands = shared.check(messages).into_iter().map(Command::Input).collect();
+        if !shared.protocol.offer_strangers(commands, message_bytes) {
+            shared.metrics.overflowed("protocol");
+        }
+    }
+    if !jobs.is_empty() && !shared.relay.offer_strangers(jobs, job_bytes) {
+        shared.metrics.overflowed("relay");
+    }
+}
+
+/// What a batch has for the protocol, and for the relay.
+struct Decoded {
+    messages: Vec<(PublicKey, Message)>,
+    message_bytes: usize,
+    jobs: Vec<Job>,
+    job_bytes: usize,
+}
+
+fn decode(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) -> Decoded {
     let (mut messages, mut message_bytes, mut jobs, mut job_bytes) = (Vec::new(), 0, Vec::new(), 0);
     for (from, bytes) in batch {
         if is_relayed(&bytes) {
@@ -207,10 +260,5 @@ fn process(shared: &Shared, batch: Vec<(PublicKey, Bytes)>) {
             shared.metrics.dropped("malformed");
         }
     }
-    if !messages.is_empty() {
-        shared.admit(messages, message_bytes);
-    }
-    if !jobs.is_empty() && !shared.relay.offer(jobs, job_bytes) {
-        shared.metrics.overflowed("relay");
-    }
+    Decoded { messages, message_bytes, jobs, job_bytes }
 }

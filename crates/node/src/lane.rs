@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use tidewater_net::Bucket;
 use tidewater_rules::PublicKey;
 use tidewater_runtime::{Next, Priority, Runtime, Thread};
 
-use crate::queue::{Bounds, Queue};
+use crate::queue::{Bounds, Queue, RoundRobin};
 
 /// A wake-up costs about as much as checking ten signatures, so a further thread joins only for this much work for each
 /// thread that is busy already.
 const WAKE_BYTES: usize = 2 << 10;
+/// A paced lane that has been idle may do this part of a second's work at once.
+const BURSTS_PER_S: u64 = 50;
 
 #[derive(Clone, Copy)]
 pub struct Spec {
@@ -21,8 +24,23 @@ pub struct Spec {
     pub priority: Priority,
 }
 
+enum Waiting<T> {
+    InOrder(Queue<T>),
+    /// With the items that may be taken.
+    Paced(RoundRobin<T>, Bucket),
+}
+
+impl<T> Waiting<T> {
+    fn bytes(&self) -> usize {
+        match self {
+            Waiting::InOrder(queue) => queue.bytes(),
+            Waiting::Paced(queue, _) => queue.bytes(),
+        }
+    }
+}
+
 struct State<T> {
-    queue: Queue<T>,
+    queue: Waiting<T>,
     threads: Vec<Arc<dyn Thread>>,
     /// The places in `threads` of those that wait for work, the last to finish on top.
     idle: Vec<usize>,
@@ -49,8 +67,27 @@ impl<T: Send + 'static> Lane<T> {
         spec: Spec,
         work: impl Fn(Vec<(PublicKey, T)>) + Send + Sync + 'static,
     ) -> Arc<Lane<T>> {
-        let state = Mutex::new(State { queue: Queue::new(spec.bounds), threads: Vec::new(), idle: Vec::new() });
-        Arc::new(Lane { spec, state, runtime, work: Box::new(work) })
+        Lane::with(runtime, spec, Waiting::InOrder(Queue::new(spec.bounds)), Box::new(work))
+    }
+
+    /// A lane whose senders take turns, and get no more than `items_per_s` done together.
+    pub fn paced(
+        runtime: Runtime,
+        spec: Spec,
+        items_per_s: u64,
+        work: impl Fn(Vec<(PublicKey, T)>) + Send + Sync + 'static,
+    ) -> Arc<Lane<T>> {
+        let pace = Bucket::new(items_per_s, items_per_s.div_ceil(BURSTS_PER_S));
+        Lane::with(runtime, spec, Waiting::Paced(RoundRobin::new(spec.bounds), pace), Box::new(work))
+    }
+
+    fn with(runtime: Runtime, spec: Spec, queue: Waiting<T>, work: Work<T>) -> Arc<Lane<T>> {
+        Arc::new(Lane {
+            spec,
+            state: Mutex::new(State { queue, threads: Vec::new(), idle: Vec::new() }),
+            runtime,
+            work,
+        })
     }
 
     pub fn name(&self) -> &'static str {
@@ -73,7 +110,10 @@ impl<T: Send + 'static> Lane<T> {
         let mut state = self.state.lock();
         let mut refused = 0;
         for (from, bytes, item) in items {
-            refused += usize::from(!state.queue.push(from, item, bytes));
+            refused += match &mut state.queue {
+                Waiting::InOrder(queue) => usize::from(!queue.push(from, item, bytes)),
+                Waiting::Paced(queue, _) => queue.push(from, item, bytes),
+            };
         }
         self.recruit(state);
         refused
@@ -103,7 +143,17 @@ impl<T: Send + 'static> Lane<T> {
         if state.idle.contains(&place) {
             return Next::WhenWoken;
         }
-        let batch = state.queue.take(self.spec.batch_bytes);
+        let batch = match &mut state.queue {
+            Waiting::InOrder(queue) => queue.take(self.spec.batch_bytes),
+            Waiting::Paced(queue, pace) => {
+                if pace.available(self.runtime.micros()) == 0 {
+                    return Next::At(pace.refilled_at());
+                }
+                let batch = queue.take(self.spec.batch_bytes);
+                pace.spend(batch.len());
+                batch
+            }
+        };
         if batch.is_empty() {
             state.idle.push(place);
             return Next::WhenWoken;
@@ -150,5 +200,17 @@ mod tests {
             all_inside.wait();
         }
         assert_eq!(lane.state.lock().threads.len(), 3);
+    }
+
+    #[test]
+    fn a_paced_lane_gets_through_all_and_never_runs_ahead() {
+        let (runtime, (done, results)) = (Runtime::system(), mpsc::channel());
+        let started = runtime.micros();
+        let lane = Lane::paced(runtime, spec(1), 10_000, move |batch| {
+            batch.into_iter().for_each(|(_, n)| done.send((n, runtime.micros())).unwrap())
+        });
+        assert_eq!(lane.push_all((0..1_000u64).map(|n| (PublicKey([0; 32]), 0, n))), 0);
+        // A burst is 200 items, and a batch 32.
+        assert!(results.iter().take(1_000).all(|(n, at)| n <= 232 + (at - started) / 100));
     }
 }

@@ -153,7 +153,11 @@ impl Metrics {
     }
 
     pub fn overflowed(&self, queue: &str) {
-        self.overflowed.with_label_values(&[queue]).inc();
+        self.overflowed_by(queue, 1);
+    }
+
+    pub fn overflowed_by(&self, queue: &str, items: usize) {
+        self.overflowed.with_label_values(&[queue]).inc_by(items as u64);
     }
 
     pub fn turned(&self, took: Duration) {

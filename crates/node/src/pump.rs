@@ -4,6 +4,7 @@
 //! The pump's own thread takes the turns that timers call for, and those that others leave behind under load.
 
 use std::{
+    collections::VecDeque,
     io,
     sync::{Arc, OnceLock},
 };
@@ -13,6 +14,10 @@ use tidewater_runtime::{Alarm, Next, Runtime};
 
 /// Inputs that can be refused are, once this much is waiting.
 const MAX_WAITING_BYTES: usize = 64 << 20;
+/// Strangers' inputs wait apart, up to this many and this much.
+const MAX_STRANGERS: (usize, usize) = (4_096, 16 << 20);
+/// A turn takes no further batch of theirs once it has this many or this much.
+const STRANGERS_EACH_TURN: (usize, usize) = (64, 256 << 10);
 /// A deadline that has receded by this much moves the timer, so that a lightly loaded node is not woken for nothing.
 const RECEDED_MICROS: u64 = 30_000;
 
@@ -25,13 +30,41 @@ pub trait Turns: Send + 'static {
     fn turn(&mut self, inputs: Vec<Self::Input>) -> u64;
 }
 
+/// Batches of inputs, each with its size.
+struct Strangers<I> {
+    batches: VecDeque<(Vec<I>, usize)>,
+    count: usize,
+    bytes: usize,
+}
+
+impl<I> Strangers<I> {
+    /// Adds one turn's share to `inputs`.
+    fn take(&mut self, inputs: &mut Vec<I>) {
+        let (count, bytes) = (self.count, self.bytes);
+        while count - self.count < STRANGERS_EACH_TURN.0
+            && bytes - self.bytes < STRANGERS_EACH_TURN.1
+            && let Some((mut batch, bytes)) = self.batches.pop_front()
+        {
+            (self.count, self.bytes) = (self.count - batch.len(), self.bytes - bytes);
+            inputs.append(&mut batch);
+        }
+    }
+}
+
 struct Waiting<I> {
     inputs: Vec<I>,
+    strangers: Strangers<I>,
     bytes: usize,
     /// Some thread is taking a turn, and will look at `inputs` again before it leaves.
     taken: bool,
     /// What the timer is set for, unless it has fired.
     alarm: Option<u64>,
+}
+
+impl<I> Waiting<I> {
+    fn is_empty(&self) -> bool {
+        self.inputs.is_empty() && self.strangers.batches.is_empty()
+    }
 }
 
 pub struct Pump<T: Turns> {
@@ -45,7 +78,8 @@ pub struct Pump<T: Turns> {
 impl<T: Turns> Pump<T> {
     /// Inputs wait until [`Pump::start`].
     pub fn new(runtime: Runtime) -> Arc<Pump<T>> {
-        let waiting = Mutex::new(Waiting { inputs: Vec::new(), bytes: 0, taken: true, alarm: None });
+        let strangers = Strangers { batches: VecDeque::new(), count: 0, bytes: 0 };
+        let waiting = Mutex::new(Waiting { inputs: Vec::new(), strangers, bytes: 0, taken: true, alarm: None });
         Arc::new(Pump { waiting, machine: Mutex::new(None), timer: OnceLock::new(), runtime })
     }
 
@@ -78,22 +112,44 @@ impl<T: Turns> Pump<T> {
         room
     }
 
+    /// Like [`Pump::offer`], for a small batch from nodes that anyone can run. They take no room from other inputs, and a
+    /// turn takes only a few, so they cannot make it long.
+    #[must_use]
+    pub fn offer_strangers(self: &Arc<Self>, inputs: Vec<T::Input>, bytes: usize) -> bool {
+        let Strangers { count, bytes: held, .. } = self.waiting.lock().strangers;
+        let room = count < MAX_STRANGERS.0 && held < MAX_STRANGERS.1;
+        if room && !inputs.is_empty() {
+            self.change(move |Waiting { strangers, .. }| {
+                (strangers.count, strangers.bytes) = (strangers.count + inputs.len(), strangers.bytes + bytes);
+                strangers.batches.push_back((inputs, bytes));
+            });
+        }
+        room
+    }
+
     /// Like [`Pump::offer`], for an input that must not be lost and whose source limits how many there are.
     pub fn give(self: &Arc<Self>, input: T::Input) {
         self.add(vec![input], 0);
     }
 
     fn add(self: &Arc<Self>, mut inputs: Vec<T::Input>, bytes: usize) {
-        let pump = self.clone();
-        self.runtime.then(move || {
-            let mut waiting = pump.waiting.lock();
+        self.change(move |waiting| {
             waiting.bytes += bytes;
             if waiting.inputs.is_empty() {
                 waiting.inputs = inputs;
             } else {
                 waiting.inputs.append(&mut inputs);
             }
-            if waiting.taken || waiting.inputs.is_empty() {
+        });
+    }
+
+    /// Changes what waits, and takes a turn unless one is running.
+    fn change(self: &Arc<Self>, change: impl FnOnce(&mut Waiting<T::Input>) + Send + 'static) {
+        let pump = self.clone();
+        self.runtime.then(move || {
+            let mut waiting = pump.waiting.lock();
+            change(&mut waiting);
+            if waiting.taken || waiting.is_empty() {
                 return;
             }
             if T::URGENT && pump.runtime.in_background() {
@@ -109,13 +165,14 @@ impl<T: Turns> Pump<T> {
     fn turn(&self, mut waiting: MutexGuard<Waiting<T::Input>>) -> Option<u64> {
         waiting.taken = true;
         waiting.bytes = 0;
-        let inputs = std::mem::take(&mut waiting.inputs);
+        let mut inputs = std::mem::take(&mut waiting.inputs);
+        waiting.strangers.take(&mut inputs);
         drop(waiting);
         self.machine.lock().as_mut().map(|machine| machine.turn(inputs))
     }
 
     fn leave(&self, waiting: &mut Waiting<T::Input>, due: u64) {
-        let due = if waiting.inputs.is_empty() { due } else { 0 };
+        let due = if waiting.is_empty() { due } else { 0 };
         waiting.taken = false;
         // Most deadlines only recede. An early turn now and then costs less than moving the timer after each input.
         if waiting.alarm.is_none_or(|alarm| due < alarm || due - alarm > RECEDED_MICROS) {
@@ -128,7 +185,7 @@ impl<T: Turns> Pump<T> {
     fn step(&self, due: &mut Option<u64>) -> Next {
         let mut waiting = self.waiting.lock();
         match due.take() {
-            Some(due) if waiting.inputs.is_empty() && due > self.runtime.micros() => {
+            Some(due) if waiting.is_empty() && due > self.runtime.micros() => {
                 self.leave(&mut waiting, due);
                 return Next::WhenWoken;
             }
@@ -194,5 +251,27 @@ mod tests {
     fn offers_are_refused_past_the_limit() {
         let pump = Pump::<Alarms>::new(Runtime::system());
         assert_eq!((0..100).filter(|_| pump.offer(vec![(0, 0)], MAX_WAITING_BYTES / 4)).count(), 4);
+    }
+
+    struct Recorder(mpsc::Sender<Vec<bool>>);
+
+    impl Turns for Recorder {
+        /// Whether it is a stranger's.
+        type Input = bool;
+
+        fn turn(&mut self, inputs: Vec<bool>) -> u64 {
+            _ = self.0.send(inputs);
+            u64::MAX
+        }
+    }
+
+    #[test]
+    fn a_flood_of_strangers_makes_no_turn_long_and_keeps_no_other_input_out_or_waiting() {
+        let (pump, (report, turns)) = (Pump::new(Runtime::system()), mpsc::channel());
+        assert_eq!((0..100_000).filter(|_| pump.offer_strangers(vec![true; 16], 1_000)).count(), 256);
+        assert!(pump.offer(vec![false], 0));
+        pump.start("test", Recorder(report)).unwrap();
+        assert_eq!(turns.recv().unwrap(), [&[false][..], &[true; 64]].concat());
+        assert!(turns.iter().take(63).all(|turn| turn == [true; 64]));
     }
 }

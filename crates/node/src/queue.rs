@@ -1,6 +1,6 @@
-//! A bounded queue that no one sender can fill.
+//! Bounded queues that no one sender can fill.
 
-use std::collections::{HashMap, VecDeque, hash_map::Entry};
+use std::collections::{BTreeSet, HashMap, VecDeque, hash_map::Entry};
 
 use tidewater_rules::PublicKey;
 
@@ -66,6 +66,93 @@ impl<T> Queue<T> {
     }
 }
 
+/// For senders who cost nothing to make. They take turns, and when it is full the one with most loses its newest item.
+pub struct RoundRobin<T> {
+    bounds: Bounds,
+    by_sender: HashMap<PublicKey, Backlog<T>>,
+    by_turn: BTreeSet<(u64, PublicKey)>,
+    by_size: BTreeSet<(usize, PublicKey)>,
+    turns: u64,
+    bytes: usize,
+}
+
+struct Backlog<T> {
+    items: VecDeque<(T, usize)>,
+    bytes: usize,
+    turn: u64,
+}
+
+impl<T> RoundRobin<T> {
+    pub fn new(bounds: Bounds) -> RoundRobin<T> {
+        let (by_sender, by_turn, by_size) = Default::default();
+        RoundRobin { bounds, by_sender, by_turn, by_size, turns: 0, bytes: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Changes a sender's backlog, and brings its places in the two orders up to date.
+    fn update<R>(&mut self, sender: PublicKey, change: impl FnOnce(&mut Backlog<T>) -> R) -> R {
+        self.turns += 1;
+        let new = Backlog { items: VecDeque::new(), bytes: 0, turn: self.turns };
+        let backlog = self.by_sender.entry(sender).or_insert(new);
+        self.by_turn.remove(&(backlog.turn, sender));
+        self.by_size.remove(&(backlog.bytes, sender));
+        self.bytes -= backlog.bytes;
+        let result = change(backlog);
+        self.bytes += backlog.bytes;
+        if backlog.items.is_empty() {
+            self.by_sender.remove(&sender);
+        } else {
+            self.by_turn.insert((backlog.turn, sender));
+            self.by_size.insert((backlog.bytes, sender));
+            if backlog.items.capacity() > 4 * backlog.items.len() + 8 {
+                backlog.items.shrink_to_fit();
+            }
+        }
+        result
+    }
+
+    /// Returns how many items were dropped, this one or others for its sake.
+    #[must_use]
+    pub fn push(&mut self, from: PublicKey, item: T, bytes: usize) -> usize {
+        let (bytes, own) = (bytes + OVERHEAD_BYTES, self.by_sender.get(&from).map_or(0, |backlog| backlog.bytes));
+        if own >= self.bounds.sender_bytes {
+            return 1;
+        }
+        let mut dropped = 0;
+        while self.bytes >= self.bounds.bytes {
+            dropped += 1;
+            let Some(&(_, greediest)) = self.by_size.last().filter(|(most, _)| *most > own + bytes || own == 0) else {
+                return dropped;
+            };
+            self.update(greediest, |backlog| backlog.bytes -= backlog.items.pop_back().map_or(0, |(_, bytes)| bytes));
+        }
+        self.update(from, |backlog| {
+            backlog.items.push_back((item, bytes));
+            backlog.bytes += bytes;
+        });
+        dropped
+    }
+
+    /// One item of each sender in turn: as many as fit in `max_bytes`, and at least one if there is any.
+    pub fn take(&mut self, max_bytes: usize) -> Vec<(PublicKey, T)> {
+        let (mut taken, before) = (Vec::new(), self.bytes);
+        while let Some(&(_, sender)) = self.by_turn.first()
+            && (taken.is_empty() || before - self.bytes + self.by_sender[&sender].items[0].1 <= max_bytes)
+        {
+            let turn = self.turns + 1;
+            taken.extend(self.update(sender, |backlog| {
+                let (item, bytes) = backlog.items.pop_front()?;
+                (backlog.bytes, backlog.turn) = (backlog.bytes - bytes, turn);
+                Some((sender, item))
+            }));
+        }
+        taken
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -87,5 +174,17 @@ mod tests {
     fn many_senders_of_empty_items_are_bounded() {
         let mut queue = Queue::new(Bounds { bytes: 10 * OVERHEAD_BYTES, sender_bytes: 1 });
         assert_eq!((0..=255).filter(|n| queue.push(PublicKey([*n; 32]), (), 0)).count(), 10);
+    }
+
+    #[test]
+    fn senders_that_fill_a_round_robin_together_keep_a_newcomer_neither_out_nor_waiting() {
+        let mut queue = RoundRobin::new(Bounds { bytes: 30 * OVERHEAD_BYTES, sender_bytes: 20 * OVERHEAD_BYTES });
+        let key = |n| PublicKey([n; 32]);
+        assert_eq!((0..300).map(|n| queue.push(key(n as u8 % 2), n, 0)).sum::<usize>(), 270);
+        assert_eq!([300, 301].map(|n| queue.push(key(9), n, 0)), [1, 1]);
+        let first = [(0, 0), (1, 1), (9, 300), (0, 2), (1, 3), (9, 301)].map(|(sender, n)| (key(sender), n));
+        assert_eq!(queue.take(6 * OVERHEAD_BYTES), first);
+        assert_eq!(queue.take(usize::MAX).len(), 24);
+        assert!(queue.bytes() == 0 && queue.by_sender.is_empty() && queue.by_size.is_empty());
     }
 }

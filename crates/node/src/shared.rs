@@ -69,6 +69,11 @@ impl Shared {
 
     /// Checks messages of `bytes` in all on the calling thread, and gives the protocol those that pass.
     pub fn admit(&self, messages: Vec<(PublicKey, Message)>, bytes: usize) {
+        self.offer(self.check(messages), bytes);
+    }
+
+    /// The messages that pass their check, which runs on the calling thread.
+    pub fn check(&self, messages: Vec<(PublicKey, Message)>) -> Vec<Input> {
         let mut inputs = Vec::with_capacity(messages.len());
         let senders: Vec<PublicKey> = messages.iter().map(|(sender, _)| *sender).collect();
         for (sender, outcome) in senders.iter().zip(check(&self.schedule(), &self.me, messages)) {
@@ -77,7 +82,7 @@ impl Shared {
                 Err(error) => blame::note_invalid(self, sender, &error),
             }
         }
-        self.offer(inputs, bytes);
+        inputs
     }
 
     /// Gives the protocol inputs of about `bytes`, and returns whether it had room.

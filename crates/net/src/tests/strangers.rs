@@ -1,6 +1,6 @@
 //! What strangers cannot take from the peers that a node depends on.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use super::{ONE_WAY, World, address, config};
 use crate::{
@@ -8,7 +8,7 @@ use crate::{
     handshake::HANDSHAKE_BYTES,
     inbound::Inbound,
     limits::{Account, Pool},
-    message::Shape,
+    message::{Outgoing, Shape},
     output::Output,
     wire::{self, Kind, Shard, ShardHeader},
 };
@@ -96,4 +96,21 @@ fn a_cookie_holds_for_one_address_one_process_and_a_while() {
         restarted.cookie(0, address(1)),
     ];
     assert!(!others.contains(&cookie));
+}
+
+/// Each send looks at all blocks that wait, with the peer's lock held.
+#[test]
+fn a_burst_of_answers_to_a_stranger_leaves_few_blocks_waiting() {
+    let mut world = World::new((0..2).map(config));
+    world.introduce(1, 0, false);
+    world.send(1, 0, Class::Urgent, vec![1]);
+    world.run(SECOND);
+    let (stranger, answer) = (world.key(1), Arc::new(Outgoing::new(Class::Gossip, vec![2].into(), 1_200).unwrap()));
+    world.step(0, |endpoint, now, out| endpoint.send(now, &stranger, &vec![&answer; 10_000], out));
+    let stats = world.stats(0);
+    assert_eq!((stats.messages_sent, stats.messages_dropped), (512, 9_488));
+    world.run(SECOND);
+    world.send(0, 1, Class::Gossip, vec![3]);
+    world.run(SECOND);
+    assert_eq!(world.nodes[1].inbox.last().unwrap().2, vec![3]);
 }
