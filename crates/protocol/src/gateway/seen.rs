@@ -14,11 +14,18 @@ use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Slot, VALIDITY
 
 use crate::{chain::Chain, context::Context};
 
-/// 96 bits of an id. Matching a chosen transaction's takes 2^96 tries.
-type Key = [u8; 12];
+/// What a leader and its witnesses know a repeat by. It is the whole id: a user chooses both transactions of a pair, so `n` bits
+/// would collide after 2^(n/2) tries, and one of the two would be taken for the other.
+#[derive(PartialEq, Eq, std::hash::Hash)]
+pub(super) struct Key([u8; 32]);
 
-fn key(id: &Hash) -> Key {
-    *id.0.first_chunk().expect("an id has 32 bytes")
+#[cfg(test)]
+thread_local!(pub(super) static KEY_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(32) });
+
+pub(super) fn key(id: &Hash) -> Key {
+    #[cfg(test)]
+    let id = Hash(std::array::from_fn(|at| if at < KEY_BYTES.get() { id.0[at] } else { 0 }));
+    Key(id.0)
 }
 
 pub(super) enum Validity {
@@ -114,7 +121,7 @@ impl Seen {
         all_new
     }
 
-    fn push(&mut self, fragment: Arc<Fragment>) -> bool {
+    pub fn push(&mut self, fragment: Arc<Fragment>) -> bool {
         let all_new = self.add(&fragment);
         self.branch.push_back(fragment);
         all_new

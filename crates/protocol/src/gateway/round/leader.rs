@@ -23,7 +23,10 @@ use crate::{
     chain::Chain,
     context::{Context, Every, MS},
     dealing::send_to_witnesses,
-    gateway::{headroom::SHORT_BATCH, seen::Seen},
+    gateway::{
+        headroom::SHORT_BATCH,
+        seen::{self, Seen},
+    },
     node::Base,
     outline,
     repair::segment,
@@ -237,7 +240,7 @@ impl Leader {
             let pieces = &taken.pieces[first.unwrap_or(taken.pieces.len())..];
             let (gateway, start, mut skipped) = (taken.origin, chosen.len(), Vec::new());
             for (transaction, place) in pieces.iter().flat_map(|(_, piece)| piece.entries.transactions()).zip(0..) {
-                if is_new(&transaction) && ids.insert(transaction.id()) {
+                if is_new(&transaction) && ids.insert(seen::key(&transaction.id())) {
                     chosen.push(transaction);
                 } else {
                     skipped.push(place);

@@ -87,3 +87,29 @@ fn a_leader_checks_one_gateways_vouchers_no_faster_than_an_honest_one_sends_piec
     rig.base.ctx.now += 10 * MS;
     assert_eq!(taken(&rig, STREAM + 2), 10);
 }
+
+/// How many of 300 new transactions a leader orders if repeats are known by `key_bytes` of an id, and whether a witness agrees.
+fn ordered_with_keys_of(key_bytes: usize) -> (u32, bool) {
+    seen::KEY_BYTES.set(key_bytes);
+    let mut rig = Rig::voting();
+    let (origin, transactions) = (rig.me, rig.transactions(300, 0));
+    let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
+    (base.ctx.me, base.ctx.key) = (Some(*me), key(*me));
+    let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
+    let opening = Opening { votes: Vec::new(), basis: Basis::Closing(parent) };
+    let (mut leader, mut intake) = (Leader::new(base, Slot(1), duty, parent, opening, 16 * MS), Intake::default());
+    let piece = Piece { entries: transactions.iter().collect(), relies_on: Vec::new(), copied: false };
+    intake.add(origin, 0, (0, 1), piece, false);
+    leader.extend(base, seen, &mut intake, &mut Grant::new(0), 0);
+    let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
+    (fragment.header().count, Seen::default().push(fragment))
+}
+
+#[test]
+fn a_user_whose_transactions_collide_cannot_part_a_leader_from_its_witnesses() {
+    let id = |last| tidewater_rules::Hash(std::array::from_fn(|at| if at == 31 { last } else { 7 }));
+    assert!(seen::key(&id(0)) != seen::key(&id(1)), "the key is the whole id");
+    assert_eq!(ordered_with_keys_of(32), (300, true));
+    // Among 300 ids, some begin with the same byte.
+    assert!(matches!(ordered_with_keys_of(1), (1..=256, true)));
+}
