@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, time::Duration};
 
 use borsh::BorshDeserialize;
+use futures_util::future::join_all;
 use tidewater_inbox::{Outcome, Query};
 use tidewater_ledger_client::{
     ClockReport, Cursor,
@@ -143,15 +144,14 @@ async fn stalled_submissions_keep_out_no_proof_even_from_their_own_address() {
     let (cluster, mut stalled) = (Cluster::running(1).await, Vec::new());
     let hello = encode(&Hello::new(&cluster.genesis.chain(), None, None));
     let start = [encode(&(hello.len() as u32, 0u32)), hello, encode(&(1u32, MAX_REQUEST.body as u32, Request::Submit))];
-    // Nine send nearly all that they announce, and the rest none of it.
-    for n in 0..24 {
+    for _ in 0..24 {
         let mut stream = cluster.dial(0, OWN).await;
         stream.write_all(&start.concat()).await.unwrap();
-        if n >= 15 {
-            _ = within(stream.write_all(&vec![0; MAX_REQUEST.body - 1])).await;
-        }
         stalled.push(stream);
     }
+    // Nine send nearly all that they announce, and the rest none of it.
+    let body = vec![0; MAX_REQUEST.body - 1];
+    within(join_all(stalled[..9].iter_mut().map(|stream| stream.write_all(&body)))).await;
     let (offence, liar) = (cluster.chain.offence(Slot(1)), cluster.chain.schedule.duty(Slot(1)).unwrap().leader);
     let report = encode(&tidewater_inbox::Request::Report { offence, reporter: key(20).public() });
     assert_eq!(report[0], 1, "proofs have their queue by this byte");
@@ -174,9 +174,9 @@ async fn unread_pages_keep_out_no_query_and_no_other_reader() {
         for _ in 0..4 {
             _ = link.send(&encode(&Request::Read(Cursor::Index(0))), &[]).await;
         }
-        _ = link.next(WAIT).await;
         stalled.push(link);
     }
+    join_all(stalled.iter_mut().map(|link| link.next(WAIT))).await;
     let mut link = cluster.greet(0, address(2), None).await;
     let query = Request::Query(Query::account(key(0).public()));
     assert!(matches!(ask(&mut link, &query).await, Ok(Response::Answer(..))));
