@@ -1,7 +1,8 @@
-//! Who gets a connection when there are too many: idle connections and those of a greedier client make way.
+//! Who makes way when the node is full: idle connections, and those of the clients that hold most.
 
 use std::{
-    collections::BTreeMap,
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
     ops::Bound::{Excluded, Unbounded},
     sync::{
         Arc, Mutex,
@@ -11,12 +12,14 @@ use std::{
 };
 
 use tidewater_client::wire::RpcError;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::sleep};
 
-use crate::quota::{Lease, Quota, Resource};
+use crate::quota::{Lease, Quota, Quotas, Resource};
 
 /// A newcomer looks at no more connections than this, so that a flood of them costs little. The next looks further on.
 const MAX_CANDIDATES: usize = 256;
+/// The time between two searches for the clients that hold most, each of which looks at all connections.
+const RELIEF_PAUSE: Duration = Duration::from_millis(20);
 
 /// A client's connections lie together.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +34,8 @@ struct Activity {
     /// When it last carried something, from `opened_at`.
     active_us: AtomicU64,
     displaced: Notify,
+    /// The client for whom a proxy has last used it.
+    forwarded: Mutex<Option<Arc<Quota>>>,
 }
 
 impl Activity {
@@ -77,6 +82,35 @@ impl Connections {
         Ok(connection)
     }
 
+    /// Keeps the totals from being filled by however many clients. What a client holds ends with its connections.
+    pub async fn relieve(&self, quotas: &Quotas) {
+        loop {
+            let (resource, allowed) = quotas.pressed().await;
+            self.cut_off_greediest(resource, allowed);
+            sleep(RELIEF_PAUSE).await;
+        }
+    }
+
+    fn cut_off_greediest(&self, resource: Resource, allowed: u64) {
+        let places = &mut self.table.lock().unwrap().places;
+        let mut clients: HashMap<*const Quota, (u64, Vec<Key>)> = HashMap::new();
+        for (key, place) in &*places {
+            let forwarded = place.activity.forwarded.lock().unwrap();
+            let quota = forwarded.as_deref().unwrap_or(place.lease.quota());
+            clients.entry(quota).or_insert((quota.share_of(resource), Vec::new())).1.push(*key);
+        }
+        let mut clients: Vec<_> = clients.into_values().collect();
+        clients.sort_unstable_by_key(|(held, _)| Reverse(*held));
+        let mut total: u64 = clients.iter().map(|(held, _)| held).sum();
+        for (held, keys) in clients {
+            if total <= allowed {
+                break;
+            }
+            total -= held;
+            keys.iter().filter_map(|key| places.remove(key)).for_each(|place| place.activity.displaced.notify_one());
+        }
+    }
+
     /// An idle connection if there is one, and else the quietest of a client that holds more than the newcomer would.
     fn choose_loser(&self, table: &mut Table, newcomer: Key, quota: &Quota) -> Option<Key> {
         let candidates: Vec<_> = if quota.is_at_own_limit(Resource::Connections) {
@@ -106,7 +140,8 @@ pub(crate) struct Connection {
 
 impl Connection {
     fn new(place: Option<(Arc<Mutex<Table>>, Key)>) -> Connection {
-        let activity = Activity { opened_at: Instant::now(), active_us: AtomicU64::new(0), displaced: Notify::new() };
+        let (active_us, displaced, forwarded) = Default::default();
+        let activity = Activity { opened_at: Instant::now(), active_us, displaced, forwarded };
         Connection { activity: Arc::new(activity), place }
     }
 
@@ -118,6 +153,11 @@ impl Connection {
     /// Notes that it has carried something.
     pub fn touch(&self) {
         self.activity.active_us.store(self.activity.opened_at.elapsed().as_micros() as u64, Relaxed);
+    }
+
+    /// Notes whose request it carries, if that is not its own client's.
+    pub fn forward_for(&self, client: Option<Arc<Quota>>) {
+        *self.activity.forwarded.lock().unwrap() = client;
     }
 
     /// Ends once another connection has been given its place.

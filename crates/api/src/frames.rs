@@ -56,6 +56,11 @@ impl Decoder {
         Decoder { max_message_bytes, is_text: None, message_bytes: 0, payload: None }
     }
 
+    /// Whether a message or a frame has begun and not ended.
+    pub fn is_midway(&self) -> bool {
+        self.is_text.is_some() || self.payload.is_some()
+    }
+
     /// Takes the next event out of `input`. The client's close frame comes as the error with which to answer it.
     pub fn decode(&mut self, input: &mut BytesMut) -> Result<Option<Event>, Close> {
         loop {

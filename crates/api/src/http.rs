@@ -71,6 +71,7 @@ pub(crate) async fn preflight() -> impl IntoResponse {
 
 fn failure(peer: &Peer, status: StatusCode, error: RpcError) -> Response {
     peer.server.metrics.error(error.cause());
+    peer.quota.spend_error();
     let retry = error.data.retry_after_ms.map(|ms| [(header::RETRY_AFTER, ms.div_ceil(1000).to_string())]);
     (status, [JSON], retry, jsonrpc::failure(&error)).into_response()
 }
@@ -85,7 +86,7 @@ async fn root(Extension(peer): Extension<Peer>, request: Request) -> Response {
 }
 
 /// Reads a body, which counts against its client as it arrives.
-async fn read_body(peer: &Peer, body: Body) -> Result<Vec<u8>, (StatusCode, RpcError)> {
+async fn read_body(peer: &Peer, body: Body) -> Result<Unfinished, (StatusCode, RpcError)> {
     let too_large = || {
         let error = RpcError::new(Cause::InvalidRequest, "the request is cut short or larger than 1 MiB");
         (StatusCode::PAYLOAD_TOO_LARGE, error)
@@ -100,12 +101,15 @@ async fn read_body(peer: &Peer, body: Body) -> Result<Vec<u8>, (StatusCode, RpcE
             return Err((StatusCode::TOO_MANY_REQUESTS, Resource::BufferBytes.exhausted()));
         }
     }
-    Ok(whole.finish())
+    Ok(whole)
 }
 
 async fn call(Extension(peer): Extension<Peer>, body: Body) -> Response {
     let mut messages = match tokio::time::timeout(peer.server.stall, read_body(&peer, body)).await {
-        Ok(Ok(body)) => [Message::parse(&peer, &body)],
+        Ok(Ok(mut body)) => {
+            peer.quota.await_hearing().await;
+            [Message::parse(&peer, &body.finish())]
+        }
         Ok(Err((status, error))) => return failure(&peer, status, error),
         Err(_) => {
             let error = RpcError::new(Cause::InvalidRequest, "the request's body came too slowly");
@@ -154,7 +158,9 @@ async fn open_stream(
 async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<At>, QueryRejection>) -> Response {
     let read = async {
         let Query(at) = at.map_err(|error| RpcError::new(Cause::InvalidParams, error))?;
-        Lease::new(&peer.quota).admit(0)?;
+        peer.quota.admit_request()?;
+        let mut lease = Lease::new(&peer.quota);
+        lease.hold(0)?;
         peer.read(at, Format::Borsh).await
     };
     match read.await {

@@ -106,26 +106,40 @@ impl Request {
         Request { id: Some(RawValue::NULL.to_owned()), work: Work::Failed(error), lease: Lease::new(&peer.quota) }
     }
 
-    fn parse(peer: &Peer, text: &RawValue) -> Request {
+    fn parse(peer: &Peer, text: &RawValue, in_batch: bool) -> Request {
         let envelope = match Envelope::parse(text) {
             Ok(envelope) => envelope,
             Err(error) => return Request::invalid(peer, error),
         };
         let mut lease = Lease::new(&peer.quota);
-        let call = lease.admit(CALL_BYTES + text.get().len()).and_then(|()| {
-            Call::parse(&envelope.method, envelope.params.map_or("{}", RawValue::get))
-                .inspect(|call| peer.server.metrics.call(call.name()))
+        let call = peer.quota.admit_request().and_then(|()| {
+            let call = Call::parse(&envelope.method, envelope.params.map_or("{}", RawValue::get))?;
+            // A call of a batch is held until the last one ends.
+            let may_wait = call.waits() || in_batch && !matches!(call, Call::Submit(_));
+            let hold = if may_wait { Lease::hold_waiting } else { Lease::hold };
+            hold(&mut lease, CALL_BYTES + text.get().len())?;
+            peer.server.metrics.call(call.name());
+            Ok(call)
         });
         Request { id: envelope.id.map(ToOwned::to_owned), work: call.map_or_else(Work::Failed, Work::Call), lease }
     }
 
-    async fn answer(self, peer: &Peer) -> Option<Leased> {
+    fn waits(&self) -> bool {
+        matches!(&self.work, Work::Call(call) if call.waits()) || matches!(self.work, Work::Waiting(_))
+    }
+
+    /// `is_kept` says that the answer may have to wait for another call's.
+    async fn answer(self, peer: &Peer, is_kept: bool) -> Option<Leased> {
         let result = match self.work {
+            Work::Call(call) if is_kept => Box::pin(call.run(peer)).await.and_then(Leased::kept),
             Work::Call(call) => Box::pin(call.run(peer)).await,
-            Work::Waiting(waiting) => waiting.finish(peer).await,
+            // A promise is never withheld. If the buffers have no room for it, it takes that of its call.
+            Work::Waiting(waiting) => waiting.finish(peer).await.map(|bytes| Leased {
+                lease: peer.quota.lease(Resource::BufferBytes, bytes.len()).unwrap_or(self.lease),
+                bytes,
+            }),
             Work::Failed(error) => Err(error),
         };
-        drop(self.lease);
         respond(peer, self.id.as_deref(), result)
     }
 }
@@ -140,9 +154,10 @@ impl Message {
     pub fn parse(peer: &Peer, bytes: &[u8]) -> Message {
         let single = |request| Message { requests: vec![request], batch: false };
         let batch = is_batch(bytes);
+        peer.quota.spend_parsing(bytes.len());
         match split(bytes) {
             Ok(calls) => {
-                let mut requests: Vec<_> = calls.into_iter().map(|call| Request::parse(peer, call)).collect();
+                let mut requests: Vec<_> = calls.into_iter().map(|call| Request::parse(peer, call, batch)).collect();
                 let unadmitted = requests.iter().filter(|request| request.lease.held(Resource::InFlight) == 0).count();
                 if batch && !requests[0].lease.grow(Resource::BufferBytes, unadmitted * ERROR_BYTES) {
                     let error = Resource::BufferBytes.exhausted();
@@ -157,15 +172,19 @@ impl Message {
     /// `None` if it held only notifications.
     pub async fn answer(mut self, peer: &Peer) -> Option<Leased> {
         if !self.batch {
-            return self.requests.pop()?.answer(peer).await;
+            return self.requests.pop()?.answer(peer, false).await;
         }
         let mut whole = Leased { bytes: Vec::new(), lease: Lease::new(&peer.quota) };
         // A batch holds all of its calls, and their errors, until its answer has been written.
         for request in &mut self.requests {
             whole.lease.absorb(std::mem::replace(&mut request.lease, Lease::new(&peer.quota)));
         }
-        for part in join_all(self.requests.into_iter().map(|request| request.answer(peer))).await.into_iter().flatten()
-        {
+        let waiting = self.requests.iter().filter(|request| request.waits()).count();
+        let answer = |request: Request| {
+            let others_wait = waiting > usize::from(request.waits());
+            request.answer(peer, others_wait)
+        };
+        for part in join_all(self.requests.into_iter().map(answer)).await.into_iter().flatten() {
             whole.bytes.push(if whole.bytes.is_empty() { b'[' } else { b',' });
             whole.bytes.extend(part.bytes);
             whole.lease.absorb(part.lease);
@@ -199,6 +218,7 @@ pub(crate) fn respond(peer: &Peer, id: Option<&RawValue>, result: Result<Leased,
         Ok(Leased { bytes, lease }) => Some(Leased { bytes: envelope(id?, "result", &bytes), lease }),
         Err(mut error) => {
             peer.server.metrics.error(error.cause());
+            peer.quota.spend_error();
             error.message = shorten(&error.message);
             Some(Leased { bytes: envelope(id?, "error", &to_json(&error)), lease: Lease::new(&peer.quota) })
         }

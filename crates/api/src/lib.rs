@@ -11,6 +11,7 @@ mod evidence;
 mod frames;
 mod gather;
 mod http;
+mod http_socket;
 mod jsonrpc;
 mod ledger;
 mod limits;

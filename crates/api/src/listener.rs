@@ -5,17 +5,26 @@ use std::{
     io::{self, Write},
     net::SocketAddr,
     ops::Deref,
-    os::fd::AsFd,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use axum::Router;
 use bytes::Bytes;
-use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn, upgrade::Upgraded};
+use hyper::{
+    Request, StatusCode,
+    body::{Body, Incoming},
+    server::conn::http1,
+    service::service_fn,
+    upgrade::Upgraded,
+};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::{SockRef, TcpKeepalive};
+use tidewater_client::wire::{Cause, RpcError};
 use tidewater_protocol::Client;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -29,12 +38,14 @@ use tower_service::Service;
 use crate::{
     Answers, Backend, Identity, Limits,
     connections::Connection,
-    http, jsonrpc,
+    http,
+    http_socket::{HttpSocket, SlowHead},
+    jsonrpc,
     quota::{Quota, Resource, new_client_number},
     server::Server,
 };
 
-/// How long a connection may wait between requests, or take over a request's headers.
+/// How long a connection may wait between requests.
 const IDLE_TIME: Duration = Duration::from_secs(30);
 pub(crate) const MAX_HEAD_BYTES: usize = 32 * 1024;
 /// Connections past the limits that may wait, in case they are health checks. The oldest makes way for a new one.
@@ -83,7 +94,10 @@ pub fn serve(
     backend: Arc<dyn Backend>,
     answers: Answers,
 ) -> io::Result<impl Future<Output = ()>> {
-    Ok(accept(listener, Arc::new(Server::new(identity, limits, backend, answers)?)))
+    let server = Arc::new(Server::new(identity, limits, backend, answers)?);
+    let relieved = server.clone();
+    tokio::spawn(async move { relieved.connections.relieve(&relieved.quotas).await });
+    Ok(accept(listener, server))
 }
 
 pub(crate) async fn next_client(listener: &TcpListener) -> (TcpStream, SocketAddr) {
@@ -134,7 +148,8 @@ async fn serve_spare(socket: TcpStream, peer: Peer, router: Router, mut lost: on
         () = sleep(SPARE_WAIT) => false,
     };
     if !has_asked {
-        _ = turn_away(socket, &peer);
+        let error = Resource::Connections.exhausted();
+        _ = socket.into_std().and_then(|socket| turn_away(socket, &peer, StatusCode::TOO_MANY_REQUESTS, error));
         return;
     }
     tokio::select! {
@@ -145,43 +160,69 @@ async fn serve_spare(socket: TcpStream, peer: Peer, router: Router, mut lost: on
 }
 
 /// Says why without waiting for the request, since the connection may not stay.
-fn turn_away(socket: TcpStream, server: &Server) -> io::Result<()> {
-    let error = Resource::Connections.exhausted();
+fn turn_away(mut socket: std::net::TcpStream, server: &Server, status: StatusCode, error: RpcError) -> io::Result<()> {
     server.metrics.error(error.cause());
     let body = jsonrpc::failure(&error);
-    let head =
-        "HTTP/1.1 429 Too Many Requests\r\nRetry-After: 1\r\nConnection: close\r\nContent-Type: application/json";
+    let head = format!("HTTP/1.1 {status}\r\nRetry-After: 1\r\nConnection: close\r\nContent-Type: application/json");
     let head = format!("{head}\r\nAccess-Control-Allow-Origin: *\r\nContent-Length: {}\r\n\r\n", body.len());
-    socket.into_std()?.write_all(&[head.as_bytes(), &body].concat())
+    socket.write_all(&[head.as_bytes(), &body].concat())
 }
 
 /// The socket under an upgraded connection, which Tokio then no longer watches, and what has been read from it already.
 pub(crate) fn detach(upgraded: Upgraded) -> io::Result<(std::net::TcpStream, Bytes)> {
-    let parts = upgraded.downcast::<TokioIo<Pin<Box<TimeoutWriter<TcpStream>>>>>();
+    let parts = upgraded.downcast::<TokioIo<Pin<Box<TimeoutWriter<HttpSocket>>>>>();
     let parts = parts.map_err(|_| io::Error::other("the connection was not accepted here"))?;
-    Ok((parts.io.inner().get_ref().as_fd().try_clone_to_owned()?.into(), parts.read_buf))
+    Ok((parts.io.inner().get_ref().duplicate()?, parts.read_buf))
 }
 
 async fn converse(socket: TcpStream, peer: Peer, router: Router, keep_alive: bool) -> io::Result<()> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIME))?;
-    let mut socket = TimeoutWriter::new(socket);
-    socket.set_timeout(Some(peer.server.stall));
+    let (socket, is_refused) = (HttpSocket::new(socket, peer.stall), AtomicBool::new(false));
+    let mut timed = TimeoutWriter::new(socket.clone());
+    timed.set_timeout(Some(peer.stall));
     let service = service_fn(|mut request: Request<Incoming>| {
         peer.connection.touch();
+        socket.await_head(false);
         let forwarded = request.headers().get_all("x-forwarded-for").into_iter();
         // A user may have put any bytes before what the proxy appended.
         let quota = peer.quotas.behind(&peer.quota, forwarded.map(|value| last_text(value.as_bytes())));
-        request.extensions_mut().insert(Peer { quota, ..peer.clone() });
-        router.clone().call(request)
+        peer.connection.forward_for((!Arc::ptr_eq(&quota, &peer.quota)).then(|| quota.clone()));
+        request.extensions_mut().insert(Peer { quota: quota.clone(), ..peer.clone() });
+        let (mut router, socket, is_refused) = (router.clone(), &socket, &is_refused);
+        async move {
+            // A body is paid for when it is parsed, and what it asks for as it is read.
+            let is_call = !request.body().is_end_stream() || request.uri().path() == "/log";
+            let respond = async {
+                quota.await_hearing().await;
+                router.call(request).await
+            };
+            let Ok(response) = tokio::select! {
+                biased;
+                response = respond => response,
+                error = socket.departure() => return Err(error),
+            };
+            quota.spend_parsing(if is_call { 0 } else { response.size_hint().lower() as usize });
+            socket.await_head(response.status() != StatusCode::SWITCHING_PROTOCOLS);
+            is_refused.store(response.status().is_client_error(), Relaxed);
+            Ok(response)
+        }
     });
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).max_buf_size(MAX_HEAD_BYTES);
     builder.keep_alive(keep_alive).half_close(true);
-    tokio::select! {
-        ended = builder.serve_connection(TokioIo::new(Box::pin(socket)), service).with_upgrades() => {
-            ended.map_err(io::Error::other)
+    let serve = async {
+        let ended = builder.serve_connection(TokioIo::new(Box::pin(timed)), service).with_upgrades().await;
+        if ended.is_err() && socket.has_slow_head() {
+            let error = RpcError::new(Cause::InvalidRequest, SlowHead);
+            turn_away(socket.duplicate()?, &peer, StatusCode::REQUEST_TIMEOUT, error)?;
+        } else if is_refused.load(Relaxed) {
+            socket.clone().linger().await;
         }
+        ended.map_err(io::Error::other)
+    };
+    tokio::select! {
+        ended = serve => ended,
         () = peer.connection.displaced() => Ok(()),
     }
 }

@@ -73,11 +73,22 @@ fn parse<T: DeserializeOwned>(params: &str) -> Result<T, RpcError> {
 }
 
 impl Call {
+    /// Whether the client has asked it to wait for the log.
+    pub fn waits(&self) -> bool {
+        matches!(self, Call::Read(at) | Call::Lengths(at) | Call::Promise(at) if at.timeout_ms > 0)
+    }
+
+    fn may_ask_ledger(&self) -> bool {
+        use Call::{Block, Claim, Epoch, Fate, Ledger, Report, Schedule};
+        matches!(self, Schedule(_) | Epoch(_) | Block(_) | Ledger(_) | Fate(_) | Claim(_) | Report(_))
+    }
+
     /// The result as JSON.
     pub async fn run(self, peer: &Peer) -> Result<Leased, RpcError> {
         let ledger = peer.backend.ledger();
         let light = matches!(self, Call::Status(_) | Call::Lengths(_) | Call::Read(_));
         peer.quota.admit_read(if light { 0 } else { HEAVY_CALL_BYTES })?;
+        let _place = if self.may_ask_ledger() { peer.quota.ledger_calls.acquire().await.ok() } else { None };
         match self {
             Call::Lookup(Lookup { id }) => json(peer, peer.lookup(id).await?),
             Call::Outcome(asked) => json(peer, peer.outcome(asked).await?),

@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,8 +12,9 @@ use std::{
 
 use tidewater_client::wire::{Cause, RpcError};
 use tidewater_protocol::Client;
+use tidewater_shares::Source;
 use tidewater_time::{Moment, RateLimiter};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use crate::Limits;
 
@@ -23,11 +24,28 @@ pub(crate) const HEAVY_CALL_BYTES: u64 = 64 * 1024;
 /// Anything larger leaves the last quarter of a limit free, so that bulk cannot shut out small transactions and answers.
 const LARGE_BYTES: u64 = 16 * 1024;
 
-/// Buffers whose end the client decides stop at half of the node's `buffer_bytes`, unless that client holds no more than
-/// this. So those who hoard shut out neither responses nor the largest transaction of somebody else.
+/// What a client decides the end of stops at half of the node's limit, unless that client holds no more than this. So those
+/// who hoard shut out neither responses nor the largest transaction of somebody else.
 const MODEST_BYTES: u64 = 512 * 1024;
 
+/// A client that is not trusted, and holds over this part of one of the node's limits, is a heavy one.
+const HEAVY_PART: u64 = 256;
+
+/// Limits are shared out in sixteenths. These are how far each kind of use may fill one.
+const HOARDED: u64 = 8;
+const HEAVY: u64 = 10;
+const LARGE: u64 = 12;
+const WHOLE: u64 = 16;
+/// Enough light clients can fill any limit. Past this, those that hold most are cut off until [`HEAVY`] is left.
+const PRESSED: u64 = 11;
+
 const MIN_REFUSALS_PER_S: u64 = 10_000;
+/// A request costs one of [`Quota::refusals`], and one more for this many bytes.
+const PARSED_BYTES: usize = 512;
+/// And so much for an error in JSON. With it, a client is told of no more errors than it may make calls.
+const ERROR_COST: u64 = 4;
+/// A client's calls that may wait for the ledger at once. The node has few places there for all clients.
+const LEDGER_CALLS: usize = 4;
 
 /// What each watcher of weight 1 adds to every watcher's pause, and how many times more to those of its own client.
 const WATCHER_MICROS: u64 = 50;
@@ -59,21 +77,27 @@ impl Resource {
 struct Usage {
     used: [AtomicU64; 4],
     limits: [u64; 4],
+    /// Told whenever a total is over [`PRESSED`].
+    pressed: Notify,
 }
 
 impl Usage {
     fn new(limits: [u64; 4]) -> Usage {
-        Usage { used: Default::default(), limits }
+        Usage { used: Default::default(), limits, pressed: Notify::new() }
     }
 
     fn used(&self, resource: Resource) -> u64 {
         self.used[resource as usize].load(Relaxed)
     }
 
-    /// Takes `amount` if that leaves `spared_quarters` of the limit free.
-    fn take(&self, resource: Resource, amount: u64, spared_quarters: u64) -> bool {
+    fn part(&self, resource: Resource, sixteenths: u64) -> u64 {
         let whole = self.limits[resource as usize];
-        let limit = whole - whole / 4 * spared_quarters;
+        whole - (u128::from(whole) * u128::from(WHOLE - sixteenths) / u128::from(WHOLE)) as u64
+    }
+
+    /// Takes `amount` if that fills no more than `sixteenths` of the limit.
+    fn take(&self, resource: Resource, amount: u64, sixteenths: u64) -> bool {
+        let limit = self.part(resource, sixteenths);
         let within = |used: u64| used.checked_add(amount).filter(|sum| *sum <= limit);
         self.used[resource as usize].fetch_update(Relaxed, Relaxed, within).is_ok()
     }
@@ -136,7 +160,7 @@ pub(crate) struct Quota {
     own: Usage,
     total: Arc<Usage>,
     pub requests: Rate,
-    /// Frames that were refused unchecked. They cost little each, but the thread that reads them serves all streams.
+    /// What is read or refused, apart from the work that it asks for. It costs little each, but those threads serve everyone.
     pub refusals: Rate,
     submitted_bytes: Rate,
     pub reads: Rate,
@@ -144,6 +168,7 @@ pub(crate) struct Quota {
     shared_reads: Arc<Rate>,
     /// Its places in the queue for the reading threads. With one each, clients take turns.
     reading: Semaphore,
+    pub ledger_calls: Semaphore,
     watchers: AtomicU64,
     all_watchers: Arc<AtomicU64>,
     trusted: bool,
@@ -157,12 +182,44 @@ pub(crate) fn new_client_number() -> u64 {
 }
 
 impl Quota {
-    fn take(&self, resource: Resource, amount: u64, own_spared_quarters: u64, total_spared_quarters: u64) -> bool {
-        self.own.take(resource, amount, own_spared_quarters)
-            && (self.total.take(resource, amount, total_spared_quarters) || {
-                self.own.give(resource, amount);
-                false
-            })
+    fn take(&self, resource: Resource, amount: u64, own_sixteenths: u64, total_sixteenths: u64) -> bool {
+        if !self.own.take(resource, amount, own_sixteenths) {
+            return false;
+        }
+        let taken = self.total.take(resource, amount, total_sixteenths);
+        if !taken {
+            self.own.give(resource, amount);
+        } else if !self.trusted && self.total.used(resource) > self.total.part(resource, PRESSED) {
+            self.total.pressed.notify_one();
+        }
+        taken
+    }
+
+    /// Connections have [a rule of their own](crate::connections).
+    fn is_heavy(&self, resource: Resource) -> bool {
+        !matches!(resource, Resource::Connections)
+            && self.share_of(resource) > self.total.limits[resource as usize] / HEAVY_PART
+    }
+
+    /// Fails if a response of about `bytes` would find no room, so that it need not be made.
+    pub fn expect_room(self: &Arc<Quota>, bytes: u64) -> Result<(), RpcError> {
+        let [own, total] = [&self.own, &self.total].map(|usage| usage.part(Resource::BufferBytes, 4));
+        self.lease(Resource::BufferBytes, bytes.min(own).min(total) as usize).map(drop)
+    }
+
+    /// Waits until the client has paid for what it has sent in vain. Nothing more of its is read until then.
+    pub async fn await_hearing(&self) {
+        while let Some(delay) = self.refusals.delay() {
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    pub fn spend_parsing(&self, bytes: usize) {
+        self.refusals.spend(1 + (bytes / PARSED_BYTES) as u64);
+    }
+
+    pub fn spend_error(&self) {
+        self.refusals.spend(ERROR_COST);
     }
 
     fn give(&self, resource: Resource, amount: u64) {
@@ -273,18 +330,23 @@ impl Lease {
     }
 
     pub fn grow(&mut self, resource: Resource, amount: usize) -> bool {
-        let spared_quarters = u64::from(amount as u64 > LARGE_BYTES);
-        self.grow_sparing(resource, amount, spared_quarters, spared_quarters)
+        let own = if amount as u64 > LARGE_BYTES { LARGE } else { WHOLE };
+        self.grow_within(resource, amount, own, if self.quota.is_heavy(resource) { HEAVY } else { own })
     }
 
     /// Grows by part of a [buffer](crate::buffer), which counts as large however it arrives.
     pub fn grow_buffer(&mut self, bytes: usize) -> bool {
-        let is_modest = self.quota.own.used(Resource::BufferBytes) + bytes as u64 <= MODEST_BYTES;
-        self.grow_sparing(Resource::BufferBytes, bytes, 1, if is_modest { 1 } else { 2 })
+        self.grow_hoard(Resource::BufferBytes, bytes)
     }
 
-    fn grow_sparing(&mut self, resource: Resource, amount: usize, own_quarters: u64, total_quarters: u64) -> bool {
-        let taken = self.quota.take(resource, amount as u64, own_quarters, total_quarters);
+    /// Grows by bytes that are held for as long as the client likes.
+    fn grow_hoard(&mut self, resource: Resource, bytes: usize) -> bool {
+        let is_modest = self.quota.own.used(resource) + bytes as u64 <= MODEST_BYTES;
+        self.grow_within(resource, bytes, LARGE, if is_modest { LARGE } else { HOARDED })
+    }
+
+    fn grow_within(&mut self, resource: Resource, amount: usize, own_sixteenths: u64, total_sixteenths: u64) -> bool {
+        let taken = self.quota.take(resource, amount as u64, own_sixteenths, total_sixteenths);
         self.held[resource as usize] += if taken { amount as u64 } else { 0 };
         taken
     }
@@ -299,25 +361,28 @@ impl Lease {
         self.held.iter_mut().zip(std::mem::take(&mut other.held)).for_each(|(held, more)| *held += more);
     }
 
-    /// Admits one more request of `bytes`.
-    pub fn admit(&mut self, bytes: usize) -> Result<(), RpcError> {
-        self.quota.admit_request()?;
-        self.hold(bytes)
+    /// Holds one more request of `bytes`, which the client's rate has paid for.
+    pub fn hold(&mut self, bytes: usize) -> Result<(), RpcError> {
+        self.hold_with(bytes, Lease::grow)
     }
 
-    /// Like [`Lease::admit`], for a request that the client's rate has paid for.
-    pub fn hold(&mut self, bytes: usize) -> Result<(), RpcError> {
+    /// Like [`Lease::hold`], for a call that may wait for as long as the client likes.
+    pub fn hold_waiting(&mut self, bytes: usize) -> Result<(), RpcError> {
+        self.hold_with(bytes, Lease::grow_hoard)
+    }
+
+    fn hold_with(&mut self, bytes: usize, grow: fn(&mut Lease, Resource, usize) -> bool) -> Result<(), RpcError> {
         if !self.grow(Resource::InFlight, 1) {
             return Err(Resource::InFlight.exhausted());
         }
-        if !self.grow(Resource::InFlightBytes, bytes) {
+        if !grow(self, Resource::InFlightBytes, bytes) {
             self.shrink(Resource::InFlight, 1);
             return Err(Resource::InFlightBytes.exhausted());
         }
         Ok(())
     }
 
-    /// Undoes [`Lease::admit`].
+    /// Undoes [`Lease::hold`].
     pub fn release(&mut self, bytes: usize) {
         self.shrink(Resource::InFlight, 1);
         self.shrink(Resource::InFlightBytes, bytes);
@@ -341,6 +406,13 @@ impl Leased {
     pub fn new(quota: &Arc<Quota>, bytes: Vec<u8>) -> Result<Leased, RpcError> {
         quota.lease(Resource::BufferBytes, bytes.len()).map(|lease| Leased { bytes, lease })
     }
+
+    /// Counts it as a [buffer](crate::buffer), since it is kept until another call ends.
+    pub fn kept(mut self) -> Result<Leased, RpcError> {
+        let bytes = self.lease.held(Resource::BufferBytes);
+        self.lease.shrink(Resource::BufferBytes, bytes);
+        self.lease.grow_buffer(bytes).then_some(self).ok_or_else(|| Resource::BufferBytes.exhausted())
+    }
 }
 
 impl AsRef<[u8]> for Leased {
@@ -350,7 +422,7 @@ impl AsRef<[u8]> for Leased {
 }
 
 struct Table {
-    by_address: HashMap<IpAddr, Arc<Quota>>,
+    by_address: HashMap<Source, Arc<Quota>>,
     sweep_at: usize,
 }
 
@@ -376,6 +448,7 @@ impl Quotas {
             reads: Rate::new(None),
             shared_reads: Arc::new(Rate::new(None)),
             reading: Semaphore::new(Semaphore::MAX_PERMITS),
+            ledger_calls: Semaphore::new(Semaphore::MAX_PERMITS),
             watchers: AtomicU64::new(0),
             all_watchers: Arc::default(),
             trusted: true,
@@ -395,6 +468,20 @@ impl Quotas {
         self.total.used(resource)
     }
 
+    /// Waits until the clients that are not trusted hold too much of something. Gives that, and how much of it they may keep.
+    pub async fn pressed(&self) -> (Resource, u64) {
+        let is_pressed = |resource: &Resource| {
+            self.used(*resource).saturating_sub(self.trusted.own.used(*resource)) > self.total.part(*resource, PRESSED)
+        };
+        loop {
+            let held = [Resource::InFlight, Resource::InFlightBytes, Resource::BufferBytes];
+            if let Some(resource) = held.into_iter().find(is_pressed) {
+                return (resource, self.total.part(resource, HEAVY));
+            }
+            self.total.pressed.notified().await;
+        }
+    }
+
     /// The client for whom `proxy` has sent a request, given its `X-Forwarded-For` values. Each proxy appends the address
     /// that it was called from, so the list is believed from its end for as long as it names trusted addresses.
     pub fn behind<'a>(&self, proxy: &Arc<Quota>, values: impl DoubleEndedIterator<Item = &'a str>) -> Arc<Quota> {
@@ -402,7 +489,10 @@ impl Quotas {
         let mut client = proxy.clone();
         while client.trusted
             && let Some(hop) = hops.next()
-            && let Ok(address) = hop.parse().or_else(|_| hop.parse().map(|with_port: SocketAddr| with_port.ip()))
+            && let Ok(address) = hop
+                .parse()
+                .map(|with_port: SocketAddr| with_port.ip())
+                .or_else(|_| hop.trim_matches(['[', ']']).parse())
         {
             client = self.of(address);
         }
@@ -414,10 +504,6 @@ impl Quotas {
         if limits.trusted.contains(&address) {
             return self.trusted.clone();
         }
-        let client = match address {
-            IpAddr::V4(_) => address,
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        };
         let mut table = self.table.lock().unwrap();
         if table.by_address.len() >= table.sweep_at {
             let forgettable = |quota: &Arc<Quota>| {
@@ -443,12 +529,13 @@ impl Quotas {
             reads: Rate::new(Some(limits.client_read_bytes_per_s)),
             shared_reads: self.public_reads.clone(),
             reading: Semaphore::new(1),
+            ledger_calls: Semaphore::new(LEDGER_CALLS),
             watchers: AtomicU64::new(0),
             all_watchers: self.trusted.all_watchers.clone(),
             trusted: false,
             number: new_client_number(),
         };
-        table.by_address.entry(client).or_insert_with(|| Arc::new(new())).clone()
+        table.by_address.entry(Source::stranger(address)).or_insert_with(|| Arc::new(new())).clone()
     }
 }
 
@@ -496,12 +583,13 @@ mod tests {
     fn only_trusted_proxies_are_believed_about_their_clients() {
         let quotas = Quotas::new(Limits::default());
         let of = |address: &str| quotas.of(address.parse().unwrap());
-        let cases: [(&str, &[&str], &str); 6] = [
+        let cases: [(&str, &[&str], &str); 7] = [
             ("127.0.0.1", &[], "127.0.0.1"),
             ("127.0.0.1", &["unknown"], "127.0.0.1"),
             ("127.0.0.1", &["192.0.2.9, 127.0.0.1, 192.0.2.1"], "192.0.2.1"),
             ("127.0.0.1", &["192.0.2.9", "192.0.2.1:5000", "::1"], "192.0.2.1"),
             ("::1", &["2001:db8::1"], "2001:db8::2"),
+            ("::1", &["[2001:db9::2]"], "2001:db9::2"),
             ("192.0.2.1", &["127.0.0.1"], "192.0.2.1"),
         ];
         for (caller, values, client) in cases {

@@ -9,13 +9,15 @@ use tidewater_store::{Log, ReadError};
 use crate::{
     jsonrpc::to_json,
     listener::Peer,
-    quota::{HEAVY_CALL_BYTES, Leased},
+    quota::{HEAVY_CALL_BYTES, Leased, Quota},
     server::Server,
 };
 
 pub(crate) const MAX_WAIT_MS: u64 = 120_000;
 /// The least that a response costs of a client's read rate.
 const MIN_CHARGE_BYTES: usize = 4 * 1024;
+/// A page is read only for a client that has this much room. Most are about 1 MiB.
+const PAGE_ROOM_BYTES: u64 = 3 << 19;
 
 pub(crate) fn wait_time(timeout_ms: u64) -> Result<Duration, RpcError> {
     let too_long = || RpcError::new(Cause::InvalidParams, format!("timeout_ms must be at most {MAX_WAIT_MS}"));
@@ -38,11 +40,15 @@ impl Format {
     }
 }
 
+/// Counts a response against the client's read rate and buffer.
+fn charge(quota: &Arc<Quota>, response: Vec<u8>) -> Result<Leased, RpcError> {
+    quota.spend_read(response.len().max(MIN_CHARGE_BYTES) as u64);
+    Leased::new(quota, response)
+}
+
 impl Peer {
-    /// Counts a response against the client's read rate and buffer.
     pub fn charge(&self, response: Vec<u8>) -> Result<Leased, RpcError> {
-        self.quota.spend_read(response.len().max(MIN_CHARGE_BYTES) as u64);
-        Leased::new(&self.quota, response)
+        charge(&self.quota, response)
     }
 
     /// An optional page, encoded.
@@ -50,12 +56,12 @@ impl Peer {
         self.await_lengths(at).await?;
         // Paid ahead, so that a burst of calls cannot all pass before the first is charged.
         self.quota.admit_read(HEAVY_CALL_BYTES)?;
-        let page = self.page(at.index, at.level, format.page_bytes()).await?;
-        let encoded = self.blocking(move |_| match format {
+        let write = move |page: Option<Page>| match format {
             Format::Json => to_json(&page),
             Format::Borsh => encode(&page),
-        });
-        self.charge(encoded.await)
+        };
+        let page = self.page(at.index, at.level, format.page_bytes(), move |page| write(Some(page))).await?;
+        page.map_or_else(|| self.charge(write(None)), |(encoded, _)| Ok(encoded))
     }
 }
 
@@ -120,14 +126,37 @@ impl Peer {
         Ok(self.lengths())
     }
 
-    pub async fn page(&self, index: u64, level: Level, max_bytes: usize) -> Result<Option<Page>, RpcError> {
+    /// A page as `write` encodes it, and the index after it. It is read, encoded and charged in one turn, so no page waits
+    /// in memory uncounted, and one whose caller has gone is paid for too.
+    pub async fn page(
+        &self,
+        index: u64,
+        level: Level,
+        max_bytes: usize,
+        write: impl Fn(Page) -> Vec<u8> + Copy + Send + 'static,
+    ) -> Result<Option<(Leased, u64)>, RpcError> {
         if index >= self.lengths().at(level) {
             return Ok(None);
         }
-        match self.blocking(move |backend| stored_page(backend.log(), index, level, max_bytes)).await {
-            Ok(page) => Ok(Some(page)),
+        let finish = move |quota: &Arc<Quota>, page: Page| {
+            let end = page.end_index();
+            charge(quota, write(page)).map(|encoded| Some((encoded, end)))
+        };
+        let quota = self.quota.clone();
+        let stored = self.blocking(move |backend| match quota.expect_room(PAGE_ROOM_BYTES) {
+            Ok(()) => stored_page(backend.log(), index, level, max_bytes).map(|page| finish(&quota, page)),
+            Err(error) => Ok(Err(error)),
+        });
+        let from_ledger = async {
+            self.quota.expect_room(PAGE_ROOM_BYTES)?;
+            let Some(page) = self.backend.ledger().page(index, max_bytes).await? else { return Ok(None) };
+            let quota = self.quota.clone();
+            self.blocking_in_turn(move |_| finish(&quota, page)).await
+        };
+        match stored.await {
+            Ok(page) => page,
             Err(ReadError::NotYet) => Ok(None),
-            Err(ReadError::NotHeld) => self.remote(self.backend.ledger().page(index, max_bytes)).await,
+            Err(ReadError::NotHeld) => self.remote(from_ledger).await,
         }
     }
 

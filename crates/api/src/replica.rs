@@ -15,6 +15,7 @@ use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use tidewater_client::wire::{Cause, RpcError};
+use tidewater_shares::{Occupant, Room, Source};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -29,8 +30,10 @@ use crate::{
     page,
 };
 
-/// Further connections wait to be accepted, so that they cannot take the descriptors that Raft and the disk need.
+/// A further connection displaces one, so that they cannot take the descriptors that Raft and the disk need.
 pub const MAX_CONNECTIONS: usize = 64;
+/// Connections that have been displaced, and have yet to close.
+const CLOSING_PLACES: usize = 16;
 /// A connection carries one request, and has this long for it.
 const REQUEST_TIME: Duration = Duration::from_secs(5);
 const MAX_BODY_BYTES: usize = 128 << 10;
@@ -56,12 +59,14 @@ pub async fn serve(listener: TcpListener, monitor: Arc<dyn Monitor>) {
         .route("/metrics", get(metrics))
         .layer(map_response(allow_any_origin))
         .with_state(monitor);
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let conversation = converse(next_client(&listener).await.0, router.clone());
+    let (room, descriptors) = (Room::open(MAX_CONNECTIONS), Arc::new(Semaphore::new(MAX_CONNECTIONS + CLOSING_PLACES)));
+    while let Ok(descriptor) = descriptors.clone().acquire_owned().await {
+        let ((socket, address), occupant) = (next_client(&listener).await, Occupant::new());
+        let Some(seat) = room.enter(Source::stranger(address.ip()), &occupant, 1) else { continue };
+        let conversation = converse(socket, router.clone());
         tokio::spawn(async move {
-            _ = timeout(REQUEST_TIME, conversation).await;
-            drop(place);
+            occupant.stay(timeout(REQUEST_TIME, conversation)).await;
+            drop((seat, descriptor));
         });
     }
 }

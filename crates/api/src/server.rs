@@ -69,7 +69,16 @@ impl Server {
 impl Peer {
     /// Runs work that may touch the disk or take a while, in the client's turn, off the threads that answer submissions.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(&dyn Backend) -> T + Send + 'static) -> T {
-        let (_turn, backend) = (self.quota.turn().await, self.backend.clone());
+        let _turn = self.quota.turn().await;
+        self.blocking_in_turn(work).await
+    }
+
+    /// The same, for a caller that has the client's turn.
+    pub async fn blocking_in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Backend) -> T + Send + 'static,
+    ) -> T {
+        let backend = self.backend.clone();
         run_limited(&self.readers, move || work(&*backend)).await
     }
 

@@ -8,9 +8,11 @@ use tidewater_client::wire::{Cause, RpcError};
 use tokio::{
     sync::mpsc,
     task::{AbortHandle, JoinSet},
+    time::sleep,
 };
 
 use crate::{
+    http_socket::PROBE_EVERY,
     jsonrpc::{Message, Request, Work, respond, to_json},
     listener::Peer,
     methods::Call,
@@ -68,6 +70,7 @@ impl Conversation {
                 Some((number, notice)) = notices.recv() => {
                     responses.extend(this.subscriptions.contains_key(&number).then_some(notice));
                 }
+                () = async { sleep(PROBE_EVERY).await }, if !reading => socket.probe().await?,
                 first = socket.receive(), if reading => match this.take(socket, first, &mut responses).await {
                     Err(End::Finished) => reading = false,
                     taken => taken?,

@@ -15,7 +15,6 @@ use crate::{
     jsonrpc::{Message, Work, to_json},
     listener::Peer,
     methods::Call,
-    quota::Leased,
     reads::{MAX_WAIT_MS, wait_time},
     server::Server,
 };
@@ -142,10 +141,11 @@ pub(crate) fn unknown(why: impl std::fmt::Display) -> RpcError {
 }
 
 impl Waiting {
-    pub async fn finish(mut self, peer: &Peer) -> Result<Leased, RpcError> {
+    /// The promise as JSON.
+    pub async fn finish(mut self, peer: &Peer) -> Result<Vec<u8>, RpcError> {
         let promise = timeout_at(Instant::now() + self.wait, self.promise(peer)).await;
         let promise = promise.map_err(|_| unknown("the wait has timed out"))??;
-        Leased::new(&peer.quota, to_json(&promise)).map_err(|_| unknown("too many answers are unread"))
+        Ok(to_json(&promise))
     }
 
     async fn promise(&mut self, peer: &Peer) -> Result<Promise, RpcError> {

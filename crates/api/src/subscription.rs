@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::wire::{Notice, Notification, Subscribe};
+use tidewater_client::wire::{Cause, Notice, Notification, Subscribe};
 use tidewater_rules::Level;
 use tokio::{
     sync::{mpsc, watch::error::RecvError},
@@ -77,24 +77,18 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
         if let Some(delay) = peer.quota.reads.delay() {
             sleep(delay).await;
         }
-        let page = match peer.page(next, level, Format::Json.page_bytes()).await {
+        let write = move |page| encode(number, Notice::Page(page));
+        match peer.page(next, level, Format::Json.page_bytes(), write).await {
             // The page may be of either history.
-            Ok(_) if log.lengths().rewinds != rewinds => continue,
-            Ok(page) => page,
-            Err(error) => return slot.send((number, small(Notice::Error(error)))),
-        };
-        let Some(page) = page else {
-            sleep(RETRY).await;
-            continue;
-        };
-        let end = page.end_index();
-        match peer.charge(peer.blocking(move |_| encode(number, Notice::Page(page))).await) {
-            Ok(notice) => {
+            Ok(_) if log.lengths().rewinds != rewinds => {}
+            Ok(None) => sleep(RETRY).await,
+            Ok(Some((notice, end))) => {
                 next = end;
                 slot.send((number, notice));
                 caught_up = end >= now.at(level);
             }
-            Err(_) => sleep(5 * RETRY).await,
+            Err(error) if error.cause() == Cause::RateLimited => sleep(5 * RETRY).await,
+            Err(error) => return slot.send((number, small(Notice::Error(error)))),
         }
     }
 }

@@ -8,7 +8,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::{timeout, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
@@ -22,7 +22,7 @@ use crate::{
 
 const NO_ROOM: Close = Close(CloseCode::Again, "this client or node is at its limit of buffer_bytes");
 const TOO_SLOW: Close = Close(CloseCode::Policy, "a message came too slowly");
-const DISPLACED: Close = Close(CloseCode::Again, "this client or node is at its limit of connections");
+const DISPLACED: Close = Close(CloseCode::Again, "this client or node is at its limit of connections, calls or bytes");
 
 /// Why no more messages come.
 #[derive(Debug)]
@@ -46,6 +46,8 @@ pub(crate) struct WebSocket {
     input: BytesMut,
     decoder: Decoder,
     message: Unfinished,
+    /// When the first byte came of a message or frame that has not ended.
+    begun_at: Option<Instant>,
     /// The payload of a ping that is not answered yet.
     ping: Option<Vec<u8>>,
     /// A frame is half written, so no other can follow.
@@ -59,6 +61,7 @@ impl WebSocket {
             input: BytesMut::new(),
             decoder: Decoder::new(MAX_REQUEST_BYTES),
             message: Unfinished::new(&peer.quota),
+            begun_at: None,
             ping: None,
             writing: false,
             peer,
@@ -67,6 +70,7 @@ impl WebSocket {
 
     /// Loses nothing if it is cancelled.
     pub async fn receive(&mut self) -> Result<Incoming, End> {
+        self.peer.quota.await_hearing().await;
         loop {
             match self.decoder.decode(&mut self.input).map_err(End::Close)? {
                 None => self.read().await?,
@@ -77,6 +81,7 @@ impl WebSocket {
                 }
                 Some(Event::End { is_text }) => {
                     let message = self.message.finish();
+                    self.begun_at = None;
                     if is_text && str::from_utf8(&message).is_err() {
                         return Err(End::Close(NOT_UTF8));
                     }
@@ -84,6 +89,7 @@ impl WebSocket {
                 }
                 Some(Event::Ping(payload)) => {
                     self.ping = Some(payload.to_vec());
+                    self.peer.quota.spend_parsing(0);
                     return Ok(Incoming::Control);
                 }
                 Some(Event::Pong) => return Ok(Incoming::Control),
@@ -93,8 +99,10 @@ impl WebSocket {
 
     async fn read(&mut self) -> Result<(), End> {
         self.input.reserve(FREE_BYTES - self.input.len());
+        let is_midway = !self.input.is_empty() || self.decoder.is_midway();
+        self.begun_at = is_midway.then(|| self.begun_at.unwrap_or_else(Instant::now));
         let read = self.socket.read_buf(&mut self.input);
-        let length = match self.message.charge.deadline(&self.peer) {
+        let length = match self.begun_at.map(|at| at + self.peer.stall) {
             Some(deadline) => timeout_at(deadline, read).await.or(Err(End::Close(TOO_SLOW)))?,
             None => read.await,
         };
@@ -139,6 +147,12 @@ impl WebSocket {
         self.writing = false;
         self.peer.connection.touch();
         Ok(())
+    }
+
+    /// Fails soon if the client has gone altogether, and not only closed its sending half. A pong needs no answer.
+    pub async fn probe(&mut self) -> Result<(), End> {
+        self.ping.get_or_insert_default();
+        self.send(Vec::new()).await
     }
 
     pub async fn close(&mut self, close: Close) -> io::Result<()> {

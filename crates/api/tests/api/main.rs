@@ -5,6 +5,7 @@ mod charges;
 mod crowding;
 mod damage;
 mod failover;
+mod hoarding;
 mod limits;
 mod losses;
 mod node;

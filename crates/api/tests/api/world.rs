@@ -73,6 +73,8 @@ struct Inner {
 pub struct World {
     pub chain: ChainId,
     pub log: Log,
+    /// How many pages have been read from it as a ledger.
+    pub pages_read: Mutex<usize>,
     writer: Writer,
     inner: Mutex<Inner>,
     _folder: TempDir,
@@ -90,7 +92,7 @@ impl World {
         let (unsettled, blocks, epochs) = Default::default();
         let inner =
             Inner { state, schedule, tip: Header::genesis(&chain), time_ms, nonce: 0, unsettled, blocks, epochs };
-        Arc::new(World { chain, log, writer, inner: Mutex::new(inner), _folder })
+        Arc::new(World { chain, log, pages_read: Mutex::default(), writer, inner: Mutex::new(inner), _folder })
     }
 
     pub fn schedule(&self) -> Schedule {
@@ -244,6 +246,7 @@ impl Ledger for World {
     }
 
     async fn page(&self, index: u64, _: usize) -> Result<Option<Page>, RpcError> {
+        *self.pages_read.lock().unwrap() += 1;
         let Ok(Promise { fragment, backing, .. }) = self.log.promise(index, Level::Settled) else { return Ok(None) };
         let transactions = self.log.fragment_at(index).unwrap().entries().clone();
         Ok(Some(Page { fragments: vec![PageFragment { fragment, transactions }], backing }))

@@ -1,0 +1,234 @@
+//! Calls that make a node hold or do much for little, and clients that stall or leave.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use serde_json::{Value, json};
+use tidewater_api::{Limits, replica};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::sleep,
+};
+
+use crate::{
+    calls::submit,
+    crowding::{gauge, patient},
+    damage::call,
+    limits::await_metrics,
+    node::Node,
+    raw::{self, TEXT, soon},
+    world::{World, open_store},
+};
+
+const MIB: usize = 1 << 20;
+
+fn waiting() -> Value {
+    call("tw_lengths", json!([1u64 << 40, "final", 120_000]))
+}
+
+async fn send(node: &Node, host: u8, message: &Value) -> TcpStream {
+    let (mut socket, body) = (raw::connect(node, host).await, message.to_string());
+    let head = format!("POST / HTTP/1.1\r\nHost: test\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
+    socket.write_all((head + &body).as_bytes()).await.unwrap();
+    socket
+}
+
+async fn response(mut socket: TcpStream) -> String {
+    let mut response = String::new();
+    soon(socket.read_to_string(&mut response)).await.unwrap();
+    response
+}
+
+async fn ask(node: &Node, host: u8, message: &Value) -> Value {
+    serde_json::from_str(response(send(node, host, message).await).await.split_once("\r\n\r\n").unwrap().1).unwrap()
+}
+
+/// Waits until the node has taken up or refused this many calls. One that is taken up and then fails counts twice.
+async fn await_calls(node: &Node, count: usize) {
+    let is_counted = |line: &&str| ["calls_total", "errors_total"].iter().any(|name| line.contains(name));
+    let value = |line: &str| line.rsplit(' ').next()?.parse::<usize>().ok();
+    soon(async {
+        while crate::calls::http(node, "GET /metrics", b"")
+            .await
+            .lines()
+            .filter(is_counted)
+            .filter_map(value)
+            .sum::<usize>()
+            < count
+        {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await
+}
+
+async fn assert_small_requests_pass(node: &Node, world: &World) {
+    for host in [1, 250] {
+        for message in [submit(&world.transactions(1, 8)[0]), call("tw_status", json!([]))] {
+            let answer = ask(node, host, &message).await;
+            assert!(answer["result"].is_object(), "{answer}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_batch_reads_no_more_pages_than_it_has_room_for_and_small_ones_all_pass() {
+    let world = World::new();
+    world.save(&world.transactions(4, 120_000));
+    world.save(&world.transactions(1, 8));
+    world.settle();
+    let (writer, log, _folder) = open_store(&world.chain);
+    writer.start_from(world.finalize()).unwrap();
+    let node = Node::with(&world, log, Limits { client_read_bytes_per_s: 1 << 40, ..Limits::default() });
+    let served = async |host, index: u64| {
+        let answers = ask(&node, host, &json!(vec![call("tw_read", json!([index])); 200])).await;
+        let pages = answers.as_array().unwrap().iter().filter(|answer| answer["result"].is_object()).count();
+        (pages, std::mem::take(&mut *world.pages_read.lock().unwrap()))
+    };
+    let (large, read) = served(2, 0).await;
+    assert!((10..14).contains(&large) && read == large, "{large} of {read}");
+    assert_eq!(served(3, 4).await, (200, 200));
+}
+
+#[tokio::test]
+async fn waiting_calls_leave_room_for_small_requests() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { in_flight_bytes: 8 * MIB as u64, ..patient() });
+    let mut held = Vec::new();
+    for host in [1, 1, 1, 2, 3, 4] {
+        held.push(send(&node, host, &json!(vec![waiting(); 1_000])).await);
+    }
+    soon(async {
+        while gauge(&node, "in_flight_bytes").await < 4 * MIB {
+            sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    sleep(Duration::from_millis(200)).await;
+    assert_small_requests_pass(&node, &world).await;
+}
+
+#[tokio::test]
+async fn answers_that_a_batch_keeps_leave_room_for_promises() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { buffer_bytes: MIB as u64, ..patient() });
+    let mut batch = vec![call("tw_lengths", json!([])); 999];
+    batch.push(waiting());
+    let mut held = Vec::new();
+    for _ in 0..40 {
+        held.push(send(&node, 1, &json!(batch)).await);
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_small_requests_pass(&node, &world).await;
+}
+
+#[tokio::test]
+async fn when_many_addresses_fill_a_limit_those_that_hold_most_are_cut_off() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { in_flight_bytes: 4 * MIB as u64, ..patient() });
+    let mut modest = send(&node, 2, &call("tw_lengths", json!([0, "saved", 120_000]))).await;
+    let mut greediest = send(&node, 3, &json!(vec![waiting(); 150])).await;
+    await_calls(&node, 151).await;
+    let mut held = Vec::new();
+    for host in 10..70 {
+        held.push(send(&node, host, &json!(vec![waiting(); 30])).await);
+    }
+    assert_eq!(soon(greediest.read(&mut [0])).await.unwrap(), 0);
+    assert_small_requests_pass(&node, &world).await;
+    assert_eq!(soon(modest.read_u8()).await.unwrap(), b'H');
+}
+
+#[tokio::test]
+async fn the_calls_of_a_client_that_has_gone_end_and_those_of_one_that_only_listens_do_not() {
+    let world = World::new();
+    let node = Node::start(&world);
+    let mut listening = send(&node, 2, &call("tw_lengths", json!([0, "saved", 120_000]))).await;
+    listening.shutdown().await.unwrap();
+    let mut gone = (send(&node, 3, &waiting()).await, raw::websocket(&node, 3).await);
+    gone.1.write_all(&raw::frame(TEXT, waiting().to_string().as_bytes())).await.unwrap();
+    await_metrics(&node, &["in_flight 3"]).await;
+    drop(gone);
+    await_metrics(&node, &["in_flight 1"]).await;
+    soon(listening.peek(&mut [0])).await.unwrap();
+    world.save(&world.transactions(1, 8));
+    let response = response(listening).await;
+    assert!(response.starts_with("HTTP/1.1 200 OK\r\n") && response.ends_with("}}"), "{response}");
+}
+
+#[tokio::test]
+async fn a_client_that_draws_errors_without_end_is_heard_slowly() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { client_requests_per_s: 2_500, ..Limits::default() });
+    let (batch, started) = (json!(vec![1; 1_000]), Instant::now());
+    // The first 2,500 errors come at once, and the fifth batch only after the 1,500 beyond them have been paid for.
+    let over_http = async {
+        for _ in 0..5 {
+            assert_eq!(ask(&node, 2, &batch).await[999]["error"]["data"]["cause"], "invalid_request");
+        }
+        started.elapsed()
+    };
+    let over_websocket = async {
+        let mut socket = raw::websocket(&node, 3).await;
+        for _ in 0..5 {
+            socket.write_all(&raw::frame(TEXT, batch.to_string().as_bytes())).await.unwrap();
+            raw::next_json(&mut socket).await;
+        }
+        started.elapsed()
+    };
+    let times: [Duration; 2] = tokio::join!(over_http, over_websocket).into();
+    assert!(times.iter().all(|time| *time >= Duration::from_millis(600)), "{times:?}");
+}
+
+#[tokio::test]
+async fn a_head_or_a_small_message_that_stalls_is_told_so() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { stall_ms: 200, ..Limits::default() });
+    let mut socket = raw::connect(&node, 2).await;
+    socket.write_all(b"POST / HTTP/1.1\r\nHost").await.unwrap();
+    assert!(response(socket).await.starts_with("HTTP/1.1 408"));
+    for length in [1, 50] {
+        let mut socket = raw::websocket(&node, 2).await;
+        socket.write_all(&raw::frame(TEXT, &[b' '; 100])[..length]).await.unwrap();
+        assert_eq!(raw::close_code(&mut socket).await, 1008);
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_sends_all_of_too_large_a_body_is_told_so() {
+    let world = World::new();
+    let node = Node::start(&world);
+    let socket = send(&node, 2, &json!(" ".repeat(8 * MIB))).await;
+    assert!(response(socket).await.starts_with("HTTP/1.1 413"));
+}
+
+struct Ready;
+
+impl replica::Monitor for Ready {
+    fn status(&self) -> Value {
+        Value::Null
+    }
+
+    fn why_not_ready(&self) -> Option<String> {
+        None
+    }
+
+    fn metrics(&self) -> String {
+        String::new()
+    }
+}
+
+#[tokio::test]
+async fn silent_connections_keep_no_health_check_of_a_replica_waiting() {
+    let listener = tidewater_api::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (address, mut silent) = (listener.local_addr().unwrap(), Vec::new());
+    tokio::spawn(replica::serve(listener, Arc::new(Ready)));
+    for _ in 0..6 * replica::MAX_CONNECTIONS {
+        silent.push(TcpStream::connect(address).await.unwrap());
+    }
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(b"GET /readyz HTTP/1.1\r\nHost: test\r\n\r\n").await.unwrap();
+    assert!(response(socket).await.starts_with("HTTP/1.1 200"));
+}
