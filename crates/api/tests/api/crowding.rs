@@ -24,14 +24,14 @@ use crate::{
 
 const MIB: usize = 1 << 20;
 
-pub async fn gauge(node: &Node, name: &str) -> usize {
+async fn buffer_bytes(node: &Node) -> usize {
     let metrics = http(node, "GET /metrics", b"").await;
-    metrics.lines().find_map(|line| line.strip_prefix(&format!("tidewater_api_{name} "))).unwrap().parse().unwrap()
+    metrics.lines().find_map(|line| line.strip_prefix("tidewater_api_buffer_bytes ")).unwrap().parse().unwrap()
 }
 
 async fn await_buffer_bytes(node: &Node, at_least: usize) {
     soon(async {
-        while gauge(node, "buffer_bytes").await < at_least {
+        while buffer_bytes(node).await < at_least {
             sleep(Duration::from_millis(20)).await;
         }
     })
@@ -109,7 +109,7 @@ async fn a_body_counts_for_what_has_arrived_and_not_for_what_it_claims() {
     let head = format!("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: {MIB}\r\n\r\n");
     socket.write_all(&[head.as_bytes(), &[b' '; 50_000]].concat()).await.unwrap();
     await_buffer_bytes(&node, 50_000).await;
-    assert!(gauge(&node, "buffer_bytes").await <= 100_000);
+    assert!(buffer_bytes(&node).await <= 100_000);
 }
 
 #[tokio::test]

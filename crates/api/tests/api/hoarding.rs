@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     calls::submit,
-    crowding::{gauge, patient},
+    crowding::patient,
     damage::call,
     limits::await_metrics,
     node::Node,
@@ -101,13 +101,7 @@ async fn waiting_calls_leave_room_for_small_requests() {
     for host in [1, 1, 1, 2, 3, 4] {
         held.push(send(&node, host, &json!(vec![waiting(); 1_000])).await);
     }
-    soon(async {
-        while gauge(&node, "in_flight_bytes").await < 4 * MIB {
-            sleep(Duration::from_millis(10)).await;
-        }
-    })
-    .await;
-    sleep(Duration::from_millis(200)).await;
+    await_calls(&node, 6_000).await;
     assert_small_requests_pass(&node, &world).await;
 }
 
@@ -115,13 +109,13 @@ async fn waiting_calls_leave_room_for_small_requests() {
 async fn answers_that_a_batch_keeps_leave_room_for_promises() {
     let world = World::new();
     let node = Node::with(&world, world.log.clone(), Limits { buffer_bytes: MIB as u64, ..patient() });
-    let mut batch = vec![call("tw_lengths", json!([])); 999];
-    batch.push(waiting());
+    // Under 8 KiB, so that the request itself needs no room.
+    let batch = json!([vec![call("tw_status", json!([])); 99], vec![waiting()]].concat());
     let mut held = Vec::new();
-    for _ in 0..40 {
-        held.push(send(&node, 1, &json!(batch)).await);
-        sleep(Duration::from_millis(10)).await;
+    for _ in 0..60 {
+        held.push(send(&node, 1, &batch).await);
     }
+    await_calls(&node, 6_000).await;
     assert_small_requests_pass(&node, &world).await;
 }
 
