@@ -33,3 +33,8 @@ A client that shares its address with a staller who keeps all 64 MiB moving can 
 
 In `crates/ledger/tests/ledger/crowd.rs`: `stalled_submissions_keep_out_no_proof_even_from_their_own_address` and
 `unread_pages_keep_out_no_query_and_no_other_reader`.
+
+At first both passed on the old port too. They set up their stallers one after another, each waiting 2 s to be refused, so the first had timed out
+before the last began. They set up all at once, and were then seen to fail on the old port.
+
+Both cases pass with and without `--control`, and with 24 stalled connections in place of 8. The liar was slashed in 0.5 to 1.9 s.

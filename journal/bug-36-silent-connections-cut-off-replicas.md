@@ -36,3 +36,5 @@ pieces of 64 KiB. The speed of posting and reading was not measured.
 In `crates/ledger/tests/ledger/crowd.rs`, each seen to fail on the old port: `silent_connections_keep_nobody_waiting`,
 `idle_clients_make_way_and_displace_only_their_own`, `a_gateway_keeps_its_places_by_a_fresh_signature_and_not_by_its_name` and
 `forwarded_clients_count_by_their_own_addresses`. The rule itself has tests on a paused clock in `crates/shares`.
+
+The case passes with and without `--control`, and with three processes that keep 9,000 connections to each replica from three addresses.
