@@ -34,7 +34,7 @@ impl Client {
     async fn head(&self, route: Route, request: Request, fits: impl Fn(&Block) -> bool) -> Result<Option<Head>, Error> {
         let accept = |response| match response {
             Response::Block(head) if fits(&head.block.value) => {
-                head.block.verify(&self.shared.base)?;
+                self.check_block(&head.block)?;
                 Ok(Some(head))
             }
             Response::Missing => Ok(None),
@@ -109,7 +109,7 @@ impl Client {
     pub async fn answer(&self, query: Query) -> Result<Option<(Arc<SignedBlock>, tidewater_inbox::Answer)>, Error> {
         let accept = |response| match response {
             Response::Answer(block, answer) => {
-                block.verify(&self.shared.base)?;
+                self.check_block(&block)?;
                 answer.clone().verify(&query, &block.value)?;
                 Ok(Some((block, answer)))
             }

@@ -23,6 +23,7 @@ use tokio::{
 
 use crate::{
     Gate,
+    held::Held,
     link::{Link, MAX_RESPONSE, invalid},
     wire::{Hello, LONG_POLL, Request, Response},
 };
@@ -68,6 +69,7 @@ pub(crate) struct Shared {
     pub base: Schedule,
     /// With the epochs that recent pages needed.
     pub schedule: Mutex<Schedule>,
+    pub held: Mutex<Held>,
     idle: Mutex<BTreeMap<Path, Vec<Link>>>,
     /// When each replica last failed to answer, unless it has answered since.
     lost_at: Mutex<Vec<Option<Instant>>>,
@@ -115,7 +117,14 @@ impl Client {
         let first = [(); 2].map(|()| AtomicUsize::new(rand::random_range(0..replicas)));
         let base = Schedule::new(genesis);
         let lost_at = Mutex::new(vec![None; replicas]);
-        let shared = Shared { schedule: Mutex::new(base.clone()), base, idle: Mutex::default(), lost_at, first };
+        let shared = Shared {
+            schedule: Mutex::new(base.clone()),
+            base,
+            held: Mutex::default(),
+            idle: Mutex::default(),
+            lost_at,
+            first,
+        };
         Client {
             shared: Arc::new(shared),
             names: Names::default(),

@@ -2,6 +2,7 @@
 
 mod calls;
 mod client;
+mod held;
 pub mod link;
 mod page;
 mod time;

@@ -120,7 +120,7 @@ impl Client {
     }
 
     async fn check(&self, head: PageHead, body: Bytes, cursor: Cursor) -> io::Result<Page> {
-        head.block.verify(&self.shared.base)?;
+        self.check_block(&head.block)?;
         let page = spawn_blocking(move || Page::decode(head, &body, cursor)).await??;
         let schedule = self.schedule_for(&page.segment).await?;
         spawn_blocking(move || Ok(page.segment.verify(&schedule).map(|()| page)?)).await?

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use tidewater_ledger_client::Clock;
 use tidewater_names::Names;
 use tidewater_net::{Entropy, Network, Socket};
-use tidewater_protocol::{Client, Input, Message, RecentIds, Status, Submission};
+use tidewater_protocol::{Client, Input, Message, RecentIds, Status, Submission, check};
 use tidewater_relay::Relay;
 use tidewater_rules::{Offence, Recovered, Refusal, Schedule, SecretKey, Segment, Transaction};
 use tidewater_runtime::Runtime;
@@ -169,7 +169,7 @@ impl Core {
         self.shared.protocol.inspect(screen).unwrap_or_default()
     }
 
-    /// Takes a proof of lying from a client or the ledger.
+    /// Takes a proof of lying from a client.
     pub fn report_offence(&self, offence: Arc<Offence>) {
         let bytes = borsh::object_length(&offence).unwrap_or(0);
         self.shared.admit_own(Message::Offence(offence), bytes);
@@ -185,7 +185,7 @@ impl Core {
         self.locator.locate(&self.shared);
     }
 
-    /// Acts on what the ledger has to say. A segment is checked on the calling thread.
+    /// Acts on what the ledger has to say.
     pub fn hear_ledger(&self, update: Update) {
         let shared = &self.shared;
         match update {
@@ -199,12 +199,13 @@ impl Core {
                     core.locate_peers();
                 });
             }
-            Update::Segment(segment) => {
-                let bytes = segment.size();
-                shared.admit_own(Message::Log(segment), bytes);
-            }
+            Update::Segment(segment) => shared.give(Input::Settled(segment)),
             Update::StartFrom(checkpoint) => shared.protocol.give(Command::StartFrom(checkpoint)),
-            Update::Offence(offence) => self.report_offence(offence),
+            Update::Offence(offence) => {
+                let checked = check(&shared.schedule(), &shared.me, vec![(shared.me, Message::Offence(offence))]);
+                checked.into_iter().flatten().for_each(|checked| shared.give(Input::Message(checked)));
+            }
+            Update::Diverged(position) => shared.fail(crate::exit::Diverged(position).into()),
         }
     }
 

@@ -1,6 +1,9 @@
 //! Compares headers with peers, and spreads the proofs that result.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Schedule, Slot, Verify};
 
@@ -22,6 +25,8 @@ pub(crate) struct Accuser {
     watch: Watch,
     /// The first proof against each gateway, and when it came.
     convicted: BTreeMap<GatewayId, (Arc<Offence>, Moment)>,
+    /// Those that the ledger has slashed, whether or not this node has or can check the proof.
+    slashed: BTreeSet<GatewayId>,
     unsent: Vec<Arc<Offence>>,
     compare: Every,
     /// Nodes that have sent headers since the last comparison.
@@ -37,7 +42,11 @@ fn predates(schedule: &Schedule, slot: Slot, gateway: GatewayId) -> bool {
 
 impl Accuser {
     pub fn is_convicted(&self, gateway: GatewayId) -> bool {
-        self.convicted.contains_key(&gateway)
+        self.convicted.contains_key(&gateway) || self.slashed.contains(&gateway)
+    }
+
+    pub fn follow_schedule(&mut self, schedule: &Schedule) {
+        self.slashed.clone_from(schedule.slashed());
     }
 
     /// Holds everything that is signed in a message against what was seen before.
@@ -79,7 +88,7 @@ impl Accuser {
         }
         for offence in found {
             // The watch only pairs things up. The rule decides, so that no node floods what the others would refuse.
-            let is_new = offence.offender(&ctx.schedule).is_ok_and(|offender| !self.is_convicted(offender));
+            let is_new = offence.offender(&ctx.schedule).is_ok_and(|offender| !self.convicted.contains_key(&offender));
             if is_new && offence.verify(&ctx.schedule).is_ok() {
                 self.convict(ctx, Arc::new(offence));
             }
@@ -94,7 +103,7 @@ impl Accuser {
 
     fn convict(&mut self, ctx: &mut Context, offence: Arc<Offence>) {
         if let Ok(offender) = offence.offender(&ctx.schedule)
-            && !self.is_convicted(offender)
+            && !self.convicted.contains_key(&offender)
             && !predates(&ctx.schedule, offence.slot(), offender)
         {
             self.convicted.insert(offender, (offence.clone(), ctx.now));

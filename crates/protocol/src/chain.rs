@@ -16,7 +16,7 @@ use tidewater_rules::{
 
 use crate::{Event, Moment, context::Context};
 
-/// Fragments outside the log may take this much memory; beyond it, the slot with the most loses those that are not in the journal.
+/// Fragments that are not in the journal may take this much memory; beyond it, the slot with the most loses them.
 const MAX_LOOSE_BYTES: usize = 384 << 20;
 /// Or be this many. Each checkpoint goes through them all, and a leader can sign any number for a slot to come.
 const MAX_LOOSE_FRAGMENTS: usize = 32_768;
@@ -74,7 +74,9 @@ pub(crate) struct Chain {
     covered: usize,
     /// A saved promise may have been lost there, and a proof against a seal that denied its vote needs the vote.
     dropped_arms: BTreeMap<Slot, Vec<ArmVote>>,
-    bytes: usize,
+    /// The number and the size of the fragments that are not in the journal.
+    loose_fragments: usize,
+    loose_bytes: usize,
     log_bytes: usize,
 }
 
@@ -94,7 +96,8 @@ impl Chain {
             log: VecDeque::new(),
             covered: 0,
             dropped_arms: BTreeMap::new(),
-            bytes: 0,
+            loose_fragments: 0,
+            loose_bytes: 0,
             log_bytes: 0,
         }
     }
@@ -193,14 +196,16 @@ impl Chain {
         if id.position <= self.root.position || self.links.contains_key(&id.hash) {
             return;
         }
-        if self.bytes - self.log_bytes > MAX_LOOSE_BYTES || self.links.len() - self.log.len() >= MAX_LOOSE_FRAGMENTS {
+        if self.loose_bytes > MAX_LOOSE_BYTES || self.loose_fragments >= MAX_LOOSE_FRAGMENTS {
             let spoilt = self.slot_with_most_loose_fragments();
             self.rebuild(|link| link.stored || Some(link.fragment.header().slot) != spoilt);
-        } else if ctx.me.is_none() && self.bytes - self.log_bytes > MAX_AHEAD_BYTES && self.connected(&parent).is_none()
-        {
+        } else if ctx.me.is_none() && self.loose_bytes > MAX_AHEAD_BYTES && self.connected(&parent).is_none() {
             self.rebuild(|link| link.stored || link.connected);
         }
-        self.bytes += fragment.size();
+        if !stored {
+            self.loose_fragments += 1;
+            self.loose_bytes += fragment.size();
+        }
         self.links.insert(id.hash, Link { fragment, certificate: None, valid: false, connected: false, stored });
         self.orphans.entry(parent).or_default().push(id.hash);
         for id in self.connect_children(parent) {
@@ -209,6 +214,16 @@ impl Chain {
                     self.certify(ctx, certificate);
                 }
             }
+        }
+    }
+
+    /// Adds a fragment that a ledger block settles. It goes to the journal at once, so that no limit drops it, however far
+    /// off its checkpoint is.
+    pub fn insert_settled(&mut self, ctx: &mut Context, fragment: Arc<Fragment>) {
+        let hash = fragment.id().hash;
+        self.insert(ctx, fragment, false);
+        if self.connected(&hash).is_some() {
+            self.store(ctx, &hash);
         }
     }
 
@@ -243,10 +258,13 @@ impl Chain {
     fn rebuild(&mut self, keep: impl Fn(&Link) -> bool) {
         self.links.retain(|_, link| keep(link));
         self.orphans.clear();
-        self.bytes = 0;
+        (self.loose_fragments, self.loose_bytes) = (0, 0);
         for (hash, link) in &mut self.links {
             link.connected = false;
-            self.bytes += link.fragment.size();
+            if !link.stored {
+                self.loose_fragments += 1;
+                self.loose_bytes += link.fragment.size();
+            }
             self.orphans.entry(link.fragment.header().parent).or_default().push(*hash);
         }
         self.orphans.values_mut().for_each(|children| children.sort_unstable());
@@ -258,6 +276,8 @@ impl Chain {
         let unstored: Vec<_> = self.ancestry(tip).take_while(|link| !link.stored).map(|l| l.fragment.clone()).collect();
         for fragment in unstored.into_iter().rev() {
             self.links.entry(fragment.id().hash).and_modify(|link| link.stored = true);
+            self.loose_fragments -= 1;
+            self.loose_bytes -= fragment.size();
             ctx.store(Record::Fragment(fragment));
         }
     }
@@ -401,3 +421,6 @@ impl Chain {
         self.dropped_arms.get(&slot).cloned().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -58,6 +58,8 @@ pub struct Config {
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub enum Input {
     Message(Checked),
+    /// Verified fragments that a ledger block settles. They continue the final log, or the last such input.
+    Settled(Segment),
     /// Each client's in the order in which they must be ordered.
     Submit(Vec<Submission>),
     /// Whether any client waits for [`Output::Signed`], which costs the leader a message for each fragment.

@@ -45,7 +45,9 @@ impl Node {
         }
         ctx.outputs.clear();
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, recovered.votes, witnessed));
-        let base = Base { ctx, chain, repair: Repair::default(), accuser: Accuser::default() };
+        let mut accuser = Accuser::default();
+        accuser.follow_schedule(&ctx.schedule);
+        let base = Base { ctx, chain, repair: Repair::default(), accuser };
         Node { base, gateway, sample: Vec::new() }
     }
 
@@ -95,6 +97,11 @@ impl Machine for Node {
         self.base.ctx.set_time(now);
         match (input, &mut self.gateway) {
             (Input::Message(checked), _) => self.receive(checked.from, checked.message),
+            (Input::Settled(segment), _) => {
+                let Base { ctx, chain, .. } = &mut self.base;
+                segment.fragments.iter().for_each(|fragment| chain.insert_settled(ctx, fragment.clone()));
+                self.receive(self.base.ctx.key.public(), Message::Log(segment));
+            }
             (Input::Synced(sync), Some(gateway)) => {
                 let wish = self.base.ctx.synced_wish;
                 self.base.ctx.synced(sync);
@@ -104,6 +111,7 @@ impl Machine for Node {
             (Input::Assembling(since), _) => self.base.repair.assembling_since = since,
             (Input::Peers(sample), _) => self.sample = sample.into_iter().take(MAX_SAMPLE).collect(),
             (Input::Schedule(schedule), gateway) => {
+                self.base.accuser.follow_schedule(&schedule);
                 self.base.ctx.schedule = schedule;
                 if let Some(gateway) = gateway {
                     gateway.follow_schedule(&mut self.base.ctx, &self.base.chain);

@@ -149,14 +149,15 @@ pub struct Schedule {
     epochs: BTreeMap<Slot, Arc<Draw>>,
     ids: Arc<BTreeMap<PublicKey, GatewayId>>,
     members: Arc<BTreeMap<GatewayId, Member>>,
+    slashed: Arc<BTreeSet<GatewayId>>,
 }
 
 impl Schedule {
     /// The schedule that a valid genesis gives.
     pub fn new(genesis: Genesis) -> Schedule {
         let (chain, first) = (genesis.chain(), genesis.first_epoch());
-        let (epochs, ids, members) = Default::default();
-        let mut schedule = Schedule { genesis: Arc::new(genesis), chain, epochs, ids, members };
+        let (epochs, ids, members, slashed) = Default::default();
+        let mut schedule = Schedule { genesis: Arc::new(genesis), chain, epochs, ids, members, slashed };
         schedule.insert(first);
         schedule
     }
@@ -188,6 +189,15 @@ impl Schedule {
             Arc::make_mut(&mut self.members).retain(|id, _| is_kept(id));
             Arc::make_mut(&mut self.ids).retain(|_, id| is_kept(id));
         }
+    }
+
+    /// The gateways that its holder knows the ledger to have slashed. They keep their turns, and nobody arms those.
+    pub fn slashed(&self) -> &BTreeSet<GatewayId> {
+        &self.slashed
+    }
+
+    pub fn set_slashed(&mut self, slashed: BTreeSet<GatewayId>) {
+        self.slashed = Arc::new(slashed);
     }
 
     pub fn genesis(&self) -> &Genesis {

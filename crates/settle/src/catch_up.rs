@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use tidewater_ledger_client::{Cursor, Error};
-use tidewater_rules::{Position, Segment};
+use tidewater_rules::Position;
 use tokio::time::{Instant, sleep};
 
 use crate::{Tasks, Update, scatter};
 
 /// How long the node has to take in an update.
 const PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(5);
+/// How often in a row a page is asked for again.
+const MAX_FAILURES: u32 = 5;
 /// Followers are many and replicas few. So one that is within this many slots leaves the work to its peers, for as long
 /// as its log grows.
 const NEAR_SLOTS: u64 = 16;
@@ -23,7 +26,7 @@ impl Tasks<'_> {
     pub async fn reach(&self, position: Position) -> bool {
         let deadline = Instant::now() + PATIENCE;
         while !self.has(position) && Instant::now() < deadline {
-            sleep(Duration::from_millis(5)).await;
+            sleep(POLL).await;
         }
         self.has(position)
     }
@@ -53,25 +56,33 @@ impl Tasks<'_> {
         self.has(tip) || self.log.lengths().saved > before
     }
 
-    /// Hands over one batch at a time, and stays at most two batches ahead of the store.
+    /// Hands over a page at a time, since a batch can be of any size. It stays at most two batches ahead of the final log.
     async fn stream(&self) -> Result<(), Error> {
         let mut sent = self.log.checkpoint().position();
-        let (mut pages, mut batch) = (self.shared.client.pages(Cursor::after(sent)), Segment::default());
-        while sent < *self.shared.tip.borrow()
-            && let Some(page) = pages.next().await?
-        {
+        let (mut pages, mut failures) = (self.shared.client.pages(Cursor::after(sent)), 0);
+        while sent < *self.shared.tip.borrow() {
+            // To begin again would be to read a large batch from its start.
+            let page = match pages.next().await {
+                Ok(Some(page)) => page,
+                Ok(None) => break,
+                Err(error) if failures == MAX_FAILURES => return Err(error),
+                Err(_) => {
+                    failures += 1;
+                    continue;
+                }
+            };
             let (end, complete) = (page.last().position(), page.checkpoint().is_some());
             if self.has(end) {
                 return Ok(());
             }
+            failures = 0;
             self.shared.status.lock().fetched_bytes += page.segment.size() as u64;
-            batch.fragments.extend(page.segment.fragments);
-            batch.certificates.extend(page.segment.certificates);
-            if complete {
-                self.send(Update::Segment(std::mem::take(&mut batch))).await;
-                if !self.reach(std::mem::replace(&mut sent, end)).await {
-                    return Ok(());
-                }
+            while self.log.disk_lags() {
+                sleep(POLL).await;
+            }
+            self.send(Update::Segment(page.segment)).await;
+            if complete && !self.reach(std::mem::replace(&mut sent, end)).await {
+                return Ok(());
             }
         }
         self.reach(sent).await;

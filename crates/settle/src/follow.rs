@@ -1,16 +1,20 @@
 //! Following the ledger's blocks, and what they bring: epochs, settlement and slashings.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tidewater_inbox::{Action, Query, Standing};
+use tidewater_inbox::{Action, Query, Request, Standing};
 use tidewater_ledger_client::{Cursor, Error, Head};
-use tidewater_rules::{Certificate, GatewayId, Position, Slot, VALIDITY_SLOTS, Verify};
-use tokio::task::spawn_blocking;
+use tidewater_rules::{Block, Certificate, GatewayId, Position, Slot, VALIDITY_SLOTS};
+use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{Tasks, Update, epochs, scatter};
+use crate::{Tasks, Update, scatter};
 
 /// A node that skips ahead starts at least this far below the settled tip.
 const START_SLOTS: u64 = VALIDITY_SLOTS + 2;
+/// After this much more than a block's time without one, a node looks at what the ledger has instead.
+const OVERDUE: Duration = Duration::from_secs(5);
+/// Blocks that come faster are not all written to disk.
+const RECORD_EVERY_MS: u64 = 1_000;
 
 #[derive(Default)]
 struct Progress {
@@ -19,7 +23,9 @@ struct Progress {
     /// The tip of the last block that the store was given.
     settled: Position,
     /// The slashed gateways whose proofs the node has been given.
-    slashed: BTreeSet<GatewayId>,
+    proved: BTreeSet<GatewayId>,
+    /// The time of the last block that was written to disk.
+    recorded_ms: u64,
 }
 
 impl Tasks<'_> {
@@ -27,7 +33,14 @@ impl Tasks<'_> {
         let (mut progress, mut warned) = (Progress::default(), false);
         loop {
             let result = self.next_block(&mut progress).await;
-            self.shared.status.lock().connected = result.is_ok();
+            if let Some(why) = self.shared.client.take_contradiction() {
+                self.refuse(why);
+            }
+            {
+                let mut status = self.shared.status.lock();
+                status.connected = result.is_ok();
+                status.contradiction.take_if(|_| result.is_ok());
+            }
             if std::mem::replace(&mut warned, result.is_err()) != result.is_err() {
                 match &result {
                     Ok(()) => tracing::info!("following the ledger again"),
@@ -40,31 +53,83 @@ impl Tasks<'_> {
         }
     }
 
+    fn refuse(&self, why: String) -> Error {
+        if self.shared.status.lock().contradiction.replace(why.clone()).is_none() {
+            tracing::error!(
+                why,
+                "refusing another ledger than the one followed so far: check the replicas' data folders"
+            );
+        }
+        Error::Unavailable(why)
+    }
+
     async fn next_block(&self, progress: &mut Progress) -> Result<(), Error> {
-        let head = self.shared.client.wait_above(progress.height).await?;
+        let head = self.next_head(progress.height).await?;
+        let block = head.block.value;
+        self.accept(block).await?;
+        if block.time_ms >= progress.recorded_ms + RECORD_EVERY_MS {
+            self.shared.record(block);
+            progress.recorded_ms = block.time_ms;
+        }
         if !self.shared.config.gateway {
             self.read_time().await;
         }
-        let block = head.block.value;
         let start = self.start(block.tip.position.slot).await?;
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;
+        // Only the leader answers this, and the log is followed without it.
+        let slashings = self.learn_slashings(&head).await;
         if let Some(start) = start {
             tracing::info!(slot = start.position().slot.0, "far behind the ledger, so skipping ahead");
-            progress.settled = start.position();
-            progress.slashed.clear();
+            progress.proved.clear();
             self.send(Update::StartFrom(start.clone())).await;
-            self.reach(start.position()).await;
+            self.recall_proofs().await;
+            if !self.reach(start.position()).await {
+                return Err(Error::Unavailable("the node has not skipped ahead yet".into()));
+            }
         }
         self.shared.tip.send_replace(block.tip.position);
         self.settle(&head, progress).await?;
-        self.learn_proofs(&head, progress).await?;
-        progress.height = block.height;
         {
             let mut status = self.shared.status.lock();
             (status.height, status.settled) = (block.height, block.settled);
             status.settled_slot = block.tip.position.slot;
         }
+        self.learn_proofs(&head, &mut progress.proved).await?;
+        slashings?;
+        progress.height = block.height;
         self.rejoin(block.tip.position).await
+    }
+
+    /// The latest block, once that is above `height` and not below the highest that the node has accepted.
+    async fn next_head(&self, height: u64) -> Result<Head, Error> {
+        let (client, held) = (&self.shared.client, self.shared.block.lock().map_or(0, |block| block.height));
+        // A second ledger may be too short to give any block.
+        let watch = async {
+            loop {
+                sleep(Duration::from_millis(client.genesis().block_ms) + OVERDUE).await;
+                client.wait_above(0).await.ok();
+                if let Some(why) = client.take_contradiction() {
+                    return self.refuse(why);
+                }
+            }
+        };
+        tokio::select! {
+            head = client.wait_above(height.max(held.saturating_sub(1))) => head,
+            error = watch => Err(error),
+        }
+    }
+
+    /// The client has compared `block` with the last one accepted. If they are far apart, that shows little.
+    async fn accept(&self, block: Block) -> Result<(), Error> {
+        let (client, held) = (&self.shared.client, *self.shared.block.lock());
+        if let Some(held) = held.filter(|held| block.height > held.height + 1) {
+            client.block(held.height + 1).await?.ok_or_else(denied)?;
+            // Another replica may have answered in place of the one that gave the block.
+            client.take_contradiction().map_or(Ok(()), |why| Err(self.refuse(why)))?;
+        }
+        client.hold(block);
+        *self.shared.block.lock() = Some(block);
+        Ok(())
     }
 
     /// Where to skip ahead to, if the node is far behind a settled log that ends in slot `tip`.
@@ -101,22 +166,11 @@ impl Tasks<'_> {
             }
             slot = end_slot;
         }
-        if fetched.is_empty() {
-            return Ok(());
+        let added = shared.add_epochs(fetched, own.saturating_sub(kept));
+        if added != Ok(false) {
+            self.send_schedule().await;
         }
-        let (schedule, bytes) = {
-            let mut epochs = shared.epochs.lock();
-            fetched.into_iter().for_each(|epoch| epochs.insert(epoch));
-            epochs.forget_before(own.saturating_sub(kept));
-            (epochs.schedule.clone(), epochs.encode())
-        };
-        // On disk first, so that a restart finds the epochs of everything that the node has stored.
-        let (disk, path) = (shared.config.disk.clone(), epochs::path(&shared.config.dir));
-        if let Ok(Err(error)) = spawn_blocking(move || disk.replace(&path, &bytes)).await {
-            tracing::warn!(%error, "the schedule could not be cached, so a restart will need the ledger");
-        }
-        self.send(Update::Schedule(schedule)).await;
-        Ok(())
+        added.map(drop).map_err(|why| self.refuse(why))
     }
 
     /// Gives the store each block up to `head` that settles something new.
@@ -128,32 +182,16 @@ impl Tasks<'_> {
                 head.block.clone()
             } else {
                 let block = self.shared.client.block_for(Cursor::after(progress.settled)).await?;
-                block.ok_or_else(|| Error::Unavailable("it denies a block that it has signed".into()))?
+                block.ok_or_else(denied)?
             };
             let (log, tip) = (self.log.clone(), block.value.tip.position);
-            match spawn_blocking(move || log.settle(Arc::unwrap_or_clone(block))).await {
-                Ok(Err(error @ tidewater_store::Error::Busy)) => return Err(Error::Unavailable(error.to_string())),
-                Ok(Err(error)) => tracing::error!(%error, "a block could not be recorded"),
-                _ => {}
+            let outcome = spawn_blocking(move || log.settle(Arc::unwrap_or_clone(block))).await;
+            if let Ok(Err(tidewater_store::Error::Diverged(position))) = outcome {
+                self.send(Update::Diverged(position)).await;
             }
+            let unrecorded = |error: String| Error::Unavailable(format!("a block could not be recorded: {error}"));
+            outcome.map_err(|error| unrecorded(error.to_string()))?.map_err(|error| unrecorded(error.to_string()))?;
             progress.settled = tip;
-        }
-        Ok(())
-    }
-
-    /// A liar may have reported itself to the ledger alone, and a restarted node has forgotten what it knew.
-    async fn learn_proofs(&self, head: &Head, progress: &mut Progress) -> Result<(), Error> {
-        progress.slashed.retain(|gateway| head.slashed.contains(gateway));
-        for &gateway in &head.slashed {
-            if !progress.slashed.contains(&gateway)
-                && let Some(offence) = self.shared.client.proof(gateway).await?
-            {
-                progress.slashed.insert(gateway);
-                let schedule = self.shared.epochs.lock().schedule.clone();
-                if offence.verify(&schedule).is_ok() {
-                    self.send(Update::Offence(offence)).await;
-                }
-            }
         }
         Ok(())
     }
@@ -161,17 +199,27 @@ impl Tasks<'_> {
     /// A gateway that was dropped as absent asks to be scheduled again, once it has caught up.
     async fn rejoin(&self, tip: Position) -> Result<(), Error> {
         let (client, key) = (&self.shared.client, &self.shared.config.key);
-        let schedule = self.shared.epochs.lock().schedule.clone();
+        let schedule = self.shared.schedule();
         let newest = schedule.epochs().next_back();
         let scheduled = newest.is_some_and(|epoch| epoch.members.iter().any(|member| member.key == key.public()));
         if !self.shared.config.gateway || scheduled || self.log.checkpoint().position() < tip {
             return Ok(());
         }
+        // With a nonce that is no newer than the standing, the order fails if the operator has sent any since, such as to leave.
+        let accounts = client.query(Query::account(key.public())).await?.map(|(_, page)| page.accounts);
+        let Some(nonce) = accounts.unwrap_or_default().first().map(|account| account.nonce) else { return Ok(()) };
         let gateways = client.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
         if gateways.iter().any(|gateway| gateway.member.key == key.public() && gateway.standing == Standing::Absent) {
             tracing::info!("this gateway was dropped as absent, and asks to be scheduled again");
-            client.order(key, Action::Rejoin).await?;
+            match client.submit(&Request::order(schedule.chain(), key, nonce, Action::Rejoin)).await {
+                Ok(_) | Err(Error::Rejected(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
+}
+
+fn denied() -> Error {
+    Error::Unavailable("it denies a block that it has signed".into())
 }

@@ -5,12 +5,15 @@
 
 mod catch_up;
 mod epochs;
+mod file;
 mod follow;
 mod post;
 mod report;
+mod slashings;
 mod time;
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -19,11 +22,19 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::{Client, Clock, ClockOffsets};
-use tidewater_rules::{Certificate, Genesis, Offence, Position, Schedule, SecretKey, Segment, SignedEpoch, Slot};
+use tidewater_rules::{
+    Block, Certificate, GatewayId, Genesis, Offence, Position, Schedule, SecretKey, Segment, SignedEpoch, Slot,
+};
 use tidewater_store::{Disk, Log};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{Notify, mpsc, watch},
+    time::timeout,
+};
 
-use crate::{epochs::Epochs, report::Reports, time::LedgerTimes};
+use crate::{epochs::Epochs, file::File, report::Reports, time::LedgerTimes};
+
+/// How long a new schedule waits for the disk.
+const DISK_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -44,7 +55,7 @@ impl Default for Settings {
 pub struct Config {
     pub key: SecretKey,
     pub gateway: bool,
-    /// An existing folder, for the file `epochs`.
+    /// An existing folder, for the files `epochs`, `ledger.state` and `proofs`.
     pub dir: PathBuf,
     pub disk: Arc<dyn Disk>,
     pub clock: Clock,
@@ -54,21 +65,25 @@ pub struct Config {
 /// What the node has to act on, in this order. Everything in it has been verified.
 #[derive(Debug)]
 pub enum Update {
-    /// It comes before anything that needs its new epochs.
+    /// It names the slashed gateways too, and comes before anything that needs its new epochs.
     Schedule(Schedule),
-    /// Settled fragments that continue the final log or the segment before, up to a checkpoint.
+    /// Settled fragments that continue the final log or the segment before. A batch's last segment has its checkpoint.
     Segment(Segment),
     /// The node is far behind, and should start its log anew at this checkpoint. It lies far enough below the settled
     /// tip for a gateway to learn every transaction that could still be repeated.
     StartFrom(Arc<Certificate>),
-    /// The proof that the ledger has slashed a gateway on.
+    /// A proof that the ledger has slashed a gateway on, or has yet to.
     Offence(Arc<Offence>),
+    /// The ledger has settled another fragment here than the final log has.
+    Diverged(Position),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Status {
     /// Whether the last attempt to follow the ledger worked.
     pub connected: bool,
+    /// How the ledger has contradicted what this node holds, until it is followed again.
+    pub contradiction: Option<String>,
     /// Of the latest block seen.
     pub height: u64,
     /// The length of the settled log, by that block.
@@ -92,6 +107,13 @@ struct Shared {
     config: Config,
     client: Client,
     epochs: Mutex<Epochs>,
+    epochs_file: File,
+    /// The node lacks the latest schedule.
+    epochs_offered: Notify,
+    /// The highest block that the node has accepted.
+    block: Mutex<Option<Block>>,
+    /// That block, and the slashed gateways.
+    ledger_file: File,
     reports: Reports,
     status: Mutex<Status>,
     times: LedgerTimes,
@@ -99,6 +121,27 @@ struct Shared {
     declined: Mutex<Option<Slot>>,
     /// The end of the settled log, as far as the node has been given its epochs.
     tip: watch::Sender<Position>,
+}
+
+impl Shared {
+    fn schedule(&self) -> Schedule {
+        self.epochs.lock().schedule.clone()
+    }
+
+    /// Takes verified epochs up to the first that contradicts those held, and says whether any was new.
+    fn add_epochs(&self, offered: Vec<Arc<SignedEpoch>>, forget_before: Slot) -> Result<bool, String> {
+        let (mut epochs, mut any) = (self.epochs.lock(), false);
+        let outcome = offered.into_iter().try_for_each(|epoch| epochs.insert(epoch).map(|is_new| any |= is_new));
+        if any {
+            epochs.forget_before(forget_before);
+            self.epochs_file.put_bytes(epochs.encode());
+        }
+        outcome.map(|()| any)
+    }
+
+    fn record(&self, block: Block) {
+        self.ledger_file.put(&(block, self.schedule().slashed()));
+    }
 }
 
 /// What the tasks share while they run.
@@ -113,6 +156,22 @@ impl Tasks<'_> {
         // If the receiver has gone, `Settler::run` is about to end.
         self.updates.send(update).await.ok();
     }
+
+    /// It is read when there is room for it, so that no schedule follows a newer one.
+    async fn send_schedule(&self) {
+        // On disk first, so that a restart finds the epochs of everything that the node has stored.
+        timeout(DISK_WAIT, self.shared.epochs_file.written()).await.ok();
+        if let Ok(room) = self.updates.reserve().await {
+            room.send(Update::Schedule(self.shared.schedule()));
+        }
+    }
+
+    async fn pass_on_offered_epochs(&self) {
+        loop {
+            self.shared.epochs_offered.notified().await;
+            self.send_schedule().await;
+        }
+    }
 }
 
 /// Sleeps for a random time, so that many nodes do not act at once.
@@ -126,15 +185,44 @@ pub fn cached_schedule(genesis: &Genesis, disk: &dyn Disk, dir: &Path) -> Schedu
 }
 
 impl Settler {
-    /// Reads the cached epochs. It needs no word from the ledger.
+    /// Reads what the node has kept. It needs no word from the ledger.
     pub fn open(config: Config, client: Client) -> Settler {
-        let epochs = Mutex::new(Epochs::load(client.genesis(), &*config.disk, &config.dir));
-        let (reports, status, times, declined, tip) = Default::default();
-        Settler(Arc::new(Shared { config, client, epochs, reports, status, times, declined, tip }))
+        let file = |path| File::new(config.disk.clone(), path);
+        let (mut epochs, ledger_file) =
+            (Epochs::load(client.genesis(), &*config.disk, &config.dir), file(config.dir.join("ledger.state")));
+        let (block, slashed) = ledger_file.read::<(Block, BTreeSet<GatewayId>)>().unzip();
+        epochs.schedule.set_slashed(slashed.unwrap_or_default());
+        block.into_iter().for_each(|block| client.hold(block));
+        let (status, times, declined, tip, epochs_offered) = Default::default();
+        Settler(Arc::new(Shared {
+            epochs: Mutex::new(epochs),
+            epochs_file: file(epochs::path(&config.dir)),
+            block: Mutex::new(block),
+            reports: Reports::open(file(config.dir.join("proofs"))),
+            config,
+            client,
+            epochs_offered,
+            ledger_file,
+            status,
+            times,
+            declined,
+            tip,
+        }))
     }
 
     pub fn schedule(&self) -> Schedule {
-        self.0.epochs.lock().schedule.clone()
+        self.0.schedule()
+    }
+
+    /// Takes verified epochs that did not come from the ledger. If any is new, an [`Update::Schedule`] follows.
+    pub fn offer_epochs(&self, epochs: Vec<Arc<SignedEpoch>>) {
+        for epoch in epochs {
+            match self.0.add_epochs(vec![epoch], Slot(0)) {
+                Ok(true) => self.0.epochs_offered.notify_one(),
+                Ok(false) => {}
+                Err(why) => tracing::debug!(why, "a peer has an epoch of another ledger"),
+            }
+        }
     }
 
     /// `None` for epoch 0, and for epochs that this node does not hold.
@@ -144,7 +232,10 @@ impl Settler {
 
     /// Queues a verified proof for the ledger, and returns at once.
     pub fn report(&self, offence: Arc<Offence>) {
-        if let Ok(offender) = offence.offender(&self.schedule()) {
+        let schedule = self.schedule();
+        if let Ok(offender) = offence.offender(&schedule)
+            && !schedule.slashed().contains(&offender)
+        {
             self.0.reports.add(offender, offence);
         }
     }
@@ -170,6 +261,10 @@ impl Settler {
             () = tasks.follow() => {}
             () = tasks.catch_up() => {}
             () = tasks.report() => {}
+            () = tasks.pass_on_offered_epochs() => {}
+            () = self.0.epochs_file.keep() => {}
+            () = self.0.ledger_file.keep() => {}
+            () = self.0.reports.file.keep() => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
             () = tasks.post(), if self.0.config.gateway => {}
         }

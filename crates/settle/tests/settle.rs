@@ -2,9 +2,11 @@
 
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
+#[path = "settle/memory.rs"]
+mod memory;
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -14,15 +16,16 @@ use common::*;
 use parking_lot::Mutex;
 use tidewater_inbox::{Query, Standing};
 use tidewater_ledger_client::{Client, ClockOffsets, Direction, Gate, system_clock};
-use tidewater_rules::{Genesis, Level, Offence, PublicKey, Record, Segment, Slot, VALIDITY_SLOTS, Verify};
+use tidewater_rules::{Genesis, Level, Offence, PublicKey, Record, Schedule, Segment, Slot, VALIDITY_SLOTS, Verify};
 use tidewater_settle::{Config, Settings, Settler, Update};
-use tidewater_store::{Log, Options, OsDisk, Owner, Store, Writer};
+use tidewater_store::{Disk, Log, Options, OsDisk, Owner, Store, Writer};
 use tokio::{sync::mpsc, task::JoinSet};
 
 #[derive(Default)]
 struct Seen {
     starts: Vec<Slot>,
     offences: Vec<Arc<Offence>>,
+    schedule: Option<Schedule>,
 }
 
 struct Node {
@@ -30,7 +33,13 @@ struct Node {
     writer: Arc<Writer>,
     log: Log,
     seen: Arc<Mutex<Seen>>,
-    _tasks: JoinSet<()>,
+    tasks: JoinSet<()>,
+}
+
+impl Node {
+    async fn stop(mut self) {
+        self.tasks.shutdown().await;
+    }
 }
 
 fn append(writer: &Writer, segment: &Segment) {
@@ -39,24 +48,40 @@ fn append(writer: &Writer, segment: &Segment) {
 }
 
 fn settler(cluster: &Cluster, n: u32, dir: &Path, settings: Settings) -> Settler {
-    let (disk, clock) = (Arc::new(OsDisk), system_clock());
-    let config = Config { key: key(n), gateway: n < GATEWAYS, dir: dir.into(), disk, clock, settings };
-    Settler::open(config, cluster.client.clone())
+    settler_on(cluster.client.clone(), n, dir, settings, Arc::new(OsDisk))
+}
+
+fn settler_on(client: Client, n: u32, dir: &Path, settings: Settings, disk: Arc<dyn Disk>) -> Settler {
+    let config = Config { key: key(n), gateway: n < GATEWAYS, dir: dir.into(), disk, clock: system_clock(), settings };
+    Settler::open(config, client)
+}
+
+fn folder(cluster: &Cluster, n: u32) -> PathBuf {
+    cluster.dir.path().join(format!("node-{n}"))
 }
 
 fn node(cluster: &Cluster, n: u32, settings: Settings) -> Node {
-    let (dir, chain) = (cluster.dir.path().join(format!("node-{n}")), cluster.genesis.chain());
-    let owner = Owner { chain, key: key(n).public() };
-    Store::init(&dir, &owner, Arc::new(OsDisk)).unwrap();
+    node_with(cluster, n, |dir| settler(cluster, n, dir, settings))
+}
+
+/// It goes on from what an earlier one has left in its folder.
+fn node_with(cluster: &Cluster, n: u32, settler: impl FnOnce(&Path) -> Settler) -> Node {
+    let (dir, owner) = (folder(cluster, n), Owner { chain: cluster.genesis.chain(), key: key(n).public() });
+    if !dir.exists() {
+        Store::init(&dir, &owner, Arc::new(OsDisk)).unwrap();
+    }
     let (writer, log, _) = Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
-    let (settler, (sender, mut updates)) = (settler(cluster, n, &dir, settings), mpsc::channel(1));
+    let (settler, (sender, mut updates)) = (settler(&dir), mpsc::channel(1));
     let (writer, seen, mut tasks) = (Arc::new(writer), Arc::<Mutex<Seen>>::default(), JoinSet::new());
     let (mut schedule, store, notes) = (settler.schedule(), writer.clone(), seen.clone());
     tasks.spawn(settler.clone().run(log.clone(), sender));
     tasks.spawn(async move {
         while let Some(update) = updates.recv().await {
             match update {
-                Update::Schedule(newer) => schedule = newer,
+                Update::Schedule(newer) => {
+                    notes.lock().schedule = Some(newer.clone());
+                    schedule = newer;
+                }
                 Update::Segment(segment) => segment.verify(&schedule).map(|()| append(&store, &segment)).unwrap(),
                 Update::StartFrom(checkpoint) => {
                     checkpoint.verify(&schedule).unwrap();
@@ -64,10 +89,11 @@ fn node(cluster: &Cluster, n: u32, settings: Settings) -> Node {
                     store.start_from(checkpoint).unwrap();
                 }
                 Update::Offence(offence) => notes.lock().offences.push(offence),
+                Update::Diverged(position) => panic!("the ledger has another fragment at {position:?}"),
             }
         }
     });
-    Node { settler, writer, log, seen, _tasks: tasks }
+    Node { settler, writer, log, seen, tasks }
 }
 
 async fn settles(cluster: &Cluster, node: &Node) {

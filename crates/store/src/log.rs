@@ -68,6 +68,11 @@ impl Log {
         view.saved.bytes - view.settled.bytes
     }
 
+    /// Whether so much waits for the disk that a writer who can wait should.
+    pub fn disk_lags(&self) -> bool {
+        self.journal.state.lock().unsynced_bytes > self.journal.options.max_unsynced_bytes / 4
+    }
+
     pub fn checkpoint(&self) -> Arc<Certificate> {
         self.journal.state.lock().view.checkpoint.clone()
     }

@@ -254,7 +254,7 @@ impl Gateway {
                 rejoin.sign_off(&base.ctx, base.chain.running());
                 *signed_off_below = slot.saturating_add(1).max(*signed_off_below);
             }
-            (Input::Message(_) | Input::Synced(_) | Input::Schedule(_), _) => {}
+            (Input::Message(_) | Input::Settled(_) | Input::Synced(_) | Input::Schedule(_), _) => {}
             (Input::Peers(_) | Input::ReadDelay(_) | Input::Assembling(_), _) => {}
         }
     }

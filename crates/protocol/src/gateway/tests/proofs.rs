@@ -71,3 +71,17 @@ fn a_sign_off_bars_a_witness_only_if_the_ledger_has_slashed_it() {
     accuser.observe(ctx, &key(rig.me).public(), &proof);
     assert!(accuser.is_convicted(rig.leader));
 }
+
+#[test]
+fn a_slashed_gateway_is_barred_without_a_proof_and_one_that_turns_up_is_still_kept() {
+    let mut rig = Rig::voting();
+    let (first, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let Base { ctx, accuser, .. } = &mut rig.base;
+    ctx.schedule.set_slashed([rig.leader].into());
+    accuser.follow_schedule(&ctx.schedule);
+    assert!(accuser.is_convicted(rig.leader) && !accuser.is_convicted(rig.me));
+    let rival = Header { closing: true, ..first.header().header };
+    let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
+    accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
+    assert!(ctx.outputs.iter().any(|output| matches!(output, Output::Offence(_))));
+}

@@ -1,0 +1,46 @@
+//! Learning whom the ledger has slashed, and on which proofs.
+
+use std::collections::BTreeSet;
+
+use tidewater_inbox::Query;
+use tidewater_ledger_client::{Error, Head};
+use tidewater_rules::{GatewayId, Verify};
+
+use crate::{Tasks, Update, scatter};
+
+impl Tasks<'_> {
+    /// A block's head names the slashed gateways without a signature, so it only prompts a look at the signed state.
+    pub async fn learn_slashings(&self, head: &Head) -> Result<(), Error> {
+        let (shared, known) = (self.shared, self.shared.schedule());
+        if head.slashed.iter().all(|gateway| known.slashed().contains(gateway)) {
+            return Ok(());
+        }
+        if !shared.config.gateway {
+            scatter(0..1_000).await;
+        }
+        let Some((_, page)) = shared.client.query(Query::SLASHINGS).await? else { return Ok(()) };
+        let mut slashed: BTreeSet<GatewayId> = page.slashings.iter().map(|slashing| slashing.gateway).collect();
+        slashed.extend(known.slashed().iter().filter(|gateway| known.member(**gateway).is_some()));
+        shared.epochs.lock().schedule.set_slashed(slashed);
+        shared.record(head.block.value);
+        self.send_schedule().await;
+        Ok(())
+    }
+
+    /// Gives the node the proofs behind the slashings, to show and to spread, apart from those that it was `given`.
+    pub async fn learn_proofs(&self, head: &Head, given: &mut BTreeSet<GatewayId>) -> Result<(), Error> {
+        given.retain(|gateway| head.slashed.contains(gateway));
+        for &gateway in &head.slashed {
+            if !given.contains(&gateway)
+                && let Some(offence) = self.shared.client.proof(gateway).await?
+            {
+                given.insert(gateway);
+                // Its epochs may be gone. The slashing bars the gateway all the same.
+                if offence.verify(&self.shared.schedule()).is_ok() {
+                    self.send(Update::Offence(offence)).await;
+                }
+            }
+        }
+        Ok(())
+    }
+}

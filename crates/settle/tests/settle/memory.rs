@@ -1,0 +1,111 @@
+//! What a node keeps of the ledger, and holds the ledger to.
+
+use std::panic::AssertUnwindSafe;
+
+use futures_util::FutureExt;
+use tidewater_faultdisk::FaultDisk;
+use tidewater_inbox::Request;
+use tidewater_ledger::Replica;
+use tidewater_settle::cached_schedule;
+
+use super::*;
+
+fn short(genesis: &mut Genesis) {
+    (genesis.epoch_slots, genesis.lookahead_slots) = (2, 8);
+}
+
+/// With a client of its own, which remembers nothing.
+fn start(cluster: &Cluster, n: u32) -> Node {
+    let client = Client::new(cluster.genesis.clone()).with_timeout(Duration::from_millis(200));
+    node_with(cluster, n, |dir| settler_on(client, n, dir, Settings::default(), Arc::new(OsDisk)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_a_second_ledger_running_or_restarted_and_goes_on_with_the_first() {
+    let mut cluster = Cluster::plan(1, 20, short).started().await;
+    let (running, restarted) = (start(&cluster, 20), start(&cluster, 21));
+    let reach = cluster.status(0).height + 1;
+    until(|| running.settler.status().height > reach && folder(&cluster, 21).join("ledger.state").exists()).await;
+    restarted.stop().await;
+    cluster.stop(0).await;
+    let (data, aside) = (cluster.data(0), cluster.dir.path().join("aside"));
+    std::fs::rename(&data, &aside).unwrap();
+    Replica::init(&cluster.genesis, key(50).public(), &data, Arc::new(OsDisk)).unwrap();
+    cluster.start(0).await;
+
+    let nodes = [running, start(&cluster, 21)];
+    until(|| nodes.iter().all(|node| node.settler.status().contradiction.is_some())).await;
+    let heights = || nodes.each_ref().map(|node| node.settler.status().height);
+    let (before, held) = (heights(), nodes[0].settler.schedule());
+    nodes[0].settler.offer_epochs(vec![cluster.epoch(1).await, cluster.epoch(2).await]);
+    until(|| cluster.status(0).height > before[0] + 5).await;
+    assert_eq!((heights(), before[1]), (before, 0));
+    assert!(nodes[0].settler.schedule().epochs().eq(held.epochs()));
+
+    cluster.stop(0).await;
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&aside, &data).unwrap();
+    cluster.start(0).await;
+    let follows =
+        |node: &Node| node.settler.status().height > before[0] && node.settler.status().contradiction.is_none();
+    until(|| nodes.iter().all(follows)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slashing_is_known_though_its_proof_is_too_old_to_check_and_after_a_restart_without_the_ledger() {
+    let mut cluster = Cluster::plan(1, 120, short).started().await;
+    for number in 1..=2 {
+        let epoch = cluster.epoch(number).await;
+        cluster.chain.schedule.insert(epoch.value.clone());
+    }
+    let batch = cluster.chain.small(Slot(100));
+    cluster.chain.post(&cluster.client, &batch).await;
+    let first = start(&cluster, 20);
+    settles(&cluster, &first).await;
+    until(|| first.settler.schedule().epoch(Slot(1)).is_err()).await;
+    let (offence, liar) = (cluster.chain.offence(Slot(1)), cluster.chain.schedule.duty(Slot(1)).unwrap().leader);
+    cluster.client.submit(&Request::Report { offence, reporter: key(20).public() }).await.unwrap();
+    until(|| first.seen.lock().schedule.as_ref().is_some_and(|schedule| schedule.slashed().contains(&liar))).await;
+    assert!(first.seen.lock().offences.is_empty());
+
+    cluster.stop(0).await;
+    let reopened = || settler(&cluster, 20, &folder(&cluster, 20), Settings::default());
+    until(|| reopened().schedule().slashed().iter().eq([&liar])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proof_outlasts_a_restart_while_the_ledger_is_down_and_is_dropped_once_a_block_shows_its_slashing() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.stop(0).await;
+    let (first, offence) = (start(&cluster, 0), cluster.chain.offence(Slot(1)));
+    first.settler.report(offence.clone());
+    let file = folder(&cluster, 0).join("proofs");
+    until(|| file.exists()).await;
+    let size = || std::fs::metadata(&file).unwrap().len();
+    let with_proof = size();
+    first.stop().await;
+
+    let second = start(&cluster, 0);
+    until(|| second.seen.lock().offences == [offence.clone()]).await;
+    cluster.start(0).await;
+    until(|| size() < with_proof).await;
+    let liar = cluster.chain.schedule.duty(Slot(1)).unwrap().leader;
+    assert_eq!(cluster.client.latest().await.unwrap().unwrap().slashed, [liar]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_follows_on_while_its_disk_hangs_and_caches_the_schedule_afterwards() {
+    let (cluster, disk) = (Cluster::plan(1, 20, short).started().await, FaultDisk::new());
+    let node = node_with(&cluster, 20, |dir| {
+        let settler = settler_on(cluster.client.clone(), 20, dir, Settings::default(), disk.clone());
+        disk.set_hung(true);
+        settler
+    });
+    let end = cluster.epoch(2).await.value.end_slot;
+    let follows = until(|| node.seen.lock().schedule.as_ref().is_some_and(|schedule| schedule.end_slot() >= end));
+    // A write that still hangs would hold up the runtime's end.
+    let outcome = AssertUnwindSafe(follows).catch_unwind().await;
+    disk.set_hung(false);
+    assert!(outcome.is_ok());
+    until(|| cached_schedule(&cluster.genesis, &OsDisk, &folder(&cluster, 20)).end_slot() >= end).await;
+}
