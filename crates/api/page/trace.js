@@ -34,7 +34,8 @@ const VERDICTS = {
  * @property {Evidence | null} [held] what the node holds for the id now
  * @property {Progress} [progress]
  * @property {Judgement} [judgement]
- * @property {string} [transaction]
+ * @property {string} [transaction] as the node's log has it
+ * @property {{ transaction?: string }} [paste] anyone may have edited it, so its bytes are never shown and serve only a claim
  */
 
 /** @type {Trace | undefined} */
@@ -52,9 +53,8 @@ function parse(query) {
     const json = JSON.parse(query);
     const { evidence, transaction } = /** @type {{ evidence: Evidence, transaction: unknown }} */ (json);
     const whole = typeof evidence.id === "string" && Number.isInteger(evidence.index + evidence.fragment.header.slot);
-    return whole
-      ? { id: evidence.id, promise: evidence, transaction: typeof transaction === "string" ? transaction : undefined }
-      : undefined;
+    const paste = { transaction: typeof transaction === "string" ? transaction : undefined };
+    return whole ? { id: evidence.id, promise: evidence, paste } : undefined;
   } catch {
     return undefined;
   }
@@ -81,7 +81,7 @@ function withoutLedger(error) {
 }
 
 /**
- * A promise that lost is no longer in the log, but the ledger lists its claim under the transaction's id.
+ * A transaction whose promise lost may not be in the log, but the ledger lists its claim under its id.
  * @param {string} id
  * @returns {Promise<Judgement | undefined>}
  */
@@ -107,7 +107,8 @@ async function refresh(trace) {
     if (part?.fragment.header.entries_root === entries_root)
       trace.transaction = part.transactions[held.index - first_index];
   }
-  if (held || trace.progress.outcome === "pending") show(trace);
+  // A pasted promise is shown only once the node has verified it, as it does for its fate.
+  if (!trace.paste && (held || trace.progress.outcome === "pending")) show(trace);
   const { id, promise } = trace;
   trace.judgement = promise ? await call("tw_fate", { promise }).catch(withoutLedger) : await claimFor(id);
 }
@@ -151,7 +152,7 @@ function show(trace) {
     }),
   );
   say(stage === "paid" ? `${VERDICTS.paid} with ${count(judgement?.amount ?? 0)}.` : VERDICTS[stage]);
-  byId("claim").hidden = stage !== "claimable" || transaction === undefined;
+  byId("claim").hidden = stage !== "claimable" || (transaction ?? trace.paste?.transaction) === undefined;
 
   /** @type {[string, Node | string][]} */
   const facts = id === undefined ? [] : [["Id", el("code", "", id)]];
@@ -196,8 +197,8 @@ async function follow(query) {
 }
 
 async function claim() {
-  const [button, { promise, transaction } = {}] = [byId("claim"), followed];
-  button.textContent = await call("tw_claim", { promise, transaction }).then(
+  const [button, { promise, transaction, paste } = {}] = [byId("claim"), followed];
+  button.textContent = await call("tw_claim", { promise, transaction: transaction ?? paste?.transaction }).then(
     () => "Claimed: the next block will show it",
     (/** @type {unknown} */ error) =>
       `Try again: ${error instanceof Refusal ? error.message : "the node does not answer"}`,

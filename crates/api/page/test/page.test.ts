@@ -88,6 +88,19 @@ test("hostile payloads and searches stay text", async (context) => {
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
 });
 
+test("an edited preconfirmation shows nothing that the log lacks", async (context) => {
+  const [promised, other] = [await client.send(key, "pay Shop 1"), Key.generate()];
+  const forged = await client.sign(other, "pay Shop 9");
+  const page = await open(context, gateway);
+  await search(page, JSON.stringify({ ...promised, transaction: Buffer.from(forged.bytes).toString("hex") }));
+  await shows(page, "#facts .payload", "pay Shop");
+  assert.deepEqual((await page.locator("#facts dd").allTextContents()).slice(-2), [key.public, "pay Shop 1"]);
+
+  await search(page, JSON.stringify({ ...promised, evidence: { ...promised.evidence, index: promised.index + 7 } }));
+  await shows(page, "#verdict", "The node refuses");
+  assert.equal(await page.locator("#facts dd, #steps li").count(), 0);
+});
+
 test("a picked entry is followed to settlement, while the plots show traffic and a takeover", async (context) => {
   const page = await open(context, gateway);
   const promised = await client.send(key, "follow me");
