@@ -21,6 +21,7 @@ import { Nodes, type Patience } from "./nodes.js";
 import { Inquiry, type Outcome } from "./outcome.js";
 import type { Peer } from "./peer.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
+import { type AsOf, Recency } from "./recency.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { sleep, within } from "./time.js";
 import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
@@ -29,6 +30,8 @@ import { Verifier } from "./verifier.js";
 const TIMEOUT_MS = { call: 10_000, wait: 120_000, claim: 600_000 };
 const HEDGE_MS = 1000;
 const POLL_MS = 5000;
+/** A report that finds a culprit shows within this many blocks. */
+const REPORT_BLOCKS = 3;
 
 export interface CallOptions {
   timeoutMs?: number;
@@ -51,6 +54,7 @@ export class Client {
   readonly verifier: Verifier;
   readonly #nodes: Nodes;
   readonly #clock: Clock;
+  readonly #recency: Recency;
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
   constructor(genesis: string, nodes?: readonly string[]) {
@@ -59,6 +63,7 @@ export class Client {
     const turn = Math.floor(Math.random() * gateways.length);
     this.#nodes = new Nodes(nodes ?? [...gateways.slice(turn), ...gateways.slice(0, turn)], this.verifier);
     this.#clock = new Clock(this.#nodes, this.verifier);
+    this.#recency = new Recency(this.#nodes, this.verifier.genesis.block_ms);
   }
 
   /** Signs a transaction that expires in about 40 s. Text is sent as UTF-8. */
@@ -203,70 +208,81 @@ export class Client {
   }
 
   /** What became of a promise, as of the block at `height`. */
-  async fate(promised: Preconfirmation, options: CallOptions = {}): Promise<Fate & { height: number }> {
+  async fate(promised: Preconfirmation, options: CallOptions = {}): Promise<Fate & AsOf> {
     const promise = this.verify(promised).evidence;
-    return this.#nodes.ask(patience(options), async (peer) => {
+    const { answer } = await this.#recency.ask(patience(options), async (peer) => {
       const judgement = await peer.call("tw_fate", { promise }, Judgement);
-      const fate = await peer.verify((verifier) => deriveFate(verifier, promise, judgement));
-      return { ...fate, height: judgement.block.value.height };
+      return [judgement.block.value, await peer.verify((verifier) => deriveFate(verifier, promise, judgement))];
     });
+    return answer;
   }
 
   /**
    * Follows a promise to its end: resolves with `settled` if it was kept, and otherwise claims and resolves with `paid`.
-   * It resolves with `lost` if the ledger refuses the claim for good, and with `claimed` if the claim has missed the
-   * first window and so waits for up to a day. The gateway that gave out the promise normally claims by itself.
+   * It resolves with `claimed` if the claim has missed the first window and so waits for up to a day. It resolves with
+   * `lost` if most nodes have tried the claim in vain and later blocks show no stake to pay it, though a later slashing
+   * can still open one. The gateway that gave out the promise normally claims by itself.
    */
   async claim(promised: Preconfirmation, { timeoutMs = TIMEOUT_MS.claim, signal }: CallOptions = {}): Promise<Fate> {
     const { evidence: promise, transaction } = this.verify(promised);
     check(transaction, "a claim needs the preconfirmation's transaction");
     const pauseMs = Math.min(this.verifier.genesis.block_ms / 4, 2000);
+    const handIn = (peer: Peer) => peer.call("tw_claim", { promise, transaction }, bool);
+    let failures = new Map([[this.#nodes.first, new Error("no block shows how the claim ends")]]);
+    const noteFailures = (error: unknown) => {
+      if (!(error instanceof NoAnswerError)) throw error;
+      failures = new Map(error.failures);
+    };
     return within(timeoutMs, signal, async (signal) => {
+      // Once most nodes have tried the claim in vain, the height of the first block that was seen afterwards.
+      let [isTried, triedAt] = [false, undefined as number | undefined];
       for (; ; await sleep(pauseMs, signal)) {
-        const fate = await this.fate(promised, { timeoutMs: Infinity, signal });
+        const fate = await this.fate(promised, { signal }).catch(noteFailures);
+        if (!fate) continue;
         if (fate.fate === "settled" || fate.fate === "paid") return fate;
-        const firstWindowEnd = fate.height + this.verifier.genesis.claim_blocks;
-        if (fate.fate === "claimed" && (fate.closesHeight ?? 0) > firstWindowEnd) return fate;
-        const refused = fate.fate !== "claimed" && (await this.#claimIsRefused(promise, transaction, signal));
-        if (refused && fate.fate === "lost") return fate;
-        // A node may show an old block, or drop a claim that it says it has passed on.
+        if (fate.fate === "claimed") {
+          if ((fate.closesHeight ?? 0) > fate.height + this.verifier.genesis.claim_blocks) return fate;
+        } else if (fate.fate === "lost" && !isTried) {
+          // Any node can find who is to blame, and any can hide that.
+          const answers = await within(TIMEOUT_MS.call, signal, (signal) => this.#nodes.askAll(signal, handIn));
+          const refusals = answers.filter(([, why]) => why instanceof NodeError && why.reason === "ledger_rejected");
+          isTried = 2 * refusals.length > answers.length;
+          failures = new Map(answers.map(([url, why]) => [url, why ?? new Error("no block shows the claim")]));
+        } else {
+          if (fate.fate === "lost" && fate.height >= (triedAt ??= fate.height) + REPORT_BLOCKS) return fate;
+          await this.#nodes.ask({ ...patience({ signal }), once: true }, handIn).catch(noteFailures);
+        }
+        // A node may drop a claim that it says it has passed on.
         this.#nodes.demote(this.#nodes.first);
       }
+    }).catch((error: unknown) => {
+      const isTimeout = error instanceof DOMException && error.name === "TimeoutError" && !signal?.aborted;
+      throw isTimeout ? new NoAnswerError(failures) : error;
     });
-  }
-
-  /** Makes one claim. True only if the nodes that reached the ledger all say that it is refused for good. */
-  async #claimIsRefused(promise: Evidence, transaction: string, signal: AbortSignal): Promise<boolean> {
-    try {
-      await this.#nodes.ask({ ...patience({ signal }), once: true }, (peer) =>
-        peer.call("tw_claim", { promise, transaction }, bool),
-      );
-      return false;
-    } catch (error) {
-      if (!(error instanceof NoAnswerError)) throw error;
-      const retries = [...error.failures.values()].flatMap((failure) =>
-        failure instanceof NodeError && failure.reason === "ledger_rejected" ? [failure.retryAfterMs] : [],
-      );
-      return retries.length > 0 && retries.every((ms) => ms === null);
-    }
   }
 
   /** The ledger's items in a range of keys, as of the block at `height`. If `more` is set, ask again from that key. */
-  async query(
-    query: Query,
-    options: CallOptions = {},
-  ): Promise<{ height: number; items: Item[]; more?: Query["first"] }> {
+  async query(query: Query, options: CallOptions = {}): Promise<AsOf & { items: Item[]; more?: Query["first"] }> {
+    return (await this.#query(query, options)).answer;
+  }
+
+  #query(query: Query, options: CallOptions) {
     const params = { query: Query.read(query) };
-    return this.#nodes.ask(patience(options), async (peer) => {
+    return this.#recency.ask(patience(options), async (peer) => {
       const { block, answer } = await peer.call("tw_ledger", params, LedgerAnswer);
-      return { height: block.value.height, ...verifyAnswer(this.verifier.block(block), params.query, answer) };
+      return [block.value, verifyAnswer(this.verifier.block(block), params.query, answer)];
     });
   }
 
-  /** A public key's balance on the base ledger, where compensation is paid. */
+  /** A public key's balance on the base ledger, where compensation is paid. A stale block needs a second node. */
   async balance(publicKey: string, options: CallOptions = {}): Promise<bigint> {
     const account = plainHex(publicKey);
-    const [item] = (await this.query({ first: { account }, last: { account } }, options)).items;
+    const { answer, answers } = await this.#query({ first: { account }, last: { account } }, options);
+    if (answer.stale && answers < 2) {
+      const old = new Error(`only one node answers, from block ${answer.height}, which is old by this machine's clock`);
+      throw new NoAnswerError(new Map([[this.#nodes.first, old]]));
+    }
+    const [item] = answer.items;
     return item && "account" in item ? item.account.balance : 0n;
   }
 

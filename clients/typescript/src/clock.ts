@@ -45,11 +45,20 @@ export class Clock {
         if (status.chain !== this.verifier.chain) throw new NodeError("it serves another chain", "wrong_chain", null);
         // The node's log bears out this machine's clock, so the node's own clock is not needed.
         if (agree(status.slot, ownClock)) return Math.max(status.slot, ownClock);
-        const slot = Math.max(status.slot, status.clock_slot);
+        // A running chain goes by its own time, also while every wall clock has leapt ahead.
+        const slot = status.ready && status.slot > 0 ? status.slot : Math.max(status.slot, status.clock_slot);
         const backed = [...opinions].some(([url, other]) => url !== peer.url && agree(other, slot));
         opinions.set(peer.url, slot);
         check(backed || !once, "no other clock agrees with its own");
-        return slot;
+        // The chain cannot run further ahead than its schedule. A signed one shows if this clock is slow.
+        const furthest = ownClock + this.verifier.genesis.lookahead_slots;
+        if (backed || slot <= furthest) return slot;
+        return peer
+          .verify((verifier) => verifier.epoch(slot))
+          .then(
+            () => slot,
+            () => furthest,
+          );
       });
     return ask(true).catch(() => ask(false));
   }

@@ -39,6 +39,11 @@ export function follows(child: Header, parent: Header): boolean {
   return placed && child.first_index === endOf(parent) && child.parent === headerHash(parent);
 }
 
+/** Whether `one` has a later position than `other`, as each of its descendants has. */
+export function isLater(one: Header, other: Header): boolean {
+  return one.slot > other.slot || (one.slot === other.slot && one.sequence > other.sequence);
+}
+
 export function isChain(headers: readonly Header[]): boolean {
   return headers.every((header, place) => {
     const parent = headers[place - 1];

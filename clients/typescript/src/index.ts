@@ -12,6 +12,7 @@ export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, StageTime,
 export type { Fate } from "./ledger.js";
 export type { Outcome } from "./outcome.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";
+export type { AsOf } from "./recency.js";
 export type { SubscribeOptions, Update } from "./subscription.js";
 export { MAX_PAYLOAD_BYTES, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
 export { type Entry, Verifier } from "./verifier.js";

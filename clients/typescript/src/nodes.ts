@@ -47,6 +47,20 @@ export class Nodes {
     }
   }
 
+  /** One attempt on each node at once. Gives the failure of each node, or undefined for one that succeeded. */
+  askAll(outer: AbortSignal, attempt: (peer: Peer) => Promise<unknown>): Promise<[string, Error | undefined][]> {
+    return within(Infinity, outer, (signal) => {
+      // Each node has a signal of its own, since Node.js warns of a leak when more than ten listen to one.
+      const attempts = this.#urls.map((url) => ({ url, own: new AbortController() }));
+      signal.addEventListener("abort", () => attempts.forEach(({ own }) => own.abort(signal.reason)));
+      return Promise.all(
+        attempts.map(async ({ url, own }): Promise<[string, Error | undefined]> => {
+          return [url, await attempt(new Peer(url, this.verifier, own.signal)).then(() => undefined, explain)];
+        }),
+      );
+    });
+  }
+
   /** Moves a node to the back of the line. */
   demote(url: string) {
     this.#urls = [...this.#urls.filter((other) => other !== url), url];

@@ -2,26 +2,31 @@ import { type Codec, isObject, option, parseJson, struct, text, u64 } from "./co
 import { check, NodeError, UnknownSlotError } from "./errors.js";
 import { Evidence, type Level, SignedEpoch } from "./formats.js";
 import { reaches } from "./fragment.js";
-import { within } from "./time.js";
+import { promptly, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_RESPONSE_CHARS = 64 << 20;
-/** How long a call may take, beyond any wait that it asks for. */
-const CALL_MS = 5000;
+/** How long a node may be silent, beyond any wait that a call asks for. */
+const SILENCE_MS = 5000;
 const Failure = struct(
   { message: text, data: struct({ cause: text, retry_after_ms: option(u64) }, "ignore") },
   "ignore",
 );
 
-async function readText({ body }: Response): Promise<string> {
+/** Node.js 20 can lose the link from a fetch's signal to its body, so the reading heeds the signal itself. */
+async function readText({ body }: Response, signal: AbortSignal): Promise<string> {
   check(body, "the response is empty");
   const [reader, decoder] = [body.getReader(), new TextDecoder()];
-  let all = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    all += decoder.decode(chunk.value, { stream: true });
-    check(all.length <= MAX_RESPONSE_CHARS, "the response is over 64 MiB");
+  try {
+    for (let all = ""; ;) {
+      const chunk = await promptly(reader.read(), SILENCE_MS, signal);
+      if (chunk.done) return all;
+      all += decoder.decode(chunk.value, { stream: true });
+      check(all.length <= MAX_RESPONSE_CHARS, "the response is over 64 MiB");
+    }
+  } finally {
+    reader.cancel().catch(() => undefined);
   }
-  return all;
 }
 
 /** One node, for as long as `signal` has not fired. */
@@ -34,11 +39,11 @@ export class Peer {
 
   /** The result has the right shape, and is not verified. */
   call<T>(method: string, params: Record<string, unknown>, result: Codec<T>): Promise<T> {
-    return within(CALL_MS + Number(params.timeout_ms ?? 0), this.signal, async (signal) => {
+    return within(Infinity, this.signal, async (signal) => {
       const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-      const response = parseJson(
-        await readText(await fetch(this.url, { method: "POST", body, signal, redirect: "error" })),
-      );
+      const head = fetch(this.url, { method: "POST", body, signal, redirect: "error" });
+      const answer = await promptly(head, SILENCE_MS + Number(params.timeout_ms ?? 0), signal);
+      const response = parseJson(await readText(answer, signal));
       check(isObject(response) && ("error" in response || "result" in response), "the response is not JSON-RPC");
       if ("result" in response) return result.read(response.result);
       const { message, data } = Failure.read(response.error);

@@ -1,10 +1,10 @@
 import { option } from "./codec.js";
-import { NoAnswerError, NodeError } from "./errors.js";
+import { check, NoAnswerError, NodeError } from "./errors.js";
 import { Lengths, type Level, Page } from "./formats.js";
 import { levelOf, reaches } from "./fragment.js";
 import type { Nodes } from "./nodes.js";
-import type { Peer } from "./peer.js";
-import { sleep } from "./time.js";
+import { Peer } from "./peer.js";
+import { sleep, within } from "./time.js";
 import { Trail } from "./trail.js";
 import type { Entry } from "./verifier.js";
 
@@ -15,6 +15,8 @@ const RETRY_MS = 200;
 const FINALITY_MS = 5000;
 /** With this many fragments delivered and not final, reading waits for finality. */
 const MAX_TRAIL = 65_536;
+/** How long a node may take over one update while it keeps sending. On a slow line that doubles, until a page fits. */
+const ALLOWANCE_MS = { least: 15_000, most: 480_000 };
 
 export type Update =
   /**
@@ -45,6 +47,7 @@ export class Reader {
   #auditAt = 0;
   /** After a rewind the next page must be final, or a node on the losing branch could deliver it again. */
   #rewound = false;
+  readonly #allowances = new Map<string, number>();
 
   constructor(
     private readonly nodes: Nodes,
@@ -61,7 +64,7 @@ export class Reader {
       const url = this.nodes.first;
       const began = performance.now();
       const update = await this.nodes
-        .askFirst(signal, (peer) => this.#step(peer))
+        .askFirst(signal, (peer) => this.#pacedStep(peer))
         .catch((error: unknown) => {
           if (!signal.aborted) onError?.(error as NoAnswerError);
         });
@@ -85,16 +88,35 @@ export class Reader {
     this.#auditAt = 0;
   }
 
+  async #pacedStep(peer: Peer): Promise<Update | undefined> {
+    const { least, most } = ALLOWANCE_MS;
+    const [began, allowance] = [performance.now(), this.#allowances.get(peer.url) ?? least];
+    return within(allowance, peer.signal, async (signal) => {
+      try {
+        const update = await this.#step(new Peer(peer.url, peer.verifier, signal));
+        const enough = Math.max(least, 4 * (performance.now() - began));
+        if (update) for (const [url, ms] of this.#allowances) this.#allowances.set(url, Math.min(ms, enough));
+        return update;
+      } catch (error) {
+        if (signal.aborted) this.#allowances.set(peer.url, Math.min(2 * allowance, most));
+        throw error;
+      }
+    });
+  }
+
+  #rewind(lost: number): Update {
+    this.#next = Math.max(lost, this.from);
+    this.#rewound = true;
+    return { kind: "rewind", index: this.#next };
+  }
+
   async #step(peer: Peer): Promise<Update | undefined> {
     if (this.#trail.length > 0 && performance.now() >= this.#auditAt) {
-      const { final } = await peer.call("tw_lengths", {}, Lengths);
-      const lost = await this.#trail.audit(peer, final);
+      const { saved, final } = await peer.call("tw_lengths", {}, Lengths);
+      let lost = await this.#trail.audit(peer, final);
       if ((this.#trail.firstOpen ?? final) >= final) this.#auditAt = performance.now() + AUDIT_MS;
-      if (lost !== undefined) {
-        this.#next = Math.max(lost, this.from);
-        this.#rewound = true;
-        return { kind: "rewind", index: this.#next };
-      }
+      if (saved < this.#next) lost ??= await this.#trail.outrun(peer);
+      if (lost !== undefined) return this.#rewind(lost);
     }
     if (this.#trail.length >= MAX_TRAIL) return undefined;
 
@@ -104,6 +126,12 @@ export class Reader {
     const entries = await peer.verify((verifier) => verifier.page(page, index, level));
     const headers = page.fragments.map(({ fragment }) => fragment.header);
     const final = reaches(levelOf(page.backing), "final");
+    // A final page would make all that came before look final.
+    for (let open = this.#trail.length; final && open > 0; open = this.#trail.length) {
+      const lost = await this.#trail.audit(peer, Infinity);
+      if (lost !== undefined) return this.#rewind(lost);
+      check(this.#trail.length < open, "the node withholds a final entry");
+    }
     if (headers[0] && !(await this.#trail.continues(peer, headers[0], final))) {
       // Only the final log can say which of the two branches has lost, and the next step's audit asks it.
       throw new NodeError("its log is on another branch", "other_branch", RETRY_MS);

@@ -34,3 +34,15 @@ export async function within<T>(
     controller.abort();
   }
 }
+
+/** Rejects if `promise` is pending for `ms`, or when the signal fires, whether or not its own work notices that. */
+export function promptly<T>(promise: Promise<T>, ms: number, outer: AbortSignal): Promise<T> {
+  // If the signal has fired already, nobody else would hear of its failure.
+  promise.catch(() => undefined);
+  return within(ms, outer, (signal) => {
+    return new Promise<T>((resolve, reject) => {
+      signal.addEventListener("abort", () => reject(signal.reason as Error));
+      promise.then(resolve, reject);
+    });
+  });
+}

@@ -1,10 +1,12 @@
 import { check } from "./errors.js";
-import type { Header } from "./formats.js";
-import { follows, headerHash } from "./fragment.js";
+import { type Header, Progress } from "./formats.js";
+import { endOf, follows, headerHash, isLater } from "./fragment.js";
 import type { Peer } from "./peer.js";
 
 /** How many fragments one audit asks about, which bounds the delay that it adds. */
 const MAX_PROBES = 8;
+/** Asking for the outcome of any id gives the node's checkpoint. */
+const NO_ID = "0".repeat(64);
 
 interface Step {
   header: Header;
@@ -15,7 +17,7 @@ interface Step {
 /** The fragments that a reader has delivered and that are not known to be final. */
 export class Trail {
   #steps: Step[] = [];
-  /** The last fragment delivered, final or not. */
+  /** The last fragment delivered, final or not. After a rewind there is none, since the next page is final. */
   #tip?: Header;
 
   get length(): number {
@@ -27,20 +29,24 @@ export class Trail {
     return this.#steps[0]?.header.first_index;
   }
 
-  /** Whether the node's log holds the last fragment delivered, given that it goes on with `next`. */
+  /**
+   * Whether a page that starts with `next` can go on from the last fragment delivered. Empty fragments may lie between
+   * the two, and then only the final log proves it. Until it does, the node must at least hold that fragment itself.
+   */
   async continues(peer: Peer, next: Header, final: boolean): Promise<boolean> {
     const tip = this.#tip;
-    if (!tip || follows(next, tip) || (final && this.length === 0)) return true;
-    return (await holds(peer, tip, "saved")) === true;
+    if (!tip || follows(next, tip)) return true;
+    if (next.first_index !== endOf(tip) || !isLater(next, tip)) return false;
+    return (final && this.length === 0) || (await holds(peer, tip, "saved")) === true;
   }
 
-  /** `headers` are the fragments of one verified page. */
+  /** `headers` are the fragments of one verified page. A final one needs an empty trail. */
   extend(headers: readonly Header[], final: boolean) {
     const [last, [first], tip] = [this.#steps.at(-1), headers, this.#tip];
     if (last && first && tip) last.loose = !follows(first, tip);
     const filled = headers.filter(({ count }) => count > 0);
     this.#tip = filled.at(-1);
-    if (!final || last) for (const header of filled) this.#steps.push({ header, loose: false });
+    if (!final) for (const header of filled) this.#steps.push({ header, loose: false });
   }
 
   /** Compares the trail with the final log. Drops what has become final, and returns the index of what has lost, if any. */
@@ -57,6 +63,17 @@ export class Trail {
     return undefined;
   }
 
+  /** Takes back the whole trail if the node's final log has passed it without growing that long. Returns its index. */
+  async outrun(peer: Peer): Promise<number | undefined> {
+    const first = this.#steps[0]?.header;
+    if (!first) return undefined;
+    const { checkpoint } = await peer.call("tw_outcome", { id: NO_ID }, Progress);
+    const { header } = checkpoint.header;
+    if (isLater(first, header) || endOf(header) >= endOf(first)) return undefined;
+    await peer.verify((verifier) => verifier.checkpoint(checkpoint));
+    return this.#takeBack(peer, 0);
+  }
+
   /** The steps up to `lost` are one chain, so those that the final log holds come first. */
   async #takeBack(peer: Peer, lost: number): Promise<number | undefined> {
     for (let kept = 0; kept < lost;) {
@@ -68,7 +85,7 @@ export class Trail {
       else lost = middle;
     }
     const index = this.#steps[lost]?.header.first_index;
-    [this.#steps, this.#tip] = [[], this.#steps[lost - 1]?.header];
+    [this.#steps, this.#tip] = [[], undefined];
     return index;
   }
 }

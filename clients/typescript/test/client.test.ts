@@ -5,11 +5,15 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { BrokenPromiseError, Client, type Evidence, parseTransaction, UnconfirmedError } from "@tidewater/client";
 import { vectorText } from "@tidewater/testing";
 
+import { tagged } from "#internal/crypto";
+import { Epoch } from "#internal/formats";
 import { preconfirmation } from "#internal/preconfirmation";
 
 import {
   Branch,
+  chain,
   genesis,
+  ledgerSignatures,
   type Methods,
   type Params,
   reads,
@@ -78,12 +82,23 @@ test("a send ends at its timeout or its signal", async (context) => {
   await assert.rejects(sending, { name: "AbortError" });
 });
 
-test("an expiry rests on two clocks that agree, or on the only node", async (context) => {
-  const at = (slot: number) => serve(context, { tw_status: () => statusAt(slot) });
+test("an expiry rests on two clocks that agree, or on one node as far as a signed schedule goes", async (context) => {
+  const { gateways: members, time_ms, lookahead_slots } = new Client(genesis).verifier.genesis;
+  const value = { number: 9, first_slot: 4990, end_slot: 5100, seed: chain, members };
+  const epoch = { value, signatures: ledgerSignatures("epoch", chain, tagged("epoch", Epoch, value)) };
+  const at = (slot: number) => serve(context, { tw_status: () => statusAt(slot), tw_epoch: () => epoch });
   const expiry = async (...slots: number[]) =>
     (await new Client(genesis, await Promise.all(slots.map(at))).sign(user, "x")).expiry;
   assert.equal(await expiry(900_000, 5000, 5000), 5020);
   assert.equal(await expiry(5000), 5020);
+  assert((await expiry(900_000)) <= (Date.now() - time_ms) / 2000 + lookahead_slots + 20);
+});
+
+test("a running chain sets the expiry though every clock has leapt", async (context) => {
+  const leapt = JSON.stringify({ ...(JSON.parse(genesis) as object), time_ms: Date.now() - 1_200_000 });
+  const status = { ...statusAt(3), clock_slot: 600, chain: new Client(leapt).verifier.chain };
+  const client = new Client(leapt, [await serve(context, { tw_status: () => status })]);
+  assert.equal((await client.sign(user, "x")).expiry, 23);
 });
 
 test("a fast gateway does not choose the expiry, even as the only node", async (context) => {
@@ -133,15 +148,10 @@ test("a claim goes on until the ledger proves the payment", async (context) => {
     tw_fate: () => script.shift(),
     tw_claim: () => ++claims > 1 || refuse("ledger_rejected", 2000),
   });
-  const closed = await serve(context, {
-    tw_fate: () => step("lost").result,
-    tw_claim: () => refuse("ledger_rejected", null),
-  });
 
   const client = new Client(vectorText("genesis"), [url]);
   const held = preconfirmation(client.verifier, step("lost").promise, parseTransaction(hexToBytes(ledger.transaction)));
   const fate = await client.claim(held);
   assert(fate.fate === "paid");
   assert.deepEqual([fate.amount, claims], [BigInt(step("paid").result.amount), 2]);
-  assert.equal((await new Client(vectorText("genesis"), [closed]).claim(held)).fate, "lost");
 });

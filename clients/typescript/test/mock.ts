@@ -7,7 +7,7 @@ import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
   type Evidence,
   Key,
@@ -19,7 +19,9 @@ import {
 } from "@tidewater/client";
 import { vectorText } from "@tidewater/testing";
 
-import type { Backing, Certificate, Page, SignedHeader } from "#internal/formats";
+import { bool, struct, u32 } from "#internal/codec";
+import { tagged } from "#internal/crypto";
+import type { Backing, Certificate, Page, Signatures, SignedHeader } from "#internal/formats";
 import { endOf, fragmentId, headerHash } from "#internal/fragment";
 import { merkleRoot } from "#internal/merkle";
 
@@ -30,18 +32,27 @@ export const genesis = JSON.stringify({ ...template, version: 3, time_ms: Date.n
 export const user = keyOf(99);
 const verifier = new Verifier(genesis);
 export const { chain } = verifier;
+const certificates = new Map<string, Certificate>();
 
 export function transaction(payload: string, expiry = 20): Transaction {
   return signTransaction(chain, user, 0n, expiry, utf8ToBytes(payload));
 }
 
-/** One log, in slot 1 unless told otherwise, of one transaction a fragment, with its first `final` entries final. */
+/** Signs as the ledger of the shared vectors, which is that of these mocks too. */
+export function ledgerSignatures(purpose: "epoch" | "block", forChain: string, hash: string): Signatures {
+  const seedOf = (number: number) =>
+    tagged("test key", struct({ isReplica: bool, number: u32 }), { isReplica: true, number });
+  return [0, 1].map((n) => [n, bytesToHex(new Key(hexToBytes(seedOf(n))).sign(purpose, forChain, hexToBytes(hash)))]);
+}
+
+/** One log, in slot 1 unless told otherwise, of one or two transactions a fragment, with its first `final` entries final. */
 export class Branch {
   final = 0;
   #tip?: SignedHeader;
-  #entries: { fragment: SignedHeader; transaction: Transaction }[] = [];
+  #slot = 1;
+  #entries: { fragment: SignedHeader; transaction: Transaction; all: Transaction[] }[] = [];
 
-  /** Each letter is an entry with that payload, and a dot is an empty fragment. */
+  /** Each letter is an entry with that payload. `(ab)` is one fragment, a dot an empty one, and `|` the next slot. */
   constructor(letters = "") {
     this.grow(letters);
   }
@@ -51,18 +62,29 @@ export class Branch {
   }
 
   grow(letters: string) {
-    for (const letter of letters) this.append(letter === "." ? undefined : transaction(letter));
+    for (const [token] of letters.matchAll(/\(..\)|./g)) {
+      if (token === "|") this.#slot++;
+      else
+        this.#add(
+          Array.from(token.replace(/[().]/g, ""), (letter) => transaction(letter)),
+          this.#slot,
+        );
+    }
   }
 
   append(transaction?: Transaction, slot = 1): number {
+    return this.#add(transaction ? [transaction] : [], slot);
+  }
+
+  #add(all: Transaction[], slot: number): number {
     const tip = this.#tip?.header;
-    const ids = transaction ? [transaction.id] : [];
+    const ids = all.map(({ id }) => id);
     const place = tip?.slot === slot ? { sequence: tip.sequence + 1, opening: null } : { sequence: 0, opening: chain };
     const link = tip ? { first_index: endOf(tip), parent: headerHash(tip) } : { first_index: 0, parent: chain };
     const header = { slot, count: ids.length, entries_root: merkleRoot(ids), closing: false, ...place, ...link };
     const signature = bytesToHex(keyOf(verifier.duty(slot).leader.id).sign("header", chain, fragmentId(header)));
     this.#tip = { header, signature };
-    if (transaction) this.#entries.push({ fragment: this.#tip, transaction });
+    for (const transaction of all) this.#entries.push({ fragment: this.#tip, transaction, all });
     return header.first_index;
   }
 
@@ -76,7 +98,10 @@ export class Branch {
       id,
       bytesToHex(keyOf(id).sign(kind, chain, fragmentId(fragment.header))),
     ];
-    return { kind, header: fragment, signatures: signers.map(sign) };
+    const name = `${kind} ${fragment.signature}`;
+    const certificate = certificates.get(name) ?? { kind, header: fragment, signatures: signers.map(sign) };
+    certificates.set(name, certificate);
+    return certificate;
   }
 
   /** A checkpoint on its last fragment. */
@@ -84,19 +109,26 @@ export class Branch {
     return this.certificate("checkpoint", this.#tip ?? assert.fail("the branch is empty"));
   }
 
+  /** The checkpoint at which its final log ends, if it has one. */
+  finalCheckpoint(): Certificate | undefined {
+    const last = this.#entries[this.final - 1];
+    return last && (this.final === this.saved ? this.checkpoint() : this.certificate("checkpoint", last.fragment));
+  }
+
   promise(index: number, level: Level): Evidence | null {
     const entry = this.#entries[index];
     if (!entry || (level === "final" && index >= this.final)) return null;
     const certificate = this.certificate(level === "final" ? "checkpoint" : "receipt", entry.fragment);
     const backing: Backing = { certificate: { links: [], certificate } };
-    return { id: entry.transaction.id, index, fragment: entry.fragment, path: [], backing };
+    const path = entry.all.filter((other) => other !== entry.transaction).map(({ id }) => id);
+    return { id: entry.transaction.id, index, fragment: entry.fragment, path, backing };
   }
 
   page(index: number, level: Level): Page | null {
     const [promise, entry] = [this.promise(index, level), this.#entries[index]];
     if (!promise || !entry) return null;
     return {
-      fragments: [{ fragment: entry.fragment, transactions: [bytesToHex(entry.transaction.bytes)] }],
+      fragments: [{ fragment: entry.fragment, transactions: entry.all.map(({ bytes }) => bytesToHex(bytes)) }],
       backing: promise.backing,
     };
   }
@@ -135,6 +167,7 @@ export function reads(current: () => Branch): Methods {
     tw_lengths: () => ({ saved: current().saved, final: current().final, settled: 0 }),
     tw_promise: ({ index, level }) => current().promise(index, level),
     tw_read: ({ index, level }) => current().page(index, level),
+    tw_outcome: () => ({ checkpoint: current().finalCheckpoint() ?? refuse("unknown", 0) }),
   };
 }
 

@@ -1,10 +1,17 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 
 import { Client, type SubscribeOptions } from "@tidewater/client";
 import { seeded, until } from "@tidewater/testing";
 
-import { Branch, genesis, reads, serve } from "./mock.js";
+import { Branch, genesis, type Methods, type Params, reads, refuse, serve } from "./mock.js";
 
 /** Keeps a copy of the log as an application would, and checks each update against the contract. */
 function follow(context: TestContext, urls: string[], options: SubscribeOptions = {}) {
@@ -201,4 +208,128 @@ test("random forks end with the winner's log and one exact rewind", { concurrenc
     assert.deepEqual(copy.rewinds, [plain(shared).length], `seed ${seed}`);
   };
   await Promise.all([1, 2, 3, 4, 5, 6].map((seed) => run(seed * 7919)));
+});
+
+test("an old page that overlaps final entries is neither delivered nor rewound to", async (context) => {
+  const [loser, winner] = [new Branch("a(bc)"), finalized("a|X")];
+  let stale = 0;
+  const url = await serve(context, {
+    ...reads(() => winner),
+    tw_read: ({ index, level }) => (index === 2 && ++stale <= 3 ? loser : winner).page(index, level),
+  });
+  const copy = follow(context, [url]);
+  await until("the old page to be shown", () => stale > 3 || copy.log.length > 2);
+  assert.equal(copy.log, "aX");
+  winner.grow("Y");
+  await copy.reaches("aXY");
+  assert.deepEqual(copy.rewinds, []);
+});
+
+test("entries that lost are taken back though nothing takes their place", async (context) => {
+  let branch = new Branch("abc");
+  const copy = follow(context, [
+    await serve(
+      context,
+      reads(() => branch),
+    ),
+  ]);
+  await copy.reaches("abc");
+  branch = finalized("a|.");
+  await copy.reaches("a");
+});
+
+/** The final log and the branches that lost on the way, in the letters of `Branch`. No two entries are alike. */
+function history(random: (below: number) => number): { winner: string; losers: string[] } {
+  const letters = Array.from("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789");
+  const letter = () => letters.shift() ?? assert.fail();
+  const fragment = () => ".".repeat(random(2)) + (random(3) === 0 ? `(${letter()}${letter()})` : letter());
+  const run = (count: number) => Array.from({ length: count }, fragment).join("");
+  const made = { winner: run(1 + random(2)), losers: [] as string[] };
+  for (let fork = 0; fork < 3; fork++) {
+    made.losers.push(made.winner + run(1 + random(3)));
+    made.winner += `|.${run(random(3))}`;
+  }
+  return made;
+}
+
+async function readThroughLies(context: TestContext, seed: number) {
+  const [random, plain] = [seeded(seed), (letters: string) => letters.replace(/[().|]/g, "")];
+  const { winner, losers } = history(random);
+  const [whole, log] = [finalized(winner), plain(winner)];
+  const stale = winner.split("|").map((_, slots, parts) => parts.slice(0, slots + 1).join("|"));
+  const views = [...losers, ...stale].map((letters) => new Branch(letters));
+  let lies = 25;
+  const node = (mends: boolean): Methods => {
+    const answer = (method: string) => (params: Params) => {
+      const isHonest = mends && lies <= 0;
+      lies--;
+      if (!isHonest && random(12) === 0) refuse("unavailable", 0);
+      const view = isHonest || random(8) === 0 ? whole : (views[random(views.length)] ?? whole);
+      return reads(() => view)[method]?.(params);
+    };
+    return Object.fromEntries(Object.keys(reads(() => whole)).map((method) => [method, answer(method)]));
+  };
+  const from = random(3) === 0 ? random(log.length) : 0;
+  const urls = await Promise.all([serve(context, node(false)), serve(context, node(true))]);
+  let [copy, final] = [log.slice(0, from), from];
+  const [stop, about] = [new AbortController(), `seed ${seed}, from ${from} of ${winner} after ${losers.join()}`];
+  const reading = (async () => {
+    for await (const update of new Client(genesis, urls).subscribe({ from, signal: stop.signal })) {
+      if (update.kind === "rewind") {
+        const parting = Array.from(copy).findIndex((letter, index) => letter !== log[index]);
+        assert(update.index >= final && update.index === parting, `a rewind of ${copy} to ${update.index}: ${about}`);
+        copy = copy.slice(0, update.index);
+        continue;
+      }
+      assert.equal(update.entries[0]?.index ?? copy.length, copy.length, about);
+      copy += update.entries.map(({ payload }) => new TextDecoder().decode(payload)).join("");
+      assert(update.final >= final, about);
+      final = update.final;
+      assert.equal(copy.slice(0, final), log.slice(0, final), about);
+    }
+  })();
+  const ended = () => stop.signal.aborted || (lies <= 0 && copy === log && final === log.length);
+  await Promise.race([reading, until(`the final log: ${about}`, ended, 90_000)]).finally(() => stop.abort());
+  await reading;
+}
+
+test("whatever mix of true, stale and lost pages the nodes serve, a reader ends with the final log", async (context) => {
+  const seeds = Array.from({ length: Number(process.env.SEEDS ?? 16) }, (_, seed) => (seed + 1) * 7919);
+  await Promise.all(seeds.map((seed) => readThroughLies(context, seed)));
+});
+
+/** A node that sends each answer in `parts`, and calls `between` after each one but the last. */
+async function dribbling(context: TestContext, methods: Methods, parts: number, between: () => Promise<unknown>) {
+  const server = createServer((request, response) => {
+    void json(request).then(async (call) => {
+      const { method, params } = call as { method: string; params: Params };
+      const text = JSON.stringify({ result: methods[method]?.(params) });
+      const size = Math.ceil(text.length / parts);
+      for (let sent = 0; sent < text.length; sent += size) {
+        if (sent > 0) await between();
+        response.write(text.slice(sent, sent + size));
+      }
+      response.end();
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+test("silence in the middle of an answer ends it, and slowness does not", { concurrency: true }, async (context) => {
+  setFlagsFromString("--expose-gc");
+  const [collect, branch] = [runInNewContext("gc") as () => void, finalized("a")];
+  const honest = reads(() => branch);
+  await Promise.all([
+    context.test("a node that stalls is left, also after a garbage collection", async (context) => {
+      const stall = () => sleep(500).then(() => (collect(), new Promise(() => undefined)));
+      await follow(context, [await dribbling(context, honest, 2, stall), await serve(context, honest)]).reaches("a");
+    }),
+    context.test("a page that takes eight seconds arrives at the first try", async (context) => {
+      const copy = follow(context, [await dribbling(context, honest, 33, () => sleep(250))], { level: "final" });
+      await until("the page", () => copy.log === "a" || copy.errors.length > 0, 60_000);
+      assert.deepEqual([copy.log, copy.errors], ["a", []]);
+    }),
+  ]);
 });

@@ -1,28 +1,67 @@
 //! Balances, the fate of a promise, and compensation.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
+use futures_util::StreamExt;
 use tidewater_inbox::{Fate, Key, Page, Query};
 use tidewater_rules::{Block, Promise, PublicKey, Transaction};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Client, Error,
+    Client, Error, Rpc,
     error::require,
     rpc::CALL_TIME,
-    wire::{ClaimFor, FateOf, Hex, Judgement, LedgerQuery, LedgerState},
+    unix_ms,
+    wire::{Cause, ClaimFor, FateOf, Hex, Judgement, LedgerQuery, LedgerState},
 };
 
 /// A node that asks the ledger on the client's behalf may have to wait for it several times.
 const LEDGER_TIME: Duration = CALL_TIME.saturating_mul(4);
 const POLL: Duration = Duration::from_millis(500);
+/// The latest block is at most one block time old. This is room for its signing, and for the clocks.
+const LATENESS_MS: u64 = 5_000;
+/// A report that finds a culprit shows within this many blocks.
+const REPORT_BLOCKS: u64 = 3;
 
 impl Client {
+    /// Whether, by this machine's clock, a later block should exist. Its node may have hidden that one.
+    pub fn is_stale(&self, block: &Block) -> bool {
+        unix_ms().saturating_sub(block.time_ms) > self.verifier().genesis().block_ms + LATENESS_MS
+    }
+
+    /// The first answer whose block is not stale, or else the newest of all. None is older than an earlier answer.
+    async fn newest<T, F: Future<Output = Result<(Block, T), Error>>>(
+        &self,
+        question: impl Fn(Rpc) -> F,
+    ) -> Result<(Block, T), Error> {
+        let (seen, mut best) = (self.height.load(Relaxed), None::<Result<(Block, T), Error>>);
+        for (place, node) in self.round() {
+            let behind = node.no_answer("it shows an older block than one seen before");
+            let answer =
+                question(node).await.and_then(|answer| (answer.0.height >= seen).then_some(answer).ok_or(behind));
+            let is_fresh = answer.as_ref().is_ok_and(|(block, _)| !self.is_stale(block));
+            let is_better = match (&best, &answer) {
+                (Some(Ok((kept, _))), Ok((block, _))) => block.height > kept.height,
+                (Some(Ok(_)), Err(_)) | (Some(Err(_)), Err(Error::Unreachable { .. })) => false,
+                _ => true,
+            };
+            if is_better {
+                best = Some(answer);
+            }
+            if is_fresh {
+                break;
+            }
+            self.leave(place);
+        }
+        best.expect("a client has at least one node")
+            .inspect(|(block, _)| _ = self.height.fetch_max(block.height, Relaxed))
+    }
+
     /// Part of the ledger's state, proved against the block that is returned with it.
     ///
-    /// No proof can show that a block is the latest. Its `time_ms` says how old it is.
+    /// No proof can show that a block is the latest. It [is stale](Client::is_stale) only if no node has a newer one.
     pub async fn ledger(&self, query: Query) -> Result<(Block, Page), Error> {
-        self.ask(|node| async move {
+        self.newest(|node| async move {
             let state: LedgerState =
                 node.call_within("tw_ledger", LedgerQuery { query: Some(query) }, LEDGER_TIME).await?;
             self.verifier().check(&*state.block)?;
@@ -39,13 +78,18 @@ impl Client {
 
     /// What has become of a promise as of the ledger's latest block.
     pub async fn fate(&self, promise: &Promise) -> Result<Fate, Error> {
+        Ok(self.fate_as_of(promise).await?.1)
+    }
+
+    /// The same, with that block.
+    pub async fn fate_as_of(&self, promise: &Promise) -> Result<(Block, Fate), Error> {
         self.checked(|verifier| verifier.promise(promise)).await?;
-        self.ask(|node| async move {
+        self.newest(|node| async move {
             let asked = FateOf { promise: promise.clone() };
             let judgement: Judgement = node.call_within("tw_fate", asked, LEDGER_TIME).await?;
             let fate = self.checked(|verifier| judgement.derive(promise, &verifier.schedule())).await?;
             require(fate == judgement.fate, "the evidence shows another fate")?;
-            Ok(fate)
+            Ok((judgement.block.value, fate))
         })
         .await
     }
@@ -55,28 +99,54 @@ impl Client {
     /// The gateway that gave the promise out does this by itself, so it is needed only if that gateway is gone.
     ///
     /// It reports the promise, waits for its position to settle, and returns once a block proves one of
-    /// [`Fate::Claimed`], [`Fate::Paid`] or, if the promise was kept after all, [`Fate::Settled`]. Calling it twice is safe.
+    /// [`Fate::Claimed`], [`Fate::Paid`] or, if the promise was kept after all, [`Fate::Settled`]. It returns [`Fate::Lost`]
+    /// if most nodes have tried the claim in vain, and later blocks show no stake to pay it. A later slashing can still
+    /// open one. Calling it twice is safe.
     pub async fn claim(&self, promise: &Promise, transaction: &Transaction) -> Result<Fate, Error> {
         require(promise.id == transaction.id(), "the promise is for another transaction")?;
+        self.checked(|verifier| verifier.promise(promise)).await?;
         let claim = &ClaimFor { promise: promise.clone(), transaction: Hex(transaction.bytes().clone()) };
-        let deadline = Instant::now() + self.timeout;
+        let block_time = Duration::from_millis(self.verifier().genesis().block_ms);
+        let deadline = Instant::now() + self.timeout + (REPORT_BLOCKS as u32 + 1) * block_time;
+        // Once most nodes have tried the claim in vain, the height of the first block that was seen afterwards.
+        let (mut is_tried, mut tried_at) = (false, None::<u64>);
         loop {
-            let failure = match self.fate(promise).await {
-                Ok(fate @ (Fate::Claimed { .. } | Fate::Paid { .. } | Fate::Settled)) => return Ok(fate),
-                Ok(_) => {
-                    let hand_in =
-                        self.ask(|node| async move { node.call_within::<bool>("tw_claim", claim, LEDGER_TIME).await });
+            let failure = match self.fate_as_of(promise).await {
+                Ok((_, fate @ (Fate::Claimed { .. } | Fate::Paid { .. } | Fate::Settled))) => return Ok(fate),
+                Ok((_, Fate::Lost)) if !is_tried => {
+                    let offered = self.offer_to_all(claim).await;
+                    is_tried = offered.is_ok();
+                    offered.err()
+                }
+                Ok((block, fate)) => {
+                    if fate == Fate::Lost && block.height >= *tried_at.get_or_insert(block.height) + REPORT_BLOCKS {
+                        return Ok(fate);
+                    }
                     // A node's word is no proof, so the next round asks another one until a block shows the claim.
-                    hand_in.await.inspect(|_| self.move_on()).err()
+                    self.ask(|node| hand_in(node, claim)).await.inspect(|_| self.move_on()).err()
                 }
                 Err(error) => Some(error),
             };
-            match failure {
-                Some(error) if error.retry_after_ms().is_none() || Instant::now() >= deadline => return Err(error),
-                None if Instant::now() >= deadline => return Err(Error::timed_out("no block shows the claim yet")),
-                _ => sleep(POLL.max(Duration::from_millis(self.verifier().genesis().block_ms / 6))).await,
+            if Instant::now() >= deadline {
+                return Err(failure.unwrap_or_else(|| Error::timed_out("no block shows the claim yet")));
             }
+            sleep(POLL.max(block_time / 6)).await;
         }
+    }
+
+    /// Any node can find who is to blame, and any can hide that. Passes if most say that the ledger has refused the claim.
+    async fn offer_to_all(&self, claim: &ClaimFor) -> Result<(), Error> {
+        let answers: Vec<_> = self.ask_all(|node| hand_in(node, claim)).collect().await;
+        let nodes = answers.len();
+        let is_refusal = |answer: &Result<bool, Error>| matches!(answer, Err(Error::Rpc(error)) if error.cause() == Cause::LedgerRejected);
+        let (refusals, others): (Vec<_>, Vec<_>) = answers.into_iter().partition(is_refusal);
+        if 2 * refusals.len() > nodes {
+            return Ok(());
+        }
+        Err(others
+            .into_iter()
+            .find_map(Result::err)
+            .unwrap_or_else(|| Error::timed_out("no block shows the claim yet")))
     }
 
     /// Whether a claim that the block at `closes_height` pays has missed the first window, and so waits for up to a day.
@@ -94,10 +164,14 @@ impl Client {
         while Instant::now() < deadline {
             match self.fate(promise).await {
                 Ok(Fate::Paid { amount, .. }) => return Ok(amount),
-                Err(error) if error.retry_after_ms().is_none() => return Err(error),
+                Err(error) if Instant::now() + POLL >= deadline => return Err(error),
                 _ => sleep(POLL).await,
             }
         }
         Err(Error::timed_out("no block shows a payment yet"))
     }
+}
+
+async fn hand_in(node: Rpc, claim: &ClaimFor) -> Result<bool, Error> {
+    node.call_within("tw_claim", claim, LEDGER_TIME).await
 }

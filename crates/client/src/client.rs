@@ -4,11 +4,12 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
+use futures_util::stream::FuturesUnordered;
 use tidewater_rules::{Genesis, Hash, Invalid, Level, Promise, SignedBlock, SignedEpoch, Slot, Transaction, Verify};
 
 use crate::{
@@ -31,6 +32,8 @@ pub struct Client {
     nodes: Arc<[Rpc]>,
     current: Arc<AtomicUsize>,
     pub(crate) reading: Arc<Mutex<Option<Reading>>>,
+    /// The height of the newest block that has answered a question about the ledger's state.
+    pub(crate) height: Arc<AtomicU64>,
     pub(crate) patience: Duration,
     pub(crate) timeout: Duration,
 }
@@ -49,6 +52,7 @@ impl Client {
             nodes: nodes.into(),
             current: Arc::default(),
             reading: Arc::default(),
+            height: Arc::default(),
             patience: Duration::from_secs(1),
             timeout: Duration::from_secs(60),
         })
@@ -98,6 +102,11 @@ impl Client {
             self.leave(place);
         }
         Err(failure.expect("a client has at least one node"))
+    }
+
+    /// Puts a question to all nodes at once, and gives the answers as they come.
+    pub(crate) fn ask_all<F: Future>(&self, question: impl Fn(Rpc) -> F) -> FuturesUnordered<F> {
+        self.round().map(|(_, node)| question(node)).collect()
     }
 
     /// The first answer that is not null. `None` if some node answered, and none that did has one.

@@ -48,7 +48,9 @@ impl Client {
                 // The node's log bears out this machine's clock, so the node's own clock is not needed.
                 Ok(status) if agree(status.slot, own_clock()) => return Ok(status.slot.max(own_clock())),
                 Ok(status) => {
-                    let slot = status.slot.max(status.clock_slot);
+                    // A running chain goes by its own time, also while every wall clock has leapt ahead.
+                    let is_running = status.ready && status.slot > Slot(0);
+                    let slot = if is_running { status.slot } else { status.slot.max(status.clock_slot) };
                     let backs = |(other_url, other): &(String, Slot)| *other_url != url && agree(*other, slot);
                     if agree(own_clock(), slot) || opinions.iter().any(backs) {
                         return Ok(slot);
@@ -61,8 +63,11 @@ impl Client {
             self.leave(place);
         }
         match (opinions.first(), wrong_chain) {
-            // The chain cannot run further ahead than its schedule.
-            (Some((_, slot)), _) => Ok((*slot).min(own_clock() + genesis.lookahead_slots)),
+            (Some(&(_, slot)), _) => {
+                // The chain cannot run further ahead than its schedule. A signed one shows if this clock is slow.
+                let furthest = own_clock() + genesis.lookahead_slots;
+                Ok(if slot <= furthest || self.learn_slot(slot).await.is_ok() { slot } else { furthest })
+            }
             (None, Some(error)) => Err(error),
             (None, None) => Ok(own_clock()),
         }

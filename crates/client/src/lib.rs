@@ -18,34 +18,38 @@
 //! checking without any I/O.
 
 mod address;
+mod allowance;
+mod audit;
 mod claims;
 mod client;
 mod clock;
-mod cursor;
 mod error;
 mod files;
 pub mod keys;
 mod outcome;
 mod preconfirmation;
+mod range;
 mod rpc;
 mod send;
 pub mod stream;
 mod subscription;
+mod trail;
 mod verifier;
 pub mod wire;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use client::Client;
-pub use cursor::Update;
 pub use error::Error;
 pub use files::read_genesis;
 pub use outcome::Outcome;
 pub use preconfirmation::Preconfirmation;
+pub use range::Range;
 pub use rpc::Rpc;
 pub use subscription::Subscription;
 pub use tidewater_inbox::{Fate, Query};
 pub use tidewater_rules::{Genesis, Level, Promise, SecretKey, Transaction};
+pub use trail::Update;
 pub use verifier::Verifier;
 
 /// The wall clock, in Unix milliseconds.

@@ -5,8 +5,9 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use futures_util::StreamExt;
 use tidewater_rules::{Certificate, Hash, Level, Promise, Slot, Transaction, first_valid_slot};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Client, Error, Rpc,
@@ -55,21 +56,25 @@ impl Client {
         self.conclude(proof, id, expiry).await
     }
 
-    /// Where a transaction is and when it reached each stage, from the first node that can tell. Only a promise in it is
+    /// Where a transaction is and when it reached each stage, from the node that knows most. Only a promise in it is
     /// verified.
     pub async fn progress(&self, id: Hash) -> Result<Progress, Error> {
-        let mut best = None;
-        for (_, node) in self.round() {
-            match self.progress_at(&node, OutcomeOf { id, expiry: None }).await {
-                Ok(progress) if !matches!(progress.finding, Finding::Unknown { .. }) => return Ok(progress),
-                answer if !matches!(best, Some(Ok(_))) => best = Some(answer),
-                _ => {}
+        let mut answers =
+            self.ask_all(|node| async move { self.progress_at(&node, OutcomeOf { id, expiry: None }).await });
+        let (mut best, mut stages) = (answers.next().await.expect("a client has at least one node"), Vec::new());
+        loop {
+            // With a promise in hand, a silent node is not worth much waiting.
+            let wait = if worth(&best).0.is_some() { self.patience } else { Duration::MAX };
+            let Ok(Some(mut other)) = timeout(wait, answers.next()).await else { break };
+            if worth(&other) > worth(&best) {
+                std::mem::swap(&mut best, &mut other);
             }
+            stages = other.ok().map(|other| other.stages).filter(|other| other.len() > stages.len()).unwrap_or(stages);
         }
-        best.expect("a client has at least one node")
+        best.map(|best| if stages.len() > best.stages.len() { Progress { stages, ..best } } else { best })
     }
 
-    async fn progress_at(&self, node: &Rpc, asked: OutcomeOf) -> Result<Progress, Error> {
+    pub(crate) async fn progress_at(&self, node: &Rpc, asked: OutcomeOf) -> Result<Progress, Error> {
         let progress: Progress = node.call("tw_outcome", asked).await?;
         if let Finding::Ordered { promise } = &progress.finding {
             require(promise.id == asked.id, "the promise is for another transaction")?;
@@ -142,7 +147,10 @@ impl Client {
     }
 
     /// Goes round the nodes until one answers, or the client's timeout has passed.
-    async fn persist<T, F: Future<Output = Result<T, Error>>>(&self, question: impl Fn(Rpc) -> F) -> Result<T, Error> {
+    pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        question: impl Fn(Rpc) -> F,
+    ) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
         let mut failure = Error::timed_out("no node has answered in time");
         while let Ok(answer) = timeout_at(deadline, self.ask(&question)).await {
@@ -159,7 +167,20 @@ impl Client {
     }
 }
 
-/// A node that lacks a part of the log that is known to be final has failed, so that the next one is asked.
-fn held<T>(node: &Rpc, answer: Option<T>) -> Result<T, Error> {
-    answer.ok_or_else(|| node.no_answer("its final log is behind"))
+/// Evidence ranks by its level, and then by its slot, since a lost promise is older than the one that replaces it. Any
+/// evidence outranks a node's word.
+fn worth(answer: &Result<Progress, Error>) -> (Option<(Level, Slot)>, u8) {
+    match answer.as_ref().map(|progress| &progress.finding) {
+        Ok(Finding::Ordered { promise }) => (Some((promise.level(), promise.fragment.slot)), 0),
+        Ok(Finding::NeverOrdered) => (None, 4),
+        Ok(Finding::Pending) => (None, 3),
+        Ok(Finding::Unknown { .. }) => (None, 2),
+        Err(Error::Unreachable { .. }) => (None, 0),
+        Err(_) => (None, 1),
+    }
+}
+
+/// A node that lacks a part of the log that is known to exist has failed, so that the next one is asked.
+pub(crate) fn held<T>(node: &Rpc, answer: Option<T>) -> Result<T, Error> {
+    answer.ok_or_else(|| node.no_answer("its log is behind"))
 }

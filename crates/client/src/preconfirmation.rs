@@ -53,7 +53,10 @@ impl Preconfirmation {
         let text = text.trim_start_matches('\u{feff}');
         let bad = |error| invalid(format!("not a preconfirmation: {error}"));
         let parsed: Preconfirmation = serde_json::from_str(text).map_err(bad)?;
-        let (given, understood) = (serde_json::from_str(text).map_err(bad)?, parsed.to_value());
+        let (mut given, understood): (Value, _) = (serde_json::from_str(text).map_err(bad)?, parsed.to_value());
+        if let Value::Object(fields) = &mut given {
+            fields.retain(|name, value| !(value.is_null() && matches!(name.as_str(), "sender" | "transaction")));
+        }
         difference(&given, &understood).map_or(Ok(parsed), |field| Err(Error::Mismatch(field)))
     }
 
@@ -87,7 +90,8 @@ fn difference(given: &Value, expected: &Value) -> Option<String> {
     let within = |step: String, rest: String| if rest.is_empty() { step } else { format!("{step}.{rest}") };
     match (given, expected) {
         (Value::Object(fields), Value::Object(_)) => fields.iter().find_map(|(name, value)| {
-            difference(value, &expected[name]).map(|rest| within(name.escape_debug().to_string(), rest))
+            let rest = expected.get(name).map_or(Some(String::new()), |expected| difference(value, expected));
+            rest.map(|rest| within(name.escape_debug().to_string(), rest))
         }),
         (Value::Array(items), Value::Array(_)) => (items.iter().enumerate())
             .find_map(|(n, value)| difference(value, &expected[n]).map(|rest| within(n.to_string(), rest))),

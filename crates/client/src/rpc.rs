@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Request, StatusCode, header::CONTENT_TYPE};
+use hyper::{Request, StatusCode, body::Incoming, header::CONTENT_TYPE};
 use hyper_util::{
     client::legacy,
     rt::{TokioExecutor, TokioTimer},
@@ -12,10 +12,12 @@ use hyper_util::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use tidewater_rules::{ChainId, Level, SecretKey, Slot};
+use tokio::time::timeout;
 
 use crate::{
     Error,
     address::{Address, Connector, root_cause},
+    allowance::Allowance,
     unix_ms,
     wire::{At, Cause, Conviction, Evidence, Lengths, Page, Report, RpcError, SignOff, Status},
 };
@@ -49,6 +51,7 @@ pub(crate) fn encode_call(method: &str, params: impl Serialize) -> io::Result<St
 #[derive(Clone)]
 pub struct Rpc {
     pub(crate) address: Address,
+    pub(crate) allowance: Allowance,
     http: legacy::Client<Connector, Full<Bytes>>,
 }
 
@@ -57,7 +60,7 @@ impl Rpc {
         let address = Address::parse(url)?;
         let mut builder = legacy::Client::builder(TokioExecutor::new());
         builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIME);
-        Ok(Rpc { http: builder.build(address.connector.clone()), address })
+        Ok(Rpc { http: builder.build(address.connector.clone()), address, allowance: Allowance::default() })
     }
 
     pub fn url(&self) -> String {
@@ -77,8 +80,12 @@ impl Rpc {
         limit: Duration,
     ) -> Result<T, Error> {
         let request = Request::post(format!("{}/", self.address)).header(CONTENT_TYPE, "application/json");
-        let (status, body) = self.exchange(request.body(encode_call(method, params)?.into()), limit).await?;
-        self.result(status, &body)
+        let request = request.body(encode_call(method, params)?.into());
+        let exchange = async {
+            let response = self.send(request).await?;
+            self.result(response.status(), &self.receive(response.into_body()).await?)
+        };
+        timeout(limit, exchange).await.map_err(|_| self.silent(limit))?
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
@@ -94,9 +101,13 @@ impl Rpc {
     pub async fn read(&self, index: u64, level: Level) -> Result<Option<Page>, Error> {
         let level = serde_json::to_value(level).map_err(io::Error::from)?;
         let url = format!("{}/log?index={index}&level={}", self.address, level.as_str().unwrap_or_default());
-        match self.exchange(Request::get(url).body(Full::default()), 3 * CALL_TIME).await? {
-            (StatusCode::OK, body) => borsh::from_slice(&body).map_err(|error| self.no_answer(error)),
-            (status, body) => self.result(status, &body),
+        let response = timeout(3 * CALL_TIME, self.send(Request::get(url).body(Full::default()))).await;
+        let response = response.map_err(|_| self.silent(3 * CALL_TIME))??;
+        let status = response.status();
+        let body = self.allowance.spend(self.receive(response.into_body())).await.ok_or_else(|| self.too_slow())??;
+        match status {
+            StatusCode::OK => borsh::from_slice(&body).map_err(|error| self.no_answer(error)),
+            _ => self.result(status, &body),
         }
     }
 
@@ -127,21 +138,31 @@ impl Rpc {
         }
     }
 
-    async fn exchange(
+    fn silent(&self, time: Duration) -> Error {
+        self.no_answer(format!("silent for {} ms", time.as_millis()))
+    }
+
+    pub(crate) fn too_slow(&self) -> Error {
+        self.no_answer("it sends too slowly")
+    }
+
+    async fn send(
         &self,
         request: hyper::http::Result<Request<Full<Bytes>>>,
-        limit: Duration,
-    ) -> Result<(StatusCode, Bytes), Error> {
-        let exchange = async {
-            let response = self.http.request(request.map_err(io::Error::other)?).await.map_err(|error| {
-                let why = root_cause(&error);
-                if error.is_connect() { Error::Unreachable { url: self.url(), why } } else { self.no_answer(why) }
-            })?;
-            let status = response.status();
-            let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect().await;
-            Ok((status, body.map_err(|error| self.no_answer(error))?.to_bytes()))
-        };
-        let silent = || Err(self.no_answer(format!("silent for {} ms", limit.as_millis())));
-        tokio::time::timeout(limit, exchange).await.unwrap_or_else(|_| silent())
+    ) -> Result<hyper::Response<Incoming>, Error> {
+        self.http.request(request.map_err(io::Error::other)?).await.map_err(|error| {
+            let why = root_cause(&error);
+            if error.is_connect() { Error::Unreachable { url: self.url(), why } } else { self.no_answer(why) }
+        })
+    }
+
+    async fn receive(&self, body: Incoming) -> Result<Vec<u8>, Error> {
+        let (mut body, mut all) = (Limited::new(body, MAX_RESPONSE_BYTES), Vec::new());
+        while let Some(frame) = timeout(CALL_TIME, body.frame()).await.map_err(|_| self.silent(CALL_TIME))? {
+            if let Some(bytes) = frame.map_err(|error| self.no_answer(error))?.data_ref() {
+                all.extend_from_slice(bytes);
+            }
+        }
+        Ok(all)
     }
 }

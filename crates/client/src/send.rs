@@ -5,7 +5,7 @@
 
 use std::{slice, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::StreamExt;
 use tidewater_rules::{Level, Promise, Refusal, SecretKey, Transaction};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -181,8 +181,7 @@ impl Client {
 
     /// Asks all nodes at once, since no time is left for one that is silent.
     async fn last_look(&self, delivery: &Delivery<'_>) -> Option<Promise> {
-        let mut lookups =
-            FuturesUnordered::from_iter(self.round().map(|(_, node)| self.lookup_at(node, delivery.transaction.id())));
+        let mut lookups = self.ask_all(|node| self.lookup_at(node, delivery.transaction.id()));
         while let Ok(Some(answer)) = timeout(self.patience, lookups.next()).await {
             if let Some(promise) = answer.ok().flatten().filter(|promise| delivery.may_keep(promise)) {
                 return Some(promise);

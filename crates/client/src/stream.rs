@@ -36,6 +36,11 @@ fn request(host: &str, prefix: &str, signed_notices: bool) -> String {
 ///
 /// Keep reading while sending: a gateway stops taking transactions from a client that leaves its answers unread.
 pub async fn connect(url: &str, signed_notices: bool) -> io::Result<(Sender, Receiver)> {
+    let silent = |_| io::Error::new(io::ErrorKind::TimedOut, format!("{url} did not answer the stream's handshake"));
+    tokio::time::timeout(2 * CALL_TIME, open(url, signed_notices)).await.map_err(silent)?
+}
+
+async fn open(url: &str, signed_notices: bool) -> io::Result<(Sender, Receiver)> {
     let address = Address::parse(url)?;
     let (mut reader, mut writer) = tokio::io::split(address.connect().await?);
     writer.write_all(request(&address.authority, &address.prefix, signed_notices).as_bytes()).await?;

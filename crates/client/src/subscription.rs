@@ -1,11 +1,15 @@
 //! A subscription to the log that outlives its connections.
 
-use std::time::Duration;
+use std::{pin::Pin, time::Duration};
 
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
 use serde::Deserialize;
-use tidewater_rules::Level;
-use tokio::time::timeout;
+use tidewater_rules::{Header, Level};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep_until, timeout},
+};
+use tokio_io_timeout::TimeoutReader;
 use tokio_tungstenite::{
     WebSocketStream, client_async_with_config,
     tungstenite::{Message, protocol::WebSocketConfig},
@@ -14,14 +18,20 @@ use tokio_tungstenite::{
 use crate::{
     Client, Error, Rpc, Update,
     address::Socket,
-    cursor::{Cursor, Step},
     rpc::{CALL_TIME, MAX_RESPONSE_BYTES, encode_call},
+    trail::{Fit, Trail},
     wire::{Notice, Notification, Page, RpcError, Subscribe},
 };
 
 /// How many seconds in a row a node may say that it is not ready and has nothing new.
 const MAX_STALE_NOTICES: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(250);
+/// The time between two looks at the final log. A checkpoint comes about once a second.
+const AUDIT_EVERY: Duration = Duration::from_millis(500);
+/// After this long with nothing new, or nothing newly final, another node is asked whether there is more.
+const QUIET: Duration = Duration::from_secs(3);
+/// For this long, nodes on another branch are no failure: the final log may be about to say which one has lost.
+const BRANCH_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
 struct Incoming {
@@ -29,85 +39,152 @@ struct Incoming {
     error: Option<RpcError>,
 }
 
+type WebSocket = WebSocketStream<Pin<Box<TimeoutReader<Socket>>>>;
+
 struct Connection {
-    socket: WebSocketStream<Socket>,
+    socket: WebSocket,
     stale_notices: u32,
-    /// Received and not yet verified, so that a cancelled call loses nothing.
+    /// Whether it has given a page. From then on, an honest node says if it changes its branch.
+    has_delivered: bool,
+    /// Received and not yet delivered.
     page: Option<Page>,
 }
 
-/// Gives each entry once and in order, verified, whichever nodes fail on the way.
+/// Where a subscription stands: its next index, and its first fragment that is not known to be final.
+type Standing = (u64, Option<Header>);
+
+/// Gives each entry once and in order, verified, whichever nodes fail or lie on the way.
 pub struct Subscription {
-    client: Client,
-    level: Level,
-    cursor: Cursor,
-    connection: Option<(usize, Rpc, Connection)>,
-    /// Nodes that have failed since the last sign of life.
-    failures: usize,
+    /// The wait for the next update. It outlives a cancelled call, or frequent ones would never let an audit finish.
+    waiting: BoxFuture<'static, (Reader, Result<Update, Error>)>,
 }
 
 impl Subscription {
     pub(crate) fn new(client: Client, from: u64, level: Level) -> Subscription {
-        Subscription { client, level, cursor: Cursor::new(from), connection: None, failures: 0 }
+        Subscription { waiting: Reader::new(client, from, level).next().boxed() }
     }
 
     /// Waits for the next update. Safe to cancel.
     ///
     /// An error means that every node has failed in turn. Calling again carries on from the same place.
     pub async fn next(&mut self) -> Result<Update, Error> {
+        let (reader, update) = (&mut self.waiting).await;
+        self.waiting = reader.next().boxed();
+        update
+    }
+}
+
+struct Reader {
+    client: Client,
+    level: Level,
+    trail: Trail,
+    /// The nodes, the one in use first.
+    nodes: Vec<(usize, Rpc)>,
+    connection: Option<Connection>,
+    /// Nodes that have failed since the last sign of life.
+    failures: usize,
+    connect_at: Instant,
+    audit_at: Instant,
+    apart_since: Option<Instant>,
+    /// Where it stood at the last of the looks that come every [`QUIET`].
+    look: (Instant, Standing),
+    /// How many second opinions have been asked for, and the open one, which names a node that has more.
+    opinions: usize,
+    opinion: Option<JoinHandle<Option<usize>>>,
+}
+
+impl Reader {
+    fn new(client: Client, from: u64, level: Level) -> Reader {
+        let now = Instant::now();
+        Reader {
+            nodes: client.round().collect(),
+            client,
+            level,
+            trail: Trail::new(from),
+            connection: None,
+            failures: 0,
+            connect_at: now,
+            audit_at: now,
+            apart_since: None,
+            look: (now, (from, None)),
+            opinions: 0,
+            opinion: None,
+        }
+    }
+
+    async fn next(mut self) -> (Reader, Result<Update, Error>) {
         loop {
-            if let Some(update) = self.cursor.pop() {
-                return Ok(update);
+            if let Some(update) = self.trail.pop() {
+                return (self, Ok(update));
             }
-            if self.failures >= self.client.round().count() {
-                tokio::time::sleep(PAUSE).await;
-                self.failures = 0;
-            }
-            let (place, node) = match &self.connection {
-                Some((place, node, _)) => (*place, node.clone()),
-                None => self.client.round().next().expect("a client has at least one node"),
-            };
-            if let Err(error) = self.step(place, &node).await {
-                self.connection = None;
+            self.seek_second_opinion();
+            let (place, node) = self.nodes[0].clone();
+            if let Err(error) = self.step(&node).await {
                 self.client.leave(place);
+                self.turn_by(1);
                 self.failures += 1;
-                if self.failures >= self.client.round().count() {
-                    return Err(error);
+                if self.failures >= self.nodes.len() {
+                    (self.failures, self.connect_at) = (0, Instant::now() + PAUSE);
+                    return (self, Err(error));
                 }
             }
         }
     }
 
-    async fn step(&mut self, place: usize, node: &Rpc) -> Result<(), Error> {
-        let Some((_, _, connection)) = &mut self.connection else {
-            let subscribe = Subscribe { index: self.cursor.resume(), level: self.level };
+    /// Moves to a later node, which is audited at once, since the last one may have hidden the final log.
+    fn turn_by(&mut self, nodes: usize) {
+        self.nodes.rotate_left(nodes);
+        (self.connection, self.audit_at) = (None, Instant::now());
+    }
+
+    /// A node that says that all is quiet may be cut off, or lie. Another gets its turn if it can prove that.
+    fn seek_second_opinion(&mut self) {
+        let ahead = self.opinion.take_if(|task| task.is_finished()).and_then(|task| task.now_or_never()?.ok()?);
+        if let Some(ahead) = self.nodes.iter().position(|(place, _)| Some(*place) == ahead).filter(|ahead| *ahead > 0) {
+            self.turn_by(ahead);
+        }
+        if self.look.0.elapsed() < QUIET || self.opinion.is_some() {
+            return;
+        }
+        let now = (self.trail.next(), self.trail.first_open());
+        let (_, before) = std::mem::replace(&mut self.look, (Instant::now(), now));
+        let (next, open) = ((now.0 == before.0).then_some(now.0), now.1.filter(|_| now.1 == before.1));
+        if self.nodes.len() > 1 && (next.is_some() || open.is_some()) {
+            let (place, node) = self.nodes[1 + self.opinions % (self.nodes.len() - 1)].clone();
+            let has_more = has_more(self.client.clone(), node, next.map(|next| (next, self.level)), open);
+            self.opinions += 1;
+            self.opinion = Some(tokio::spawn(async move { has_more.await.ok()?.then_some(place) }));
+        }
+    }
+
+    async fn step(&mut self, node: &Rpc) -> Result<(), Error> {
+        if self.trail.first_open().is_some() && Instant::now() >= self.audit_at {
+            let audited = self.audit(node).await;
+            self.audit_at = Instant::now() + AUDIT_EVERY;
+            return match audited {
+                // A node at its limit slows a subscription down, and does not end it.
+                Err(Error::Rpc(error)) if error.data.retry_after_ms.is_some() => Ok(()),
+                other => other,
+            };
+        }
+        let Some(connection) = &mut self.connection else {
+            sleep_until(self.connect_at).await;
+            let subscribe = Subscribe { index: self.trail.next(), level: self.level };
             let socket =
                 timeout(CALL_TIME, connect(node, subscribe)).await.map_err(|error| node.no_answer(error))??;
-            self.connection = Some((place, node.clone(), Connection { socket, stale_notices: 0, page: None }));
+            self.connection = Some(Connection { socket, stale_notices: 0, has_delivered: false, page: None });
             return Ok(());
         };
-        if let Some(page) = &connection.page {
-            page.answers(self.cursor.expected(), self.level)?;
-            self.client.verify(page).await?;
-            let step = self.cursor.accept(page)?;
-            (connection.page, connection.stale_notices, self.failures) = (None, 0, 0);
-            if step == Step::Resubscribe {
-                self.connection = None;
-            }
-            return Ok(());
+        if connection.page.is_some() {
+            return self.take_page(node).await;
         }
-        let message = timeout(CALL_TIME, connection.socket.next()).await.map_err(|_| node.no_answer("it is silent"))?;
+        let message = node.allowance.spend(connection.socket.next()).await.ok_or_else(|| node.too_slow())?;
         let message = message.ok_or_else(|| node.no_answer("it has closed the connection"))?;
         let Message::Text(text) = message.map_err(|error| node.no_answer(error))? else { return Ok(()) };
         let incoming: Incoming = serde_json::from_str(&text).map_err(|error| node.no_answer(error))?;
         match incoming.params.map(|notification| notification.result).or(incoming.error.map(Notice::Error)) {
             Some(Notice::Page(page)) => connection.page = Some(page),
-            Some(Notice::Rewind(index)) => self.cursor.expect(index)?,
-            // The node lacks the last fragment delivered, so a shorter history may have replaced it.
-            Some(Notice::Idle { ready: true, .. }) if self.cursor.step_back() => {
-                self.connection = None;
-                return Ok(());
-            }
+            Some(Notice::Rewind(_)) => return self.part(node),
             Some(Notice::Idle { ready: true, .. }) => (connection.stale_notices, self.failures) = (0, 0),
             Some(Notice::Idle { ready: false, .. }) => connection.stale_notices += 1,
             Some(Notice::Error(error)) => return Err(error.into()),
@@ -115,14 +192,91 @@ impl Subscription {
         }
         if connection.stale_notices >= MAX_STALE_NOTICES { Err(node.no_answer("it has fallen behind")) } else { Ok(()) }
     }
+
+    /// Compares the trail with the node's final log.
+    async fn audit(&mut self, node: &Rpc) -> Result<(), Error> {
+        let (lengths, next) = (node.lengths(Level::Saved, 0, Duration::ZERO).await?, self.trail.next());
+        self.audit_below(node, lengths.finalized).await?;
+        if let Some(first) = self.trail.first_open().filter(|_| lengths.saved < next)
+            && self.client.is_outrun(node, first).await?
+        {
+            self.trail.rewind();
+            self.connection = None;
+        }
+        Ok(())
+    }
+
+    async fn audit_below(&mut self, node: &Rpc, final_length: u64) -> Result<(), Error> {
+        let next = self.trail.next();
+        while self.client.audit(node, &mut self.trail, final_length).await? {}
+        if self.trail.next() != next {
+            self.connection = None;
+        }
+        Ok(())
+    }
+
+    async fn take_page(&mut self, node: &Rpc) -> Result<(), Error> {
+        let Some(Connection { page: Some(page), has_delivered, .. }) = &self.connection else { return Ok(()) };
+        page.answers(self.trail.next(), self.level)?;
+        self.client.verify(page).await?;
+        let is_final = page.level() >= Level::Final;
+        if is_final && self.trail.first_open().is_some() {
+            return self.audit_below(node, u64::MAX).await;
+        }
+        let continues = match self.trail.fit(page) {
+            Fit::Apart => false,
+            Fit::Loose(tip) if !is_final && !has_delivered => {
+                let held = self.client.promise_from(node, tip.first_index, Level::Saved, Duration::ZERO).await?;
+                held.is_some_and(|held| held.fragment.header == tip)
+            }
+            Fit::Tied | Fit::Loose(_) => true,
+        };
+        if !continues {
+            return self.part(node);
+        }
+        if self.trail.is_full() {
+            return Err(node.no_answer("too much of its log is not final"));
+        }
+        self.trail.extend(page);
+        if let Some(connection) = &mut self.connection {
+            (connection.page, connection.stale_notices, connection.has_delivered) = (None, 0, true);
+        }
+        (self.failures, self.apart_since) = (0, None);
+        Ok(())
+    }
+
+    /// The node's log is not the one delivered. Only the final log can say which has lost, and the next audit asks it.
+    fn part(&mut self, node: &Rpc) -> Result<(), Error> {
+        self.connect_at = Instant::now() + PAUSE;
+        if self.apart_since.get_or_insert_with(Instant::now).elapsed() > BRANCH_PATIENCE {
+            return Err(node.no_answer("its log is on another branch"));
+        }
+        self.turn_by(1);
+        Ok(())
+    }
 }
 
-async fn connect(node: &Rpc, subscribe: Subscribe) -> Result<WebSocketStream<Socket>, Error> {
+/// Whether the node proves that there is an entry at `next`, or that the final log has decided on `open`.
+async fn has_more(client: Client, node: Rpc, next: Option<(u64, Level)>, open: Option<Header>) -> Result<bool, Error> {
+    for (index, level) in next.into_iter().chain(open.map(|open| (open.first_index, Level::Final))) {
+        if client.promise_from(&node, index, level, Duration::ZERO).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    match open {
+        Some(open) => client.is_outrun(&node, open).await,
+        None => Ok(false),
+    }
+}
+
+async fn connect(node: &Rpc, subscribe: Subscribe) -> Result<WebSocket, Error> {
     let unreachable = |error: std::io::Error| Error::Unreachable { url: node.url(), why: error.to_string() };
-    let socket = node.address.connect().await.map_err(unreachable)?;
+    let mut socket = TimeoutReader::new(node.address.connect().await.map_err(unreachable)?);
+    socket.set_timeout(Some(CALL_TIME));
     let url = format!("ws://{}{}/", node.address.authority, node.address.prefix);
     let config = WebSocketConfig::default().max_frame_size(Some(MAX_RESPONSE_BYTES));
-    let (mut socket, _) = client_async_with_config(url, socket, Some(config)).await.map_err(|e| node.no_answer(e))?;
+    let (mut socket, _) =
+        client_async_with_config(url, Box::pin(socket), Some(config)).await.map_err(|e| node.no_answer(e))?;
     let call = Message::text(encode_call("tw_subscribe", subscribe)?);
     socket.send(call).await.map_err(|error| node.no_answer(error))?;
     Ok(socket)

@@ -1,10 +1,12 @@
 //! The server and the client together, over real sockets, a real store and the ledger's real state.
 
 mod calls;
+mod chains;
 mod charges;
 mod crowding;
 mod damage;
 mod failover;
+mod hearsay;
 mod hoarding;
 mod limits;
 mod losses;

@@ -114,3 +114,19 @@ async fn a_gateway_that_may_not_search_for_an_expired_repeat_does_not_refuse_it(
     };
     assert!(matches!(&failure, Error::Rpc(error) if error.cause() == Cause::Unknown), "{failure:?}");
 }
+
+#[tokio::test]
+async fn a_wait_whose_position_is_taken_blames_nobody() {
+    let world = World::new();
+    let (first, _) = world.save(&world.transactions(1, 0));
+    let (node, transaction) = (Node::start(&world), Hex(world.transactions(1, 0)[0].bytes().clone()));
+    let (rpc, submit) = (node.rpc(), Submit { transaction, wait: Level::Final, timeout_ms: Some(30_000) });
+    let takeover = async {
+        world.log.watch().wait_for(|now| now.saved == 2).await.unwrap();
+        world.store(&world.fragment(first.header(), Slot(2), &world.transactions(1, 0)));
+        world.finalize();
+    };
+    let said =
+        tokio::join!(rpc.call_within::<Promise>("tw_submit", submit, AMPLE), takeover).0.unwrap_err().to_string();
+    assert!(said.contains("taken its position") && !said.contains("leader"), "{said}");
+}

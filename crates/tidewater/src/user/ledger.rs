@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_client::{Fate, Verifier, keys, read_genesis, wire::Conviction};
-use tidewater_rules::{Offence, PublicKey, SignedEpoch};
+use tidewater_client::{Client, Fate, Verifier, keys, read_genesis, unix_ms, wire::Conviction};
+use tidewater_rules::{Block, Offence, PublicKey, SignedEpoch};
 
 use super::{Network, Output, read_preconfirmation, read_text};
 
@@ -24,6 +24,13 @@ pub fn describe(fate: Fate) -> String {
             format!("claimed: gateway {gateway}'s stake pays in {}", block(closes_height))
         }
         Fate::Paid { gateway, amount } => format!("paid: {amount} from gateway {gateway}'s stake"),
+    }
+}
+
+pub fn warn_if_stale(client: &Client, block: &Block) {
+    if client.is_stale(block) {
+        let (height, age) = (block.height, unix_ms().saturating_sub(block.time_ms) / 1000);
+        eprintln!("warning: block {height} is {age} s old by this machine's clock, and no node shows a newer one");
     }
 }
 
@@ -48,6 +55,12 @@ impl Claim {
         let transaction = preconfirmation.transaction().context("a claim needs the file's `transaction` field")?;
         let fate = match client.claim(&preconfirmation.evidence, &transaction).await? {
             Fate::Settled => bail!("the promise was kept, so there is nothing to claim"),
+            Fate::Lost => bail!(
+                "the promise was broken, and no stake is open to a claim; a later slashing of its leader can open one\n\
+                 The transaction may have been ordered again: `tidewater outcome {} --expiry {}` tells.",
+                transaction.id(),
+                transaction.fields().expiry()
+            ),
             fate @ Fate::Claimed { gateway, closes_height }
                 if !self.no_wait && !client.is_late(closes_height).await? =>
             {
@@ -77,7 +90,9 @@ impl Balance {
     pub async fn run(self) -> Result<()> {
         let from_file = self.key.as_deref().map(keys::load).transpose()?.map(|key| key.public());
         let key = from_file.or(self.public).context("give a public key or --key")?;
-        let (block, balance) = self.network.client()?.balance(key).await?;
+        let client = self.network.client()?;
+        let (block, balance) = client.balance(key).await?;
+        warn_if_stale(&client, &block);
         let value = json!({ "key": key, "balance": balance, "height": block.height, "time_ms": block.time_ms });
         self.output.print(&value, || format!("{balance} as of block {}", block.height))
     }

@@ -27,18 +27,13 @@ impl Log {
     pub async fn run(self) -> Result<()> {
         let (client, level) = (self.network.client()?, Level::from(self.level));
         ensure!(level > Level::Signed, "the log holds nothing that is only signed; use --level saved");
-        let end = client.status().await?.lengths.at(level);
         if self.follow {
+            client.status().await?;
             return self.follow(&client, level).await;
         }
-        // It stops at the length that the log had at the start, or a busy chain would never let it finish.
-        let mut next = self.from;
-        while next < end {
-            let page = client.read(next, level).await?;
-            let page =
-                page.ok_or_else(|| anyhow::anyhow!("the node's log ends at {next}, short of the {end} it reported"))?;
-            self.print(page.entries(next).take_while(|entry| entry.index < end))?;
-            next = page.end_index();
+        let mut range = client.range(self.from, level).await?;
+        while let Some(entries) = range.next().await? {
+            self.print(entries.into_iter())?;
         }
         Ok(())
     }

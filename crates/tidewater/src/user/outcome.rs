@@ -6,12 +6,18 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::{
-    Client, Level, Outcome, Preconfirmation, Promise, Transaction, unix_ms,
+    Client, Fate, Level, Outcome, Preconfirmation, Promise, Transaction, unix_ms,
     wire::{Finding, Hex, StageTime},
 };
 use tidewater_rules::{Hash, Slot};
 
-use super::{Network, Output, ledger::describe, level_name, promise::print, read_preconfirmation};
+use super::{
+    Network, Output,
+    ledger::{describe, warn_if_stale},
+    level_name,
+    promise::print,
+    read_preconfirmation,
+};
 
 #[derive(Args)]
 pub struct Lookup {
@@ -54,7 +60,12 @@ impl Lookup {
     async fn print_fate(&self, client: &Client) -> Result<()> {
         let (what, path) = (&self.what, Path::new(&self.what));
         ensure!(what == "-" || path.exists(), "{what} is neither a transaction's id (64 hex digits) nor a file");
-        let fate = client.fate(&read_preconfirmation(path, client.verifier())?.evidence).await?;
+        let read = read_preconfirmation(path, client.verifier())?;
+        let (block, fate) = client.fate_as_of(&read.evidence).await?;
+        warn_if_stale(client, &block);
+        if !matches!(fate, Fate::Pending | Fate::Settled) {
+            eprintln!("note: the transaction may have been ordered again; `tidewater outcome` tells");
+        }
         self.output.print(&fate, || describe(fate))
     }
 }
@@ -77,7 +88,7 @@ fn span(micros: u64) -> String {
 
 /// Adds the transaction itself, which a claim needs, if the node's log has it.
 async fn with_transaction(client: &Client, promise: Promise) -> Result<Preconfirmation> {
-    let page = client.read(promise.index, Level::Saved).await?;
+    let page = client.read(promise.index, Level::Saved).await.ok().flatten();
     let transaction = page.and_then(|page| page.entries(promise.index).next()).map(|entry| entry.transaction);
     let transaction = transaction.filter(|transaction| transaction.id() == promise.id);
     Ok(client.preconfirmation(promise, transaction.as_ref()).await?)

@@ -1,0 +1,50 @@
+import { check, NoAnswerError, NodeError } from "./errors.js";
+import type { Block } from "./formats.js";
+import type { Nodes, Patience } from "./nodes.js";
+import type { Peer } from "./peer.js";
+
+/** The latest block is at most one block time old. This is room for its signing, and for the clocks. */
+const LATENESS_MS = 5000;
+
+export interface AsOf {
+  height: number;
+  /** By this machine's clock a later block should exist, and no node shows one. */
+  stale: boolean;
+}
+
+/** No proof can show that a block is the latest, so an old one is held against the other nodes and earlier answers. */
+export class Recency {
+  #height = 0;
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly blockMs: number,
+  ) {}
+
+  /** The first answer whose block is not stale, or else the newest of all, with how many nodes gave one. */
+  async ask<T>(
+    patience: Patience,
+    attempt: (peer: Peer) => Promise<[Block, T]>,
+  ): Promise<{ answer: T & AsOf; answers: number }> {
+    const [seen, began, answers] = [this.#height, performance.now(), [] as (T & AsOf)[]];
+    const collect = async (peer: Peer) => {
+      const [{ height, time_ms }, value] = await attempt(peer);
+      check(height >= seen, "it shows an older block than one seen before");
+      const answer = { ...value, height, stale: Date.now() - time_ms > this.blockMs + LATENESS_MS };
+      answers.push(answer);
+      return answer;
+    };
+    await this.nodes
+      .ask({ ...patience, once: true }, async (peer) => {
+        if ((await collect(peer)).stale) throw new NodeError("its block is old", "stale", null);
+      })
+      .catch(async (error: unknown) => {
+        const timeoutMs = patience.timeoutMs - (performance.now() - began);
+        if (!(error instanceof NoAnswerError) || (answers.length === 0 && timeoutMs < 1)) throw error;
+        if (answers.length === 0) await this.nodes.ask({ ...patience, timeoutMs }, collect);
+      });
+    const answer = answers.reduce((best, other) => (other.height > best.height ? other : best));
+    this.#height = Math.max(this.#height, answer.height);
+    return { answer, answers: answers.length };
+  }
+}

@@ -1,0 +1,85 @@
+/** One node that is behind or lies decides no balance, fate or claim. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { Client, type Evidence, NoAnswerError, parseTransaction } from "@tidewater/client";
+import { vectorText } from "@tidewater/testing";
+
+import { tagged } from "#internal/crypto";
+import { Block } from "#internal/formats";
+import { preconfirmation } from "#internal/preconfirmation";
+
+import { ledgerSignatures, type Methods, refuse, serve } from "./mock.js";
+
+interface Answer {
+  block: { value: Block };
+  [part: string]: object | string | null;
+}
+const genesis = vectorText("genesis");
+const ledger = JSON.parse(vectorText("ledger")) as {
+  fates: { promise: Evidence; result: Answer }[];
+  valid: { query: { first: { account?: string } }; result: object }[];
+  transaction: string;
+};
+const step = (fate: string) => ledger.fates.find(({ result }) => result.fate === fate) ?? assert.fail();
+const { verifier } = new Client(genesis);
+const held = preconfirmation(verifier, step("lost").promise, parseTransaction(hexToBytes(ledger.transaction)));
+
+/** The evidence for a fate, as of a block of another height and time. */
+function judgement(fate: string, height: number, time_ms: number) {
+  const { block, slashings, claim, ...rest } = step(fate).result;
+  const value = { ...block.value, height, time_ms };
+  const signatures = ledgerSignatures("block", verifier.chain, tagged("block", Block, value));
+  const [movedSlashings, movedClaim] = [slashings, claim].map((answer) => ({ ...(answer as object), height }));
+  return { ...rest, block: { value, signatures }, slashings: movedSlashings, claim: movedClaim };
+}
+
+/** A node whose ledger makes a block for each question, and slashes nobody. */
+function refusing(retryAfterMs: number | null): Methods {
+  return {
+    tw_fate: () => judgement("lost", Math.floor(performance.now() / 100), Date.now()),
+    tw_claim: () => refuse("ledger_rejected", retryAfterMs),
+  };
+}
+const down: Methods = {
+  tw_fate: () => refuse("ledger_unavailable", 0),
+  tw_claim: () => refuse("ledger_unavailable", 0),
+};
+
+test("a claim ends as lost once most nodes have tried it and blocks show no stake", async (context) => {
+  for (const retryAfterMs of [2000, null]) {
+    const urls = [down, refusing(retryAfterMs), refusing(retryAfterMs)].map((node) => serve(context, node));
+    const client = new Client(genesis, await Promise.all(urls));
+    assert.equal((await client.claim(held, { timeoutMs: 30_000 })).fate, "lost");
+  }
+});
+
+test("one node's refusal does not end a claim", async (context) => {
+  const urls = await Promise.all([refusing(null), down].map((node) => serve(context, node)));
+  await assert.rejects(new Client(genesis, urls).claim(held, { timeoutMs: 3000 }), NoAnswerError);
+});
+
+test("a fate comes from the newest block, says if that is stale, and never goes back", async (context) => {
+  let newest: object | undefined = judgement("paid", 50, 0);
+  const urls = await Promise.all([
+    serve(context, { tw_fate: () => judgement("lost", 40, 0) }),
+    serve(context, { tw_fate: () => newest ?? refuse("ledger_unavailable", null) }),
+  ]);
+  const client = new Client(genesis, urls);
+  const ask = () => client.fate(held).then(({ fate, height, stale }) => [fate, height, stale]);
+  assert.deepEqual(await ask(), ["paid", 50, true]);
+  newest = judgement("paid", 51, Date.now() + 60_000);
+  assert.deepEqual(await ask(), ["paid", 51, false]);
+  newest = undefined;
+  await assert.rejects(client.fate(held, { timeoutMs: 1000 }), NoAnswerError);
+});
+
+test("a balance from an old block needs a second node", async (context) => {
+  const { query, result } = ledger.valid.find(({ query }) => query.first.account) ?? assert.fail();
+  const key = query.first.account ?? "";
+  const urls = await Promise.all([0, 1].map(() => serve(context, { tw_ledger: () => result })));
+  await assert.rejects(new Client(genesis, urls.slice(1)).balance(key), NoAnswerError);
+  assert((await new Client(genesis, urls).balance(key)) > 0n);
+});

@@ -1,0 +1,43 @@
+//! Holds what a subscription has delivered against the final log.
+
+use std::time::Duration;
+
+use tidewater_rules::{Hash, Header, Level};
+
+use crate::{Client, Error, Rpc, error::require, trail::Trail, wire::OutcomeOf};
+
+impl Client {
+    /// Settles the trail's first run of tied fragments, as far as it starts below `final_length`: each is final, or is
+    /// taken back. False if no fragment starts there.
+    pub(crate) async fn audit(&self, node: &Rpc, trail: &mut Trail, final_length: u64) -> Result<bool, Error> {
+        let Some(last) = trail.tied_below(final_length).checked_sub(1) else { return Ok(false) };
+        if self.confirm(node, trail, last).await? {
+            return Ok(true);
+        }
+        // The run is one chain, so those that the final log holds come first.
+        let lost_index = trail.index_at(last);
+        let mut doubted = trail.tied_below(lost_index);
+        while doubted > 0 {
+            let (middle, below) = (doubted / 2, trail.index_at(doubted));
+            doubted = if self.confirm(node, trail, middle).await? { trail.tied_below(below) } else { middle };
+        }
+        trail.rewind();
+        Ok(true)
+    }
+
+    async fn confirm(&self, node: &Rpc, trail: &mut Trail, place: usize) -> Result<bool, Error> {
+        let promise = self.promise_from(node, trail.index_at(place), Level::Final, Duration::ZERO).await?;
+        Ok(trail.confirm(place, &promise.ok_or_else(|| node.no_answer("it withholds a final entry"))?))
+    }
+
+    /// Whether the node proves that the final log has passed a fragment's position without growing that long.
+    pub(crate) async fn is_outrun(&self, node: &Rpc, fragment: Header) -> Result<bool, Error> {
+        // Asking for the outcome of any id gives the node's checkpoint.
+        let checkpoint = self.progress_at(node, OutcomeOf { id: Hash::ZERO, expiry: None }).await?.checkpoint;
+        if checkpoint.position() < fragment.position() || checkpoint.header.end_index() >= fragment.end_index() {
+            return Ok(false);
+        }
+        require(checkpoint.is_checkpoint(), "receipts do not make the log final")?;
+        self.verify(&*checkpoint).await.map(|()| true)
+    }
+}
