@@ -5,7 +5,7 @@ use std::{
     io,
     ops::{Deref, DerefMut},
     os::unix::fs::{FileExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -83,7 +83,19 @@ fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// The operating system's files.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+struct FileError {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+/// Adds the file's name to an error, and keeps its kind.
+fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |cause| io::Error::new(cause.kind(), FileError { path: path.into(), cause })
+}
+
+/// The operating system's files. Its errors name the file.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsDisk;
 
@@ -94,6 +106,7 @@ const DIRECT: i32 = 0;
 
 struct OsFile {
     file: File,
+    path: PathBuf,
     direct: bool,
 }
 
@@ -102,13 +115,13 @@ impl Disk for OsDisk {
         let direct = matches!(mode, Mode::ReadDirect | Mode::WriteDirect);
         let mut options = OpenOptions::new();
         options.read(true).write(mode.writes()).create(mode.writes()).custom_flags(if direct { DIRECT } else { 0 });
-        let file = options.open(path)?;
+        let file = options.open(path).map_err(naming(path))?;
         // Readers choose how much they read. The kernel would queue megabytes more, ahead of every sync on that disk.
         #[cfg(target_os = "linux")]
         if mode == Mode::Read {
             _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         }
-        Ok(Arc::new(OsFile { file, direct }))
+        Ok(Arc::new(OsFile { file, path: path.into(), direct }))
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {
@@ -116,28 +129,29 @@ impl Disk for OsDisk {
             return Ok(());
         }
         self.create_dir(parent(dir))?;
-        fs::create_dir_all(dir)?;
+        fs::create_dir_all(dir).map_err(naming(dir))?;
         self.sync_dir(parent(dir))
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        fs::read_dir(dir).and_then(|entries| entries.map(name).collect()).map_err(naming(dir))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        fs::remove_file(path).map_err(naming(path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)
+        fs::rename(from, to).map_err(naming(from))
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        File::open(dir)?.sync_all()
+        File::open(dir).and_then(|handle| handle.sync_all()).map_err(naming(dir))
     }
 
     fn lock(&self, dir: &Path) -> io::Result<DirLock> {
-        let handle = File::open(dir)?;
+        let handle = File::open(dir).map_err(naming(dir))?;
         handle.try_lock()?;
         Ok(Box::new(Locked(handle)))
     }
@@ -161,26 +175,26 @@ impl DiskFile for OsFile {
                 Ok(0) => break,
                 Ok(count) => filled += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(naming(&self.path)(error)),
             }
         }
         Ok(filled)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset).map_err(naming(&self.path))
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.file.metadata().map_err(naming(&self.path))?.len())
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.file.set_len(size).map_err(naming(&self.path))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data().map_err(naming(&self.path))
     }
 }
 

@@ -30,6 +30,7 @@ const ZEROS_BYTES: usize = 256 << 10;
 
 /// The segment being written.
 struct Tail {
+    journal: Arc<Journal>,
     name: Name,
     file: Arc<dyn DiskFile>,
     size: u64,
@@ -52,6 +53,7 @@ impl Tail {
             padded += ZEROS_BYTES;
         }
         self.buffer.resize(padded);
+        self.journal.busy_with(self.journal.folder.segment(self.name));
         self.file.write_at(at, &self.buffer)?;
         (self.written, self.size) = (self.offset, self.size.max(at + padded as u64));
         self.buffer.copy_within(length - length % BLOCK_BYTES..length, 0);
@@ -62,6 +64,7 @@ impl Tail {
     fn sync(&mut self, hot: bool) -> io::Result<()> {
         if self.synced < self.offset {
             self.write(hot)?;
+            self.journal.busy_with(self.journal.folder.segment(self.name));
             self.file.sync()?;
             self.synced = self.offset;
         }
@@ -97,7 +100,7 @@ impl Flusher {
             let mut state = journal.state.lock();
             let deadline = if stalled { Instant::now() + RETRY_INTERVAL } else { self.last_sync + SYNC_INTERVAL };
             let (mut due, mut write_at) = (false, None);
-            while !(due || state.closing || state.fatal.is_some() || (!stalled && state.wanted.is_some())) {
+            while !(due || state.closing || state.health.fatal.is_some() || (!stalled && state.wanted.is_some())) {
                 if write_at.is_some_and(|at| Instant::now() >= at) {
                     break;
                 }
@@ -108,9 +111,8 @@ impl Flusher {
                 journal.wake_writer.wait_until(&mut state, write_at.unwrap_or(deadline).min(deadline));
                 due = Instant::now() >= deadline;
             }
-            if let Some(reason) = state.fatal.clone() {
-                drop(state);
-                return journal.notify(Notice::Fatal(reason));
+            if state.health.fatal.is_some() {
+                return;
             }
             wanted = state.wanted.take().or(wanted);
             let closing = state.closing;
@@ -119,21 +121,13 @@ impl Flusher {
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
             drop(state);
-            match self.flush(end, sync) {
-                Ok(()) => {
-                    if std::mem::take(&mut stalled) {
-                        journal.notify(Notice::Resumed);
-                    }
-                    if let Some(number) = wanted.take() {
-                        journal.notify(Notice::Synced(number));
-                    }
-                }
-                Err(error) => {
-                    self.tail.iter_mut().for_each(Tail::rewind);
-                    if !std::mem::replace(&mut stalled, true) {
-                        journal.notify(Notice::Stalled(error.to_string()));
-                    }
-                }
+            let failure = self.flush(end, sync).err();
+            stalled = failure.is_some();
+            journal.flushed(failure.map(|error| error.to_string()));
+            if stalled {
+                self.tail.iter_mut().for_each(Tail::rewind);
+            } else if let Some(number) = wanted.take() {
+                journal.notify(Notice::Synced(number));
             }
             if closing {
                 return;
@@ -180,6 +174,7 @@ impl Flusher {
         }
         // The mark only has to be a lower bound, so it is left to the page cache. But recovery may have left one that
         // says "records were lost", which has to be gone for good before any sync counts.
+        self.journal.busy_with(self.journal.folder.mark());
         self.mark.write_at(0, &encode_mark(synced))?;
         if self.marked.is_none() {
             self.mark.sync()?;
@@ -196,11 +191,12 @@ impl Flusher {
         if self.tail.as_ref().is_none_or(|tail| tail.name.number != segment) {
             self.sync()?;
             let (folder, name) = (&self.journal.folder, self.journal.state.lock().segments[&segment]);
+            self.journal.busy_with(folder.segment(name));
             optional(folder.disk.rename(&folder.spare(), &folder.segment(name)))?;
             let file = folder.disk.open(&folder.segment(name), Mode::WriteDirect)?;
             folder.sync()?;
-            let size = file.size()?;
-            self.tail = Some(Tail { name, file, size, offset: 0, buffer: Blocks::default(), written: 0, synced: 0 });
+            let (journal, size, buffer) = (self.journal.clone(), file.size()?, Blocks::default());
+            self.tail = Some(Tail { journal, name, file, size, offset: 0, buffer, written: 0, synced: 0 });
         }
         Ok(self.tail.as_mut().expect("set above"))
     }

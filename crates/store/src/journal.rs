@@ -1,4 +1,4 @@
-//! The state that callers and the store's two threads share. Its lock is never held across I/O.
+//! The state that callers and the store's threads share. Its lock is never held across I/O.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,6 +13,7 @@ use crate::{
     BLOCK_BYTES, Lengths, Notice, Options,
     folder::{Folder, Name},
     frame::{Address, Item, MAX_FRAME_BYTES},
+    health::{Health, Told},
     view::View,
 };
 
@@ -50,7 +51,7 @@ pub struct State {
     pub writer_pausing: bool,
     pub upkeep_due: bool,
     pub closing: bool,
-    pub fatal: Option<String>,
+    pub health: Health,
 }
 
 impl State {
@@ -70,7 +71,7 @@ impl State {
             writer_pausing: false,
             upkeep_due: false,
             closing: false,
-            fatal: None,
+            health: Health::default(),
         }
     }
 
@@ -140,8 +141,11 @@ pub struct Journal {
     pub state: Mutex<State>,
     pub wake_writer: Condvar,
     pub wake_upkeep: Condvar,
+    pub wake_watch: Condvar,
     pub lengths: watch::Sender<Lengths>,
     pub listener: OnceLock<Listener>,
+    /// Locked before `state`, and held while the listener runs, so that it hears things in order.
+    pub told: Mutex<Told>,
     /// Ledger blocks whose tip is not final here yet. Locked before `state`.
     pub waiting_blocks: Mutex<VecDeque<Arc<SignedBlock>>>,
     /// The trees of the blocks last asked for, by height.
@@ -157,51 +161,58 @@ impl Journal {
             state: Mutex::new(state),
             wake_writer: Condvar::new(),
             wake_upkeep: Condvar::new(),
+            wake_watch: Condvar::new(),
             listener: OnceLock::new(),
+            told: Mutex::default(),
             waiting_blocks: Mutex::default(),
             block_trees: Mutex::default(),
         }
     }
 
     pub fn append(&self, item: Item) {
+        if let Err(reason) = self.try_append(item) {
+            self.fail(reason);
+        }
+    }
+
+    fn try_append(&self, item: Item) -> Result<(), String> {
         let frame_bytes = item.frame_bytes();
         let state = &mut *self.state.lock();
         let needless = matches!(&item, Item::Record(record) if !state.view.needs(record));
-        if needless || state.closing || state.fatal.is_some() {
-            return;
+        if needless || state.closing || state.health.fatal.is_some() {
+            return Ok(());
         }
-        let bound = self.options.max_unsynced_bytes;
-        if frame_bytes > MAX_FRAME_BYTES {
-            state.fatal = Some(format!("a record of {frame_bytes} bytes is too large for the journal"));
-        } else if state.unsynced_bytes > bound {
-            state.fatal = Some(format!("more than {bound} bytes are waiting for a disk that is full, broken or slow"));
+        let (bound, dir) = (self.options.max_unsynced_bytes, self.folder.dir.display());
+        let refusal = if frame_bytes > MAX_FRAME_BYTES {
+            Some(format!("a record of {frame_bytes} bytes is too large for the journal"))
         } else {
-            // Nodes that share a disk should not all start a file and write an index at the same moment.
-            let most = self.options.segment_bytes.min(MAX_SEGMENT_BYTES);
-            let salt = state.segments.get(&state.end.segment).map_or(0, |name| name.salt);
-            if state.end.offset >= most - salt % (most / 2 + 1) || state.frames >= MAX_SEGMENT_FRAMES {
-                state.roll(None);
-            }
-            let final_rows = state.view.finalized.rows;
-            state.push(frame_bytes, item);
-            if state.view.finalized.rows != final_rows {
-                self.request_upkeep(state);
-            }
-            self.publish(state);
+            (state.unsynced_bytes > bound)
+                .then(|| format!("more than {bound} bytes are waiting for {dir}, whose disk is full, broken or hung"))
+        };
+        if let Some(reason) = refusal {
+            // Under this lock, so that no later record is taken and no later sync vouches for this one.
+            return Err(state.health.fatal.insert(reason).clone());
         }
+        // Nodes that share a disk should not all start a file and write an index at the same moment.
+        let most = self.options.segment_bytes.min(MAX_SEGMENT_BYTES);
+        let salt = state.segments.get(&state.end.segment).map_or(0, |name| name.salt);
+        if state.end.offset >= most - salt % (most / 2 + 1) || state.frames >= MAX_SEGMENT_FRAMES {
+            state.roll(None);
+        }
+        let final_rows = state.view.finalized.rows;
+        state.push(frame_bytes, item);
+        if state.view.finalized.rows != final_rows {
+            self.request_upkeep(state);
+        }
+        self.publish(state);
         while state.recent_bytes > self.options.cache_bytes {
             let Some(evicted) = state.recent.pop_front_if(|recent| recent.address < state.synced) else { break };
             state.recent_bytes -= evicted.weight;
         }
-        if (state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing) || state.fatal.is_some() {
+        if state.unwritten_bytes >= WRITE_OUT_BYTES && !state.writer_pausing {
             self.wake_writer.notify_one();
         }
-    }
-
-    /// Stops the writer's thread, which reports no further sync.
-    pub fn fail(&self, reason: String) {
-        self.state.lock().fatal.get_or_insert(reason);
-        self.wake_writer.notify_one();
+        Ok(())
     }
 
     pub fn publish(&self, state: &State) {

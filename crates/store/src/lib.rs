@@ -1,7 +1,8 @@
 //! A node's journal, and the readers' view of the log.
 //!
 //! A [`Writer`] appends records without blocking, and a [`Log`] shows them at once. One thread writes and syncs the
-//! segment files; another indexes and prunes them. `docs/storage.md` describes the files and what recovery does.
+//! segment files; another indexes and prunes them; a third times the first.
+//! `docs/storage.md` describes the files and what recovery does.
 
 mod claim;
 mod cursor;
@@ -10,6 +11,7 @@ mod evidence;
 mod flush;
 mod folder;
 mod frame;
+mod health;
 mod index;
 mod journal;
 mod log;
@@ -84,6 +86,8 @@ impl Store {
         let mut writer = Writer { journal: journal.clone(), threads: Vec::new(), _lock: lock };
         writer.threads.push(thread::Builder::new().name("store-write".into()).spawn(|| flusher.run())?);
         writer.threads.push(thread::Builder::new().name("store-upkeep".into()).spawn(|| upkeep::run(kept))?);
+        let watched = journal.clone();
+        writer.threads.push(thread::Builder::new().name("store-watch".into()).spawn(|| health::watch(watched))?);
         Ok((writer, Log::new(journal), recovered))
     }
 }
@@ -106,9 +110,10 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Sets who hears of syncs and failures, on the writer's thread. Only the first call counts.
+    /// Sets who hears of syncs and failures, earlier failures too. It is called on any thread, and must not append. Only the first call counts.
     pub fn on_notice(&self, listener: impl Fn(Notice) + Send + Sync + 'static) {
         self.journal.listener.get_or_init(|| Box::new(listener));
+        self.journal.report();
     }
 
     pub fn append(&self, record: Record) {
@@ -140,6 +145,7 @@ impl Drop for Writer {
         self.journal.state.lock().closing = true;
         self.journal.wake_writer.notify_one();
         self.journal.wake_upkeep.notify_one();
+        self.journal.wake_watch.notify_one();
         for thread in self.threads.drain(..) {
             // A panic has been reported already, by the thread itself.
             let _ = thread.join();

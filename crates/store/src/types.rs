@@ -1,6 +1,6 @@
 //! The store's settings, reports and errors.
 
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{ChainId, Hash, Position, PublicKey};
@@ -32,6 +32,9 @@ pub struct Options {
     /// Whether opening reads the whole replay window, to be sure of it. Gateways need that, followers do not.
     #[serde(skip)]
     pub check_replay: bool,
+    /// How long one write or sync may take before the disk counts as stalled.
+    #[serde(skip)]
+    pub patience: Duration,
 }
 
 impl Default for Options {
@@ -42,16 +45,17 @@ impl Default for Options {
             max_unsynced_bytes: 1 << 30,
             segment_bytes: 32 << 20,
             check_replay: true,
+            patience: Duration::from_secs(2),
         }
     }
 }
 
-/// What the writer's thread reports.
+/// What the store reports.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {
     /// Everything appended before the sync with this number is on disk. Numbers in between may be skipped.
     Synced(u64),
-    /// A write or sync has failed. Records are kept in memory and tried again.
+    /// A write or sync has failed or hangs. Records are kept in memory and tried again.
     Stalled(String),
     Resumed,
     /// The store has stopped taking records, and the node has to stop.

@@ -1,5 +1,6 @@
 //! The store against a model, under crashes, corruption and failing disks.
 
+mod faults;
 mod folder;
 mod model;
 mod rig;

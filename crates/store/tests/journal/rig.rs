@@ -31,7 +31,11 @@ pub fn small() -> Options {
 
 impl Rig {
     pub fn open(dir: &Path, options: &Options) -> (Rig, Recovered) {
-        let disk = FaultDisk::new();
+        // A loaded machine's syncs can take seconds.
+        Rig::open_as_given(dir, &Options { patience: Duration::from_secs(3600), ..options.clone() }, FaultDisk::new())
+    }
+
+    pub fn open_as_given(dir: &Path, options: &Options, disk: Arc<FaultDisk>) -> (Rig, Recovered) {
         disk.set_volatile(true);
         let (writer, log, recovered) = Store::open(dir, &owner(), options.clone(), disk.clone()).unwrap();
         let (sender, notices) = mpsc::channel();
@@ -41,6 +45,11 @@ impl Rig {
 
     pub fn notice(&self) -> Notice {
         self.notices.recv_timeout(Duration::from_secs(60)).expect("the writer says nothing")
+    }
+
+    /// Passes over the notices before the first that is `wanted`.
+    pub fn await_notice(&self, wanted: impl Fn(&Notice) -> bool) {
+        while !wanted(&self.notice()) {}
     }
 
     /// Closes the store, and gives the notices that were not read.

@@ -25,7 +25,8 @@ const RANGES: usize = 50;
 fn syncs(dir: &Path, bytes: usize, rounds: usize) -> Result<(Vec<f64>, f64)> {
     let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
     let (dir, owner) = (tempfile::tempdir_in(dir)?, Owner { chain, key: key.public() });
-    let (writer, ..) = Store::open(dir.path(), &owner, Options::default(), Arc::new(OsDisk))?;
+    let options = Options { patience: Duration::from_secs(3600), ..Options::default() };
+    let (writer, ..) = Store::open(dir.path(), &owner, options, Arc::new(OsDisk))?;
     let (notices, heard) = mpsc::channel();
     writer.on_notice(move |notice| _ = notices.send((notice, Instant::now())));
     let transaction = Transaction::sign(&chain, &key, 0, Slot(0), &[0; PAYLOAD_BYTES])?;

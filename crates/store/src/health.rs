@@ -1,0 +1,84 @@
+//! Whether the disk takes records, and who says so.
+//!
+//! The writer's thread hangs with the disk. So a thread that does no I/O times it, and reports what it cannot.
+
+use std::{path::PathBuf, sync::Arc};
+
+use crate::{Notice, journal::Journal};
+
+/// The time is counted in looks, so that a pause of the whole process is not held against the disk.
+const LOOKS_PER_PATIENCE: u32 = 8;
+
+#[derive(Default)]
+pub struct Health {
+    /// The file that the writer's thread is waiting for, and how many looks have found it so.
+    busy: Option<(PathBuf, u32)>,
+    stall: Option<String>,
+    pub fatal: Option<String>,
+}
+
+/// What the listener has heard.
+#[derive(Default)]
+pub struct Told {
+    stalled: bool,
+    fatal: bool,
+}
+
+impl Journal {
+    /// The writer's thread begins one bounded step on this file.
+    pub fn busy_with(&self, file: PathBuf) {
+        self.state.lock().health.busy = Some((file, 0));
+    }
+
+    /// The writer's thread has done what it had to, or has failed.
+    pub fn flushed(&self, failure: Option<String>) {
+        let mut state = self.state.lock();
+        (state.health.busy, state.health.stall) = (None, failure);
+        drop(state);
+        self.report();
+    }
+
+    /// Stops the writer's thread, which takes up no further sync.
+    pub fn fail(&self, reason: String) {
+        self.state.lock().health.fatal.get_or_insert(reason);
+        self.wake_writer.notify_one();
+        self.report();
+    }
+
+    /// Tells the listener what has changed since it last heard, or since the start.
+    pub fn report(&self) {
+        let (told, Some(listener)) = (&mut *self.told.lock(), self.listener.get()) else { return };
+        let (stall, fatal) = {
+            let health = &self.state.lock().health;
+            (health.stall.clone(), health.fatal.clone())
+        };
+        if told.fatal {
+            return;
+        }
+        if std::mem::replace(&mut told.stalled, stall.is_some()) != stall.is_some() {
+            listener(stall.map_or(Notice::Resumed, Notice::Stalled));
+        }
+        if let Some(reason) = fatal {
+            told.fatal = true;
+            listener(Notice::Fatal(reason));
+        }
+    }
+}
+
+pub fn watch(journal: Arc<Journal>) {
+    let patience = journal.options.patience;
+    loop {
+        let mut state = journal.state.lock();
+        journal.wake_watch.wait_while_for(&mut state, |state| !state.closing, patience / LOOKS_PER_PATIENCE);
+        if state.closing {
+            return;
+        }
+        let Health { busy: Some((file, looks)), stall, .. } = &mut state.health else { continue };
+        *looks = looks.saturating_add(1);
+        if *looks > LOOKS_PER_PATIENCE {
+            stall.get_or_insert_with(|| format!("{}: the disk has not answered for {patience:?}", file.display()));
+            drop(state);
+            journal.report();
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Disks that hang, are slow, are full or cannot be read in places.
+
+use std::{fs, io, os::unix::fs::symlink, sync::mpsc, time::Duration};
+
+use tidewater_faultdisk::FaultDisk;
+use tidewater_rules::{Record, Slot};
+use tidewater_store::{Disk, Mode, Notice, Options, OsDisk, Store};
+
+use crate::{
+    filled, initialised,
+    model::fragment,
+    rig::{Rig, owner, small},
+};
+
+/// Lets the disk go when a test fails, since closing the store waits for it.
+struct Hung<'a>(&'a FaultDisk);
+
+impl Hung<'_> {
+    fn new(disk: &FaultDisk) -> Hung<'_> {
+        disk.set_hung(true);
+        Hung(disk)
+    }
+}
+
+impl Drop for Hung<'_> {
+    fn drop(&mut self) {
+        self.0.set_hung(false);
+    }
+}
+
+#[test]
+fn a_hung_disk_is_reported_by_name_and_is_fatal_past_the_limit() {
+    let options = Options { max_unsynced_bytes: 100_000, patience: Duration::from_millis(40), ..small() };
+    let (dir, rig, model, mut rng) = filled(&small(), 0);
+    drop(rig);
+    let (rig, _) = Rig::open_as_given(dir.path(), &options, FaultDisk::new());
+    let names_it = |cause: &str| cause.contains(dir.path().to_str().unwrap());
+
+    let hung = Hung::new(&rig.disk);
+    rig.writer.sync(1);
+    assert!(matches!(rig.notice(), Notice::Stalled(cause) if names_it(&cause)));
+    drop(hung);
+    assert_eq!(rig.notice(), Notice::Resumed);
+    rig.await_notice(|notice| *notice == Notice::Synced(1));
+
+    let _hung = Hung::new(&rig.disk);
+    let mut append = || rig.writer.append(Record::Fragment(fragment(&mut rng, &model.origin, Slot(1), 100)));
+    append();
+    rig.writer.sync(2);
+    rig.await_notice(|notice| matches!(notice, Notice::Stalled(_)));
+    (0..10).for_each(|_| append());
+    rig.await_notice(|notice| matches!(notice, Notice::Fatal(cause) if names_it(cause)));
+}
+
+#[test]
+fn a_listener_hears_what_happened_before_it_was_set() {
+    let (dir, rig, model, mut rng) = filled(&small(), 0);
+    drop(rig);
+    let disk = FaultDisk::new();
+    let options = Options { max_unsynced_bytes: 100_000, ..small() };
+    let (writer, ..) = Store::open(dir.path(), &owner(), options, disk.clone()).unwrap();
+    disk.set_full(true);
+    (0..10).for_each(|_| writer.append(Record::Fragment(fragment(&mut rng, &model.origin, Slot(1), 100))));
+    let (sender, notices) = mpsc::channel();
+    writer.on_notice(move |notice| drop(sender.send(notice)));
+    assert!(notices.try_iter().any(|notice| matches!(notice, Notice::Fatal(_))));
+}
+
+#[test]
+fn a_disks_errors_name_the_file() {
+    let dir = initialised();
+    let (full, missing) = (dir.path().join("full"), dir.path().join("missing"));
+    symlink("/dev/full", &full).unwrap();
+    fs::create_dir(dir.path().join("folder")).unwrap();
+    let failures = [
+        (OsDisk.open(&full, Mode::Write).unwrap().write_at(0, &[1]).unwrap_err(), "/full", io::ErrorKind::StorageFull),
+        (OsDisk.remove(&missing).unwrap_err(), "/missing", io::ErrorKind::NotFound),
+        (
+            OsDisk.open(&dir.path().join("folder"), Mode::Read).unwrap().read_at(0, &mut [0]).unwrap_err(),
+            "/folder",
+            io::ErrorKind::IsADirectory,
+        ),
+    ];
+    for (error, name, kind) in failures {
+        assert!(error.to_string().contains(name) && error.kind() == kind, "{error}");
+    }
+}
