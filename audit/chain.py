@@ -1,5 +1,6 @@
 """Verifies evidence of the log, trusting only the genesis file."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import cache, lru_cache
 from itertools import pairwise
@@ -51,6 +52,21 @@ def _verifies(key: str, message: bytes, signature: str) -> bool:
     except BadSignatureError:
         return False
     return True
+
+
+def zone_caps(version: int, rule: Rule, sizes: Counter[str]) -> list[dict[str, int]]:
+    """What each pass of the draw allows each zone. `sizes` has the zones in their drawn order."""
+    seats, total = rule.witnesses, sizes.total()
+    if version < 4:
+        return [dict.fromkeys(sizes, cap) for cap in range(2, seats + 1)]
+    caps = {
+        z: seats - rule.receipts if total - n >= quorum(total) else seats for z, n in sizes.items()
+    }
+    offers = {z: n * (total + seats) for z, n in sizes.items()}
+    while sum(min(offers[z], 2 * total * caps[z]) for z in sizes) < 2 * total * seats:
+        held = [z for z in sizes if caps[z] < seats and offers[z] > 2 * total * caps[z]]
+        caps[min(held[1:], key=caps.__getitem__)] += 1
+    return [{z: min(caps[z], seats * n // total) for z, n in sizes.items()}, caps]
 
 
 def quorum(gateways: int) -> int:
@@ -151,8 +167,8 @@ class Chain:
         members = {member["id"]: member for member in epoch["members"]}
         size = len(members)
         version = self.genesis["version"]
-        require(version in (1, 2, 3), "an unknown genesis version")
-        rule = LARGE if version == 3 and size > LARGE.witnesses else SMALL
+        require(version in (1, 2, 3, 4), "an unknown genesis version")
+        rule = LARGE if version >= 3 and size > LARGE.witnesses else SMALL
         seats = rule.witnesses
         rounds, spacing = (1, 0) if version == 1 else (16, min(4, (size - seats - 1) // 4))
         turn = (slot - epoch["first_slot"]) % (rounds * size)
@@ -165,10 +181,16 @@ class Chain:
         near = {leaders[(turn + d) % size] for d in range(-spacing, spacing + 1)}
         order = sorted(drawn("witnesses", turn), key=lambda id: id in near)
         witnesses: list[int] = []
-        for cap in range(2, seats + 1):
+        for caps in zone_caps(version, rule, Counter(members[id]["zone"] for id in order)):
             for id in order:
-                alike = sum(members[w]["zone"] == members[id]["zone"] for w in witnesses)
-                if len(witnesses) < seats and id != leader and id not in witnesses and alike < cap:
+                zone = members[id]["zone"]
+                alike = sum(members[w]["zone"] == zone for w in witnesses)
+                if (
+                    len(witnesses) < seats
+                    and id != leader
+                    and id not in witnesses
+                    and alike < caps[zone]
+                ):
                     witnesses.append(id)
         return Duty(leader, witnesses, members, rule)
 

@@ -46,6 +46,31 @@ function drawn({ seed, members }: Epoch, tag: string, turn: number): Member[] {
     .map(({ member }) => member);
 }
 
+/** The most witnesses that a zone may have after one pass through the drawn order. */
+type Pass = (zone: string) => number;
+
+function evenPasses(seats: number): Pass[] {
+  return Array.from({ length: seats - 1 }, (_, step) => () => step + 2);
+}
+
+/** Gives each zone its share of the seats, and then the rest up to its cap. */
+function weightedPasses(order: Member[], quorum: number, seats: number, spare: number): Pass[] {
+  const total = order.length;
+  const zones = [...new Set(order.map(({ zone }) => zone))].map((name) => {
+    const size = order.filter(({ zone }) => zone === name).length;
+    return { name, size, offer: size * (total + seats), cap: total - size >= quorum ? spare : seats };
+  });
+  const heldBack = () => zones.filter(({ offer, cap }) => cap < seats && offer > 2 * total * cap);
+  const supply = () => zones.reduce((sum, { offer, cap }) => sum + Math.min(offer, 2 * total * cap), 0);
+  while (supply() < 2 * total * seats) {
+    const [, ...others] = heldBack();
+    others.reduce((lowest, zone) => (zone.cap < lowest.cap ? zone : lowest)).cap++;
+  }
+  const due = new Map(zones.map(({ name, size, cap }) => [name, Math.min(cap, Math.floor((seats * size) / total))]));
+  const caps = new Map(zones.map(({ name, cap }) => [name, cap]));
+  return [due, caps].map((limits) => (zone) => limits.get(zone) ?? 0);
+}
+
 export function drawDuty({ version }: Genesis, epoch: Epoch, slot: number): Duty {
   const size = epoch.members.length;
   const { seats, receipts } = version >= 3 && size > RULES.large.seats ? RULES.large : RULES.small;
@@ -59,10 +84,13 @@ export function drawDuty({ version }: Genesis, epoch: Epoch, slot: number): Duty
     (a, b) => Number(near.includes(a)) - Number(near.includes(b)),
   );
   const witnesses: Member[] = [];
-  for (let cap = 2; cap <= seats; cap++) {
+  const passes = version < 4 ? evenPasses(seats) : weightedPasses(candidates, quorum(epoch), seats, seats - receipts);
+  for (const cap of passes) {
     for (const member of candidates) {
       const free = witnesses.length < seats && member !== leader && !witnesses.includes(member);
-      if (free && witnesses.filter(({ zone }) => zone === member.zone).length < cap) witnesses.push(member);
+      if (free && witnesses.filter(({ zone }) => zone === member.zone).length < cap(member.zone)) {
+        witnesses.push(member);
+      }
     }
   }
   return { leader, witnesses, receipts };

@@ -26,8 +26,8 @@ pub enum Command {
     },
     /// The verdict of the check on each claim of a request.
     Claims(Vec<Result<Loss, Rejection>>),
-    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
-    Seal {
+    /// [`Command::Seal`] as releases up to 0.2.0 have stored it. They admitted gateways without a look at the draw.
+    SealWithoutTrialDraw {
         entropy: Hash,
     },
     /// Slashes the offender or, for a sign-off, charges the absent witnesses.
@@ -35,6 +35,10 @@ pub enum Command {
         offender: GatewayId,
         offence: Arc<Offence>,
         reporter: PublicKey,
+    },
+    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
+    Seal {
+        entropy: Hash,
     },
 }
 

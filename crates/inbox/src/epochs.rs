@@ -1,10 +1,10 @@
-//! Publishing the schedule: how long each epoch is, and who is in it.
+//! Publishing the schedule: how long each epoch is, and its seed.
 
-use tidewater_rules::{
-    Draw, Epoch, GatewayId, Hash, MAX_EARLY_SLOTS, MAX_GATEWAYS, MIN_GATEWAYS, SLOT_MS, Schedule, Slot, quorum,
-};
+use std::collections::BTreeSet;
 
-use crate::{Gateway, Standing, registry::Registry};
+use tidewater_rules::{Draw, Epoch, GatewayId, Genesis, Hash, MAX_EARLY_SLOTS, SLOT_MS, Schedule, Slot};
+
+use crate::{Standing, registry::Registry, sets};
 
 /// Epochs are kept for at least this long after they have settled, so that proofs about them can be checked: an hour.
 const EVIDENCE_SLOTS: u64 = 1_800;
@@ -16,24 +16,31 @@ const MAX_DOUBLINGS: u64 = 32;
 const SEED_TRIES: usize = 64;
 const SEED_TRIES_PER_MEMBER: usize = 8;
 
-/// How the unsettled part of the schedule is measured.
-#[derive(Clone, Copy)]
-pub(crate) enum Backlog {
-    /// A time in which the ledger did not run is one epoch, however long, and so does not lengthen those after it.
-    InEpochs,
-    /// Only for replaying stored commands.
-    InSlots,
+/// Whose rules a block is sealed by. All but the current are only for replaying stored commands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sealer {
+    FirstRelease,
+    WithoutTrialDraw,
+    Current,
 }
 
-impl Backlog {
+impl Sealer {
+    fn next_set(self, genesis: &Genesis, registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
+        match self {
+            Sealer::Current => sets::next(genesis, registry, first_slot),
+            _ => sets::by_quorum(registry, first_slot, &BTreeSet::new()).ids(),
+        }
+    }
+
     fn epoch_slots(self, schedule: &Schedule, now: Slot, settled: Slot) -> u64 {
         let usual = schedule.genesis().epoch_slots;
         match self {
-            Backlog::InEpochs => {
+            Sealer::FirstRelease => usual.max(now.since(settled) / BACKLOG_SHARE),
+            // A time in which the ledger did not run is one epoch, however long, and so does not lengthen those after it.
+            _ => {
                 let unsettled = schedule.epochs().filter(|epoch| epoch.end_slot > settled && epoch.end_slot <= now);
                 usual << (unsettled.count() as u64 / BACKLOG_SHARE).min(MAX_DOUBLINGS)
             }
-            Backlog::InSlots => usual.max(now.since(settled) / BACKLOG_SHARE),
         }
     }
 }
@@ -45,7 +52,7 @@ pub(crate) fn extend(
     now: Slot,
     settled: Slot,
     entropy: Hash,
-    backlog: Backlog,
+    sealer: Sealer,
 ) -> Vec<Epoch> {
     let (usual, lookahead) = (schedule.genesis().epoch_slots, schedule.genesis().lookahead_slots);
     let mut published = Vec::new();
@@ -56,7 +63,8 @@ pub(crate) fn extend(
             // The ledger has stalled. The takeover that crosses the gap needs a quorum of its set, so that set stays.
             (now, last.members.iter().map(|member| member.id).collect())
         } else {
-            (first_slot + backlog.epoch_slots(schedule, now, settled), next_set(registry, first_slot))
+            let ids = sealer.next_set(schedule.genesis(), registry, first_slot);
+            (first_slot + sealer.epoch_slots(schedule, now, settled), ids)
         };
         let mut members = Vec::new();
         for gateway in registry.gateways.values_mut().filter(|gateway| ids.contains(&gateway.member.id)) {
@@ -121,34 +129,4 @@ pub(crate) fn forget_old(schedule: &mut Schedule, settled: Slot) {
     let genesis = schedule.genesis();
     let locked_slots = (Registry::locked_blocks(genesis) * genesis.block_ms).div_ceil(SLOT_MS);
     schedule.forget_before(settled.saturating_sub(EVIDENCE_SLOTS + locked_slots));
-}
-
-/// The set that follows the one that ends at `first_slot`.
-///
-/// A set that cannot form a quorum would stop the chain for good, so gateways join and leave only as fast as those known
-/// to be live still make one, with one to spare.
-fn next_set(registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
-    let (mut set, outside): (Vec<&Gateway>, Vec<&Gateway>) =
-        registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
-    let live =
-        |set: &[&Gateway]| set.iter().filter(|gateway| gateway.end_slot == first_slot && gateway.is_live()).count();
-    let least_useful = |set: &[&Gateway]| {
-        let with = |standing| set.iter().position(|gateway| gateway.standing == standing && !gateway.is_live());
-        with(Standing::Slashed).or(with(Standing::Absent)).or(with(Standing::Leaving))
-    };
-    while let Some(at) = least_useful(&set).filter(|_| set.len() > MIN_GATEWAYS) {
-        set.remove(at);
-    }
-    for joiner in outside.into_iter().filter(|gateway| gateway.standing == Standing::Active) {
-        if let Some(at) = least_useful(&set) {
-            set[at] = joiner;
-        } else if set.len() < MAX_GATEWAYS && live(&set) > quorum(set.len() + 1) {
-            set.push(joiner);
-        }
-    }
-    while set.len() > MIN_GATEWAYS && live(&set) > quorum(set.len() - 1) + 1 {
-        let Some(at) = set.iter().position(|gateway| gateway.standing == Standing::Leaving) else { break };
-        set.remove(at);
-    }
-    set.iter().map(|gateway| gateway.member.id).collect()
 }

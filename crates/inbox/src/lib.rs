@@ -18,6 +18,7 @@ mod query;
 mod registry;
 mod rejection;
 mod request;
+mod sets;
 mod slashing;
 mod state;
 

@@ -13,7 +13,7 @@ use crate::{
     Query, Rejection, Sealed, Slashing, Standing, Totals,
     accounts::Accounts,
     batch::Inbox,
-    epochs::{self, Backlog},
+    epochs::{self, Sealer},
     horizon::Horizon,
     payment::late_blocks,
     penalties::{Penalties, Report, Sealing},
@@ -70,8 +70,9 @@ impl State {
     /// Carries out a command. `time_ms` is the clock of the replica that proposed it, and may go back.
     pub fn apply(&mut self, command: Command, time_ms: u64) -> Result<Outcome, Rejection> {
         match command {
-            Command::Seal { entropy } => self.seal_if_due(entropy, time_ms, Backlog::InEpochs),
-            Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Backlog::InSlots),
+            Command::Seal { entropy } => self.seal_if_due(entropy, time_ms, Sealer::Current),
+            Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
+            Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Sealer::FirstRelease),
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
             Command::Slash { offence, .. } if !offence.convicts() => {
@@ -164,14 +165,14 @@ impl State {
         Ok(())
     }
 
-    fn seal_if_due(&mut self, entropy: Hash, time_ms: u64, backlog: Backlog) -> Result<Outcome, Rejection> {
+    fn seal_if_due(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Result<Outcome, Rejection> {
         ensure(self.block_due(time_ms), Rejection::NotDue)?;
-        Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, backlog))))
+        Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, sealer))))
     }
 
-    fn seal(&mut self, entropy: Hash, time_ms: u64, backlog: Backlog) -> Sealed {
+    fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
-        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, tip.slot, entropy, backlog);
+        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, tip.slot, entropy, sealer);
         let genesis = self.schedule.genesis();
         self.registry.start_unlocking(genesis, tip.slot, height);
         let sealing = Sealing { genesis, height, settled: tip.slot };

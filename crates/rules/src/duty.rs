@@ -98,11 +98,11 @@ mod tests {
 
     #[test]
     fn every_set_has_a_safe_rule_that_one_seal_or_receipt_fewer_would_break() {
-        for version in 1..=3 {
+        for version in 1..=4 {
             for gateways in MIN_GATEWAYS..=MAX_GATEWAYS {
                 let rule = WitnessRule::of(version, gateways);
                 assert!(rule.is_safe() && rule.witnesses < gateways);
-                assert_eq!(rule == WitnessRule::LARGE, version == 3 && gateways >= 11);
+                assert_eq!(rule == WitnessRule::LARGE, version >= 3 && gateways >= 11);
                 assert!(!WitnessRule { seals: rule.seals - 1, ..rule }.is_safe());
                 assert!(!WitnessRule { receipts: rule.receipts - 1, ..rule }.is_safe());
             }

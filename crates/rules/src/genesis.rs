@@ -20,7 +20,7 @@ pub struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// 1 to 3. Version 2 draws the schedule differently, and version 3 has more witnesses and other penalties.
+    /// 1 to 4. Versions 2 and 4 draw the schedule differently, and version 3 has more witnesses and other penalties.
     pub version: u32,
     pub name: String,
     /// When slot 0 starts, in Unix milliseconds.
@@ -51,7 +51,7 @@ impl Genesis {
     /// A genesis with the default settings.
     pub fn new(name: &str, time_ms: u64, ledger: Vec<Replica>, gateways: Vec<Member>) -> Genesis {
         Genesis {
-            version: 3,
+            version: 4,
             name: name.into(),
             time_ms,
             block_ms: 12_000,
@@ -95,7 +95,7 @@ impl Genesis {
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
-        require(matches!(self.version, 1..=3), "the genesis version is not 1, 2 or 3")?;
+        require(matches!(self.version, 1..=4), "the genesis version is not 1, 2, 3 or 4")?;
         require(!self.ledger.is_empty(), "the ledger has no replica")?;
         let replicas: BTreeSet<_> = self.ledger.iter().map(|replica| replica.key).collect();
         require(replicas.len() == self.ledger.len(), "two ledger replicas share a key")?;

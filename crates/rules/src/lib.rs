@@ -26,6 +26,7 @@ mod record;
 mod refusal;
 mod schedule;
 mod seal;
+mod seats;
 mod slot;
 mod transaction;
 pub mod walk;

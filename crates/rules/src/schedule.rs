@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChainId, Duty, Genesis, Hash, Invalid, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey, Slot, WitnessRule, Witnesses,
-    error::require,
+    error::require, seats,
 };
 
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
@@ -83,6 +83,7 @@ impl Epoch {
 #[derive(Debug)]
 pub struct Draw {
     epoch: Epoch,
+    version: u32,
     rule: WitnessRule,
     /// The members' places, in the order in which they lead.
     leaders: OnceLock<Vec<usize>>,
@@ -101,7 +102,8 @@ impl Draw {
             _ => (ROUNDS, (members.saturating_sub(rule.witnesses + 1) / 4).min(MAX_SPACING)),
         };
         let turns = epoch.end_slot.since(epoch.first_slot).min((rounds * members) as u64);
-        Draw { epoch, rule, leaders: OnceLock::new(), duties: vec![OnceLock::new(); turns as usize], spacing }
+        let duties = vec![OnceLock::new(); turns as usize];
+        Draw { epoch, version: genesis.version, rule, leaders: OnceLock::new(), duties, spacing }
     }
 
     pub fn spacing(&self) -> u64 {
@@ -114,24 +116,24 @@ impl Draw {
         self.duties[turn].get_or_init(|| self.draw(turn))
     }
 
-    /// Takes witnesses in drawn order while their zone has under two, then under three if that gave too few, and so on.
+    /// Takes witnesses in drawn order, in passes that each let a zone have more of them.
     fn draw(&self, turn: usize) -> Duty {
         let (members, leaders) = (&self.epoch.members, self.leaders.get_or_init(|| self.epoch.drawn("leaders", 0)));
         let leader_of = |turn: usize| leaders[turn % leaders.len()];
         let is_near = |place: &usize| {
-            (1..=self.spacing).any(|by| [leader_of(turn + by), leader_of(turn + leaders.len() - by)].contains(place))
+            (0..=self.spacing).any(|by| [leader_of(turn + by), leader_of(turn + leaders.len() - by)].contains(place))
         };
         let mut drawn = self.epoch.drawn("witnesses", turn);
         drawn.sort_by_cached_key(is_near);
+        let order: Vec<&Member> = drawn.iter().map(|place| &members[*place]).collect();
         let (leader, mut chosen) = (members[leader_of(turn)].id, Vec::<&Member>::new());
-        for (cap, member) in
-            (2..=self.rule.witnesses).flat_map(|cap| drawn.iter().map(move |place| (cap, &members[*place])))
-        {
+        let passes = seats::passes(self.version, self.rule, &order);
+        for (caps, member) in passes.iter().flat_map(|caps| order.iter().map(move |member| (caps, *member))) {
             if chosen.len() == self.rule.witnesses {
                 break;
             }
             let free = member.id != leader && chosen.iter().all(|other| other.id != member.id);
-            if free && chosen.iter().filter(|other| other.zone == member.zone).count() < cap {
+            if free && chosen.iter().filter(|other| other.zone == member.zone).count() < caps[&*member.zone] {
                 chosen.push(member);
             }
         }

@@ -25,16 +25,35 @@ fn genesis_of(version: u32, size: u32) -> Genesis {
     Genesis { version, grace_ms, gateways: members(size), ..genesis() }
 }
 
+/// A genesis of version 4 whose zones have these sizes.
+fn in_zones(sizes: &[usize]) -> Genesis {
+    let mut genesis = genesis_of(4, sizes.iter().sum::<usize>() as u32);
+    let zones = sizes.iter().enumerate().flat_map(|(zone, size)| vec![format!("zone-{zone}"); *size]);
+    genesis.gateways.iter_mut().zip(zones).for_each(|(member, zone)| member.zone = zone);
+    genesis
+}
+
 #[test]
 fn draw() {
-    let case = |(version, size): (u32, u32)| {
-        let genesis = Genesis { lookahead_slots: 600, ..genesis_of(version, size) };
-        let (schedule, size) = (Schedule::new(genesis.clone()), u64::from(size));
+    let case = |genesis: Genesis| {
+        let genesis = Genesis { lookahead_slots: 600, ..genesis };
+        let (schedule, size) = (Schedule::new(genesis.clone()), genesis.gateways.len() as u64);
         let slots = (0..size + 2).chain(16 * size - 1..16 * size + 2);
         json!({ "genesis": genesis, "duties": slots.map(|slot| duty(&schedule, Slot(slot))).collect::<Vec<_>>() })
     };
     let sets = [(2, 9), (2, 15), (2, 30), (3, 8), (3, 10), (3, 11), (3, 14), (3, 15), (3, 30)];
-    pin("draw.json", json!({ "sets": sets.map(case) }));
+    let zones: [&[usize]; 8] = [
+        &[5, 2, 1],
+        &[3, 3, 2, 2],
+        &[4, 6, 1, 1],
+        &[12, 1, 1, 1, 1],
+        &[6, 5, 5],
+        &[6, 5, 5, 2, 2],
+        &[12, 12, 2, 2],
+        &[9, 9, 9, 1],
+    ];
+    let chains = sets.map(|(version, size)| genesis_of(version, size)).into_iter().chain(zones.map(in_zones));
+    pin("draw.json", json!({ "sets": chains.map(case).collect::<Vec<_>>() }));
 }
 
 /// A chain whose set has another size in each epoch, and the cases made on it so far.

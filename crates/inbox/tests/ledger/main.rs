@@ -10,3 +10,4 @@ mod proofs;
 mod queries;
 mod slashing;
 mod world;
+mod zones;

@@ -10,6 +10,7 @@ mod nuisances;
 mod schedules;
 mod stalls;
 mod witnesses;
+mod zones;
 
 use tidewater_rules::WitnessRule;
 use tidewater_sim::{Outcome, Plan, run};

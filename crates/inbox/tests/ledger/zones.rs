@@ -1,0 +1,170 @@
+//! Zones of uneven size: their seats in the draw, and the newcomers that name new ones.
+
+use std::collections::BTreeSet;
+
+use tidewater_inbox::{Action, Command, State};
+use tidewater_rules::{Duty, Epoch, GatewayId, Genesis, Hash, Schedule, Slot, quorum};
+
+use crate::{
+    membership::newest_set,
+    world::{STAKE, TREASURY, World, public, registration},
+};
+
+/// A chain whose founders are in zones `z0`, `z1` and so on, of these sizes.
+fn founded(version: u32, sizes: &[usize]) -> World {
+    let world = World::of_version(version, sizes.iter().sum::<usize>() as u32);
+    let mut genesis = world.state.genesis().clone();
+    let zones = sizes.iter().enumerate().flat_map(|(zone, size)| vec![format!("z{zone}"); *size]);
+    genesis.gateways.iter_mut().zip(zones).for_each(|(member, zone)| member.zone = zone);
+    World { chain: genesis.chain(), state: State::new(genesis), ..world }
+}
+
+fn join_in(world: &mut World, n: u32, zone: &str) {
+    let Action::Register { stake, name, address, api, .. } = registration(n) else { unreachable!() };
+    world.order(TREASURY, Action::Transfer { to: public(n), amount: STAKE }).unwrap();
+    world.order(n, Action::Register { stake, name, zone: zone.into(), address, api }).unwrap();
+}
+
+/// The duties of the newest set, in an epoch of `slots`.
+fn duties(world: &World, slots: u64) -> Vec<Duty> {
+    let Epoch { members, .. } = world.schedule().epochs().next_back().unwrap().clone();
+    let schedule =
+        Schedule::new(Genesis { gateways: members, lookahead_slots: slots, ..world.state.genesis().clone() });
+    (0..slots).map(|slot| *schedule.duty(Slot(slot)).unwrap()).collect()
+}
+
+fn share(duties: &[Duty], holds: impl Fn(&Duty) -> bool) -> f64 {
+    duties.iter().filter(|duty| holds(duty)).count() as f64 / duties.len() as f64
+}
+
+fn runs_without(down: &BTreeSet<GatewayId>, duty: &Duty) -> bool {
+    !down.contains(&duty.leader) && duty.witnesses.iter().filter(|id| down.contains(id)).count() <= duty.rule.spare()
+}
+
+fn ids_of(sizes: &[usize], zone: usize) -> BTreeSet<GatewayId> {
+    let first: usize = sizes[..zone].iter().sum();
+    (first as u32..(first + sizes[zone]) as u32).collect()
+}
+
+/// Every way to split `gateways` into at most `zones` zones of at most `largest`.
+fn layouts(gateways: usize, zones: usize, largest: usize) -> Vec<Vec<usize>> {
+    if gateways == 0 || zones == 0 {
+        return Vec::from_iter((gateways == 0).then(Vec::new));
+    }
+    let beginning_with =
+        |first| layouts(gateways - first, zones - 1, first).into_iter().map(move |rest| [vec![first], rest].concat());
+    (1..=largest.min(gateways)).flat_map(beginning_with).collect()
+}
+
+#[test]
+fn whichever_zone_is_lost_a_quorum_has_slots_to_run() {
+    let large = [vec![30, 30, 2, 2], vec![21, 21, 21, 1], vec![25, 25, 7, 7], vec![40, 8, 8, 8]];
+    for sizes in (8..=21).flat_map(|gateways| layouts(gateways, 5, gateways)).chain(large) {
+        let (gateways, duties) = (sizes.iter().sum::<usize>(), duties(&founded(4, &sizes), 128));
+        for Duty { leader, witnesses, rule } in &duties {
+            assert!(!witnesses.contains(leader) && BTreeSet::from_iter(*witnesses).len() == rule.witnesses);
+        }
+        for zone in (0..sizes.len()).filter(|zone| gateways - sizes[*zone] >= quorum(gateways)) {
+            let lost = ids_of(&sizes, zone);
+            assert!(share(&duties, |duty| runs_without(&lost, duty)) > 0.1, "zone {zone} of {sizes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_zone_whose_loss_leaves_a_quorum_has_only_spare_seats_where_the_others_can_fill_the_rest() {
+    let even = (8..=40).chain([64, 256]).map(|gateways| (0..4).map(|zone| (gateways + zone) / 4).collect());
+    let uneven = [vec![4, 6, 1, 1], vec![6, 5, 5, 2, 2], vec![21, 21, 20, 2], vec![25, 25, 7, 7], vec![40, 8, 8, 8]];
+    for sizes in even.chain(uneven) {
+        let (gateways, duties) = (sizes.iter().sum::<usize>(), duties(&founded(4, &sizes), 128));
+        for zone in (0..sizes.len()).filter(|zone| gateways - sizes[*zone] >= quorum(gateways)) {
+            let lost = ids_of(&sizes, zone);
+            assert!(duties.iter().all(|duty| lost.contains(&duty.leader) || runs_without(&lost, duty)), "{sizes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_zone_of_ones_own_buys_no_seat_in_every_slot() {
+    let limits: [(&[usize], f64); 5] = [
+        (&[12, 1, 1, 1, 1], 0.7),
+        (&[6, 5, 5, 2, 2], 0.65),
+        (&[21, 21, 21, 1], 0.22),
+        (&[21, 20, 20, 1, 1, 1], 0.4),
+        (&[15, 15, 15, 15, 1, 1, 1, 1], 0.22),
+    ];
+    for (sizes, most) in limits {
+        let (gateways, duties) = (sizes.iter().sum::<usize>() as u32, duties(&founded(4, sizes), 1_000));
+        for id in 0..gateways {
+            assert!(share(&duties, |duty| duty.witnesses.contains(&id)) < most, "{id} of {sizes:?}");
+        }
+    }
+    let three_new_zones = duties(&founded(4, &[21, 20, 20, 1, 1, 1]), 1_000);
+    assert!(share(&three_new_zones, |duty| (61..64).all(|id| duty.witnesses.contains(&id))) < 0.02);
+}
+
+/// Registers a silent gateway in each of `zones`, and gives those that the next set has.
+fn admit_silent(world: &mut World, zones: &[&str]) -> BTreeSet<GatewayId> {
+    let founders = newest_set(world).len() as u32;
+    (founders..).zip(zones).for_each(|(n, zone)| join_in(world, n, zone));
+    world.idle(18);
+    newest_set(world).into_iter().filter(|id| *id >= founders).collect()
+}
+
+#[test]
+fn a_new_chain_admits_four_from_new_zones_and_runs_without_them() {
+    let mut world = founded(4, &[6, 5, 5]);
+    let silent = admit_silent(&mut world, &["a", "b", "a", "b"]);
+    assert_eq!(silent.len(), 4);
+    assert!(share(&duties(&world, 320), |duty| runs_without(&silent, duty)) > 0.7);
+}
+
+#[test]
+fn an_older_chain_holds_back_those_whom_its_draw_would_seat_everywhere_but_not_those_behind_them() {
+    for version in 1..=3 {
+        let mut world = founded(version, &[6, 5, 5]);
+        assert_eq!(admit_silent(&mut world, &["a", "z1"]), BTreeSet::from([17]), "{version}");
+    }
+    assert_eq!(admit_silent(&mut founded(3, &[6, 5, 5]), &["a", "b", "a", "b"]), BTreeSet::new());
+}
+
+#[test]
+fn an_older_chain_opens_a_zone_once_enough_have_registered_in_it() {
+    let mut world = founded(3, &[6, 5, 5]);
+    assert_eq!(admit_silent(&mut world, &["a", "a", "a", "a"]).len(), 4);
+}
+
+#[test]
+fn newcomers_that_have_shown_no_life_leave_the_others_slots_to_run() {
+    let in_two_zones = ["a", "b", "a", "b", "a", "b", "a", "b"];
+    for (version, sizes, zones) in [
+        (3, &[6, 5, 5][..], &in_two_zones[..]),
+        (4, &[8, 8], &in_two_zones),
+        (4, &[16; 4], &["z0", "z1", "z2", "z3"].repeat(15)),
+    ] {
+        let mut world = founded(version, sizes);
+        let silent = admit_silent(&mut world, zones);
+        assert!(share(&duties(&world, 320), |duty| runs_without(&silent, duty)) > 0.25, "{sizes:?}");
+        assert!(version < 4 || silent.len() >= 4, "{sizes:?}");
+    }
+}
+
+#[test]
+fn leavers_stay_while_the_rest_would_have_too_few_slots_to_run() {
+    let mut world = founded(4, &[16; 4]);
+    let silent = admit_silent(&mut world, &["z0", "z1", "z2", "z3"].repeat(5));
+    (0..64).filter(|n| n % 2 == 0).for_each(|n| drop(world.order(n, Action::Leave).unwrap()));
+    world.idle(16);
+    assert!(newest_set(&world).len() < 84);
+    assert!(share(&duties(&world, 320), |duty| runs_without(&silent, duty)) > 0.25);
+}
+
+#[test]
+fn a_seal_that_an_earlier_release_stored_admits_whom_it_admitted_then() {
+    let mut world = founded(3, &[6, 5, 5]);
+    (16..20).for_each(|n| join_in(&mut world, n, &format!("new-{}", n % 2)));
+    world.now += 18;
+    let stored: Command = borsh::from_slice(&[&[5][..], &Hash::ZERO.0].concat()).unwrap();
+    world.apply(stored).unwrap();
+    assert_eq!(newest_set(&world).len(), 20);
+}
