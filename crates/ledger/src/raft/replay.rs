@@ -146,14 +146,14 @@ mod tests {
     /// An edited entry stands for a changed rule.
     #[tokio::test]
     async fn a_replay_that_comes_out_otherwise_stops_and_changes_no_block() {
-        use tidewater_inbox::Command::{Order, Seal};
+        use tidewater_inbox::Command::{Order, SealWithoutTrialDraw};
         let other_balances = editing(|command, _| {
             if let Order(tidewater_inbox::Order { action: Action::Transfer { amount, .. }, .. }) = command {
                 *amount += 1;
             }
         });
         let other_epochs = editing(|command, _| {
-            if let Seal { entropy } = command {
+            if let SealWithoutTrialDraw { entropy } = command {
                 *entropy = Hash::ZERO;
             }
         });
