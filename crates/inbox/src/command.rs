@@ -26,7 +26,8 @@ pub enum Command {
     },
     /// The verdict of the check on each claim of a request.
     Claims(Vec<Result<Loss, Rejection>>),
-    /// [`Command::Seal`] as releases up to 0.2.0 have stored it. They admitted gateways without a look at the draw.
+    /// [`Command::Seal`] as releases up to 0.2.0 have stored it. They changed the set without a look at the draw,
+    /// and also while nothing settled.
     SealWithoutTrialDraw {
         entropy: Hash,
     },

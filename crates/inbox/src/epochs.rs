@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 
 use tidewater_rules::{Draw, Epoch, GatewayId, Genesis, Hash, MAX_EARLY_SLOTS, SLOT_MS, Schedule, Slot};
 
-use crate::{Standing, registry::Registry, sets};
+use crate::{Standing, batch::Inbox, registry::Registry, sets};
 
 /// Epochs are kept for at least this long after they have settled, so that proofs about them can be checked: an hour.
 const EVIDENCE_SLOTS: u64 = 1_800;
 /// While nothing settles, epochs double in length after this many, so that they do not pile up.
 const BACKLOG_SHARE: u64 = 16;
 const MAX_DOUBLINGS: u64 = 32;
+/// A leader posts after its slot, so the inbox of a running chain is this near to the clock.
+const USUAL_LAG_SLOTS: u64 = 3;
 /// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart with seven witnesses, and
 /// one in fifty with ten.
 const SEED_TRIES: usize = 64;
@@ -25,10 +27,12 @@ pub(crate) enum Sealer {
 }
 
 impl Sealer {
-    fn next_set(self, genesis: &Genesis, registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
+    fn next_set(self, genesis: &Genesis, registry: &Registry, last: &Epoch, log_moves: bool) -> Vec<GatewayId> {
         match self {
-            Sealer::Current => sets::next(genesis, registry, first_slot),
-            _ => sets::by_quorum(registry, first_slot, &BTreeSet::new()).ids(),
+            Sealer::Current if log_moves => sets::next(genesis, registry, last.end_slot),
+            // Who is live is known only from batches. Any member may be one that the waiting chain's quorum needs.
+            Sealer::Current => ids_of(last),
+            _ => sets::by_quorum(registry, last.end_slot, &BTreeSet::new()).ids(),
         }
     }
 
@@ -45,25 +49,27 @@ impl Sealer {
     }
 }
 
-/// Publishes epochs until the schedule reaches the lookahead from slot `now`. The log has settled up to slot `settled`.
+/// Publishes epochs until the schedule reaches the lookahead from slot `now`.
 pub(crate) fn extend(
     schedule: &mut Schedule,
     registry: &mut Registry,
     now: Slot,
-    settled: Slot,
+    inbox: &Inbox,
     entropy: Hash,
     sealer: Sealer,
 ) -> Vec<Epoch> {
     let (usual, lookahead) = (schedule.genesis().epoch_slots, schedule.genesis().lookahead_slots);
+    let settled = inbox.tip.slot;
+    let log_moves = !inbox.unsealed.is_empty() || now.since(settled) <= USUAL_LAG_SLOTS;
     let mut published = Vec::new();
     while schedule.end_slot() <= now + lookahead || is_dead_end(schedule, registry, now) {
         let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");
         let (number, first_slot) = (last.number + 1, last.end_slot);
         let (end_slot, ids) = if first_slot + usual <= now {
             // The ledger has stalled. The takeover that crosses the gap needs a quorum of its set, so that set stays.
-            (now, last.members.iter().map(|member| member.id).collect())
+            (now, ids_of(last))
         } else {
-            let ids = sealer.next_set(schedule.genesis(), registry, first_slot);
+            let ids = sealer.next_set(schedule.genesis(), registry, last, log_moves);
             (first_slot + sealer.epoch_slots(schedule, now, settled), ids)
         };
         let mut members = Vec::new();
@@ -83,6 +89,10 @@ pub(crate) fn extend(
         published.push(epoch);
     }
     published
+}
+
+fn ids_of(epoch: &Epoch) -> Vec<GatewayId> {
+    epoch.members.iter().map(|member| member.id).collect()
 }
 
 /// Whether a slashed gateway leads the last slot published, so that a chain that gets there has nobody to turn to. Only a

@@ -172,7 +172,7 @@ impl State {
 
     fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
-        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, tip.slot, entropy, sealer);
+        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, &self.inbox, entropy, sealer);
         let genesis = self.schedule.genesis();
         self.registry.start_unlocking(genesis, tip.slot, height);
         let sealing = Sealing { genesis, height, settled: tip.slot };

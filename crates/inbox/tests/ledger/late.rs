@@ -62,6 +62,8 @@ fn evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it() {
         lie.world.run(2);
         lie.world.idle_until(height);
     };
+    // The set drops the liar only while the chain runs.
+    lie.world.run(16);
     lie.world.idle_until(DAY_BLOCKS - 10);
     settle_and_wait_until(&mut lie, end - 1);
     assert!(lie.world.schedule().epoch(Slot(1)).is_err() && lie.world.state.oldest_evidence_slot() == Slot(0));

@@ -77,6 +77,21 @@ fn a_ledger_that_hears_nothing_drops_nobody_and_keeps_few_epochs() {
 }
 
 #[test]
+fn the_set_stays_as_it_is_while_the_chain_waits_and_changes_once_it_runs() {
+    for (change, size_after) in [(Action::Leave, 9), (registration(10), 11)] {
+        let mut world = World::new(10);
+        fund(&mut world, 10, STAKE);
+        world.run(10);
+        world.idle(4);
+        world.order(if change == Action::Leave { 9 } else { 10 }, change).unwrap();
+        world.idle(100);
+        assert!(published(&world).iter().all(|epoch| epoch.members.len() == 10));
+        world.run(40);
+        assert_eq!(newest_set(&world).len(), size_after);
+    }
+}
+
+#[test]
 fn the_seed_depends_on_the_ledgers_entropy_and_on_nothing_that_gateways_do() {
     let seed = |busy: bool, entropy: u8| {
         let mut world = World::new(8);

@@ -107,7 +107,8 @@ fn a_zone_of_ones_own_buys_no_seat_in_every_slot() {
 fn admit_silent(world: &mut World, zones: &[&str]) -> BTreeSet<GatewayId> {
     let founders = newest_set(world).len() as u32;
     (founders..).zip(zones).for_each(|(n, zone)| join_in(world, n, zone));
-    world.idle(18);
+    world.down.extend(founders..founders + zones.len() as u32);
+    world.run(18);
     newest_set(world).into_iter().filter(|id| *id >= founders).collect()
 }
 
@@ -154,7 +155,7 @@ fn leavers_stay_while_the_rest_would_have_too_few_slots_to_run() {
     let mut world = founded(4, &[16; 4]);
     let silent = admit_silent(&mut world, &["z0", "z1", "z2", "z3"].repeat(5));
     (0..64).filter(|n| n % 2 == 0).for_each(|n| drop(world.order(n, Action::Leave).unwrap()));
-    world.idle(16);
+    world.run(16);
     assert!(newest_set(&world).len() < 84);
     assert!(share(&duties(&world, 320), |duty| runs_without(&silent, duty)) > 0.25);
 }

@@ -161,6 +161,8 @@ fn kill_25_of_64_gateways(seed: &str, takeovers: u64, max_lag_ms: f64) {
     for rate in ["rate=[[0, 150]]", "rate=[[0, 2000]]"] {
         let settings = [
             seed,
+            // The version is part of the chain's id, from which the duties of the chosen dead are drawn.
+            "genesis.version=3",
             "gateways=64",
             "followers=0",
             "warmup_s=2",
