@@ -105,16 +105,17 @@ export function deriveFate(verifier: Verifier, promise: Evidence, judgement: Jud
     "the winner is not that settled entry",
   );
 
-  if (record && "claim" in record) {
-    const { gateway, paid } = record.claim;
-    const closesHeight = payer(gateway)?.closesHeight ?? null;
-    return paid === null ? { fate: "claimed", gateway, closesHeight } : { fate: "paid", gateway, amount: paid };
-  }
   if (winner?.id === promise.id) return { fate: "settled" };
   if (!winner && block.tip.position.slot <= slot) return { fate: "pending" };
   const signers = certificateOf(promise.backing)?.signatures.map(([signer]) => signer) ?? [];
   const [open] = [verifier.duty(slot).leader.id, ...signers]
     .flatMap((liable) => payer(liable) ?? [])
     .sort((a, b) => a.order - b.order);
+  // Anyone may have claimed for a saved promise as merely signed, and a stake that is open still owes the rest.
+  if (record && "claim" in record && (record.claim.saved || promise.backing === "none" || !open)) {
+    const { gateway, paid } = record.claim;
+    const closesHeight = payer(gateway)?.closesHeight ?? null;
+    return paid === null ? { fate: "claimed", gateway, closesHeight } : { fate: "paid", gateway, amount: paid };
+  }
   return open ? { fate: "claimable", gateway: open.gateway, closesHeight: open.closesHeight } : { fate: "lost" };
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tidewater_client::wire::{At, Cause, ClaimFor, Conviction, Evidence, Judgement, RpcError};
 use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request};
-use tidewater_rules::{Invalid, Level, LostPromise, Offence, Position, Promise, Schedule, SignedHeader, Verify};
+use tidewater_rules::{
+    GatewayId, Invalid, Level, Offence, Position, Promise, Schedule, SignedBlock, SignedHeader, Verify,
+};
 use tidewater_store::Log;
 
 use crate::{ledger::rejected, listener::Peer};
@@ -128,48 +130,52 @@ impl Peer {
     pub async fn claim(&self, ClaimFor { promise, transaction }: ClaimFor) -> Result<bool, RpcError> {
         self.verify(promise.clone()).await?;
         self.report(Evidence::Header(promise.fragment.into())).await?;
-        let ledger = self.backend.ledger();
-        let settled = ledger.block(None).await?.map_or(0, |block| block.value.settled);
-        let winner = self.winner(promise.index, settled).await?;
-        let unsettled = winner.is_none();
-        let loss = winner.clone().map(|winner| LostPromise { saved: promise.clone(), winner });
+        let block = self.backend.ledger().block(None).await?;
+        let winner = self.winner(promise.index, block.as_ref().map_or(0, |block| block.value.settled)).await?;
         let claim = Claim { promise, transaction: transaction.0.into(), winner };
-        let verdict = match ledger.request(Request::Claims(vec![claim])).await? {
-            Outcome::Claims(mut verdicts) => verdicts.pop(),
-            _ => None,
-        };
-        match verdict.ok_or_else(|| RpcError::new(Cause::LedgerUnavailable, "the ledger gave no verdict"))? {
+        let mut verdict = self.verdict(&claim).await?;
+        if let (Err(Rejection::NobodySlashed | Rejection::WindowClosed), Some(block)) = (&verdict, block) {
+            let proofs = self.proofs(&claim, block).await?;
+            let (any, mut opened) = (!proofs.is_empty(), false);
+            for proof in proofs.into_iter().map(Arc::new) {
+                if proof.convicts() {
+                    self.backend.report_offence(proof.clone());
+                }
+                opened |= self.hand_in(proof).await?;
+            }
+            if opened {
+                // That answer asks for a retry, which a stake that has only just opened will take.
+                verdict = Err(Rejection::NobodySlashed);
+            } else if any && verdict == Err(Rejection::WindowClosed) {
+                // That answer is final, and another node may have been a moment faster with the proofs.
+                verdict = self.verdict(&claim).await?;
+            }
+        }
+        match verdict {
             Ok(_) | Err(Rejection::AlreadyClaimed) => Ok(true),
             // A block has settled the index since the latest one was read.
-            Err(Rejection::NotLost) if unsettled => Err(rejected(Rejection::NotSettled)),
-            Err(refusal @ (Rejection::NobodySlashed | Rejection::WindowClosed)) => {
-                // That answer asks for a retry, which a stake that has only just opened will take.
-                Err(rejected(if self.accuse(loss).await? { Rejection::NobodySlashed } else { refusal }))
-            }
+            Err(Rejection::NotLost) if claim.winner.is_none() => Err(rejected(Rejection::NotSettled)),
             Err(rejection) => Err(rejected(rejection)),
         }
     }
 
-    /// Reports the gateways whose rival, old disks or absence lost a promise, so that its claim finds a stake. Returns
-    /// whether the ledger has slashed or charged anyone for it.
-    async fn accuse(&self, loss: Option<LostPromise>) -> Result<bool, RpcError> {
-        let Some(loss) = loss else { return Ok(false) };
-        let (lost, rival) = (loss.saved.fragment, loss.winner.fragment);
-        let mut proofs =
-            Vec::from_iter(rival.conflicts_with(&lost).then_some(Offence::ConflictingHeaders(rival, lost)));
-        if loss.saved.level() == Level::Saved
-            && let Some(takeover) = self.backend.ledger().opening_after(lost.slot).await?
-        {
-            let arms = self.backend.dropped_arms(lost.slot);
-            proofs.extend(self.checked(move |schedule| loss.proofs(schedule, &takeover, &arms)).await?);
-        }
-        let mut opened = false;
-        for proof in proofs.into_iter().map(Arc::new) {
-            if proof.convicts() {
-                self.backend.report_offence(proof.clone());
-            }
-            opened |= self.hand_in(proof).await?;
-        }
-        Ok(opened)
+    async fn verdict(&self, claim: &Claim) -> Result<Result<GatewayId, Rejection>, RpcError> {
+        let verdict = match self.backend.ledger().request(Request::Claims(vec![claim.clone()])).await? {
+            Outcome::Claims(mut verdicts) => verdicts.pop(),
+            _ => None,
+        };
+        verdict.ok_or_else(|| RpcError::new(Cause::LedgerUnavailable, "the ledger gave no verdict"))
+    }
+
+    /// The proofs against the gateways whose rival, old disks or absence lost a promise, with which its claim finds a stake.
+    async fn proofs(&self, claim: &Claim, block: Arc<SignedBlock>) -> Result<Vec<Offence>, RpcError> {
+        let (Claim { promise, winner, .. }, slot) = (claim.clone(), claim.promise.fragment.slot);
+        let is_saved = promise.level() == Level::Saved;
+        let takeover = if is_saved { self.backend.ledger().opening_after(slot).await? } else { None };
+        let arms = self.backend.dropped_arms(slot);
+        self.checked(move |schedule| {
+            Offence::for_lost_promise(schedule, (&promise, winner.as_ref()), &block, &[], takeover.as_ref(), &arms)
+        })
+        .await
     }
 }

@@ -4,14 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_inbox::{Claim, DAY_MS, Outcome, Page, Rejection, Request, Window};
 use tidewater_rules::{
-    ArmVote, Backing, Basis, Block, Epoch, FinalOpening, Fragment, Invalid, LostPromise, Offence, Position, Promise,
-    PublicKey, SLOT_MS, Schedule, Slot,
+    ArmVote, Backing, Basis, Block, Epoch, FinalOpening, Fragment, Invalid, Offence, Position, Promise, PublicKey,
+    Schedule, SignedBlock, Slot,
 };
 
 use crate::{Given, given::Key};
 
-/// A loss for which nobody pays is kept for as long as late claims are taken, in case a proof turns up.
-const KEPT_SLOTS: u64 = DAY_MS / SLOT_MS;
 /// A claim takes over 256 bytes, so this also keeps a request within the ledger's count of claims.
 const REQUEST_BYTES: usize = 1 << 20;
 /// The most epochs that are fetched for one check.
@@ -24,7 +22,7 @@ pub struct Unavailable(pub String);
 /// What claiming needs from outside. Everything that it returns has been verified.
 pub trait Ledger {
     /// The latest block, and its answer to [`tidewater_inbox::Query::PENALTIES`].
-    fn penalties(&mut self) -> Result<(Block, Page), Unavailable>;
+    fn penalties(&mut self) -> Result<(Arc<SignedBlock>, Page), Unavailable>;
     fn epoch(&mut self, slot: Slot) -> Result<Epoch, Unavailable>;
     /// The evidence for an entry that has settled.
     fn settled_promise(&mut self, index: u64) -> Result<Promise, Unavailable>;
@@ -35,14 +33,11 @@ pub trait Ledger {
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable>;
 }
 
-/// How far the search for a suspect's culprits has come.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Search {
-    /// No other entry had taken a promised index when the settled log had this length, and most proofs need one.
-    Waiting {
-        settled: u64,
-    },
-    Done,
+struct Case {
+    /// The block at which it was first looked at.
+    height: u64,
+    /// Whether its proofs have been found and reported.
+    searched: bool,
 }
 
 /// It remembers only what saves work, so a new one can take over at any time.
@@ -50,12 +45,12 @@ pub struct Claimant {
     /// The account that is rewarded for proofs.
     reporter: PublicKey,
     schedule: Schedule,
-    searches: BTreeMap<Key, Search>,
+    cases: BTreeMap<Key, Case>,
 }
 
 impl Claimant {
     pub fn new(schedule: Schedule, reporter: PublicKey) -> Claimant {
-        Claimant { reporter, schedule, searches: BTreeMap::new() }
+        Claimant { reporter, schedule, cases: BTreeMap::new() }
     }
 
     /// Does what the latest block allows for each suspect in turn, and calls `release` with those that need no more.
@@ -65,18 +60,26 @@ impl Claimant {
         suspects: &[Arc<Given>],
         mut release: impl FnMut(&Given),
     ) -> Result<(), Unavailable> {
-        let known = |given: &Arc<Given>| Some((given.key(), *self.searches.get(&given.key())?));
-        self.searches = suspects.iter().filter_map(known).collect();
+        let known = |given: &Arc<Given>| self.cases.remove_entry(&given.key());
+        self.cases = suspects.iter().filter_map(known).collect();
         let Some(oldest) = suspects.iter().map(|given| given.slot()).min() else { return Ok(()) };
         self.schedule.forget_before(oldest);
         let (block, penalties) = ledger.penalties()?;
-        let settled_slot = block.tip.position.slot;
-        for given in suspects.iter().filter(|given| given.slot() < settled_slot) {
-            if self.pursue(ledger, given, &block, &penalties)? || settled_slot - given.slot() > KEPT_SLOTS {
-                release(given);
+        let Block { height, tip, .. } = block.value;
+        // A loss for which nobody pays is kept for as long as late claims are taken, in case a proof turns up. The ledger
+        // counts that day in blocks, so that no stall uses it up.
+        let day = DAY_MS.div_ceil(self.schedule.genesis().block_ms);
+        let mut outcome = Ok(());
+        for given in suspects.iter().filter(|given| given.slot() < tip.position.slot) {
+            let since = self.cases.entry(given.key()).or_insert(Case { height, searched: false }).height;
+            match self.pursue(ledger, given, &block, &penalties) {
+                Ok(finished) if finished || height > since + day => release(given),
+                Ok(_) => {}
+                // Unless the whole ledger is gone, one suspect's trouble must not hold up the others.
+                Err(error) => outcome = ledger.penalties().map(|_| Err(error))?,
             }
         }
-        Ok(())
+        outcome
     }
 
     /// Returns whether each of the promises has been kept, claimed for, or refused for good.
@@ -84,33 +87,22 @@ impl Claimant {
         &mut self,
         ledger: &mut impl Ledger,
         given: &Given,
-        block: &Block,
+        block: &Arc<SignedBlock>,
         penalties: &Page,
     ) -> Result<bool, Unavailable> {
         let payer = self.with_epochs(ledger, |schedule| penalties.payer_for(schedule, given.slot(), &given.backing))?;
         let window = payer.flatten().and_then(|payer| payer.window);
-        let search = self.searches.get(&given.key());
-        let must_search = match search {
-            Some(Search::Waiting { settled }) => *settled < block.settled,
-            Some(Search::Done) => false,
-            None => true,
-        };
+        let must_search = self.cases.get(&given.key()).is_none_or(|case| !case.searched);
         if window.is_none() && !must_search {
             return Ok(false);
         }
-        let claims = claims(ledger, given, block)?;
-        if claims.is_empty() {
-            return Ok(true);
-        }
+        let claims = claims(ledger, given, &block.value)?;
+        let Some(first) = claims.first() else { return Ok(true) };
         let mut has_payer = window.is_some();
         if must_search {
-            let loss = claims
-                .iter()
-                .find_map(|claim| Some(LostPromise { winner: claim.winner.clone()?, saved: claim.promise.clone() }));
-            let proofs = self.proofs(ledger, given, loss.as_ref())?;
+            let proofs = self.proofs(ledger, first, block)?;
             has_payer |= self.report(ledger, proofs, penalties, window == Some(Window::First))?;
-            let search = if loss.is_some() { Search::Done } else { Search::Waiting { settled: block.settled } };
-            self.searches.insert(given.key(), search);
+            self.cases.entry(given.key()).and_modify(|case| case.searched = true);
         }
         if has_payer { hand_in(ledger, claims) } else { Ok(false) }
     }
@@ -119,29 +111,24 @@ impl Claimant {
     fn proofs(
         &mut self,
         ledger: &mut impl Ledger,
-        given: &Given,
-        loss: Option<&LostPromise>,
+        claim: &Claim,
+        block: &Arc<SignedBlock>,
     ) -> Result<Vec<Offence>, Unavailable> {
-        let mut rivals = vec![*ledger.settled_from(given.header.position())?.0.header()];
-        rivals.extend(loss.map(|loss| loss.winner.fragment));
-        let (next, backing) = ledger.settled_from(Position { slot: given.slot() + 1, sequence: 0 })?;
+        let lost = claim.promise.fragment;
+        let mut rivals = vec![*ledger.settled_from(lost.position())?.0.header()];
+        let (next, backing) = ledger.settled_from(Position { slot: lost.slot + 1, sequence: 0 })?;
         if let Some(Basis::Closing(closing)) = next.opening().map(|opening| &opening.basis) {
             rivals.push(*ledger.settled_from(closing.position())?.0.header());
         }
-        let rival = rivals.into_iter().find(|rival| rival.conflicts_with(&given.header));
-        let mut proofs = Vec::from_iter(rival.map(|rival| Offence::ConflictingHeaders(rival, given.header)));
-        if let (Some(loss), Some(opening)) = (loss, next.opening()) {
-            let takeover = FinalOpening { header: *next.header(), backing, opening: opening.clone() };
-            let arms = ledger.dropped_arms(given.slot());
-            let found = self.with_epochs(ledger, |schedule| loss.proofs(schedule, &takeover, &arms))?;
-            proofs.extend(found.unwrap_or_default());
-        }
-        Ok(proofs)
+        let takeover =
+            next.opening().map(|opening| FinalOpening { header: *next.header(), backing, opening: opening.clone() });
+        let (loss, arms) = ((&claim.promise, claim.winner.as_ref()), ledger.dropped_arms(lost.slot));
+        let find =
+            |schedule: &Schedule| Offence::for_lost_promise(schedule, loss, block, &rivals, takeover.as_ref(), &arms);
+        Ok(self.with_epochs(ledger, find)?.unwrap_or_default())
     }
 
     /// Reports every contradiction, and a sign-off only if nobody else pays. Returns whether that has opened a pool.
-    ///
-    /// One proof of a sign-off is enough. It charges all the absent witnesses.
     fn report(
         &self,
         ledger: &mut impl Ledger,
@@ -149,13 +136,11 @@ impl Claimant {
         penalties: &Page,
         is_covered: bool,
     ) -> Result<bool, Unavailable> {
-        let is_sign_off = |proof: &Offence| matches!(proof, Offence::SignedOff { .. });
         let is_slashed = |id| penalties.slashings.iter().any(|slashing| slashing.gateway == id);
-        proofs.retain(|proof| !proof.offender(&self.schedule).is_ok_and(is_slashed));
-        proofs.sort_by_key(is_sign_off);
+        proofs.retain(|proof| !(proof.convicts() && proof.offender(&self.schedule).is_ok_and(is_slashed)));
         let mut opened = false;
         for proof in proofs {
-            if is_sign_off(&proof) && (is_covered || opened) {
+            if !proof.convicts() && (is_covered || opened) {
                 break;
             }
             let verdict = ledger.submit(Request::Report { offence: Arc::new(proof), reporter: self.reporter })?;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_rules::{Batch, Block, GatewayId, Hash, Invalid, Level, Promise, PublicKey, Schedule, Slot, Transaction};
 
 use crate::{
-    ClaimRecord, Page, Rejection,
+    ClaimRecord, Page, Payer, Rejection,
     payer::liable,
     rejection::{ensure, valid},
 };
@@ -95,11 +95,6 @@ pub(crate) fn check(schedule: &Schedule, claims: &[Claim]) -> Result<Vec<Result<
     Ok(losses.into_iter().map(|loss| loss.and_then(&mut signed)).collect())
 }
 
-/// Whether the settled log has moved past `slot` and is still too short to have entry `index`.
-pub(crate) fn left_vacant(block: &Block, slot: Slot, index: u64) -> bool {
-    block.tip.position.slot > slot && block.settled <= index
-}
-
 /// What became of a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "fate", rename_all = "snake_case")]
@@ -138,19 +133,20 @@ impl Fate {
         record: Option<&ClaimRecord>,
     ) -> Result<Fate, Invalid> {
         let slot = promise.fragment.slot;
-        if let Some(&ClaimRecord { gateway, paid, .. }) = record {
-            let closes_height =
-                penalties.payer(gateway, slot).and_then(|payer| payer.closes_height(schedule.genesis()));
-            return Ok(paid.map_or(Fate::Claimed { gateway, closes_height }, |amount| Fate::Paid { gateway, amount }));
-        }
         match settled_id {
             Some(id) if id == promise.id => return Ok(Fate::Settled),
-            None if !left_vacant(block, slot, promise.index) => return Ok(Fate::Pending),
+            None if !block.leaves_vacant(slot, promise.index) => return Ok(Fate::Pending),
             _ => {}
         }
-        Ok(penalties.payer_for(schedule, slot, &promise.backing)?.map_or(Fate::Lost, |payer| Fate::Claimable {
-            gateway: payer.gateway,
-            closes_height: payer.closes_height(schedule.genesis()),
-        }))
+        let (genesis, open) = (schedule.genesis(), penalties.payer_for(schedule, slot, &promise.backing)?);
+        // Anyone may have claimed for it as merely signed, and a stake that is open still owes the rest.
+        let owes_more = |record: &ClaimRecord| promise.level() >= Level::Saved && !record.saved && open.is_some();
+        if let Some(&ClaimRecord { gateway, paid, .. }) = record.filter(|record| !owes_more(record)) {
+            let closes_height = penalties.payer(gateway, slot).and_then(|payer| payer.closes_height(genesis));
+            return Ok(paid.map_or(Fate::Claimed { gateway, closes_height }, |amount| Fate::Paid { gateway, amount }));
+        }
+        let claimable =
+            |payer: Payer| Fate::Claimable { gateway: payer.gateway, closes_height: payer.closes_height(genesis) };
+        Ok(open.map_or(Fate::Lost, claimable))
     }
 }

@@ -24,8 +24,8 @@ pub enum Command {
         offence: Arc<Offence>,
         reporter: PublicKey,
     },
-    /// The verdict of the check on each claim of a request.
-    Claims(Vec<Result<Loss, Rejection>>),
+    /// [`Command::Claims`] as releases up to 0.2.0 have stored it. They raised no claim that had been paid.
+    ClaimsRaisingUnpaid(Vec<Result<Loss, Rejection>>),
     /// [`Command::Seal`] as releases up to 0.2.0 have stored it. They changed the set without a look at the draw,
     /// and also while nothing settled.
     SealWithoutTrialDraw {
@@ -41,6 +41,8 @@ pub enum Command {
     Seal {
         entropy: Hash,
     },
+    /// The verdict of the check on each claim of a request.
+    Claims(Vec<Result<Loss, Rejection>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -1,7 +1,9 @@
 //! When a pool pays its claims, and how much. Slashings and charges follow the same rules.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::Genesis;
+use tidewater_rules::{Genesis, Hash, Slot};
 
 use crate::{ClaimRecord, accounts::Accounts};
 
@@ -82,6 +84,9 @@ pub(crate) struct Rates {
     pub signed: u64,
 }
 
+/// What unpaid claims for saved promises have been paid already, as signed ones.
+pub(crate) type Advances = BTreeMap<(Hash, Slot), u64>;
+
 /// What one window has paid.
 pub(crate) struct Payment {
     pub rates: Rates,
@@ -94,14 +99,24 @@ impl Rates {
     }
 
     /// Pays `claims` out of `budget` at these rates or, if it runs short, in equal shares with saved promises first.
-    pub fn pay(self, budget: u64, claims: Vec<&mut ClaimRecord>, accounts: &mut Accounts) -> Payment {
+    pub fn pay(
+        self,
+        budget: u64,
+        claims: Vec<&mut ClaimRecord>,
+        advances: &mut Advances,
+        accounts: &mut Accounts,
+    ) -> Payment {
         let saved_claims = claims.iter().filter(|claim| claim.saved).count() as u64;
         let signed_claims = claims.len() as u64 - saved_claims;
         let saved = self.saved.min(budget / saved_claims.max(1));
         let signed = self.signed.min((budget - saved * saved_claims) / signed_claims.max(1));
+        let mut total = 0;
         for claim in claims {
-            accounts.credit(claim.sender, *claim.paid.insert(if claim.saved { saved } else { signed }));
+            let advance = advances.remove(&(claim.id, claim.slot)).unwrap_or(0);
+            let due = *claim.paid.insert(if claim.saved { saved } else { signed }.max(advance)) - advance;
+            accounts.credit(claim.sender, due);
+            total += due;
         }
-        Payment { rates: Rates { saved, signed }, total: saved * saved_claims + signed * signed_claims }
+        Payment { rates: Rates { saved, signed }, total }
     }
 }

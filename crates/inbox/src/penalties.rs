@@ -9,8 +9,7 @@ use tidewater_rules::{Block, GatewayId, Genesis, Hash, Offence, PublicKey, Slot}
 use crate::{
     Charge, Gateway, Loss, Payer, Rejection, Share, Slashing, Standing, Window,
     accounts::Accounts,
-    claim::left_vacant,
-    payment::{Rates, Split, late_blocks},
+    payment::{Advances, Rates, Split, late_blocks},
     registry::Registry,
     rejection::ensure,
 };
@@ -41,6 +40,16 @@ pub(crate) struct Penalties {
     /// A snapshot has this at its end.
     #[borsh(skip)]
     pub v2: Version2,
+    /// And this.
+    #[borsh(skip)]
+    pub advances: Advances,
+}
+
+/// Which earlier claims for a signed promise a claim for the saved one replaces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Raising {
+    Unpaid,
+    Any,
 }
 
 /// What version 2 of the snapshot has added.
@@ -195,13 +204,15 @@ impl Penalties {
     }
 
     /// Records a claim, or raises one from signed to saved. `block` is the last one sealed.
-    pub fn claim(&mut self, loss: &Loss, block: Option<&Block>) -> Result<GatewayId, Rejection> {
+    pub fn claim(&mut self, loss: &Loss, block: Option<&Block>, raising: Raising) -> Result<GatewayId, Rejection> {
         let Loss { id, slot, index, sender, saved, .. } = *loss;
         let block = block.ok_or(Rejection::NotSettled)?;
         let unshown = if index < block.settled { Rejection::NotLost } else { Rejection::NotSettled };
-        ensure(loss.displaced || left_vacant(block, slot, index), unshown)?;
+        ensure(loss.displaced || block.leaves_vacant(slot, index), unshown)?;
         let earlier = self.claims.get(&(id, slot)).copied();
-        ensure(earlier.is_none_or(|e| saved && !e.saved && e.paid.is_none()), Rejection::AlreadyClaimed)?;
+        let raises =
+            |earlier: ClaimRecord| saved && !earlier.saved && (earlier.paid.is_none() || raising == Raising::Any);
+        ensure(earlier.is_none_or(raises), Rejection::AlreadyClaimed)?;
 
         let charge = self.v2.charges.get(&slot);
         let mut payers = loss.liable.iter().filter_map(|id| Payer::of(*id, self.slashings.get(id), charge)).peekable();
@@ -215,6 +226,7 @@ impl Penalties {
         *count += 1;
         if let Some(earlier) = earlier {
             self.slashings.entry(earlier.gateway).and_modify(|slashing| slashing.signed_claims -= 1);
+            self.advances.extend(earlier.paid.map(|paid| ((id, slot), paid)));
         }
         self.claims.insert((id, slot), ClaimRecord { id, slot, sender, saved, gateway, paid: None });
         Ok(gateway)
@@ -229,7 +241,7 @@ impl Penalties {
             let is_due = |claim: &&mut ClaimRecord| claim.gateway == slashing.gateway && claim.paid.is_none();
             let claims = self.claims.values_mut().filter(is_due).collect();
             let rates = self.v2.first_rates.remove(&slashing.gateway).unwrap_or(Rates::full(slashing.stake));
-            let payment = rates.pay(window.budget(block.genesis, slashing.pool), claims, accounts);
+            let payment = rates.pay(window.budget(block.genesis, slashing.pool), claims, &mut self.advances, accounts);
             slashing.pool -= payment.total;
             slashing.paid += payment.total;
             slashing.closed = true;
@@ -252,7 +264,7 @@ impl Penalties {
                 let available = charge.pool.min(charge.witnesses.iter().map(|share| means(share.gateway)).sum());
                 let claims = unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot);
                 let rates = Rates { saved: charge.rate, signed: 0 };
-                let payment = rates.pay(window.budget(block.genesis, available), claims, accounts);
+                let payment = rates.pay(window.budget(block.genesis, available), claims, &mut self.advances, accounts);
                 for debit in charge.divide(payment.total, means) {
                     registry.gateways.entry(debit.gateway).and_modify(|gateway| gateway.stake -= debit.paid);
                     *self.v2.charged.entry(debit.gateway).or_default() += debit.paid;

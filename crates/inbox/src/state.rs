@@ -16,14 +16,14 @@ use crate::{
     epochs::{self, Sealer},
     horizon::Horizon,
     payment::late_blocks,
-    penalties::{Penalties, Report, Sealing},
+    penalties::{Penalties, Raising, Report, Sealing},
     query::View,
     registry::Registry,
     rejection::ensure,
 };
 
 /// The version of a snapshot. Version 1 ends before the charges.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// The least balance that a transfer may leave is one part in this many of the stake.
 const DUST_PARTS: u64 = 10_000;
 
@@ -87,7 +87,8 @@ impl State {
                 self.accounts.credit(reporter, reward);
                 Ok(Outcome::Slashed(offender))
             }
-            Command::Claims(losses) => Ok(Outcome::Claims(losses.into_iter().map(|loss| self.claim(&loss?)).collect())),
+            Command::Claims(losses) => Ok(self.claim(losses, Raising::Any)),
+            Command::ClaimsRaisingUnpaid(losses) => Ok(self.claim(losses, Raising::Unpaid)),
         }
     }
 
@@ -111,9 +112,12 @@ impl State {
         ensure(recent, Rejection::UnknownSlot(slot))
     }
 
-    fn claim(&mut self, loss: &Loss) -> Result<GatewayId, Rejection> {
-        self.require_recent(loss.slot)?;
-        self.penalties.claim(loss, self.last.as_ref().map(|(block, _)| block))
+    fn claim(&mut self, losses: Vec<Result<Loss, Rejection>>, raising: Raising) -> Outcome {
+        let mut claim = |loss: Loss| {
+            self.require_recent(loss.slot)?;
+            self.penalties.claim(&loss, self.last.as_ref().map(|(block, _)| block), raising)
+        };
+        Outcome::Claims(losses.into_iter().map(|loss| loss.and_then(&mut claim)).collect())
     }
 
     fn post(&mut self, batch: &BatchSummary, time_ms: u64) -> Result<Outcome, Rejection> {
@@ -314,7 +318,7 @@ impl BorshSerialize for State {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (VERSION, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
-        (&self.penalties.v2, self.horizon).serialize(writer)
+        (&self.penalties.v2, self.horizon, &self.penalties.advances).serialize(writer)
     }
 }
 
@@ -330,6 +334,9 @@ impl BorshDeserialize for State {
         let mut state = State { schedule, inbox, registry, accounts, penalties, horizon, period, last };
         if version > 1 {
             (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        if version > 2 {
+            state.penalties.advances = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }

@@ -14,7 +14,7 @@ use tidewater_claimant::{Book, Claimant, Given, Ledger, Unavailable};
 use tidewater_inbox::{Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error, Page};
 use tidewater_protocol::Promised;
-use tidewater_rules::{ArmVote, Backing, Block, Epoch, Fragment, Level, Position, Promise, Slot};
+use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Level, Position, Promise, SignedBlock, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 use tokio::runtime::Runtime;
@@ -197,8 +197,8 @@ impl Remote {
 }
 
 impl Ledger for Remote {
-    fn penalties(&mut self) -> Result<(Block, tidewater_inbox::Page), Unavailable> {
-        required(self.runtime.block_on(self.client.query(Query::PENALTIES))).map(|(block, page)| (block.value, page))
+    fn penalties(&mut self) -> Result<(Arc<SignedBlock>, tidewater_inbox::Page), Unavailable> {
+        required(self.runtime.block_on(self.client.query(Query::PENALTIES)))
     }
 
     fn epoch(&mut self, slot: Slot) -> Result<Epoch, Unavailable> {

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, ChainId, Epoch, FragmentId, Hash, Invalid, Purpose, Schedule, SecretKey, Signature, Verify,
+    Batch, ChainId, Epoch, FragmentId, Hash, Invalid, Purpose, Schedule, SecretKey, Signature, Slot, Verify,
     error::{require, require_count},
 };
 
@@ -24,6 +24,13 @@ pub struct Block {
     pub fragments_root: Hash,
     /// Commits to the registry, the balances and the slashings after this block.
     pub state_root: Hash,
+}
+
+impl Block {
+    /// Whether the settled log has moved past `slot` and is still too short to have entry `index`.
+    pub fn leaves_vacant(&self, slot: Slot, index: u64) -> bool {
+        self.tip.position.slot > slot && self.settled <= index
+    }
 }
 
 /// Something that a majority of the ledger's replicas sign once it is committed.

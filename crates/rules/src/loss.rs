@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ArmVote, Backing, Basis, Batch, Certificate, FragmentId, GatewayId, Invalid, Level, Offence, Opening, Promise,
-    Schedule, Seal, SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require, walk::Counting,
+    Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require,
+    walk::Counting,
 };
 
 /// A saved promise, and the final or settled entry that has its index instead.
@@ -44,12 +45,85 @@ impl Verify for FinalOpening {
     }
 }
 
+/// What shows that a saved promise was not kept.
+#[derive(Clone, Copy)]
+pub(crate) enum Harm<'a> {
+    Displaced(&'a Promise),
+    /// On an idle chain no other entry ever takes its index.
+    Vacant(&'a Arc<SignedBlock>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Loss<'a> {
+    pub saved: &'a Promise,
+    pub harm: Harm<'a>,
+}
+
+impl Verify for Loss<'_> {
+    fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
+        self.saved.collect(schedule, batch)?;
+        match self.harm {
+            Harm::Displaced(winner) => winner.collect(schedule, batch),
+            Harm::Vacant(block) => block.collect(schedule, batch),
+        }
+    }
+}
+
 impl LostPromise {
-    /// The certificate that saved the promise, if another transaction did take its index.
+    pub(crate) fn loss(&self) -> Loss<'_> {
+        Loss { saved: &self.saved, harm: Harm::Displaced(&self.winner) }
+    }
+
+    /// The proofs that follow from the first opening after the promise's slot: against the witnesses whose seals denied
+    /// it, those that a sign-off did without, and the signers of `arms` whose seals made the slot pass for empty.
+    pub fn proofs(
+        &self,
+        schedule: &Schedule,
+        takeover: &FinalOpening,
+        arms: &[ArmVote],
+    ) -> Result<Vec<Offence>, Invalid> {
+        self.loss().proofs(schedule, takeover, arms)
+    }
+}
+
+impl Offence {
+    /// All that has to be reported for a promise that `block` has not kept. `winner` is the settled entry at its index,
+    /// `rivals` are settled headers that its own may conflict with, and the rest is as for [`LostPromise::proofs`].
+    ///
+    /// A sign-off comes last and only once, since one proof charges all the absent witnesses.
+    pub fn for_lost_promise(
+        schedule: &Schedule,
+        (promise, winner): (&Promise, Option<&Promise>),
+        block: &Arc<SignedBlock>,
+        rivals: &[SignedHeader],
+        takeover: Option<&FinalOpening>,
+        arms: &[ArmVote],
+    ) -> Result<Vec<Offence>, Invalid> {
+        let mut rivals = rivals.iter().chain(winner.map(|winner| &winner.fragment));
+        let rival = rivals.find(|rival| rival.conflicts_with(&promise.fragment));
+        let mut proofs = Vec::from_iter(rival.map(|rival| Offence::ConflictingHeaders(*rival, promise.fragment)));
+        if let Some(takeover) = takeover {
+            let loss = Loss { saved: promise, harm: winner.map_or(Harm::Vacant(block), Harm::Displaced) };
+            let (lies, sign_offs): (Vec<_>, Vec<_>) =
+                loss.proofs(schedule, takeover, arms)?.into_iter().partition(Offence::convicts);
+            proofs.extend(lies.into_iter().chain(sign_offs.into_iter().take(1)));
+        }
+        Ok(proofs)
+    }
+}
+
+impl Loss<'_> {
+    /// The certificate that saved the promise, if the harm is shown.
     pub(crate) fn certificate(&self) -> Option<&Certificate> {
-        let LostPromise { saved, winner } = self;
+        let saved = self.saved;
         let Backing::Certificate { certificate, .. } = &saved.backing else { return None };
-        (winner.level() >= Level::Final && winner.index == saved.index && winner.id != saved.id).then_some(certificate)
+        let is_shown = match self.harm {
+            Harm::Displaced(winner) => {
+                winner.level() >= Level::Final && winner.index == saved.index && winner.id != saved.id
+            }
+            Harm::Vacant(block) => block.value.leaves_vacant(saved.fragment.slot, saved.index),
+        };
+        is_shown.then_some(certificate)
     }
 
     /// Whether `takeover` is of a later slot, starts at the promise's index or below, and has no floor that reaches it.
@@ -94,25 +168,33 @@ impl LostPromise {
         Ok(seal)
     }
 
-    /// The proofs that follow from the first opening after the promise's slot: against the witnesses whose seals denied
-    /// it, those that a sign-off did without, and the signers of `arms` whose seals made the slot pass for empty.
-    pub fn proofs(
-        &self,
-        schedule: &Schedule,
-        takeover: &FinalOpening,
-        arms: &[ArmVote],
-    ) -> Result<Vec<Offence>, Invalid> {
-        let (loss, boxed) = (|| Box::new(self.clone()), || Box::new(takeover.clone()));
+    /// The proof against a signer that denied this statement or, if there is none, against an absent `witness`.
+    fn accuse(&self, witness: GatewayId, denied: Option<Statement>, takeover: &FinalOpening) -> Offence {
+        let (saved, takeover) = (self.saved.clone(), Box::new(takeover.clone()));
+        match self.harm {
+            Harm::Displaced(winner) => {
+                let loss = Box::new(LostPromise { saved, winner: winner.clone() });
+                match denied {
+                    Some(denied) => Offence::LostBySeal { denied, loss, takeover },
+                    None => Offence::SignedOff { witness, loss, takeover },
+                }
+            }
+            Harm::Vacant(block) => {
+                let (saved, block) = (Box::new(saved), block.clone());
+                match denied {
+                    Some(denied) => Offence::VacatedBySeal { denied, saved, block, takeover },
+                    None => Offence::VacatedBySignOff { witness, saved, block, takeover },
+                }
+            }
+        }
+    }
+
+    fn proofs(&self, schedule: &Schedule, takeover: &FinalOpening, arms: &[ArmVote]) -> Result<Vec<Offence>, Invalid> {
         let denial = |denied: Statement| match takeover.seal_of(denied.signer()) {
             Some(seal) if denied.convicts(seal) => Offence::FalseSeal { seal: seal.clone(), denied, loss: None },
-            _ => Offence::LostBySeal { denied, loss: loss(), takeover: boxed() },
+            _ => self.accuse(denied.signer(), Some(denied), takeover),
         };
-        let accuse = |vote: Vote| {
-            [
-                denial(Statement::Vote(vote)),
-                Offence::SignedOff { witness: vote.signer, loss: loss(), takeover: boxed() },
-            ]
-        };
+        let accuse = |vote: Vote| [denial(Statement::Vote(vote)), self.accuse(vote.signer, None, takeover)];
         let votes = self.certificate().into_iter().flat_map(Certificate::votes).flat_map(accuse);
         let mut proofs = Vec::new();
         for offence in votes.chain(arms.iter().map(|vote| denial(Statement::Arm(*vote)))) {

@@ -7,8 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Header, Invalid, LostPromise, Schedule, Seal,
-    SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
+    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Header, Invalid, LostPromise, Promise, Schedule,
+    Seal, SignedBlock, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
+    error::require,
+    loss::{Harm, Loss},
 };
 
 /// The most headers that a proof may use to connect two receipts.
@@ -32,6 +34,10 @@ pub enum Offence {
     /// A seal denies a vote of its own signer, and a takeover that counted it dropped a saved promise. An old backup can be
     /// to blame for a denial from before a restart, so that convicts only in this way.
     LostBySeal { denied: Statement, loss: Box<LostPromise>, takeover: Box<FinalOpening> },
+    /// [`Offence::SignedOff`] for a promise whose index `block` leaves vacant.
+    VacatedBySignOff { witness: GatewayId, saved: Box<Promise>, block: Arc<SignedBlock>, takeover: Box<FinalOpening> },
+    /// [`Offence::LostBySeal`] for such a promise.
+    VacatedBySeal { denied: Statement, saved: Box<Promise>, block: Arc<SignedBlock>, takeover: Box<FinalOpening> },
 }
 
 /// Shows that one fragment is no ancestor of another. Two at the same position need no headers.
@@ -115,7 +121,7 @@ fn denies(seal: &Seal, kind: VoteKind, fragment: &FragmentId) -> bool {
 }
 
 /// Whether the promise was lost, and owning up to `denied` would have shown its fragment or its slot.
-fn is_due_to(loss: &LostPromise, seal: &Seal, denied: &Statement) -> bool {
+fn is_due_to(loss: &Loss, seal: &Seal, denied: &Statement) -> bool {
     let lost = loss.saved.fragment.id();
     loss.certificate().is_some_and(|certificate| match denied {
         Statement::Vote(vote) => vote.fragment == certificate.header.id() && denies(seal, vote.kind, &lost),
@@ -124,26 +130,40 @@ fn is_due_to(loss: &LostPromise, seal: &Seal, denied: &Statement) -> bool {
 }
 
 impl Offence {
+    /// The loss that it rests on, if it needs one, and the takeover that caused it.
+    fn loss(&self) -> Option<(Loss<'_>, &FinalOpening)> {
+        match self {
+            Offence::SignedOff { loss, takeover, .. } | Offence::LostBySeal { loss, takeover, .. } => {
+                Some((loss.loss(), takeover))
+            }
+            Offence::VacatedBySignOff { saved, block, takeover, .. }
+            | Offence::VacatedBySeal { saved, block, takeover, .. } => {
+                Some((Loss { saved, harm: Harm::Vacant(block) }, takeover))
+            }
+            _ => None,
+        }
+    }
+
     pub fn offender(&self, schedule: &Schedule) -> Result<GatewayId, Invalid> {
         Ok(match self {
             Offence::ConflictingHeaders(header, _) => schedule.duty(header.slot)?.leader,
             Offence::ConflictingReceipts { low, .. } => low.signer,
             Offence::ConflictingArms { armed, .. } => armed.signer,
             Offence::FalseSeal { seal, .. } => seal.signer,
-            Offence::SignedOff { witness, .. } => *witness,
-            Offence::LostBySeal { denied, .. } => denied.signer(),
+            Offence::SignedOff { witness, .. } | Offence::VacatedBySignOff { witness, .. } => *witness,
+            Offence::LostBySeal { denied, .. } | Offence::VacatedBySeal { denied, .. } => denied.signer(),
         })
     }
 
     /// Whether it takes its offender's stake and bars it from leading. A sign-off does neither, since being cut off is no
     /// lie: the [`Offence::absent_witnesses`] only pay its victims.
     pub fn convicts(&self) -> bool {
-        !matches!(self, Offence::SignedOff { .. })
+        !matches!(self, Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. })
     }
 
     /// For a sign-off, all those signers of the lost promise's receipts that its takeover did without.
     pub fn absent_witnesses(&self) -> Vec<GatewayId> {
-        let Offence::SignedOff { loss, takeover, .. } = self else { return Vec::new() };
+        let Some((loss, takeover)) = self.loss().filter(|_| !self.convicts()) else { return Vec::new() };
         let signers = loss.certificate().into_iter().flat_map(Certificate::votes).map(|vote| vote.signer);
         signers.filter(|signer| loss.went_unheard(*signer, takeover)).collect()
     }
@@ -154,8 +174,11 @@ impl Offence {
             Offence::ConflictingHeaders(header, _) => header.slot,
             Offence::ConflictingReceipts { low, .. } => low.fragment.position.slot,
             Offence::ConflictingArms { armed, .. } => armed.slot,
-            Offence::FalseSeal { denied, .. } | Offence::LostBySeal { denied, .. } => denied.slot(),
+            Offence::FalseSeal { denied, .. }
+            | Offence::LostBySeal { denied, .. }
+            | Offence::VacatedBySeal { denied, .. } => denied.slot(),
             Offence::SignedOff { loss, .. } => loss.saved.fragment.slot,
+            Offence::VacatedBySignOff { saved, .. } => saved.fragment.slot,
         }
     }
 
@@ -165,12 +188,14 @@ impl Offence {
             Offence::ConflictingHeaders(..) => "conflicting_headers",
             Offence::ConflictingReceipts { .. } => "conflicting_receipts",
             Offence::ConflictingArms { .. } => "conflicting_arms",
-            Offence::FalseSeal { denied, .. } | Offence::LostBySeal { denied, .. } => match denied {
+            Offence::FalseSeal { denied, .. }
+            | Offence::LostBySeal { denied, .. }
+            | Offence::VacatedBySeal { denied, .. } => match denied {
                 Statement::Arm(_) => "denied_arm",
                 Statement::Vote(Vote { kind: VoteKind::Receipt, .. }) => "denied_receipt",
                 Statement::Vote(Vote { kind: VoteKind::Checkpoint, .. }) => "denied_checkpoint",
             },
-            Offence::SignedOff { .. } => "signed_off",
+            Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. } => "signed_off",
         }
     }
 
@@ -186,10 +211,14 @@ impl Offence {
                 armed.signer == denial.signer && denial.previous < armed.slot && armed.slot < denial.slot
             }
             Offence::FalseSeal { seal, denied, loss } => loss.is_none() && denied.convicts(seal),
-            Offence::SignedOff { witness, loss, takeover } => loss.went_unheard(*witness, takeover),
-            Offence::LostBySeal { denied, loss, takeover } => {
-                let hid = |seal: &Arc<SignedSeal>| denied.is_denied_by(seal) && is_due_to(loss, seal, denied);
-                takeover.seal_of(denied.signer()).is_some_and(hid) && loss.is_passed_over_by(takeover)
+            Offence::SignedOff { witness, .. } | Offence::VacatedBySignOff { witness, .. } => {
+                self.loss().is_some_and(|(loss, takeover)| loss.went_unheard(*witness, takeover))
+            }
+            Offence::LostBySeal { denied, .. } | Offence::VacatedBySeal { denied, .. } => {
+                self.loss().is_some_and(|(loss, takeover)| {
+                    let hid = |seal: &Arc<SignedSeal>| denied.is_denied_by(seal) && is_due_to(&loss, seal, denied);
+                    takeover.seal_of(denied.signer()).is_some_and(hid) && loss.is_passed_over_by(takeover)
+                })
             }
         }
     }
@@ -207,13 +236,17 @@ impl Verify for Offence {
                 seal.collect_signature(schedule, batch)?;
                 vec![denied.signed()]
             }
-            Offence::SignedOff { loss, takeover, .. } => {
+            Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. } => {
+                let (loss, takeover) = self.loss().expect("it rests on a loss");
                 loss.require_sign_off(takeover, schedule)?;
-                vec![&**takeover, &loss.saved, &loss.winner]
+                loss.collect(schedule, batch)?;
+                vec![takeover]
             }
-            Offence::LostBySeal { denied, loss, takeover } => {
+            Offence::LostBySeal { denied, .. } | Offence::VacatedBySeal { denied, .. } => {
+                let (loss, takeover) = self.loss().expect("it rests on a loss");
                 loss.require_reliance(denied, takeover, schedule)?.collect_signature(schedule, batch)?;
-                vec![denied.signed(), &**takeover, &loss.saved, &loss.winner]
+                loss.collect(schedule, batch)?;
+                vec![denied.signed(), takeover]
             }
         };
         parts.into_iter().try_for_each(|part| part.collect(schedule, batch))

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_claimant::{Book, Claimant, Given, Unavailable};
 use tidewater_inbox::{Outcome, Page, Query, Rejection, Request};
 use tidewater_protocol::{Machine, Promised};
-use tidewater_rules::{ArmVote, Backing, Block, Epoch, Fragment, Position, Promise, Slot};
+use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Position, Promise, SignedBlock, Slot};
 
 use crate::{host::Host, ledger::Ledger, world::World};
 
@@ -69,10 +69,11 @@ fn required<T>(answer: Option<T>) -> Result<T, Unavailable> {
 }
 
 impl tidewater_claimant::Ledger for Line<'_> {
-    fn penalties(&mut self) -> Result<(Block, Page), Unavailable> {
-        let block = *required(self.ledger.state.block())?;
+    fn penalties(&mut self) -> Result<(Arc<SignedBlock>, Page), Unavailable> {
+        let block = required(self.ledger.latest())?;
         let answer = required(self.ledger.state.answer(&Query::PENALTIES))?;
-        Ok((block, answer.verify(&Query::PENALTIES, &block).expect("the inbox's answers verify")))
+        let page = answer.verify(&Query::PENALTIES, &block.value).expect("the inbox's answers verify");
+        Ok((block, page))
     }
 
     fn epoch(&mut self, slot: Slot) -> Result<Epoch, Unavailable> {

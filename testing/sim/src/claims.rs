@@ -77,7 +77,7 @@ impl World<'_> {
             if settled_id.is_some() || block.tip.position.slot > slot {
                 self.claims.lost.insert((ticket, slot));
                 self.claims.payable.insert((promise.id, slot));
-                if self.has_claim(&promise) || self.seek_payment(ticket, &promise, settled_id.is_some()) {
+                if self.has_claim(&promise) || self.seek_payment(ticket, &promise) {
                     continue;
                 }
             }
@@ -90,7 +90,7 @@ impl World<'_> {
     }
 
     /// Looks after a promise that has lost and has no claim. Returns whether its holder has done all that it can.
-    fn seek_payment(&mut self, ticket: Ticket, promise: &Promise, is_displaced: bool) -> bool {
+    fn seek_payment(&mut self, ticket: Ticket, promise: &Promise) -> bool {
         let slot = promise.fragment.slot;
         let leader = self.ledger.schedule.duty(slot).map(|duty| duty.leader);
         let slashing = self.ledger.state.slashings().find(|slashing| Ok(slashing.gateway) == leader);
@@ -102,7 +102,7 @@ impl World<'_> {
         let is_covered = slashing.is_some_and(|slashing| slot <= slashing.slot || self.plan.version >= 3);
         if self.gateway_will_claim(ticket) {
             // Someone answers for any saved promise, whether or not a proof against them is known.
-            if is_covered || (is_displaced && promise.level() >= Level::Saved) {
+            if is_covered || promise.level() >= Level::Saved {
                 self.claims.overdue.get_or_insert(ticket);
             }
             return false;

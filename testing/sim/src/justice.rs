@@ -122,7 +122,8 @@ impl World<'_> {
     /// Only a liar may be, or a gateway whose old disk has lost a saved promise.
     pub fn may_be_convicted(&self, gateway: GatewayId, offence: &Offence) -> bool {
         self.justice.suspects.contains(&gateway)
-            || (matches!(offence, Offence::LostBySeal { .. }) && self.justice.false_witnesses.contains(&gateway))
+            || (matches!(offence, Offence::LostBySeal { .. } | Offence::VacatedBySeal { .. })
+                && self.justice.false_witnesses.contains(&gateway))
     }
 
     pub fn judge_liars(&mut self) {

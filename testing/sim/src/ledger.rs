@@ -62,6 +62,10 @@ impl Ledger {
         self.state.apply(request.check(&self.schedule)?, unix_ms)
     }
 
+    pub fn latest(&self) -> Option<Arc<SignedBlock>> {
+        self.blocks.last().map(|(_, block, _)| block.clone())
+    }
+
     fn settled_place(&self, is_reached: impl Fn(&Header) -> bool) -> Option<usize> {
         let place = self.log[..self.settled].partition_point(|fragment| !is_reached(fragment.header()));
         (place < self.settled).then_some(place)

@@ -8,7 +8,7 @@ use tidewater_client::{
     Client,
     wire::{Evidence, Hex},
 };
-use tidewater_inbox::{Fate, Query};
+use tidewater_inbox::{Fate, Query, Request};
 use tidewater_rules::*;
 
 use crate::{
@@ -101,6 +101,29 @@ async fn a_sign_off_convicts_nobody_and_is_paid_for_in_either_window() {
     late.pass_blocks(1);
     assert_eq!(late.fate().await, Fate::Claimed { gateway, closes_height });
     assert!(late.client.is_late(closes_height).await.unwrap());
-    let fates = [prompt.fates, late.fates, beside_a_liar.fates].concat();
+    let fates = [prompt.fates, late.fates, beside_a_liar.fates, after_a_liars_claim().await].concat();
     pin("charges.json", json!({ "genesis": new_chain(), "fates": fates }));
+}
+
+/// The slashed leader claims for the promise with its receipts left out. The holder's client still claims the rest.
+async fn after_a_liars_claim() -> Vec<Value> {
+    let mut holder = Holder::new();
+    let (world, saved) = (holder.world.clone(), holder.loss.saved.clone());
+    let gateway = world.schedule().duty(Slot(1)).unwrap().leader;
+    let arm = |slot| ArmVote::sign(&world.chain, &gateway_key(gateway), gateway, slot, Slot(0));
+    let offence = Arc::new(Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) });
+    world.apply(Request::Report { offence, reporter: gateway_key(0).public() }).unwrap();
+    holder.loss.saved.backing = Backing::None;
+    assert!(holder.claim().await);
+    for blocks in [1, 2] {
+        holder.pass_blocks(blocks);
+        holder.loss.saved.backing = Backing::None;
+        assert!(matches!(holder.fate().await, Fate::Claimed { .. } | Fate::Paid { .. }));
+        holder.loss.saved = saved.clone();
+        assert!(matches!(holder.fate().await, Fate::Claimable { .. }));
+    }
+    assert!(holder.claim().await);
+    holder.pass_blocks(1);
+    assert!(matches!(holder.fate().await, Fate::Claimed { .. }));
+    holder.fates
 }

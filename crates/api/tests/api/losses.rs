@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewater_client::wire::Hex;
-use tidewater_inbox::Fate;
+use tidewater_inbox::{Fate, Request};
 use tidewater_rules::*;
 
 use crate::{
@@ -20,6 +20,17 @@ pub fn lose(world: &World, change: impl Fn(Seal, Option<Report>) -> Option<Seal>
 /// After a first fragment in slot 1, `slot` saves a transaction. The next slot takes over below that, on seals that `change`
 /// has shaped, given what their signers held. Returns the loss, the takeover and the transaction.
 pub fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
+    let (saved, takeover, transaction) = pass_over(world, slot, 1, change);
+    (LostPromise { saved, winner: world.log.promise(1, Level::Settled).unwrap() }, takeover, transaction)
+}
+
+/// The takeover brings this many `others`.
+fn pass_over(
+    world: &World,
+    slot: Slot,
+    others: u64,
+    change: impl Fn(Seal, Option<Report>) -> Option<Seal>,
+) -> (Promise, FinalOpening, Transaction) {
     let ((first, floor), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
     let dropped = world.fragment(first.header(), slot, &victim);
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
@@ -37,16 +48,16 @@ pub fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) 
     let seals = schedule.epoch(Slot(1)).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
     let arm = |id| ArmVote::sign(&world.chain, &gateway_key(id), id, slot + 1, Slot(0));
     let opening = Opening { votes: (0..8).map(arm).collect(), basis: Basis::Takeover { floor, seals } };
-    let (leader, others) = (gateway_key(schedule.duty(slot + 1).unwrap().leader), world.transactions(1, 0));
+    let (leader, others) = (gateway_key(schedule.duty(slot + 1).unwrap().leader), world.transactions(others, 0));
     let opens = Some((slot + 1, opening.clone()));
     let next = Arc::new(Fragment::sign(&world.chain, &leader, first.header(), opens, others.iter().collect(), false));
     world.store(&next);
     world.settle();
-    let winner = world.log.promise(1, Level::Settled).unwrap();
-    let takeover = FinalOpening { header: *next.header(), backing: winner.backing.clone(), opening };
+    let backing = world.log.backing(next.header(), Level::Settled).unwrap();
+    let takeover = FinalOpening { header: *next.header(), backing, opening };
     let backing = Backing::Certificate { links: Vec::new(), certificate };
     let saved = Promise { id: victim[0].id(), index: 1, fragment: *dropped.header(), path: Vec::new(), backing };
-    (LostPromise { saved, winner }, takeover, victim[0].clone())
+    (saved, takeover, victim[0].clone())
 }
 
 pub fn wiped_and_signed_off(seal: Seal, held: Option<Report>) -> Option<Seal> {
@@ -59,10 +70,12 @@ pub fn on_backups(seal: Seal, held: Option<Report>) -> Option<Seal> {
 
 #[tokio::test]
 async fn one_claim_is_paid_by_the_witnesses_that_lost_a_saved_promise_and_convicts_those_that_denied_it() {
-    for (change, convicted) in [(wiped_and_signed_off as fn(_, _) -> _, 0), (on_backups, WitnessRule::SMALL.receipts)] {
+    let causes = [(wiped_and_signed_off as fn(_, _) -> _, 0), (on_backups, WitnessRule::SMALL.receipts)];
+    // With no other transaction the chain is idle, and the promise's index stays vacant.
+    for ((change, convicted), others) in causes.into_iter().flat_map(|cause| [(cause, 1), (cause, 0)]) {
         let world = World::new();
         let node = Node::start(&world);
-        let ((LostPromise { saved, .. }, _, transaction), client) = (lose(&world, change), client(&[&node]));
+        let ((saved, _, transaction), client) = (pass_over(&world, Slot(1), others, change), client(&[&node]));
         assert_eq!(client.fate(&saved).await.unwrap(), Fate::Lost);
         let before = client.balance(user().public()).await.unwrap().1;
         let block_after_the_claim = async {
@@ -179,4 +192,44 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
         on_backups(Seal { reports: Vec::from_iter(held.is_none().then_some(rival)), ..seal }, held)
     });
     assert_eq!(loss.proofs(&schedule, &takeover, &[]), Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_vacancy_is_shown_only_by_a_signed_block_that_has_left_the_slot_short_of_the_index() {
+    for change in [wiped_and_signed_off as fn(_, _) -> _, on_backups] {
+        let world = World::new();
+        let ((saved, takeover, _), schedule) = (pass_over(&world, Slot(1), 0, change), world.schedule());
+        let proofs = |block: Arc<SignedBlock>| {
+            Offence::for_lost_promise(&schedule, (&saved, None), &block, &[], Some(&takeover), &[]).unwrap().len()
+        };
+        let vacant = world.settle();
+        assert!(proofs(vacant.clone()) > 0);
+        assert_eq!(
+            proofs(Arc::new(SignedBlock { signatures: vacant.signatures[..1].to_vec(), ..(*vacant).clone() })),
+            0
+        );
+        world.save(&world.transactions(1, 0));
+        assert_eq!(proofs(world.settle()), 0);
+
+        let earlier = World::new();
+        earlier.save(&earlier.transactions(1, 0));
+        assert_eq!(proofs(earlier.settle()), 0);
+    }
+}
+
+/// The node's own report reaches the ledger first here, as another node's can.
+#[tokio::test]
+async fn a_claim_is_not_refused_for_good_when_its_proofs_have_just_opened_a_stake_by_another_way() {
+    let world = World::new();
+    let node = Node::start(&world);
+    let (LostPromise { saved, .. }, _, transaction) = lose(&world, on_backups);
+    let leader = world.schedule().duty(Slot(1)).unwrap().leader;
+    let arm = |slot| ArmVote::sign(&world.chain, &gateway_key(leader), leader, slot, Slot(0));
+    let offence = Arc::new(Offence::ConflictingArms { armed: arm(Slot(1)), denial: arm(Slot(2)) });
+    world.apply(Request::Report { offence, reporter: user().public() }).unwrap();
+    world.save_in(Slot(5), &[]);
+    (0..3).for_each(|_| drop(world.settle()));
+    let claim = serde_json::json!({ "promise": saved, "transaction": Hex(transaction.bytes().clone()) });
+    assert!(node.rpc().call::<bool>("tw_claim", claim).await.unwrap());
+    assert_eq!(world.claims(), 1);
 }

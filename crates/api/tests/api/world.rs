@@ -259,7 +259,7 @@ impl Ledger for World {
     async fn opening_after(&self, slot: Slot) -> Result<Option<FinalOpening>, RpcError> {
         let fragments = self.log.read_after(Position { slot, sequence: u32::MAX }, 1).unwrap_or_default().fragments;
         Ok(fragments.first().and_then(|first| {
-            let backing = self.log.promise(first.header().first_index, Level::Settled).ok()?.backing;
+            let backing = self.log.backing(first.header(), Level::Settled).ok()?;
             Some(FinalOpening { header: *first.header(), backing, opening: first.opening()?.clone() })
         }))
     }

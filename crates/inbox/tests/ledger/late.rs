@@ -2,7 +2,7 @@
 
 use tidewater_rules::Slot;
 
-use tidewater_inbox::{Fate, Outcome, Rejection, Request};
+use tidewater_inbox::{Command, Fate, Outcome, Rejection, Request};
 
 use crate::{
     slashing::Lie,
@@ -32,7 +32,8 @@ fn a_holder_who_comes_on_the_last_block_of_the_day_is_paid_and_then_the_rest_is_
     lie.world.restart();
     lie.world.idle(2);
     assert_eq!(lie.fate(&lie.loser), Fate::Paid { gateway, amount: STAKE / 100 });
-    assert_eq!(lie.claim(&saved[1..]), [Err(Rejection::AlreadyClaimed), Err(Rejection::WindowClosed)]);
+    assert_eq!(lie.claim(&saved[1..]), [Err(Rejection::WindowClosed), Err(Rejection::WindowClosed)]);
+    assert_eq!(lie.claim(&signed[1..2]), [Err(Rejection::AlreadyClaimed)]);
     assert_eq!([0, 1, 2].map(|victim| lie.paid_to(victim)), [STAKE / 100, STAKE / 10_000, 0]);
     assert_eq!(lie.world.state.totals().burnt, STAKE - STAKE / 20 - STAKE / 100 - STAKE / 10_000);
 }
@@ -77,4 +78,29 @@ fn evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it() {
     assert_eq!((state.slashings().count(), state.claims().count(), state.gateways().count()), (0, 0, 8));
     assert_eq!(lie.world.apply(paid), verdict(Err(Rejection::UnknownSlot(Slot(1)))));
     assert_eq!([0, 1].map(|victim| lie.paid_to(victim)), [STAKE / 100; 2]);
+}
+
+#[test]
+fn a_saved_promise_is_paid_in_full_and_no_more_though_it_was_paid_as_a_signed_one_first() {
+    let mut lie = Lie::new(1, 1).exposed();
+    let (gateway, saved) = (lie.liar, lie.claims(true));
+    let winner = saved[0].winner.as_ref().map(|winner| winner.id);
+    let fate = |lie: &Lie| lie.world.fate(&saved[0].promise, winner);
+    assert_eq!(lie.claim(&lie.claims(false)), [Ok(gateway)]);
+    lie.world.run(2);
+    assert!(matches!(fate(&lie), Fate::Claimable { .. }));
+    lie.world.run(2);
+    let end = lie.slashing().closes_height.unwrap() + DAY_BLOCKS;
+    assert_eq!((fate(&lie), lie.paid_to(0)), (Fate::Claimable { gateway, closes_height: Some(end) }, STAKE / 10_000));
+
+    // A stored refusal stays one on replay.
+    let Ok(Command::Claims(losses)) = Request::Claims(saved.clone()).check(lie.world.schedule()) else { panic!() };
+    let refusal = Outcome::Claims(vec![Err(Rejection::AlreadyClaimed)]);
+    assert_eq!(lie.world.apply(Command::ClaimsRaisingUnpaid(losses)), Ok(refusal));
+
+    assert_eq!([lie.claim(&saved), lie.claim(&saved)], [[Ok(gateway)], [Err(Rejection::AlreadyClaimed)]]);
+    lie.world.restart();
+    lie.world.idle_until(end);
+    assert_eq!(fate(&lie), Fate::Paid { gateway, amount: STAKE / 100 });
+    assert_eq!((lie.paid_to(0), lie.slashing().paid), (STAKE / 100, STAKE / 100));
 }

@@ -84,7 +84,8 @@ fn a_victim_on_an_old_chain_follows_its_promise_from_pending_to_paid() {
     assert_eq!((lie.fate(&lie.loser), lie.paid_to(0)), (Fate::Claimed { gateway, closes_height }, 0));
     lie.world.run(2);
     assert_eq!((lie.fate(&lie.loser), lie.paid_to(0)), (Fate::Paid { gateway, amount: 100_000 }, 100_000));
-    assert_eq!(lie.claim(&lie.claims(true)), [Err(Rejection::AlreadyClaimed), Err(Rejection::WindowClosed)]);
+    assert_eq!(lie.claim(&lie.claims(true)), [Err(Rejection::WindowClosed), Err(Rejection::WindowClosed)]);
+    assert_eq!(lie.claim(&lie.claims(false)[..1]), [Err(Rejection::AlreadyClaimed)]);
     assert_eq!(lie.world.state.balance(&public(REPORTER)), STAKE / 20);
     assert_eq!(lie.world.state.totals().burnt, STAKE - STAKE / 20 - 100_000);
 }

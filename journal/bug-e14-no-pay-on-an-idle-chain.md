@@ -1,0 +1,33 @@
+# A promise that was lost without a lie was never paid on an idle chain
+
+**Found by** the project's own reading, and listed as a limit.
+
+## How it showed
+
+After a sign-off, or a takeover that relied on old backups, a lost saved promise stayed `lost` until another entry settled at its index. With no traffic that never came.
+
+## Cause
+
+The proofs against absent or denying witnesses have to show harm, and knew only one kind: another entry at the promised index. Claims already took a second,
+a block that has left the slot without reaching the index. But without a proof no stake was open to them.
+
+## Fix
+
+Two appended kinds of proof carry such a block in place of the winner. Everything else about them is checked by the same code. Gateways and `tw_claim` use whichever the log allows,
+so a gateway's search for culprits needs no second round.
+
+Having the gateway fill the index with a transaction of its own was dropped: a lost slot can lie 80,000 entries above the log's end.
+
+## Cost
+
+Two variants of a proof, in Borsh and JSON. A witness can be charged or slashed though the same transaction later happens to take the same index. Its saved fragment was lost all the same.
+
+## What is left
+
+If a whole slot was hidden, only a node that held its opening can prove that.
+
+## Tests
+
+`one_claim_is_paid_by_the_witnesses_that_lost_a_saved_promise_and_convicts_those_that_denied_it` in `crates/api/tests/api/losses.rs` runs on an idle chain too, and
+`a_vacancy_is_shown_only_by_a_signed_block_that_has_left_the_slot_short_of_the_index` is beside it. The simulator demands a gateway's claim for every lost saved promise, where it
+excused a vacant one.

@@ -1,0 +1,22 @@
+# Three faults in claiming
+
+**Found by** a design review by reading, which a model did. Each was shown in a test, and none on real processes.
+
+## `tw_claim` refused for good a claim that had just become payable
+
+If the leader's window had closed, the node reported the witnesses. When another report reached the ledger first, its own was refused as a repeat,
+and it passed on the final `WindowClosed` from before. It asks the ledger again in that case. The test is
+`a_claim_is_not_refused_for_good_when_its_proofs_have_just_opened_a_stake_by_another_way`.
+
+The gateways' claimant had handled that race, and the two had drifted in other ways. Which proofs follow from a lost promise is one function, `Offence::for_lost_promise`.
+
+## A gateway dropped a lost promise after a day's stall
+
+It kept one for a day of slots, while the ledger counts that day in blocks. After a longer stall the promise got one try. It is kept for a day of blocks from when the gateway
+first looks at it. A restart begins that day anew, which costs only room in a book that is bounded.
+
+## One promise held up all later ones
+
+A round ended at the first promise whose pages could not be read. It goes on unless the ledger has stopped answering altogether.
+
+The test of both is `crates/claimant/tests/waiting.rs`.
