@@ -153,10 +153,10 @@ fn newcomers_that_have_shown_no_life_leave_the_others_slots_to_run() {
 #[test]
 fn leavers_stay_while_the_rest_would_have_too_few_slots_to_run() {
     let mut world = founded(4, &[16; 4]);
-    let silent = admit_silent(&mut world, &["z0", "z1", "z2", "z3"].repeat(5));
-    (0..64).filter(|n| n % 2 == 0).for_each(|n| drop(world.order(n, Action::Leave).unwrap()));
+    let silent = admit_silent(&mut world, &["z0", "z1", "z2", "z3"].repeat(6));
+    (0..64).for_each(|n| drop(world.order(n, Action::Leave).unwrap()));
     world.run(16);
-    assert!(newest_set(&world).len() < 84);
+    assert!(newest_set(&world).len() < 64 + silent.len());
     assert!(share(&duties(&world, 320), |duty| runs_without(&silent, duty)) > 0.25);
 }
 

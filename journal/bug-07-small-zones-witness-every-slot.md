@@ -1,0 +1,68 @@
+# Members of small zones witnessed nearly every slot
+
+**Found by** the independent test with a record of clients, its find 4, and the independent test of the ledger, its find 9. Models ran both.
+
+## How it showed
+
+Twelve gateways in zones of 4, 6, 1 and 1 lost the zone of four. A quorum was up, and none of the next 170 slots could run. In another chain, four
+gateways registered in two new zones and never started. From their first slot on, nothing was saved. No sign-off helps, and nobody is dropped as absent while nothing settles.
+
+## Cause
+
+The draw took two witnesses from every zone, then three, whatever its size. So a gateway that was alone in its zone sat in every slot, and the large zones
+split the rest in the same way each time. The ledger admitted newcomers by the quorum alone, and never looked at the draw.
+
+## Fix
+
+**New chains have genesis 4**, whose draw is in `crates/rules/src/seats.rs`. Each zone first gets its share of the seats by size, rounded down. The rest go in drawn order, up to a cap.
+A zone whose loss leaves a quorum is capped at the seats that a slot can spare. The caps rise only if they would take some gateway over halfway from its even share to every slot.
+
+**Every chain's ledger tries the next set** on a draw of about 128 slots with a fixed seed, in `crates/inbox/src/sets.rs`. It lets the set grow or shrink only while the live members alone could run a
+third of them. On genesis 1 to 3 it also holds back a newcomer that would have a duty in over nine slots of ten. These rules belong to a new, appended `Seal`.
+
+The table is from a model of both draws in Python, with 6,000 slots a row. "Runs" is the share of slots that can save without the worst zone whose loss leaves a quorum.
+"Three" is the share in which three of the last four gateways from zones of one or two sit together.
+
+| Zones | Even share | Genesis 3: shares | Runs | Three | Genesis 4: shares | Runs | Three |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 16, 16, 16, 16 | 16% | 15-17% | 73% | | 15-17% | 74% | |
+| 22, 21, 21 | 16% | 14-17% | 41% | | 14-17% | 44% | |
+| 4, 6, 1, 1 | 83% | 75-92% | 0% | | 74-88% | 67% | |
+| 12, 1, 1, 1, 1 | 62% | 51-94% | 93% | 100% | 58-64% | 93% | 51% |
+| 6, 5, 5, 2, 2 | 50% | 34-95% | 70% | 100% | 46-58% | 70% | 30% |
+| 21, 21, 21, 1 | 16% | 13-98% | 66% | | 15-18% | 48% | |
+| 21, 20, 20, 1, 1, 1 | 16% | 11-98% | 67% | 95% | 13-34% | 67% | 0% |
+| 15, 15, 15, 15, 1, 1, 1, 1 | 16% | 12-51% | 76% | 4% | 13-17% | 76% | 0% |
+| 21, 21, 20, 2 | 16% | 11-99% | 67% | | 13-51% | 67% | |
+| 25, 25, 7, 7 | 16% | 10-31% | 60% | | 11-30% | 61% | |
+| 40, 8, 8, 8 | 16% | 6-30% | 88% | | 15-17% | 87% | |
+| 30, 30, 2, 2 | 16% | 9-99% | 50% | 100% | 12-52% | 26% | 2% |
+| 8, 8, 2, 2 | 50% | 38-95% | 50% | 100% | 43-76% | 29% | 100% |
+
+## What did not work
+
+- **Raising all caps evenly.** With 30, 30, 2, 2 both large zones then have four seats in every slot, and the loss of either leaves 0% that run: the same bug again. So in each slot one zone keeps its cap.
+- **Caps without the shares.** With 12, 1, 1, 1, 1 all four lone gateways sat together in 12% of slots, against 0% with the shares. The shares also keep the split of four even zones at 3, 3, 2, 2.
+- **Letting each gateway be a candidate in only some slots**, by chance. By reasoning, not by a run: it bounds the share, but then some slots of 3, 3, 2, 2 give one zone three of seven seats.
+- **My first Rust disagreed with the audit.** The manual counts the leader among the nearby leaders, and the Rust did not. That never mattered, since the leader is skipped, until the order of the zones came to decide a tie. The vectors caught it.
+- **My first test of the leavers passed without the fix.** Too few left.
+
+## What stays
+
+- **A chain of genesis 1 to 3 keeps its draw.** If its founders' zones are uneven, or become so as gateways leave, the stop can still happen. One idea is not tried: the ledger could publish small zones under one name.
+- **Two large zones and a few small ones conflict.** An honest small zone cannot be told from a few stakes that name one. With 8, 8, 2, 2 the four hold three seats of every slot, so that the loss of a large zone costs only
+  a takeover. With 30, 30, 2, 2 they do not, and a large zone has five seats in half the slots: if it dies in one of those, the chain waits for its return or a sign-off.
+
+## Cost
+
+A new genesis version, which earlier clients refuse. A set of 64 takes about 30 newcomers at once, where it took 58. On an older chain a new zone needs three or four registrations. An epoch that changes the set's size costs the
+ledger at least one trial draw, of about 128 hashes a member.
+
+## Tests
+
+`crates/inbox/tests/ledger/zones.rs` checks every layout of 8 to 21 gateways in up to five zones, and the admission on all four versions. Seven of its nine tests were seen to fail with the old draw and the old seal. The other two pin what must not change.
+Rust, TypeScript and the audit agree on `vectors/draw.json`. `sim::zones` runs genesis 4 under faults.
+
+`chain-stops-for-good-when-one-zone-of-four-is-lost` and `four-silent-joiners-stop-the-chain` are right, with and without `--control`. The first is right with `ZONES=1,1,1,1,12` too.
+
+Two tests of the lab kill a chosen 25 of 64. They name genesis 3, since the version changes the chain's id and with it the duties of the dead. So they play the very runs that they did.

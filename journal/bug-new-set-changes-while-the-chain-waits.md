@@ -1,0 +1,36 @@
+# One leaver could make a waiting chain unrecoverable
+
+**Found by** the second independent test of the operator's tools, its find 1. The second test of the core met it with a joiner, its find 3. Models ran both.
+
+## How it showed
+
+Three of ten gateways died, and the chain waited for a sign-off. One healthy operator ordered `leave`, and kept its node running. All seven then signed off, and nothing was ever saved again.
+
+## Cause
+
+The ledger learns who lives from batches. With none coming it still took the dead for live, let the leaver go, and published sets of nine with six alive and a quorum of seven.
+A takeover needs a quorum of every epoch that it crosses, and epochs never change.
+
+## Fix
+
+The set stays as it is if the block has no batch and the inbox's tip is over 3 slots old. Slashed and absent members stay too, since any of them may be a vote that the quorum needs.
+New addresses are still published.
+
+Either condition alone was not enough, by reasoning. With blocks shorter than a slot, half the blocks of a running chain have no batch, and each epoch could fall in one of those. And on a slow line the tip is always old,
+so the set would never change.
+
+## What stays
+
+A change that is published before the ledger can know of the fault still stands. That is so for up to 3 slots or one block after the last batch, or longer if the chain ran ahead of the clock. It is the same as a gateway
+that left just before the others died: the published set has no quorum, and the chain waits for one of the dead.
+
+## Cost
+
+Nobody joins, leaves or is dropped while nothing settles. The rule belongs to the appended `Seal` of [the small zones](bug-07-small-zones-witness-every-slot.md).
+
+## Tests
+
+`the_set_stays_as_it_is_while_the_chain_waits_and_changes_once_it_runs`, seen to fail with the old seal. `evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it` relied on a liar being dropped from a chain
+that stood still. It runs the chain for 16 slots more, and asserts the same.
+
+`one-leaver-makes-a-waiting-chain-unrecoverable` and `unreachable-gateway-rejoins-a-waiting-chain-and-blocks-it` are right, with and without `--control`.
