@@ -58,7 +58,7 @@ impl Shared {
 
     pub async fn answer(&self, request: &Request) -> Result<Reply, Failure> {
         let response = match *request {
-            Request::Status => Some(Response::Status(self.status())),
+            Request::Status => Some(Response::Status(self.report())),
             Request::Time(report) => {
                 if let Some(report) = report {
                     self.hear_clock(&report);

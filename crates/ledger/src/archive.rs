@@ -70,8 +70,6 @@ pub enum Key {
     Epoch(u64),
     /// A segment.
     Piece(PieceId),
-    /// The height up to which this replica has every file. The one file that changes, and that replicas do not share.
-    Whole,
 }
 
 #[derive(Clone)]
@@ -81,6 +79,8 @@ pub struct Archive {
     temporaries: Arc<AtomicU64>,
     /// Held while one chunk is written, or a folder is made.
     writing: Arc<Mutex<()>>,
+    /// See [`Archive::doubts`]. Each is a file on the disk, which bounds them.
+    doubtful: Arc<Mutex<BTreeSet<PathBuf>>>,
     /// Keeps the folder locked until the last write has ended.
     _claim: Arc<dyn Send + Sync>,
 }
@@ -100,7 +100,8 @@ impl Archive {
         let temporary = dir.join("tmp");
         disk.create_dir(&temporary)?;
         disk.list(&temporary)?.iter().try_for_each(|name| disk.remove(&temporary.join(name)))?;
-        Ok(Archive { disk, dir: dir.into(), temporaries: Arc::default(), writing: Arc::default(), _claim: claim })
+        let (temporaries, writing, doubtful) = Default::default();
+        Ok(Archive { disk, dir: dir.into(), temporaries, writing, doubtful, _claim: claim })
     }
 
     fn piece_folder(&self, folder: u64) -> PathBuf {
@@ -116,22 +117,37 @@ impl Archive {
             Key::Piece(PieceId { first: Position { slot, sequence }, digest }) => {
                 self.piece_folder(slot.0 / SLOTS_PER_FOLDER).join(format!("{slot}-{sequence}-{digest}"))
             }
-            Key::Whole => self.dir.join("whole"),
         }
     }
 
     /// `None` if the file is missing, damaged or unreadable.
     pub fn read(&self, key: Key) -> Option<Bytes> {
-        let bytes = Bytes::from(self.disk.read(&self.path(key)).ok()?);
-        frame::payload(&bytes).ok().map(|payload| bytes.slice(payload))
+        let path = self.path(key);
+        let bytes = match self.disk.read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+            bytes => Bytes::from(bytes.unwrap_or_default()),
+        };
+        let payload = frame::payload(&bytes).inspect_err(|_| _ = self.doubtful.lock().insert(path));
+        payload.ok().map(|payload| bytes.slice(payload))
     }
 
     pub fn decode<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
         T::try_from_slice(&self.read(key)?).ok()
     }
 
-    pub fn exists(&self, key: Key) -> bool {
-        self.disk.open(&self.path(key), Mode::Read).is_ok()
+    /// Whether the file has failed to be read or to become durable, and has not been written since.
+    pub fn doubts(&self, key: Key) -> bool {
+        self.doubtful.lock().contains(&self.path(key))
+    }
+
+    /// Whether the file is there in its whole length, and in no doubt. Only its header is read.
+    pub fn holds(&self, key: Key) -> bool {
+        let is_complete = || {
+            let (file, mut header) = (self.disk.open(&self.path(key), Mode::Read).ok()?, [0; frame::HEADER_BYTES]);
+            file.read_exact_at(0, &mut header).ok()?;
+            Some(frame::claimed_end(&header)? as u64 <= file.size().ok()?)
+        };
+        is_complete() == Some(true) && !self.doubts(key)
     }
 
     /// Atomic and durable. It bypasses the page cache, so that no pile of dirty pages delays others' syncs.
@@ -148,6 +164,7 @@ impl Archive {
                 // A folder that another write has just made must be durable before this one relies on it.
                 let _turn = self.writing.lock();
                 self.disk.create_dir(folder)?;
+                self.disk.create_dir(&self.dir.join("tmp"))?;
             }
             let file = self.disk.open(&temporary, Mode::WriteDirect)?;
             for (chunk, offset) in blocks.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
@@ -159,7 +176,10 @@ impl Archive {
             }
             file.sync()?;
             self.disk.rename(&temporary, &path)?;
-            self.disk.sync_dir(folder)
+            // The file stays after a failure, since it may have replaced a copy that was acknowledged.
+            self.disk.sync_dir(folder).inspect_err(|_| _ = self.doubtful.lock().insert(path.clone()))?;
+            self.doubtful.lock().remove(&path);
+            Ok(())
         };
         write().inspect_err(|_| drop(self.disk.remove(&temporary)))
     }
@@ -196,6 +216,7 @@ impl Archive {
                 let path = folder.join(&name);
                 if position(&name).is_some_and(|first| before < first && first <= tip) && !kept.contains(&path) {
                     self.disk.remove(&path)?;
+                    self.doubtful.lock().remove(&path);
                 }
             }
         }

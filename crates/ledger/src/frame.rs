@@ -31,7 +31,8 @@ pub fn wrap(payload: &[u8]) -> Vec<u8> {
     [&header(payload), payload].concat()
 }
 
-fn claimed_end(bytes: &[u8]) -> Option<usize> {
+/// Where the frame at the start of `bytes` says that it ends.
+pub fn claimed_end(bytes: &[u8]) -> Option<usize> {
     let length = bytes.strip_prefix(MAGIC)?.get(8..)?.first_chunk()?;
     Some(HEADER_BYTES + u32::from_le_bytes(*length) as usize)
 }

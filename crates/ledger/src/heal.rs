@@ -1,21 +1,27 @@
 //! Keeping the archive whole: whatever file is missing or damaged is fetched from another replica.
 
+mod census;
+
 use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
-use tidewater_rules::{Position, encode};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
+use self::census::{Census, Extent};
 use crate::{
     archive::{Key, Record, blocking},
     peer::Message,
@@ -24,29 +30,29 @@ use crate::{
 
 const PARALLEL_FETCHES: usize = 4;
 const RETRY: Duration = Duration::from_millis(500);
-const RESTORED_POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(50);
+/// How long an accepted piece may still be on its way from the leader.
+const DELIVERY_TIME: Duration = Duration::from_secs(1);
+/// The patrol's time for each file.
+const PATROL_PACE: Duration = Duration::from_millis(10);
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3_600);
 
 pub struct Healing {
-    whole: AtomicU64,
+    pub census: Mutex<Census>,
     healed: AtomicU64,
     /// The replica that gave the last file.
     source: AtomicUsize,
-    restored: AtomicBool,
+    fetches: Semaphore,
 }
 
 impl Healing {
-    pub fn new(whole: u64) -> Healing {
-        Healing { whole: whole.into(), healed: 0.into(), source: 0.into(), restored: false.into() }
+    pub fn new() -> Healing {
+        let fetches = Semaphore::new(PARALLEL_FETCHES);
+        Healing { census: Mutex::default(), healed: 0.into(), source: 0.into(), fetches }
     }
 
     pub fn whole(&self) -> u64 {
-        self.whole.load(Relaxed)
-    }
-
-    /// Whether it has every file that it may have acknowledged before this start.
-    pub fn is_restored(&self) -> bool {
-        self.restored.load(Relaxed)
+        self.census.lock().whole()
     }
 
     pub fn healed(&self) -> u64 {
@@ -70,9 +76,18 @@ impl Shared {
         Err(io::Error::other(format!("no replica in reach has {key:?}")))
     }
 
+    /// A file that should exist, from here alone.
+    pub async fn own_file(&self, key: Key) -> Option<Bytes> {
+        let bytes = self.archive.load(key).await;
+        if bytes.is_none() {
+            self.healing.census.lock().note_unreadable(key, self.archive.doubts(key));
+        }
+        bytes
+    }
+
     /// A file that should exist, from here or from another replica.
     pub async fn file(&self, key: Key) -> io::Result<Bytes> {
-        match self.archive.load(key).await {
+        match self.own_file(key).await {
             Some(bytes) => Ok(bytes),
             None => Ok(self.fetch(key).await?.0),
         }
@@ -82,110 +97,174 @@ impl Shared {
         T::try_from_slice(&self.file(key).await?)
     }
 
-    /// A block's record, its files, and the tip before it.
-    async fn contents(&self, height: u64) -> io::Result<(Record, Vec<Key>, Position)> {
-        let record: Record = self.decoded(Key::Block(height)).await?;
-        let before = if height > 1 { Some(self.decoded::<Record>(Key::Block(height - 1)).await?) } else { None };
-        let (epoch, tip) = before.map(|before| (before.head.epoch, before.block().tip.position)).unwrap_or_default();
-        let mut keys = vec![Key::Block(height)];
-        keys.extend((epoch + 1..=record.head.epoch).map(Key::Epoch));
-        keys.extend((!record.pieces.is_empty()).then_some(Key::Leaves(height)));
-        keys.extend(record.pieces.iter().map(|piece| Key::Piece(piece.id)));
-        Ok((record, keys, tip))
-    }
-
-    async fn complete(&self, height: u64) -> io::Result<()> {
-        let (record, keys, before) = self.contents(height).await?;
+    async fn absent(&self, mut keys: Vec<Key>) -> Vec<Key> {
         let archive = self.archive.clone();
-        blocking(move || archive.sweep(before, &record)).await?;
-        self.fetch_missing(keys).await
+        blocking(move || {
+            keys.retain(|key| !archive.holds(*key));
+            keys
+        })
+        .await
     }
 
-    async fn fetch_missing(&self, keys: Vec<Key>) -> io::Result<()> {
+    /// Gets every one of these files that it can.
+    async fn mend(&self, keys: Vec<Key>) -> io::Result<()> {
+        let mend = async |key| {
+            let _turn = self.healing.fetches.acquire().await;
+            match self.archive.load(key).await {
+                Some(_) if !self.archive.doubts(key) => Ok(Ok(())),
+                Some(bytes) => Ok(self.archive.store(key, bytes).await),
+                None => self.fetch(key).await.map(|(_, stored)| stored),
+            }
+        };
+        let (mut attempts, mut outcome) = (stream::iter(keys).map(mend).buffer_unordered(PARALLEL_FETCHES), Ok(()));
+        while let Some(attempt) = attempts.next().await {
+            match attempt {
+                // A disk that has refused one file would refuse the rest.
+                Ok(stored) => stored?,
+                Err(not_found) => outcome = Err(not_found),
+            }
+        }
+        outcome
+    }
+
+    /// Reads a record without telling the census, which would begin again for each one that it has to fetch itself.
+    async fn record(&self, height: u64) -> io::Result<Record> {
+        let key = Key::Block(height);
+        match self.archive.load(key).await {
+            Some(bytes) => Record::try_from_slice(&bytes),
+            None => Record::try_from_slice(&self.fetch(key).await?.0),
+        }
+    }
+
+    async fn complete(&self, height: u64) -> io::Result<Extent> {
+        let record = self.record(height).await?;
+        let before = if height > 1 { Extent::of(&self.record(height - 1).await?) } else { Extent::default() };
+        let (extent, missing) = (Extent::of(&record), self.absent(files(before, &record)).await);
+        if !missing.is_empty() {
+            self.healing.census.lock().note_incomplete(height);
+        }
         let archive = self.archive.clone();
-        let missing: Vec<Key> = blocking(move || keys.into_iter().filter(|key| !archive.exists(*key)).collect()).await;
-        let fetches = stream::iter(missing).map(|key| async move { self.fetch(key).await?.1 });
-        fetches.buffer_unordered(PARALLEL_FETCHES).try_collect().await
+        // What cannot be removed takes room until the next start, and harms nothing else.
+        blocking(move || archive.sweep(before.tip, &record)).await.ok();
+        self.mend(missing).await.map(|()| extent)
     }
-}
 
-/// Finds out when the archive has all that the ledger had accepted by the time that this replica rejoined. Until then,
-/// losing another replica's disk could lose a batch.
-pub async fn restore(shared: Arc<Shared>) {
-    while !shared.status().ready {
-        sleep(RESTORED_POLL).await;
+    /// The files of a block, as far as the records here tell.
+    async fn own_files(&self, height: u64) -> Option<Vec<Key>> {
+        let read = async |height| Record::try_from_slice(&self.own_file(Key::Block(height)).await?).ok();
+        let before = if height > 1 { Extent::of(&read(height - 1).await?) } else { Extent::default() };
+        Some(files(before, &read(height).await?))
     }
-    let reach = shared.standing().reach.map(|last| last.index);
-    let applied = || Some(shared.raft()?.metrics().borrow_watched().last_applied?.index);
-    while applied() < reach {
-        sleep(RESTORED_POLL).await;
-    }
-    let (height, pending): (u64, Vec<Key>) = {
-        let state = shared.views.state.borrow();
+
+    /// The last signed block's height, and the pieces that have been accepted since.
+    fn pending(&self) -> (u64, Vec<Key>) {
+        let state = self.views.state.borrow();
         let height = state.latest.as_ref().map_or(0, |record| record.block().height);
         (height, state.pending_pieces().map(|piece| Key::Piece(piece.id)).collect())
-    };
-    while shared.fetch_missing(pending.clone()).await.is_err() {
-        sleep(RETRY).await;
     }
-    while shared.healing.whole() < height {
-        sleep(RESTORED_POLL).await;
-    }
-    shared.healing.restored.store(true, Relaxed);
 }
 
-/// Follows the head, and makes sure that each block has all its files.
-pub async fn fill(shared: Arc<Shared>) {
-    let (mut head, mut failing) = (shared.views.head.subscribe(), false);
+fn files(before: Extent, record: &Record) -> Vec<Key> {
+    let height = record.block().height;
+    let mut keys = vec![Key::Block(height)];
+    keys.extend((before.epoch + 1..=record.head.epoch).map(Key::Epoch));
+    keys.extend((!record.pieces.is_empty()).then_some(Key::Leaves(height)));
+    keys.extend(record.pieces.iter().map(|piece| Key::Piece(piece.id)));
+    keys
+}
+
+/// Makes sure of the pieces that the ledger has accepted and not sealed yet.
+pub async fn fill_pending(shared: Arc<Shared>) {
+    while !shared.status().ready {
+        sleep(POLL).await;
+    }
+    let reach = shared.standing().reach;
+    let applied = || shared.raft()?.metrics().borrow_watched().last_applied;
+    while applied() < reach {
+        sleep(POLL).await;
+    }
+    let (mut height, mut due) = shared.pending();
     loop {
-        let height = shared.healing.whole() + 1;
-        head.wait_for(|head| head.as_ref().is_some_and(|head| head.block().height >= height)).await.ok();
-        match shared.complete(height).await {
-            Ok(()) => {
-                shared.healing.whole.store(height, Relaxed);
-                failing = false;
-                // Only a shortcut for the next start, so a failure does not matter.
-                if height == shared.height() || height.is_multiple_of(256) {
-                    shared.archive.store(Key::Whole, encode(&height).into()).await.ok();
-                }
-            }
-            Err(error) => {
-                if !std::mem::replace(&mut failing, true) {
-                    tracing::warn!(%error, height, "a block's data is incomplete on this replica");
-                }
+        let missing = shared.absent(due).await;
+        shared.healing.census.lock().note_pending(height, missing.is_empty());
+        if missing.is_empty() {
+            (height, due) = shared.pending();
+            sleep(DELIVERY_TIME).await;
+        } else {
+            if shared.mend(missing).await.is_err() {
                 sleep(RETRY).await;
             }
+            (height, due) = shared.pending();
         }
     }
 }
 
-/// Reads the archive back from the newest block to the oldest, and replaces what is damaged.
-pub async fn scrub(shared: Arc<Shared>) {
-    let mut top = shared.standing().height.max(shared.healing.whole());
+/// Goes through the blocks from the first, then follows the head, and makes sure that each has all its files.
+pub async fn fill(shared: Arc<Shared>) {
+    let (mut head, mut warned) = (shared.views.head.subscribe(), false);
     loop {
+        head.mark_unchanged();
+        let height = shared.height();
+        let round = shared.healing.census.lock().next_round(height);
+        if round.is_empty() {
+            warned = false;
+            timeout(POLL, head.changed()).await.ok();
+        }
         let mut failed = false;
-        for height in (1..=top).rev() {
-            if let Err(error) = verify(&shared, height).await
-                && !failed
+        for (height, outcome) in
+            join_all(round.iter().map(async |&height| (height, shared.complete(height).await))).await
+        {
+            failed |= outcome.is_err();
+            if let Err(error) = &outcome
+                && !std::mem::replace(&mut warned, true)
             {
-                (top, failed) = (height, true);
-                tracing::warn!(%error, height, "damage to the archive cannot be mended yet");
+                tracing::warn!(%error, height, "a block's data is incomplete on this replica");
+            }
+            shared.healing.census.lock().note_examined(height, outcome.ok());
+        }
+        if failed {
+            sleep(RETRY).await;
+        }
+    }
+}
+
+/// Looks for the files that were counted, round after round, since they can be removed while the replica runs.
+pub async fn patrol(shared: Arc<Shared>) {
+    let mut height = 0;
+    loop {
+        let (whole, mut looked_at) = (shared.healing.whole(), 2);
+        height = if height < whole { height + 1 } else { whole.min(1) };
+        if height > 0
+            && let Some(keys) = shared.own_files(height).await
+        {
+            looked_at += keys.len() as u32;
+            for key in shared.absent(keys).await {
+                shared.healing.census.lock().note_unreadable(key, false);
             }
         }
-        sleep(if failed { 4 * RETRY } else { SCRUB_EVERY }).await;
-        if !failed {
-            top = shared.height();
-        }
+        sleep(PATROL_PACE * looked_at).await;
     }
 }
 
-async fn verify(shared: &Shared, height: u64) -> io::Result<()> {
-    for key in shared.contents(height).await?.1 {
-        let bytes = match shared.archive.load(key).await {
-            Some(bytes) => bytes.len(),
-            None => shared.fetch(key).await.and_then(|(bytes, stored)| stored.map(|()| bytes.len()))?,
+/// Reads the archive back from the newest block to the oldest. What is damaged becomes the census's to replace.
+pub async fn scrub(shared: Arc<Shared>) {
+    let mut top = shared.standing().height;
+    loop {
+        let mut skipped = None;
+        for height in (1..=top).rev() {
+            let keys = shared.own_files(height).await;
+            skipped = skipped.or(keys.is_none().then_some(height));
+            for key in keys.unwrap_or_default() {
+                let bytes = shared.own_file(key).await.map_or(0, |bytes| bytes.len());
+                sleep(Duration::from_secs_f64(bytes as f64 / shared.settings.scrub_bytes_per_s as f64)).await;
+            }
+        }
+        let records_are_back = async {
+            while skipped.is_none_or(|height| shared.healing.whole() < height) {
+                sleep(RETRY).await;
+            }
         };
-        sleep(Duration::from_secs_f64(bytes as f64 / shared.settings.scrub_bytes_per_s as f64)).await;
+        timeout(SCRUB_EVERY, records_are_back).await.ok();
+        top = shared.height();
     }
-    Ok(())
 }

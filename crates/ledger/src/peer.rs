@@ -182,7 +182,7 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             reply(answer.map_err(io::Error::other)?)
         }
         Message::Store(id) => reply(shared.archive.store(Key::Piece(id), body).await?),
-        Message::Fetch(key) => Ok((reply(())?.0, shared.archive.load(key).await.ok_or(io::ErrorKind::NotFound)?)),
+        Message::Fetch(key) => Ok((reply(())?.0, shared.own_file(key).await.ok_or(io::ErrorKind::NotFound)?)),
         Message::Endorse(height) => {
             let mut state = shared.views.state.subscribe();
             let applied = timeout(PATIENCE, state.wait_for(|state| state.inbox.height() >= height)).await?;

@@ -182,19 +182,15 @@ impl Replica {
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
-        shared.spawn(heal::restore(shared.clone()));
+        shared.spawn(heal::fill_pending(shared.clone()));
+        shared.spawn(heal::patrol(shared.clone()));
         shared.spawn(heal::scrub(shared.clone()));
         shared.tasks.spawn(shared.clone().supervise());
         Ok(Replica { shared, released: Some(released) })
     }
 
-    /// A replica votes and leads as soon as it has Raft's log, but is ready only once it has the batches too.
     pub fn status(&self) -> Status {
-        let status = self.shared.status();
-        if status.ready && !self.shared.healing.is_restored() {
-            return Status { ready: false, waiting_for: Some("it is fetching batches that it lacks".into()), ..status };
-        }
-        status
+        self.shared.report()
     }
 
     /// Waits until the replica has stopped taking part for good, and gives the cause.
@@ -256,7 +252,7 @@ impl Shared {
             limits: Limits::new(settings.max_clients),
             uploads: Uploads::new(replicas),
             trees: Trees::default(),
-            healing: Healing::new(archive.decode(Key::Whole).unwrap_or(0)),
+            healing: Healing::new(),
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
             gateway_clocks: Mutex::default(),
             stalled: false.into(),
@@ -312,6 +308,17 @@ impl Shared {
         Pulse { wall_ms: (self.wall)(), ledger_ms: self.now() }
     }
 
+    /// What operators and clients are told. A replica votes and leads without its files, but does not count as a copy.
+    pub fn report(&self) -> Status {
+        let status = self.status();
+        let lacks_files = !self.healing.census.lock().holds_all(status.height);
+        let waiting_for = status
+            .waiting_for
+            .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()));
+        Status { ready: waiting_for.is_none(), waiting_for, ..status }
+    }
+
+    /// Here `ready` says only that it takes part in Raft, as it must to lead and seal. See [`Shared::report`].
     pub fn status(&self) -> Status {
         let settled = self.views.head.borrow().as_ref().map_or(0, |head| head.block().settled);
         let posted = self.views.state.borrow().inbox.tip().end_index().max(settled);

@@ -2,6 +2,7 @@
 mod common;
 mod crowd;
 mod faults;
+mod files;
 mod founding;
 mod late;
 mod reach;
