@@ -71,8 +71,9 @@ pub(crate) struct Shared {
     pub schedule: Mutex<Schedule>,
     pub held: Mutex<Held>,
     idle: Mutex<BTreeMap<Path, Vec<Link>>>,
-    /// When each replica last failed to answer, unless it has answered since.
-    lost_at: Mutex<Vec<Option<Instant>>>,
+    /// When each replica last failed a call, unless it has served one since. By [`Route`], since a path that carries
+    /// a reader's requests may not carry a batch.
+    lost_at: [Mutex<Vec<Option<Instant>>>; 2],
     /// The replica to try first, by [`Route`].
     first: [AtomicUsize; 2],
 }
@@ -116,7 +117,7 @@ impl Client {
         let replicas = genesis.ledger.len();
         let first = [(); 2].map(|()| AtomicUsize::new(rand::random_range(0..replicas)));
         let base = Schedule::new(genesis);
-        let lost_at = Mutex::new(vec![None; replicas]);
+        let lost_at = [(); 2].map(|()| Mutex::new(vec![None; replicas]));
         let shared = Shared {
             schedule: Mutex::new(base.clone()),
             base,
@@ -222,8 +223,22 @@ impl Client {
         let Ok(Ok(_permit)) = timeout_at(deadline, self.calls.acquire()).await else {
             return Err(Error::Unavailable("too many calls to it are waiting".into()));
         };
-        let path = Path::direct(self.shared.first[route as usize].load(Relaxed));
-        Ok(Attempts { client: self, route, path, redirected: false, failures: 0, silences: 0, deadline, _permit })
+        let (path, (tried, detours)) =
+            (Path::direct(self.shared.first[route as usize].load(Relaxed)), Default::default());
+        let mut attempts = Attempts {
+            client: self,
+            route,
+            path,
+            redirected: false,
+            tried,
+            detours,
+            failures: 0,
+            silences: 0,
+            deadline,
+            _permit,
+        };
+        attempts.path = attempts.untried(path.replica).expect("there is a replica");
+        Ok(attempts)
     }
 }
 
@@ -234,6 +249,10 @@ pub(crate) struct Attempts<'a> {
     path: Path,
     /// Whether another replica has named this one as leader.
     redirected: bool,
+    /// The paths that this round has tried. Each replica gets its turn in every round, whatever the others say.
+    tried: Vec<Path>,
+    /// The ways to a leader through the replicas that have named it in this round.
+    detours: Vec<Path>,
     failures: u32,
     silences: u32,
     deadline: Instant,
@@ -269,10 +288,10 @@ impl Attempts<'_> {
             Err(error) => return self.failed(error).await.map(|()| None),
         };
         self.client.release(self.path, link);
-        self.client.shared.lost_at.lock()[self.path.replica] = None;
         if let Response::Unavailable { leader, why } = reply.0 {
             return self.move_on(leader.map(|leader| leader as usize), why).await.map(|()| None);
         }
+        self.note_lost(None);
         // Readers that were sent to the leader once do not stay there, or all would end up on one replica.
         let route = if self.redirected { Route::Leader } else { self.route };
         self.client.shared.first[route as usize].store(self.path.replica, Relaxed);
@@ -284,29 +303,50 @@ impl Attempts<'_> {
 
     pub async fn failed(&mut self, error: io::Error) -> Result<(), Error> {
         self.silences += u32::from(error.kind() == io::ErrorKind::TimedOut);
-        // If the detour has failed too, the leader gets another direct try.
-        match self.path.forward_to {
-            Some(leader) => self.client.shared.lost_at.lock()[leader] = None,
-            None => self.client.shared.lost_at.lock()[self.path.replica] = Some(Instant::now()),
-        }
+        self.note_lost(Some(Instant::now()));
         self.move_on(None, error.to_string()).await
+    }
+
+    fn note_lost(&self, at: Option<Instant>) {
+        self.client.shared.lost_at[self.route as usize].lock()[self.path.replica] = at;
+    }
+
+    fn is_lost(&self, replica: usize) -> bool {
+        self.client.shared.lost_at[self.route as usize].lock()[replica].is_some_and(|at| at.elapsed() < DETOUR_TIME)
+    }
+
+    /// A detour to a leader that is out of reach, or else the next replica from `start` on. Lost replicas come last.
+    fn untried(&self, start: usize) -> Option<Path> {
+        let detours =
+            self.detours.iter().filter(|path| path.forward_to.is_some_and(|to| to != path.replica && self.is_lost(to)));
+        let direct = (start..start + self.replicas()).map(|replica| Path::direct(replica % self.replicas()));
+        let untried = detours.copied().chain(direct).filter(|path| !self.tried.contains(path));
+        untried.min_by_key(|path| self.is_lost(path.replica))
+    }
+
+    /// Each replica's word on the leader is followed once in a round, so that stale ones cannot lead in a circle.
+    fn next_path(&mut self, leader: Option<usize>) -> (Path, bool) {
+        let last = self.path.replica;
+        self.tried.push(self.path);
+        let detour = Path { replica: last, forward_to: leader };
+        if let Some(leader) = leader.filter(|_| !self.detours.contains(&detour)) {
+            self.detours.push(detour);
+            if !self.is_lost(leader) {
+                return (Path::direct(leader), true);
+            }
+        }
+        let path = self.untried(last + 1).unwrap_or_else(|| {
+            (self.tried, self.detours) = Default::default();
+            self.untried(last + 1).expect("there is a replica")
+        });
+        (path, path.forward_to.is_some())
     }
 
     async fn move_on(&mut self, leader: Option<usize>, why: String) -> Result<(), Error> {
         let (last, replicas) = (self.path.replica, self.replicas());
-        let leader = leader.filter(|&leader| leader < replicas && leader != last);
-        let is_lost =
-            |leader: usize| self.client.shared.lost_at.lock()[leader].is_some_and(|at| at.elapsed() < DETOUR_TIME);
-        self.redirected = leader.is_some();
-        self.path = match leader {
-            // The replica that has just answered is in touch with the leader, and this client is not.
-            Some(leader) if self.path.forward_to.is_none() && is_lost(leader) => {
-                Path { replica: last, forward_to: Some(leader) }
-            }
-            Some(leader) if self.path.forward_to != Some(leader) => Path::direct(leader),
-            _ => Path::direct((last + 1) % replicas),
-        };
-        if leader.is_none() {
+        let leader = leader.filter(|&leader| leader < replicas && leader != self.path.forward_to.unwrap_or(last));
+        (self.path, self.redirected) = self.next_path(leader);
+        if !self.redirected {
             self.client.shared.first[self.route as usize].store(self.path.replica, Relaxed);
         }
         self.failures += 1;

@@ -67,7 +67,7 @@ impl Shared {
             }
             Request::BlockAbove(height) => self.block_above(height).await?,
             Request::Proof(gateway) => {
-                self.status().waiting_for.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;
+                self.why_stale().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;
                 self.views.state.borrow().inbox.proof(gateway).cloned().map(Response::Proof)
             }
             Request::Latest => {
@@ -116,14 +116,14 @@ impl Shared {
         Ok(response.map(|response| (response, Bytes::new())))
     }
 
-    /// A replica that falls out of touch sends its waiting clients elsewhere.
+    /// A replica that falls out of touch or behind sends its waiting clients elsewhere.
     async fn block_above(&self, height: u64) -> Result<Option<Response>, Failure> {
         let mut heads = self.views.head.subscribe();
         for _ in 0..LONG_POLL.as_secs() {
             if let Some(head) = heads.borrow_and_update().as_ref().filter(|head| head.block().height > height) {
                 return Ok(Some(Response::Block(head.head.clone())));
             }
-            if let Some(why) = self.status().waiting_for {
+            if let Some(why) = self.why_stale() {
                 return Err(Failure::Unavailable(why));
             }
             timeout(Duration::from_secs(1), heads.changed()).await.ok();

@@ -1,12 +1,14 @@
 //! Carrying a connection on to the leader, for a client that reaches this replica and not that one.
+//!
+//! A replica that cannot call the leader either passes the connection to one that can, and that one to no third.
 
 use std::{io, net::IpAddr};
 
 use borsh::BorshDeserialize;
 use tidewater_ledger_client::{
     PATIENCE,
-    link::{Link, invalid},
-    wire::{Hello, Response},
+    link::{Link, MAX_REQUEST, invalid},
+    wire::{Hello, Request, Response},
 };
 use tidewater_rules::{Hash, PublicKey, Purpose, Signature, encode};
 
@@ -20,7 +22,7 @@ pub async fn forward(shared: &Shared, mut client: Link, caller: &Caller, leader:
     // The second connection takes a descriptor too.
     let seat = shared.limits.clients.enter(caller.source, &caller.occupant, 1);
     let onward = match seat {
-        Some(_) => client.busy(dial(shared, leader, caller.address)).await?,
+        Some(_) => client.busy(dial(shared, leader, caller)).await?,
         None => Err(io::Error::other("it has too many clients")),
     };
     match onward {
@@ -35,21 +37,29 @@ pub async fn forward(shared: &Shared, mut client: Link, caller: &Caller, leader:
     }
 }
 
-async fn dial(shared: &Shared, leader: u32, client: IpAddr) -> io::Result<Link> {
-    if shared.status().leader != Some(leader) || leader as usize == shared.me {
-        return Err(io::Error::other("it does not follow that replica"));
-    }
-    let replica = &shared.base.genesis().ledger[leader as usize];
+async fn dial(shared: &Shared, leader: u32, caller: &Caller) -> io::Result<Link> {
+    let way = shared.way_to_leader().filter(|way| way.reign.1 == leader && leader as usize != shared.me);
+    let way = way.ok_or_else(|| io::Error::other("it does not follow that replica"))?;
+    let is_forwarded = caller.key.is_some_and(|key| shared.is_replica(&key));
+    let next = if is_forwarded { leader as usize } else { way.next };
+    let (replica, client) = (&shared.base.genesis().ledger[next], caller.address);
     let mut link = Link::connect(&shared.peers.names, &replica.address, PATIENCE).await?;
     link.set_gate(shared.gate.clone(), Some(replica.key));
     let chain = shared.base.chain();
     let signature = shared.key.sign(Purpose::Ledger, chain, &digest(client, replica.key).0);
     link.send(&encode(&Hello::new(chain, Some(shared.key.public()), None)), &encode(&(client, signature))).await?;
-    Ok(link)
+    if next == leader as usize {
+        return Ok(link);
+    }
+    link.send(&encode(&Request::Forward(leader)), &[]).await?;
+    match Response::try_from_slice(&link.receive(PATIENCE, MAX_REQUEST).await?.0)? {
+        Response::Ready => Ok(link),
+        _ => Err(io::Error::other(format!("nor can {}", replica.name))),
+    }
 }
 
-fn digest(client: IpAddr, leader: PublicKey) -> Hash {
-    Hash::tagged("forwarded-client", &(client, leader))
+fn digest(client: IpAddr, next: PublicKey) -> Hash {
+    Hash::tagged("forwarded-client", &(client, next))
 }
 
 /// The client's address, from the body of a hello. Without it all of a replica's clients would have one share.

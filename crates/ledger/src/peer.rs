@@ -1,6 +1,10 @@
 //! What replicas ask of each other, and how they answer.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
@@ -34,7 +38,7 @@ const MAX_IDLE_LINKS: usize = 24;
 /// The answer to each is `Result<T, String>`, with the `T` that is named here.
 #[derive(Serialize, Deserialize)]
 pub enum Message {
-    /// [`Pulse`].
+    /// [`Pulse`]. Both have the sender's [`Word`](crate::raft::contact::Word) as body.
     Ping,
     /// With [`RULES`] as body. Nothing, with those and a [`Standing`](crate::raft::rejoin::Standing) as body.
     Stand,
@@ -54,6 +58,8 @@ pub enum Message {
     Endorse(u64),
     /// Nothing, with the journal's [`Image`](crate::raft::image::Image) as body.
     Image,
+    /// Nothing. It names its sender, and has padding as body.
+    Probe(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +92,10 @@ impl Peers {
         {
             return Ok(link);
         }
+        self.dial(replica).await
+    }
+
+    async fn dial(&self, replica: usize) -> io::Result<SecureLink> {
         let replica = &self.base.genesis().ledger[replica];
         let mut link = Link::connect(&self.names, &replica.address, PATIENCE).await?;
         link.set_gate(self.gate.clone(), Some(replica.key));
@@ -122,6 +132,13 @@ impl Peers {
         }
         let answer: Result<T, String> = postcard::from_bytes(&head).map_err(invalid)?;
         Ok((answer.map_err(io::Error::other)?, body))
+    }
+
+    /// Delivers a message on a connection of its own. One that exists may work when a new one would not.
+    pub async fn call_anew(&self, replica: usize, message: &Message, body: &[u8]) -> io::Result<()> {
+        let mut link = self.dial(replica).await?;
+        link.send(&postcard::to_stdvec(message).map_err(invalid)?, body).await?;
+        link.receive(CALL_TIMEOUT).await.map(drop)
     }
 
     /// Asks all the others at once, and gives the answers as they come.
@@ -162,7 +179,14 @@ fn reply_in_body(value: impl Serialize) -> io::Result<(Vec<u8>, Bytes)> {
 async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(Vec<u8>, Bytes)> {
     let raft = || shared.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"));
     match message {
-        Message::Ping => reply(shared.pulse()),
+        Message::Ping => {
+            shared.hear_word(&body);
+            Ok((reply(shared.pulse())?.0, shared.word().into()))
+        }
+        Message::Probe(from) => {
+            shared.contacts.lock().note_probe_by(from, Instant::now());
+            reply(())
+        }
         Message::Stand if body[..] == [RULES] => reply_in_body((RULES, shared.standing())),
         Message::Stand => Err(io::Error::other(OTHER_RULES)),
         Message::Image => {

@@ -37,6 +37,7 @@ use crate::{
     peer::{Message, Peers, Pulse},
     raft::{
         self, Encoded, Raft,
+        contact::Contacts,
         image::Image,
         journal::{self, Journal},
         machine::{Alive, Machine, Views},
@@ -139,6 +140,9 @@ pub(crate) struct Shared {
     gateway_clocks: Mutex<GatewayClocks>,
     /// Committed entries are not being applied.
     stalled: AtomicBool,
+    pub contacts: Mutex<Contacts>,
+    /// It leaves the lead to a replica that is better linked.
+    yielding: AtomicBool,
     /// The Raft node, or why there is none.
     raft: Mutex<Result<Raft, String>>,
     /// What its journal is marked with.
@@ -180,6 +184,7 @@ impl Replica {
         let listener = bind().map_err(|e| io::Error::new(e.kind(), format!("cannot listen on {listen}: {e}")))?;
         shared.spawn(serve::accept(shared.clone(), listener));
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
+        shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
         shared.spawn(heal::fill_pending(shared.clone()));
@@ -256,6 +261,8 @@ impl Shared {
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
             gateway_clocks: Mutex::default(),
             stalled: false.into(),
+            contacts: Mutex::new(Contacts::new(replicas)),
+            yielding: false.into(),
             raft: Mutex::new(Err("it has just started".into())),
             stop: CancellationToken::new(),
             tasks: TaskTracker::new(),
@@ -280,6 +287,10 @@ impl Shared {
 
     pub fn raft(&self) -> Option<Raft> {
         self.raft.lock().as_ref().ok().cloned()
+    }
+
+    pub fn takes_part(&self) -> bool {
+        self.raft.lock().is_ok() && !self.stalled.load(Relaxed)
     }
 
     /// Ledger time.
@@ -308,12 +319,12 @@ impl Shared {
         Pulse { wall_ms: (self.wall)(), ledger_ms: self.now() }
     }
 
-    /// What operators and clients are told. A replica votes and leads without its files, but does not count as a copy.
+    /// What operators and clients are told. A replica votes and leads without its files, or with an old head.
     pub fn report(&self) -> Status {
         let status = self.status();
         let lacks_files = !self.healing.census.lock().holds_all(status.height);
-        let waiting_for = status
-            .waiting_for
+        let waiting_for = self
+            .why_stale()
             .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()));
         Status { ready: waiting_for.is_none(), waiting_for, ..status }
     }
@@ -336,6 +347,7 @@ impl Shared {
         let current = metrics.last_applied.is_some_and(|applied| applied.leader_id == metrics.vote.leader_id);
         let waiting_for = match (in_touch, current) {
             _ if self.stalled.load(Relaxed) => Some("its disk does not answer".into()),
+            _ if self.yielding.load(Relaxed) => Some("calls to or from most other replicas do not get through".into()),
             (false, _) => Some("it is in touch with no leader that has a majority".into()),
             (true, false) => Some("it is catching up".into()),
             (true, true) => None,
@@ -358,7 +370,8 @@ impl Shared {
             let pulse = if own {
                 Ok(self.pulse())
             } else {
-                self.peers.call(replica, &Message::Ping, &[]).await.map(|(p, _)| p)
+                let answer = self.peers.call(replica, &Message::Ping, &self.word()).await;
+                answer.inspect(|(_, word)| self.hear_word(word)).map(|(pulse, _)| pulse)
             };
             // A reading that was held up says nothing about the time now.
             if let Ok(Pulse { wall_ms, ledger_ms }) = pulse
@@ -428,10 +441,16 @@ impl Shared {
             loop {
                 let metrics = raft.metrics().borrow_watched().clone();
                 metrics.running_state.map_err(io::Error::other)?;
-                let stalled = watch.check(&raft, metrics.last_applied, metrics.local_committed);
+                let stalled = watch.check(metrics.last_applied, metrics.local_committed);
                 if self.stalled.swap(stalled, Relaxed) != stalled && stalled {
                     tracing::error!("the disk does not answer, so this replica leaves the lead to others");
                 }
+                let yielding = self.contacts.lock().should_yield(Instant::now());
+                if self.yielding.swap(yielding, Relaxed) != yielding && yielding {
+                    tracing::warn!("calls to or from most other replicas fail, so this one leaves the lead to others");
+                }
+                raft.runtime_config().heartbeat(!stalled && !yielding);
+                raft.runtime_config().elect(!stalled && !yielding);
                 sleep(WATCH_EVERY).await;
             }
         };

@@ -42,7 +42,7 @@ pub struct Caller {
     pub address: IpAddr,
     pub source: Source,
     /// By its own word.
-    key: Option<PublicKey>,
+    pub key: Option<PublicKey>,
     pub occupant: Arc<Occupant>,
 }
 
@@ -181,7 +181,7 @@ impl Shared {
             };
             let reply = reply.unwrap_or_else(|failure| match failure {
                 Failure::Rejected(rejection) => Reply::plain(Response::Rejected(rejection)),
-                Failure::Unavailable(why) => Reply::plain(Response::Unavailable { leader: self.status().leader, why }),
+                Failure::Unavailable(why) => Reply::plain(Response::Unavailable { leader: self.leader_to_try(), why }),
             });
             *is_sending = true;
             timeout(TRANSFER_TIMEOUT, link.send(&reply.head, &reply.body)).await??;

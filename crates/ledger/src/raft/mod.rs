@@ -1,5 +1,6 @@
 //! What openraft needs: types, a log, a state machine and a network.
 
+pub mod contact;
 pub mod image;
 pub mod journal;
 pub mod machine;
@@ -7,6 +8,7 @@ pub mod network;
 pub mod rejoin;
 pub mod replay;
 pub mod stall;
+mod touch;
 
 use std::fmt;
 
@@ -44,6 +46,8 @@ pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
 /// The least time for which a replica hears nothing before it stands for election.
 const ELECTION_TIMEOUT_MS: u64 = 500;
+/// The most, which is also how long it refuses its vote after it has heard a leader.
+const LEASE_MS: u64 = 900;
 
 fn higher(a: Option<Vote>, b: Option<Vote>) -> Option<Vote> {
     if b > a { b } else { a }
@@ -54,7 +58,9 @@ pub fn config(snapshot_entries: u64) -> openraft::Config {
         cluster_name: "ledger".into(),
         heartbeat_interval: 100,
         election_timeout_min: ELECTION_TIMEOUT_MS,
-        election_timeout_max: 900,
+        election_timeout_max: LEASE_MS,
+        // A leader without a majority falls silent, or those who still hear it would vote for nobody else.
+        quorum_loss_probe_interval: Some(2 * LEASE_MS),
         install_snapshot_timeout: 30_000,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_entries),
         max_in_snapshot_log_to_keep: snapshot_entries / 2,

@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{LogId, Raft};
+use super::LogId;
 
 /// Far longer than a slow disk takes over one entry.
 const STALLED_AFTER: Duration = Duration::from_secs(4);
@@ -16,13 +16,10 @@ pub struct StallWatch {
 }
 
 impl StallWatch {
-    /// Says whether the replica is stalled. While it is, it lets the others elect a leader among themselves.
-    pub fn check(&mut self, raft: &Raft, applied: Option<LogId>, committed: Option<LogId>) -> bool {
+    /// Says whether the replica is stalled.
+    pub fn check(&mut self, applied: Option<LogId>, committed: Option<LogId>) -> bool {
         let unchanged = self.waiting.filter(|(before, _)| *before == applied);
         self.waiting = (applied < committed).then(|| unchanged.unwrap_or((applied, Instant::now())));
-        let stalled = self.waiting.is_some_and(|(_, since)| since.elapsed() >= STALLED_AFTER);
-        raft.runtime_config().heartbeat(!stalled);
-        raft.runtime_config().elect(!stalled);
-        stalled
+        self.waiting.is_some_and(|(_, since)| since.elapsed() >= STALLED_AFTER)
     }
 }

@@ -5,5 +5,7 @@ mod faults;
 mod files;
 mod founding;
 mod late;
+mod network;
+mod partitions;
 mod reach;
 mod service;

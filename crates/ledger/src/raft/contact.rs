@@ -1,0 +1,170 @@
+//! Which replicas reach each other, and what follows from that.
+//!
+//! Raft's heartbeats are small, and go over connections that the leader has opened. They keep a leader in place that nobody
+//! can call, or whose batches get nowhere. So replicas probe each other with large messages on new connections. Two are
+//! *linked* while both their probes arrive, and one is *central* while it is linked to a majority, itself included.
+//!
+//! A replica that is not central leaves the lead to one that is. Any two majorities share a replica, so a client that
+//! reaches a central replica reaches the leader through that one and at most one more.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+
+pub const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// More than a jumbo frame.
+pub const PROBE_BYTES: usize = 10 << 10;
+/// How long a probe or a word counts. On a line that loses a fifth of its packets, one of that many probes still arrives.
+pub const MEMORY: Duration = Duration::from_secs(4);
+/// Links that come up together are found up to a probe apart.
+const GRACE: Duration = Duration::from_millis(1_500);
+/// How long after another replica this one may get a block.
+const LAG: Duration = Duration::from_secs(2);
+
+/// A leader's term and place.
+pub type Reign = (u64, u32);
+
+/// What a replica says of itself with each ping and each answer to one.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Word {
+    pub from: usize,
+    pub height: u64,
+    /// Its Raft node runs.
+    pub takes_part: bool,
+    pub central: bool,
+    /// Itself if it leads, or a leader that it can call.
+    pub leader: Option<Reign>,
+}
+
+/// Where to send a client that needs the leader. The greatest is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Way {
+    pub reign: Reign,
+    /// Whether probes get through on it.
+    pub proven: bool,
+    pub direct: bool,
+    /// The replica to call.
+    pub next: usize,
+}
+
+#[derive(Clone, Default)]
+struct Other {
+    probed_at: Option<Instant>,
+    probed_by_at: Option<Instant>,
+    word: Option<(Instant, Word)>,
+}
+
+fn is_recent(at: Option<Instant>, now: Instant) -> bool {
+    at.is_some_and(|at| now.saturating_duration_since(at) < MEMORY)
+}
+
+impl Other {
+    fn word(&self, now: Instant) -> Option<Word> {
+        self.word.filter(|(at, _)| is_recent(Some(*at), now)).map(|(_, word)| word)
+    }
+}
+
+pub struct Contacts {
+    /// By place. This replica's own stays empty.
+    others: Vec<Other>,
+    /// Since when another has been central and this one has not.
+    outdone_at: Option<Instant>,
+    /// When each greater height was first heard of. Only the first is older than [`LAG`].
+    heights: VecDeque<(Instant, u64)>,
+}
+
+impl Contacts {
+    pub fn new(replicas: usize) -> Contacts {
+        Contacts { others: vec![Other::default(); replicas], outdone_at: None, heights: VecDeque::new() }
+    }
+
+    pub fn note_probe_of(&mut self, replica: usize, now: Instant) {
+        self.others[replica].probed_at = Some(now);
+    }
+
+    pub fn note_probe_by(&mut self, replica: usize, now: Instant) {
+        self.others.get_mut(replica).into_iter().for_each(|other| other.probed_by_at = Some(now));
+    }
+
+    pub fn hear(&mut self, word: Word, now: Instant) {
+        self.others.get_mut(word.from).into_iter().for_each(|other| other.word = Some((now, word)));
+        if self.heights.back().is_none_or(|(_, height)| *height < word.height) {
+            self.heights.push_back((now, word.height));
+        }
+        while self.heights.get(1).is_some_and(|(at, _)| *at + LAG <= now) {
+            self.heights.pop_front();
+        }
+    }
+
+    /// Whether another replica has for some time had a block above `height`.
+    pub fn is_behind(&self, height: u64, now: Instant) -> bool {
+        self.heights.iter().any(|(at, heard)| *at + LAG <= now && *heard > height)
+    }
+
+    pub fn is_central(&self, now: Instant) -> bool {
+        let is_linked = |other: &&Other| {
+            let takes_part = other.word(now).is_some_and(|word| word.takes_part);
+            takes_part && is_recent(other.probed_at, now) && is_recent(other.probed_by_at, now)
+        };
+        2 * (1 + self.others.iter().filter(is_linked).count()) > self.others.len()
+    }
+
+    /// Whether to leave the lead to others. If none is central, as when every port is swamped, a change would gain nothing.
+    pub fn should_yield(&mut self, now: Instant) -> bool {
+        let another = self.others.iter().any(|other| other.word(now).is_some_and(|word| word.central));
+        self.outdone_at = (another && !self.is_central(now)).then(|| self.outdone_at.unwrap_or(now));
+        self.outdone_at.is_some_and(|at| at + GRACE <= now)
+    }
+
+    /// The best way to the newest leader, given the one that this replica's Raft node is in touch with.
+    pub fn way(&self, own: Option<Reign>, now: Instant) -> Option<Way> {
+        let way = |reign: Reign, next: usize| {
+            let proven = is_recent(self.others.get(next)?.probed_at, now);
+            Some(Way { reign, proven, direct: next == reign.1 as usize, next })
+        };
+        let told = self.others.iter().enumerate().filter_map(|(next, other)| way(other.word(now)?.leader?, next));
+        told.chain(own.and_then(|reign| way(reign, reign.1 as usize))).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn word(from: usize, central: bool, leader: Option<Reign>) -> Word {
+        Word { from, height: 0, takes_part: true, central, leader }
+    }
+
+    #[test]
+    fn a_replica_yields_only_to_one_that_is_better_placed() {
+        let (mut contacts, start) = (Contacts::new(3), Instant::now());
+        let mut yields = |second: u64, word: Word, both_ways: bool| {
+            let now = start + Duration::from_secs(second);
+            contacts.hear(word, now);
+            contacts.note_probe_of(1, now);
+            if both_ways {
+                contacts.note_probe_by(1, now);
+            }
+            contacts.should_yield(now)
+        };
+        assert!((0..10).all(|second| !yields(second, word(1, false, None), false)));
+        assert!(!yields(10, word(1, true, None), false) && yields(12, word(1, true, None), false));
+        assert!(yields(13, Word { takes_part: false, ..word(1, true, None) }, true));
+        assert!(!yields(14, word(1, true, None), true));
+    }
+
+    #[test]
+    fn the_way_leads_to_the_newest_leader_through_a_replica_that_takes_calls() {
+        let (mut contacts, now) = (Contacts::new(5), Instant::now());
+        let next = |contacts: &Contacts, own| contacts.way(own, now).map(|way| (way.reign.1, way.next));
+        assert_eq!((next(&contacts, None), next(&contacts, Some((7, 1)))), (None, Some((1, 1))));
+        contacts.hear(word(2, true, Some((7, 1))), now);
+        contacts.note_probe_of(2, now);
+        assert_eq!((next(&contacts, Some((7, 1))), next(&contacts, Some((8, 3)))), (Some((1, 2)), Some((3, 3))));
+        contacts.note_probe_of(1, now);
+        assert_eq!(next(&contacts, Some((7, 1))), Some((1, 1)));
+    }
+}

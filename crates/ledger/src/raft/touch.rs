@@ -1,0 +1,75 @@
+//! Pings and probes between replicas, and what a replica concludes from them.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tidewater_ledger_client::Status;
+use tokio::time::{sleep, timeout};
+
+use super::contact::{MEMORY, PROBE_BYTES, PROBE_EVERY, Reign, Way, Word};
+use crate::{peer::Message, replica::Shared};
+
+/// A head is old once this many blocks are overdue, and this much longer has passed, which is time for an election.
+const OVERDUE: (u64, Duration) = (2, Duration::from_secs(5));
+
+fn reign(status: &Status) -> Option<Reign> {
+    status.leader.map(|leader| (status.term, leader))
+}
+
+impl Shared {
+    /// This replica's [`Word`], encoded.
+    pub fn word(&self) -> Vec<u8> {
+        let (status, takes_part, now) = (self.status(), self.takes_part(), Instant::now());
+        let contacts = self.contacts.lock();
+        let callable = contacts.way(reign(&status), now).filter(|way| way.proven && way.direct).map(|way| way.reign);
+        let leader = if status.is_leader { reign(&status).filter(|_| status.ready) } else { callable };
+        let central = takes_part && contacts.is_central(now);
+        let word = Word { from: self.me, height: status.height, takes_part, central, leader };
+        postcard::to_stdvec(&word).expect("it has only numbers")
+    }
+
+    pub fn hear_word(&self, bytes: &[u8]) {
+        if let Ok(word) = postcard::from_bytes(bytes) {
+            self.contacts.lock().hear(word, Instant::now());
+        }
+    }
+
+    pub fn way_to_leader(&self) -> Option<Way> {
+        let own = reign(&self.status());
+        self.contacts.lock().way(own, Instant::now())
+    }
+
+    /// The leader that clients are sent to. This replica need not be in touch with it.
+    pub fn leader_to_try(&self) -> Option<u32> {
+        self.way_to_leader().map(|way| way.reign.1)
+    }
+
+    /// Why this replica's latest block cannot pass for the ledger's. An old block is no reason not to seal the next.
+    pub fn why_stale(&self) -> Option<String> {
+        let (genesis, head) = (self.base.genesis(), self.head());
+        let (height, time_ms) = head.map_or((0, genesis.time_ms), |head| (head.block().height, head.block().time_ms));
+        let allowed_ms = genesis.block_ms.saturating_mul(1 + OVERDUE.0).saturating_add(OVERDUE.1.as_millis() as u64);
+        let behind = self.contacts.lock().is_behind(height, Instant::now());
+        let overdue = self.now().is_some_and(|now| now.saturating_sub(time_ms) > allowed_ms);
+        let why =
+            behind.then_some("other replicas have newer blocks").or(overdue.then_some("its next block is overdue"));
+        self.status().waiting_for.or(why.map(String::from))
+    }
+
+    /// A probe that is slow does not hold up the next.
+    pub async fn probe(self: Arc<Self>, replica: usize) {
+        loop {
+            let shared = self.clone();
+            self.spawn(async move {
+                let message = Message::Probe(shared.me);
+                if let Ok(Ok(())) = timeout(MEMORY, shared.peers.call_anew(replica, &message, &[0; PROBE_BYTES])).await
+                {
+                    shared.contacts.lock().note_probe_of(replica, Instant::now());
+                }
+            });
+            sleep(PROBE_EVERY).await;
+        }
+    }
+}
