@@ -79,8 +79,15 @@ async fn a_replica_on_a_new_disk_is_not_ready_until_it_has_the_batches() {
     fs::remove_dir_all(cluster.data(wiped)).unwrap();
     cluster.nodes[wiped].disk.set_slow(true);
     cluster.start(wiped).await;
+    until(|| {
+        let status = cluster.status(wiped);
+        assert!(!status.ready || status.whole_height >= 10);
+        status.whole_height >= 10
+    })
+    .await;
+    // Blocks come four times as fast as that disk takes them, so it would never hold them all.
+    cluster.nodes[wiped].disk.set_slow(false);
     until(|| cluster.status(wiped).ready).await;
-    assert!(cluster.status(wiped).whole_height >= 10);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -231,6 +238,23 @@ async fn an_entry_that_dies_with_its_only_holder_stalls_no_election() {
     until(|| cluster.status(second).waiting_for.is_some_and(|why| why.starts_with("Raft"))).await;
     cluster.stop(holder).await;
     cluster.nodes[second].disk.set_full(false);
+    cluster.settle().await;
+    cluster.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_entry_that_a_failed_disk_never_took_stalls_no_election() {
+    let mut cluster = Cluster::running(3).await;
+    let [failed, first, second] = cluster.by_rank().await[..] else { unreachable!() };
+    // Its next proposal stays in its memory alone.
+    cluster.nodes[failed].disk.set_full(true);
+    for n in [first, second] {
+        cluster.stop(n).await;
+    }
+    until(|| !cluster.status(failed).ready).await;
+    for n in [first, second] {
+        cluster.start(n).await;
+    }
     cluster.settle().await;
     cluster.check().await;
 }

@@ -144,7 +144,7 @@ impl Disk for Unsynced {
     }
 }
 
-/// With blocks ten minutes apart the batch stays pending.
+/// With blocks minutes apart the batch stays pending.
 async fn an_unsynced_piece_does_not_count(block_ms: u64) {
     let (mut cluster, disk) = (Cluster::plan(3, 1, |genesis| genesis.block_ms = block_ms), Arc::<Unsynced>::default());
     cluster.nodes[0].replica = Some(Replica::start(cluster.nodes[0].config.clone(), disk.clone()).await.unwrap());
@@ -161,5 +161,5 @@ async fn an_unsynced_piece_does_not_count(block_ms: u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_cannot_keep_new_pieces_is_unready_until_it_has_written_them_again() {
-    tokio::join!(an_unsynced_piece_does_not_count(100), an_unsynced_piece_does_not_count(600_000));
+    tokio::join!(an_unsynced_piece_does_not_count(100), an_unsynced_piece_does_not_count(200_000));
 }
