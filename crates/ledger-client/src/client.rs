@@ -71,9 +71,9 @@ pub(crate) struct Shared {
     pub schedule: Mutex<Schedule>,
     pub held: Mutex<Held>,
     idle: Mutex<BTreeMap<Path, Vec<Link>>>,
-    /// When each replica last failed a call, unless it has served one since. By [`Route`], since a path that carries
-    /// a reader's requests may not carry a batch.
-    lost_at: [Mutex<Vec<Option<Instant>>>; 2],
+    /// Until when each replica is avoided for a failed call, unless it has served one since. By [`Route`], since a path
+    /// that carries a reader's requests may not carry a batch.
+    lost_until: [Mutex<Vec<Option<Instant>>>; 2],
     /// The replica to try first, by [`Route`].
     first: [AtomicUsize; 2],
 }
@@ -117,13 +117,13 @@ impl Client {
         let replicas = genesis.ledger.len();
         let first = [(); 2].map(|()| AtomicUsize::new(rand::random_range(0..replicas)));
         let base = Schedule::new(genesis);
-        let lost_at = [(); 2].map(|()| Mutex::new(vec![None; replicas]));
+        let lost_until = [(); 2].map(|()| Mutex::new(vec![None; replicas]));
         let shared = Shared {
             schedule: Mutex::new(base.clone()),
             base,
             held: Mutex::default(),
             idle: Mutex::default(),
-            lost_at,
+            lost_until,
             first,
         };
         Client {
@@ -291,7 +291,7 @@ impl Attempts<'_> {
         if let Response::Unavailable { leader, why } = reply.0 {
             return self.move_on(leader.map(|leader| leader as usize), why).await.map(|()| None);
         }
-        self.note_lost(None);
+        self.avoid_for(None);
         // Readers that were sent to the leader once do not stay there, or all would end up on one replica.
         let route = if self.redirected { Route::Leader } else { self.route };
         self.client.shared.first[route as usize].store(self.path.replica, Relaxed);
@@ -303,25 +303,31 @@ impl Attempts<'_> {
 
     pub async fn failed(&mut self, error: io::Error) -> Result<(), Error> {
         self.silences += u32::from(error.kind() == io::ErrorKind::TimedOut);
-        self.note_lost(Some(Instant::now()));
+        self.avoid_for(Some(DETOUR_TIME));
         self.move_on(None, error.to_string()).await
     }
 
-    fn note_lost(&self, at: Option<Instant>) {
-        self.client.shared.lost_at[self.route as usize].lock()[self.path.replica] = at;
+    /// `None` if the replica has served the call.
+    pub fn avoid_for(&self, time: Option<Duration>) {
+        self.client.shared.lost_until[self.route as usize].lock()[self.path.replica] =
+            time.map(|time| Instant::now() + time);
+    }
+
+    fn lost_until(&self, replica: usize) -> Option<Instant> {
+        self.client.shared.lost_until[self.route as usize].lock()[replica]
     }
 
     fn is_lost(&self, replica: usize) -> bool {
-        self.client.shared.lost_at[self.route as usize].lock()[replica].is_some_and(|at| at.elapsed() < DETOUR_TIME)
+        self.lost_until(replica) > Some(Instant::now())
     }
 
-    /// A detour to a leader that is out of reach, or else the next replica from `start` on. Lost replicas come last.
+    /// A detour to a leader that is out of reach, or else the next replica from `start` on. Those that have failed come last.
     fn untried(&self, start: usize) -> Option<Path> {
         let detours =
             self.detours.iter().filter(|path| path.forward_to.is_some_and(|to| to != path.replica && self.is_lost(to)));
         let direct = (start..start + self.replicas()).map(|replica| Path::direct(replica % self.replicas()));
         let untried = detours.copied().chain(direct).filter(|path| !self.tried.contains(path));
-        untried.min_by_key(|path| self.is_lost(path.replica))
+        untried.min_by_key(|path| self.lost_until(path.replica))
     }
 
     /// Each replica's word on the leader is followed once in a round, so that stale ones cannot lead in a circle.

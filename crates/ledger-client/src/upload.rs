@@ -1,6 +1,6 @@
 //! Posting the log a piece at a time. The ledger keeps each piece, so an upload may stop anywhere.
 
-use std::io;
+use std::{io, time::Duration};
 
 use tidewater_inbox::Posting;
 use tidewater_rules::{Header, Segment, encode};
@@ -11,6 +11,9 @@ use crate::{
     link::{BULK_PATIENCE, Link},
     wire::{Request, Response},
 };
+
+/// Finding out costs a gateway its turn, so it must still know at its next.
+const AVOID_AFTER_STALL: Duration = Duration::from_secs(300);
 
 /// An upload that the leader has admitted. Dropping it ends it.
 pub struct Upload<'a> {
@@ -72,7 +75,12 @@ impl Upload<'_> {
     }
 
     async fn ask(&mut self, request: &Request, body: &[u8]) -> Result<Response, Error> {
-        match exchange(&mut self.link, request, body).await.map_err(broken)?.0 {
+        let reply = exchange(&mut self.link, request, body).await;
+        // A path that took the posting may lose every large packet, so the next upload tries another.
+        if reply.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            self.attempts.avoid_for(Some(AVOID_AFTER_STALL));
+        }
+        match reply.map_err(broken)?.0 {
             Response::Rejected(rejection) => Err(rejection.into()),
             Response::Unavailable { why, .. } => Err(Error::Unavailable(why)),
             response => Ok(response),

@@ -125,7 +125,11 @@ impl Peers {
         let more = |silence: Duration| (silence + way).min(BULK_PATIENCE);
         (link.link.max_busy, link.link.patience) = (limit + way, more(PATIENCE));
         link.send(&head, body).await?;
-        let (head, body) = timeout(CALL_TIMEOUT + way, link.receive(more(PATIENCE.min(limit)))).await??;
+        // An answer that has begun may be a file, and takes as long as the line needs.
+        if matches!(message, Message::Fetch(_) | Message::Image) {
+            link.link.patience = BULK_PATIENCE;
+        }
+        let (head, body) = link.receive(more(PATIENCE.min(limit))).await?;
         let mut idle = self.idle[replica].lock();
         if idle.len() < MAX_IDLE_LINKS {
             idle.push(link);
@@ -153,7 +157,7 @@ impl Peers {
 
 /// Answers a replica that has proved who it is.
 pub async fn serve(shared: Arc<Shared>, mut link: SecureLink) -> io::Result<()> {
-    link.link.patience = PATIENCE;
+    link.link.patience = BULK_PATIENCE;
     loop {
         let (head, body) = link.receive_telling(IDLE_TIMEOUT).await?;
         let message = postcard::from_bytes(&head).map_err(invalid)?;

@@ -68,7 +68,8 @@ impl Network {
     async fn names(&self, from: usize, ports: &[SocketAddr]) -> Names {
         let mut proxies = Vec::new();
         for (to, &port) in ports.iter().enumerate() {
-            let (listener, network) = (TcpListener::bind((port.ip(), 0)).await.unwrap(), self.clone());
+            // No replica has this address, so no proxy takes the port of one that has yet to start.
+            let (listener, network) = (TcpListener::bind("127.251.0.251:0").await.unwrap(), self.clone());
             proxies.push(listener.local_addr().unwrap());
             tokio::spawn(async move {
                 while let Ok((stream, _)) = listener.accept().await {

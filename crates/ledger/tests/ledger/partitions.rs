@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tidewater_ledger_client::{
-    Client,
+    Client, Error,
     link::{Link, MAX_REQUEST},
     wire::Response,
 };
@@ -16,6 +16,27 @@ use crate::{
     common::*,
     network::{Harm, Harms, Network, POSTER},
 };
+
+/// Settles a small batch, by the calls that a gateway makes.
+async fn settle(cluster: &mut Cluster) {
+    let batch = cluster.chain.small(cluster.chain.tip.slot.max(cluster.chain.now()));
+    let post = async || {
+        if cluster.client.upload_starts().await?[0] != cluster.chain.tip {
+            let mut upload = cluster.client.upload(&cluster.chain.posting(&batch)).await?;
+            upload.send(&batch).await?;
+            upload.finish().await?;
+        }
+        Ok::<_, Error>(())
+    };
+    let posted = async {
+        while post().await.is_err() {
+            pause().await;
+        }
+    };
+    // Each path that loses large packets takes the poster 8 s to find out. This only fails a test that hangs.
+    tokio::time::timeout(Duration::from_secs(120), posted).await.expect("it was never posted");
+    cluster.settled().await;
+}
 
 /// Harms every path at random, but for those within one majority and that from the poster to one of its members.
 /// The leader, who comes first, is seldom in it.
@@ -50,9 +71,9 @@ async fn settles_under_any_harms(replicas: usize) {
             let harms = harms(ranks.clone(), &mut rng);
             println!("seed {seed}, leader {}: {harms:?}", ranks[0]);
             network.set(harms);
-            // The second finds no connection left from before.
+            // The first may get through before any replica has noticed.
             for _ in 0..2 {
-                cluster.settle().await;
+                settle(&mut cluster).await;
             }
             println!("seed {seed} has settled");
         }
@@ -84,7 +105,7 @@ async fn a_leader_that_can_only_call_out_gives_way() {
         let (network, mut cluster) = Network::with_cluster(3).await;
         let [leader, first, second] = cluster.by_rank().await[..] else { unreachable!() };
         network.set([(first, leader, harm), (second, leader, harm), (POSTER, leader, Harm::PortClosed)]);
-        cluster.settle().await;
+        settle(&mut cluster).await;
         until(|| !cluster.status(leader).ready).await;
     };
     join_all([Harm::PortClosed, Harm::PortClosedToNew, Harm::LargeLost].map(run)).await;
@@ -95,7 +116,7 @@ async fn a_leader_without_a_majority_lets_its_last_follower_vote() {
     let (network, mut cluster) = Network::with_cluster(4).await;
     let [leader, _, second, third] = cluster.by_rank().await[..] else { unreachable!() };
     network.set([second, third].map(|other| (leader, other, Harm::Cut)));
-    cluster.settle().await;
+    settle(&mut cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -103,7 +124,14 @@ async fn a_poster_reaches_the_leader_through_two_replicas() {
     let (network, mut cluster) = Network::with_cluster(3).await;
     let [leader, middle, far] = cluster.by_rank().await[..] else { unreachable!() };
     network.set([(leader, far, Harm::Cut), (POSTER, leader, Harm::Cut), (POSTER, middle, Harm::Cut)]);
-    cluster.settle().await;
+    settle(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_poster_whose_pieces_do_not_reach_the_leader_goes_round() {
+    let (network, mut cluster) = Network::with_cluster(3).await;
+    network.set([(POSTER, cluster.by_rank().await[0], Harm::LargeLost)]);
+    settle(&mut cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
