@@ -126,7 +126,7 @@ impl Peer {
         Ok(self.lengths())
     }
 
-    /// A page as `write` encodes it, and the index after it. It is read, encoded and charged in one turn, so no page waits
+    /// A page as `write` encodes it, and its headers. It is read, encoded and charged in one turn, so no page waits
     /// in memory uncounted, and one whose caller has gone is paid for too.
     pub async fn page(
         &self,
@@ -134,13 +134,13 @@ impl Peer {
         level: Level,
         max_bytes: usize,
         write: impl Fn(Page) -> Vec<u8> + Copy + Send + 'static,
-    ) -> Result<Option<(Leased, u64)>, RpcError> {
+    ) -> Result<Option<(Leased, Vec<Header>)>, RpcError> {
         if index >= self.lengths().at(level) {
             return Ok(None);
         }
         let finish = move |quota: &Arc<Quota>, page: Page| {
-            let end = page.end_index();
-            charge(quota, write(page)).map(|encoded| Some((encoded, end)))
+            let headers = page.fragments.iter().map(|part| part.fragment.header).collect();
+            charge(quota, write(page)).map(|encoded| Some((encoded, headers)))
         };
         let quota = self.quota.clone();
         let stored = self.blocking(move |backend| match quota.expect_room(PAGE_ROOM_BYTES) {

@@ -1,9 +1,9 @@
 //! One subscription: a cursor that reads the stored log, so backfill and live delivery are the same code.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use tidewater_client::wire::{Cause, Notice, Notification, Subscribe};
-use tidewater_rules::Level;
+use tidewater_client::wire::{At, Cause, Notice, Notification, Subscribe};
+use tidewater_rules::{Hash, Header, Level};
 use tokio::{
     sync::{mpsc, watch::error::RecvError},
     time::{sleep, timeout},
@@ -20,6 +20,37 @@ use crate::{
 const WEIGHT: u64 = 10;
 const IDLE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
+/// Some seconds of fragments at peak, in 200 KiB. A fragment is final within about one.
+const MAX_UNFINAL: usize = 4096;
+
+/// The latest fragments that a subscriber was sent and that were not final: where each ends, and its hash.
+#[derive(Default)]
+struct Unfinal(VecDeque<(u64, Hash)>);
+
+impl Unfinal {
+    fn extend(&mut self, headers: &[Header], final_length: u64) {
+        let is_open = |header: &&Header| header.count > 0 && header.end_index() > final_length;
+        self.0.extend(headers.iter().filter(is_open).map(|header| (header.end_index(), header.hash())));
+        let done = self.0.partition_point(|(end, _)| *end <= final_length);
+        self.0.drain(..done.max(self.0.len().saturating_sub(MAX_UNFINAL)));
+    }
+
+    /// Where the log parts from what was sent, which is at `earliest` or later. A store that skips ahead cannot tell
+    /// whether its old tail leads there, and takes back all of it.
+    async fn parting(&mut self, peer: &Peer, earliest: u64) -> u64 {
+        let (mut kept, mut lost) = (self.0.partition_point(|(end, _)| *end <= earliest), self.0.len());
+        while kept < lost {
+            let middle = kept.midpoint(lost);
+            let (end, hash) = self.0[middle];
+            match peer.await_promise(At { index: end - 1, level: Level::Saved, timeout_ms: 0 }).await {
+                Ok(Some(promise)) if promise.fragment.hash() == hash => kept = middle + 1,
+                _ => lost = middle,
+            }
+        }
+        self.0.truncate(kept);
+        self.0.back().map_or(earliest, |(end, _)| earliest.max(*end))
+    }
+}
 
 fn encode(subscription: u64, result: Notice) -> Vec<u8> {
     let params = to_json(&Notification { subscription, result });
@@ -32,7 +63,7 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
     let small = |notice| Leased { bytes: encode(number, notice), lease: Lease::new(&peer.quota) };
     let (mut next, mut lengths) = (start, log.watch());
     let (mut rewinds, mut caught_up) = (lengths.borrow().rewinds, false);
-    let watcher = peer.quota.watch(WEIGHT);
+    let (watcher, mut unfinal) = (peer.quota.watch(WEIGHT), Unfinal::default());
     // Waiting for room before the read leaves a slow reader with one page in hand, not two.
     while let Ok(slot) = out.reserve().await {
         // A subscriber that has caught up gets larger pages rather than more.
@@ -66,9 +97,11 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
             }
         };
         if now.rewinds != rewinds {
-            let to = log.rewound_since(rewinds).map(|to| to.max(start)).filter(|to| *to < next && level < Level::Final);
+            let earliest = log.rewound_since(rewinds).filter(|_| level < Level::Final);
             rewinds = now.rewinds;
-            if let Some(to) = to {
+            let Some(earliest) = earliest else { continue };
+            let to = unfinal.parting(&peer, earliest).await.max(start);
+            if to < next {
                 next = to;
                 slot.send((number, small(Notice::Rewind(to))));
             }
@@ -82,10 +115,11 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
             // The page may be of either history.
             Ok(_) if log.lengths().rewinds != rewinds => {}
             Ok(None) => sleep(RETRY).await,
-            Ok(Some((notice, end))) => {
-                next = end;
+            Ok(Some((notice, headers))) => {
+                next = headers.last().map_or(next, Header::end_index);
+                unfinal.extend(&headers, now.finalized);
                 slot.send((number, notice));
-                caught_up = end >= now.at(level);
+                caught_up = next >= now.at(level);
             }
             Err(error) if error.cause() == Cause::RateLimited => sleep(5 * RETRY).await,
             Err(error) => return slot.send((number, small(Notice::Error(error)))),

@@ -138,6 +138,35 @@ async fn a_subscription_loses_nothing_when_its_node_skips_to_a_checkpoint() {
 }
 
 #[tokio::test]
+async fn a_node_that_skips_ahead_takes_back_only_what_was_replaced() {
+    for (kept, rewinds) in [(3, vec![]), (2, vec![4]), (1, vec![2])] {
+        let world = World::new();
+        let (writer, log, _folder) = open_store(&world.chain);
+        let saved = [(); 3].map(|()| world.save(&world.transactions(2, 0)));
+        for (fragment, receipts) in saved.clone() {
+            [Record::Fragment(fragment), Record::Certificate(receipts)].into_iter().for_each(|r| writer.append(r));
+        }
+        let node = Node::with(&world, log, Limits::default());
+        let mut socket = Socket::open(&node).await;
+        socket.send(&call("tw_subscribe", json!([0]))).await;
+        while socket.next().await["params"]["result"]["page"].is_null() {}
+
+        world.fork(saved[kept - 1].0.header(), &world.transactions(9, 0));
+        world.settle();
+        writer.start_from(world.finalize()).unwrap();
+        let mut announced = Vec::new();
+        let first_index = loop {
+            let notice = socket.next().await["params"]["result"].take();
+            announced.extend(notice["rewind"].as_u64());
+            if let Some(index) = notice["page"]["fragments"][0]["fragment"]["header"]["first_index"].as_u64() {
+                break index;
+            }
+        };
+        assert_eq!((announced, first_index), (rewinds, 2 * kept as u64));
+    }
+}
+
+#[tokio::test]
 async fn the_server_announces_a_rewind_before_the_new_entries() {
     let world = World::new();
     let (first, _) = world.save(&world.transactions(2, 0));
