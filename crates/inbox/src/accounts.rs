@@ -76,10 +76,10 @@ impl Accounts {
         Ok(new)
     }
 
-    pub fn note_done(&mut self, order: &Order) {
+    pub fn note_done(&mut self, order: &Order, hash: Hash) {
         self.orders += 1;
         let account = self.open(order.signer);
-        (account.nonce, account.last_order) = (order.nonce + 1, order.hash());
+        (account.nonce, account.last_order) = (order.nonce + 1, hash);
     }
 
     pub fn forget_empty(&mut self, keep: impl Fn(&PublicKey) -> bool) {

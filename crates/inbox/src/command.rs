@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, Epoch, GatewayId, Hash, Offence, PublicKey, Slot};
 
-use crate::{BatchSummary, Loss, Order, Rejection};
+use crate::{BatchSummary, Loss, NamedOrder, Order, Rejection};
 
 /// One entry of the replicated log. Its signatures have been checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -43,6 +43,7 @@ pub enum Command {
     },
     /// The verdict of the check on each claim of a request.
     Claims(Vec<Result<Loss, Rejection>>),
+    NamedOrder(NamedOrder),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -63,6 +64,8 @@ pub enum Outcome {
     Claims(Vec<Result<GatewayId, Rejection>>),
     /// The proof was of a sign-off, and the absent witnesses of this slot are charged.
     Charged(Slot),
+    /// The named order is refused, and so is every copy of it. Only that verdict is kept.
+    Refused(Rejection),
 }
 
 /// A new block, for the replicas to sign along with its epochs.

@@ -50,6 +50,8 @@ pub enum Rejection {
     WindowClosed,
     #[error("the promise has already been claimed")]
     AlreadyClaimed,
+    #[error("the order is too old to tell whether it was carried out")]
+    Forgotten,
 }
 
 impl From<Invalid> for Rejection {

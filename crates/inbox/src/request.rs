@@ -10,7 +10,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Claim, Command, Rejection, claim,
+    Claim, Command, NamedOrder, OrderId, Rejection, claim,
     rejection::{ensure, valid},
 };
 
@@ -76,6 +76,12 @@ impl Order {
     pub fn hash(&self) -> Hash {
         Hash::tagged("order", self)
     }
+
+    fn check(&self, chain: &ChainId, hash: Hash, signature: &Signature) -> Result<(), Rejection> {
+        self.action.check()?;
+        valid(!self.signer.is_weak(), "the key has small order, so anyone can sign for it")?;
+        ensure(self.signer.verify(Purpose::Ledger, chain, &hash.0, signature), Invalid::Signature.into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -95,24 +101,33 @@ pub enum Request {
     },
     /// Anyone may bring a claim, since it is paid to the transaction's sender.
     Claims(Vec<Claim>),
+    NamedOrder {
+        order: NamedOrder,
+        signature: Signature,
+    },
 }
 
 impl Request {
-    /// Signs an action. Sending the result twice in a row is safe: it is carried out once.
+    /// Signs an action with no id. Sent twice in a row it is carried out once, and so are two equal orders.
     pub fn order(chain: &ChainId, key: &SecretKey, nonce: u64, action: Action) -> Request {
         let order = Order { signer: key.public(), nonce, action };
         Request::Order(SignedOrder { signature: key.sign(Purpose::Ledger, chain, &order.hash().0), order })
+    }
+
+    /// Signs an action that is carried out at most once, under whichever nonces it is signed with this id.
+    pub fn named_order(chain: &ChainId, key: &SecretKey, id: OrderId, nonce: u64, action: Action) -> Request {
+        let order = NamedOrder { id, order: Order { signer: key.public(), nonce, action } };
+        Request::NamedOrder { signature: key.sign(Purpose::Ledger, chain, &order.hash().0), order }
     }
 
     /// Checks signatures and evidence. This is the costly step, and any thread can do it.
     pub fn check(self, schedule: &Schedule) -> Result<Command, Rejection> {
         match self {
             Request::Order(SignedOrder { order, signature }) => {
-                order.action.check()?;
-                valid(!order.signer.is_weak(), "the key has small order, so anyone can sign for it")?;
-                let signed = order.signer.verify(Purpose::Ledger, schedule.chain(), &order.hash().0, &signature);
-                ensure(signed, Invalid::Signature.into())?;
-                Ok(Command::Order(order))
+                order.check(schedule.chain(), order.hash(), &signature).map(|()| Command::Order(order))
+            }
+            Request::NamedOrder { order: named, signature } => {
+                named.order.check(schedule.chain(), named.hash(), &signature).map(|()| Command::NamedOrder(named))
             }
             Request::Report { offence, reporter } => {
                 offence.verify(schedule)?;

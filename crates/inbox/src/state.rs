@@ -9,12 +9,13 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Account, Action, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, Item, Loss, Order, Outcome, Posting,
-    Query, Rejection, Sealed, Slashing, Standing, Totals,
+    Account, Action, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, Item, Loss, NamedOrder, Order,
+    Outcome, Posting, Query, Rejection, Sealed, Slashing, Standing, Totals,
     accounts::Accounts,
     batch::Inbox,
     epochs::{self, Sealer},
     horizon::Horizon,
+    orders::{Verdict, Verdicts},
     payment::late_blocks,
     penalties::{Penalties, Raising, Report, Sealing},
     query::View,
@@ -22,8 +23,8 @@ use crate::{
     rejection::ensure,
 };
 
-/// The version of a snapshot. Version 1 ends before the charges.
-const VERSION: u8 = 3;
+/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 3 before the verdicts on orders.
+const VERSION: u8 = 4;
 /// The least balance that a transfer may leave is one part in this many of the stake.
 const DUST_PARTS: u64 = 10_000;
 
@@ -38,6 +39,7 @@ pub struct State {
     accounts: Accounts,
     penalties: Penalties,
     horizon: Horizon,
+    verdicts: Verdicts,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
     period: u64,
     last: Option<(Block, Arc<View>)>,
@@ -57,6 +59,7 @@ impl State {
             accounts,
             penalties: Penalties::default(),
             horizon: Horizon::default(),
+            verdicts: Verdicts::default(),
             period: 0,
             last: None,
         }
@@ -75,6 +78,7 @@ impl State {
             Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Sealer::FirstRelease),
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
+            Command::NamedOrder(named) => self.named_order(&named),
             Command::Slash { offence, .. } if !offence.convicts() => {
                 let report = self.take_report(offence, time_ms)?;
                 self.penalties.charge(self.schedule.genesis(), &self.registry, report).map(Outcome::Charged)
@@ -130,10 +134,32 @@ impl State {
     fn order(&mut self, order: &Order) -> Result<Outcome, Rejection> {
         if self.accounts.is_new(order)? {
             self.act(order.signer, order.action.clone())?;
-            self.accounts.note_done(order);
+            self.accounts.note_done(order, order.hash());
         }
+        Ok(Outcome::Done { gateway: self.registered_by(order) })
+    }
+
+    fn registered_by(&self, order: &Order) -> Option<GatewayId> {
         let registered = self.gateway_of(&order.signer).filter(|_| matches!(order.action, Action::Register { .. }));
-        Ok(Outcome::Done { gateway: registered.map(|gateway| gateway.member.id) })
+        registered.map(|gateway| gateway.member.id)
+    }
+
+    /// What comes of a named order without running it. `None` if it has to run.
+    pub fn screen_order(&self, named: &NamedOrder) -> Result<Option<Outcome>, Rejection> {
+        Ok(self.verdicts.of(named, self.accounts.get(&named.order.signer))?.map(outcome_of))
+    }
+
+    fn named_order(&mut self, named: &NamedOrder) -> Result<Outcome, Rejection> {
+        if let Some(earlier) = self.screen_order(named)? {
+            return Ok(earlier);
+        }
+        let order = &named.order;
+        let verdict = self.act(order.signer, order.action.clone()).map(|()| {
+            self.accounts.note_done(order, named.hash());
+            self.registered_by(order)
+        });
+        self.verdicts.keep(named, verdict.clone());
+        Ok(outcome_of(verdict))
     }
 
     fn act(&mut self, key: PublicKey, action: Action) -> Result<(), Rejection> {
@@ -314,11 +340,15 @@ impl State {
     }
 }
 
+fn outcome_of(verdict: Verdict) -> Outcome {
+    verdict.map_or_else(Outcome::Refused, |gateway| Outcome::Done { gateway })
+}
+
 impl BorshSerialize for State {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (VERSION, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
-        (&self.penalties.v2, self.horizon, &self.penalties.advances).serialize(writer)
+        (&self.penalties.v2, self.horizon, &self.penalties.advances, &self.verdicts).serialize(writer)
     }
 }
 
@@ -330,13 +360,16 @@ impl BorshDeserialize for State {
         }
         let schedule = read_schedule(reader)?;
         let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;
-        let horizon = Horizon::default();
-        let mut state = State { schedule, inbox, registry, accounts, penalties, horizon, period, last };
+        let (horizon, verdicts) = Default::default();
+        let mut state = State { schedule, inbox, registry, accounts, penalties, horizon, verdicts, period, last };
         if version > 1 {
             (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if version > 2 {
             state.penalties.advances = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        if version > 3 {
+            state.verdicts = Verdicts::deserialize_reader(reader)?;
         }
         Ok(state)
     }

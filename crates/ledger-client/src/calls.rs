@@ -4,10 +4,9 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tidewater_inbox::{Action, Outcome, Posting, Query, Rejection};
+use tidewater_inbox::{Outcome, Posting, Query, Rejection};
 use tidewater_rules::{
-    Block, Fragment, GatewayId, Header, Offence, PublicKey, SecretKey, Segment, SignedBlock, SignedEpoch, Slot, Verify,
-    encode,
+    Block, Fragment, GatewayId, Header, Offence, PublicKey, Segment, SignedBlock, SignedEpoch, Slot, Verify, encode,
 };
 
 use crate::{
@@ -149,12 +148,6 @@ impl Client {
                 _ => attempts.failed(unexpected()).await?,
             }
         }
-    }
-
-    /// Signs an action with the account's next nonce, and submits it.
-    pub async fn order(&self, key: &SecretKey, action: Action) -> Result<Outcome, Error> {
-        let nonce = self.nonce(key.public()).await?;
-        self.submit(&tidewater_inbox::Request::order(self.shared.base.chain(), key, nonce, action)).await
     }
 
     /// The last fragment that the inbox has accepted, after a short wait for uploads under way.

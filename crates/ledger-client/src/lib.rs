@@ -4,6 +4,7 @@ mod calls;
 mod client;
 mod held;
 pub mod link;
+mod orders;
 mod page;
 mod time;
 mod upload;

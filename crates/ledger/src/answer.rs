@@ -142,9 +142,16 @@ impl Shared {
     }
 
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
-        use tidewater_inbox::Command::{Claims, Order, Slash};
+        use tidewater_inbox::Command::{Claims, NamedOrder, Order, Slash};
         self.leading()?;
         let command = self.check_request(body).await?;
+        if let NamedOrder(named) = &command {
+            // Its sender takes the answer as final, so the state must not be a deposed leader's.
+            self.confirm().await?;
+            if let Some(earlier) = self.views.state.borrow().inbox.screen_order(named)? {
+                return Ok(Response::Outcome(earlier));
+            }
+        }
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
             (Slash { offender, offence, .. }, state) => state.screen_proof(*offender, offence).map(|()| None)?,

@@ -6,6 +6,7 @@ mod decoding;
 mod duties;
 mod late;
 mod membership;
+mod orders;
 mod proofs;
 mod queries;
 mod slashing;

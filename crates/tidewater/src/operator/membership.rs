@@ -1,17 +1,57 @@
 //! `tidewater gateway` and `tidewater transfer`: orders to the base ledger.
 
-use std::path::PathBuf;
+use std::{env, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tidewater_client::{keys, read_genesis};
-use tidewater_inbox::{Action, Gateway, Outcome, Query};
-use tidewater_ledger_client::Client;
-use tidewater_rules::{PublicKey, Slot, naming::zone_among};
+use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query};
+use tidewater_ledger_client::{Client, Error};
+use tidewater_rules::{PublicKey, SecretKey, Slot, naming::zone_among};
 
 use super::NodeArgs;
+use crate::supervisor::until_interrupted;
+
+#[derive(clap::Args)]
+pub struct GatewayArgs {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    retry: Retry,
+}
+
+#[derive(clap::Args)]
+struct Retry {
+    /// Finish the order of an earlier command that printed this id, in place of making a new one.
+    #[arg(long, value_name = "ID", global = true)]
+    order: Option<OrderId>,
+}
+
+impl Retry {
+    /// Places the order. If its outcome stays unknown, the error has the command that finishes it.
+    async fn place(&self, ledger: &Client, key: &SecretKey, action: Action) -> Result<Outcome> {
+        let id = match self.order {
+            Some(id) => id,
+            None => ledger.new_order_id(key.public()).await?,
+        };
+        let why = match until_interrupted(async { Ok(ledger.order_as(id, key, action).await) }).await? {
+            Some(Ok(outcome)) => return Ok(outcome),
+            Some(Err(refused @ Error::Rejected(_))) => return Err(refused.into()),
+            Some(Err(unknown)) => unknown.to_string(),
+            None => "interrupted".into(),
+        };
+        let mut words = Vec::from_iter(env::args_os().map(|word| word.to_string_lossy().into_owned()));
+        if self.order.is_none() {
+            words.extend(["--order".into(), id.to_string()]);
+        }
+        bail!(
+            "{why}\nThe order may have been carried out, so a new one could act twice. This carries it out exactly once:\n{}",
+            shlex::try_join(words.iter().map(String::as_str))?
+        )
+    }
+}
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+enum Command {
     /// Stake from the node key's balance, and join the gateways of a later epoch.
     Register {
         #[command(flatten)]
@@ -64,10 +104,12 @@ pub struct TransferArgs {
     to: PublicKey,
     #[arg(long)]
     amount: u64,
+    #[command(flatten)]
+    retry: Retry,
 }
 
-pub async fn transfer(TransferArgs { genesis, key, to, amount }: TransferArgs) -> Result<()> {
-    Client::new(read_genesis(&genesis)?).order(&keys::load(&key)?, Action::Transfer { to, amount }).await?;
+pub async fn transfer(TransferArgs { genesis, key, to, amount, retry }: TransferArgs) -> Result<()> {
+    retry.place(&Client::new(read_genesis(&genesis)?), &keys::load(&key)?, Action::Transfer { to, amount }).await?;
     println!("Paid {amount} to {to}. The next block shows it.");
     Ok(())
 }
@@ -79,7 +121,7 @@ pub async fn registered(ledger: &Client, key: PublicKey) -> Result<Option<(Gatew
     Ok(gateway.map(|gateway| (gateway, block.value.tip.position.slot)))
 }
 
-pub async fn run(command: Command) -> Result<()> {
+pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     use Command::*;
     let (Register { node, .. } | Update { node, .. } | Leave(node) | Rejoin(node) | Withdraw(node) | Show(node)) =
         &command;
@@ -92,7 +134,14 @@ pub async fn run(command: Command) -> Result<()> {
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
             let zone = zone_among(members.map(|member| &*member.zone), &zone).into();
             let action = Action::Register { stake, name: config.name, zone, address, api };
-            (action, "Its duties begin with the next epoch to be published; have the node running by then.")
+            let effect = match ledger.genesis().version {
+                ..=3 => {
+                    "Its duties can begin with the next epoch to be published; have the node running by then. On this \
+                     chain a newcomer in a small zone may be held back until others join that zone."
+                }
+                _ => "Its duties can begin with the next epoch to be published; have the node running by then.",
+            };
+            (action, effect)
         }
         Update { addresses: Addresses { address, api }, .. } => {
             (Action::ChangeAddress { address, api }, "Peers use the new addresses once the next epoch is published.")
@@ -107,7 +156,7 @@ pub async fn run(command: Command) -> Result<()> {
             return Ok(());
         }
     };
-    match ledger.order(&key, action).await? {
+    match retry.place(&ledger, &key, action).await? {
         Outcome::Done { gateway: Some(id) } => println!("Accepted, as gateway {id}. {effect}"),
         _ => println!("Accepted. {effect}"),
     }

@@ -38,8 +38,7 @@ pub enum Command {
     #[command(subcommand)]
     Cluster(hosts::Command),
     /// Join, change or leave the set of gateways.
-    #[command(subcommand)]
-    Gateway(membership::Command),
+    Gateway(membership::GatewayArgs),
     /// Pay from one key's balance on the ledger to another's.
     Transfer(membership::TransferArgs),
     /// Tell your gateway that the missing witnesses of a slot are gone for good.

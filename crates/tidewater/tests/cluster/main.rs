@@ -5,6 +5,7 @@ mod devnet;
 mod disks;
 mod harness;
 mod operators;
+mod orders;
 mod releases;
 mod restarts;
 mod surroundings;

@@ -1,0 +1,110 @@
+//! Orders with an id, each of which gets one verdict however often, and under whichever nonces, it is sent.
+//!
+//! A nonce alone cannot do that. Two equal orders look like one, and after a lost answer nobody can tell whose order
+//! used the nonce.
+
+use std::{collections::VecDeque, fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tidewater_rules::{GatewayId, Hash, PublicKey};
+
+use crate::{
+    Account, Order, Rejection,
+    rejection::{ensure, valid},
+};
+
+/// How many verdicts the ledger keeps, of about 100 bytes each. It is a rule of the ledger, so replay needs it unchanged.
+pub const MAX_VERDICTS: usize = 16_384;
+
+/// Tells one order of an account from its others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct OrderId {
+    /// The account's nonce when the id was made. The order runs under this one or a later one.
+    pub since: u64,
+    pub random: u64,
+}
+
+impl fmt::Display for OrderId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{:016x}", self.since, self.random)
+    }
+}
+
+impl FromStr for OrderId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<OrderId, &'static str> {
+        let parts = text.split_once('-').filter(|(_, random)| random.len() == 16);
+        let parse = |(since, random): (&str, &str)| {
+            Some(OrderId { since: since.parse().ok()?, random: u64::from_str_radix(random, 16).ok()? })
+        };
+        parts.and_then(parse).ok_or("expected a number, a dash and 16 hex digits")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NamedOrder {
+    pub id: OrderId,
+    pub order: Order,
+}
+
+impl NamedOrder {
+    pub fn hash(&self) -> Hash {
+        Hash::tagged("named order", self)
+    }
+
+    fn action_hash(&self) -> Hash {
+        Hash::tagged("action", &self.order.action)
+    }
+}
+
+/// For a registration that was carried out, the new id.
+pub(crate) type Verdict = Result<Option<GatewayId>, Rejection>;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Record {
+    signer: PublicKey,
+    id: OrderId,
+    nonce: u64,
+    action: Hash,
+    verdict: Verdict,
+}
+
+/// The latest verdicts, refusals too: a copy that was held up on its way must not run after its order was refused.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Verdicts {
+    oldest_first: VecDeque<Record>,
+    /// Above the nonce of every order that ran and whose verdict was dropped.
+    forgotten_below: u64,
+}
+
+impl Verdicts {
+    /// The order's earlier verdict, or `None` if it is to run now. An error leaves it undecided.
+    pub fn of(&self, named: &NamedOrder, account: Option<&Account>) -> Result<Option<Verdict>, Rejection> {
+        let NamedOrder { id, order } = named;
+        let own = || self.oldest_first.iter().filter(|record| record.signer == order.signer);
+        if let Some(record) = own().find(|record| record.id == *id) {
+            valid(record.action == named.action_hash(), "that id belongs to another order")?;
+            return Ok(Some(record.verdict.clone()));
+        }
+        // Verdicts are dropped oldest first, so one from that time vouches for all later ones.
+        let is_remembered = id.since >= self.forgotten_below
+            || account.is_some_and(|account| account.nonce <= id.since)
+            || own().any(|record| record.nonce <= id.since);
+        ensure(is_remembered, Rejection::Forgotten)?;
+        let expected = account.ok_or(Rejection::NoAccount)?.nonce;
+        valid(id.since <= expected, "the id is not one of this account's")?;
+        ensure(order.nonce == expected, Rejection::WrongNonce { expected }).map(|()| None)
+    }
+
+    pub fn keep(&mut self, named: &NamedOrder, verdict: Verdict) {
+        let (Order { signer, nonce, .. }, records) = (named.order.clone(), &mut self.oldest_first);
+        if records.len() == MAX_VERDICTS
+            && let Some(Record { nonce, verdict: Ok(_), .. }) = records.pop_front()
+        {
+            self.forgotten_below = self.forgotten_below.max(nonce + 1);
+        }
+        records.push_back(Record { signer, id: named.id, nonce, action: named.action_hash(), verdict });
+    }
+}

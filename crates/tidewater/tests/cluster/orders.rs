@@ -1,0 +1,198 @@
+//! The commands that send orders, through a line that loses what the test chooses.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    process::Stdio,
+    sync::{Arc, Mutex},
+};
+
+use rustix::process::Signal;
+use tidewater_client::{Query, keys, read_genesis, unix_ms};
+use tidewater_ledger_client::Client;
+use tidewater_node::{
+    Config, Role,
+    cluster::{Cluster, Plan, Ports, Shape},
+};
+use tidewater_rules::PublicKey;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy},
+    net::{TcpListener, TcpStream},
+};
+
+use crate::harness::*;
+
+const AMOUNT: u64 = 1_000_000;
+
+/// What the line does with a request that names the payee.
+#[derive(Clone, Copy, PartialEq, Debug)]
+enum Line {
+    Sound,
+    LosesRequest,
+    LosesAnswer,
+}
+
+/// One replica behind a relay, and a key `payer.key` with some payments' worth.
+struct Bank {
+    folder: Folder,
+    payee: PublicKey,
+    /// With how many requests it has harmed.
+    line: Arc<Mutex<(Line, usize)>>,
+    ledger: Client,
+    _replica: (Process, Cluster, [Ports; 2]),
+}
+
+async fn relay(
+    mut near: TcpStream,
+    replica: SocketAddr,
+    payee: PublicKey,
+    line: Arc<Mutex<(Line, usize)>>,
+) -> Option<()> {
+    let mut far = TcpStream::connect(replica).await.ok()?;
+    let ((mut from_user, mut to_user), (mut from_replica, mut to_replica)) = (near.split(), far.split());
+    let upward = async {
+        loop {
+            let mut frame = vec![0; 8];
+            from_user.read_exact(&mut frame).await.ok()?;
+            let length: u32 = frame.chunks(4).map(|part| u32::from_le_bytes(part.try_into().unwrap())).sum();
+            frame.resize(8 + length as usize, 0);
+            from_user.read_exact(&mut frame[8..]).await.ok()?;
+            // A query has no body.
+            let is_order = frame[4..8] != [0; 4] && frame.windows(32).any(|bytes| bytes == payee.0);
+            let fate = line.lock().unwrap().0;
+            if is_order && fate != Line::Sound {
+                return Some((fate, frame));
+            }
+            to_replica.write_all(&frame).await.ok()?;
+        }
+    };
+    let (fate, order) = tokio::select! {
+        harmed = upward => harmed?,
+        _ = copy(&mut from_replica, &mut to_user) => return None,
+    };
+    if fate == Line::LosesAnswer {
+        to_replica.write_all(&order).await.ok()?;
+        // Keep-alives are all zero.
+        while from_replica.read_u64().await.ok()? == 0 {}
+    }
+    line.lock().unwrap().1 += 1;
+    Some(())
+}
+
+impl Bank {
+    async fn open(payments: u64) -> Bank {
+        let shape = Shape { gateways: 8, spare_gateways: 0, followers: 0, ledger_replicas: 1, zones: 4 };
+        let ((placements, ports), hidden, folder) =
+            (shape.on_loopback().unwrap(), Ports::claim(1).unwrap(), Folder::new());
+        let (dir, mut plan) = (folder.path(), Plan::new("test", unix_ms(), rand::random(), placements));
+        plan.genesis.block_ms = 200;
+        plan.genesis.balances.push((keys::create(&dir.join("payer.key")).unwrap().public(), payments * AMOUNT));
+        let listen = SocketAddr::from(([127, 0, 0, 1], hidden.list()[0]));
+        let listener =
+            TcpListener::bind(std::mem::replace(&mut plan.nodes[0].config.network.listen, listen)).await.unwrap();
+        let cluster = plan.write(dir, dir, PROGRAM.as_ref()).unwrap();
+        let node = cluster.with_role(Role::Ledger).next().unwrap();
+        tidewater_node::init(&Config::load(&node.config).unwrap()).unwrap();
+        let (payee, line) = (keys::generate().public(), Arc::new(Mutex::new((Line::Sound, 0))));
+        let shared = line.clone();
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                tokio::spawn(relay(near, listen, payee, shared.clone()));
+            }
+        });
+        let (process, ledger) = (Process::of(node), Client::new(read_genesis(&cluster.genesis).unwrap()));
+        let bank = Bank { payee, line, ledger, _replica: (process, cluster, [ports, hidden]), folder };
+        bank.payments().await;
+        bank
+    }
+
+    fn transfer(&self) -> String {
+        format!("transfer --genesis genesis.json --key payer.key --to {} --amount {AMOUNT}", self.payee)
+    }
+
+    /// Starts a transfer, and returns once the line has harmed its order.
+    async fn start_on(&self, line: Line) -> Process {
+        *self.line.lock().unwrap() = (line, 0);
+        let (dir, mut transfer) = (self.folder.path(), command(self.folder.path(), &self.transfer()));
+        let process =
+            Process::spawn(transfer.stdout(Stdio::null()).stderr(fs::File::create(dir.join("said")).unwrap()));
+        eventually("the order has left", async || (self.line.lock().unwrap().1 > 0).then_some(())).await;
+        process
+    }
+
+    fn mend(&self) {
+        self.line.lock().unwrap().0 = Line::Sound;
+    }
+
+    fn said(&self) -> String {
+        fs::read_to_string(self.folder.path().join("said")).unwrap()
+    }
+
+    /// How many the payee has got, as of a block that is yet to come.
+    async fn payments(&self) -> u64 {
+        let account = async || self.ledger.query(Query::account(self.payee)).await.ok().flatten();
+        let height = eventually("a block", account).await.0.value.height;
+        let later = async || account().await.filter(|(block, _)| block.value.height > height);
+        eventually("a later block", later).await.1.accounts.first().map_or(0, |account| account.balance / AMOUNT)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn equal_transfers_that_sign_under_one_nonce_each_pay() {
+    let bank = Bank::open(10).await;
+    let held_up = bank.start_on(Line::LosesRequest).await;
+    held_up.signal(Signal::STOP);
+    bank.mend();
+    succeeds(bank.folder.path(), &bank.transfer());
+    held_up.signal(Signal::CONT);
+    assert!(held_up.exit().await.success(), "{}", bank.said());
+    assert_eq!(bank.payments().await, 2);
+
+    for transfer in [(); 8].map(|()| Process::start(bank.folder.path(), &bank.transfer())) {
+        assert!(transfer.exit().await.success());
+    }
+    assert_eq!(bank.payments().await, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_whose_answer_is_lost_learns_that_it_has_paid() {
+    // The account is emptied and forgotten, or another order follows.
+    for payments in [1, 3] {
+        let bank = Bank::open(payments).await;
+        let transfer = bank.start_on(Line::LosesAnswer).await;
+        transfer.signal(Signal::STOP);
+        bank.mend();
+        if payments > 1 {
+            succeeds(bank.folder.path(), &bank.transfer());
+        }
+        let paid = bank.payments().await;
+        transfer.signal(Signal::CONT);
+        assert!(transfer.exit().await.success(), "{}", bank.said());
+        assert_eq!((paid, bank.payments().await), (payments.min(2), paid));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_that_a_failed_transfer_prints_pays_exactly_once() {
+    let run = async |line, interrupt: Option<Signal>| {
+        let bank = Bank::open(10).await;
+        let transfer = bank.start_on(line).await;
+        interrupt.inspect(|signal| transfer.signal(*signal));
+        assert!(!transfer.exit().await.success());
+        bank.mend();
+        let (dir, said) = (bank.folder.path(), bank.said());
+        succeeds(dir, &bank.transfer());
+        let retry = shlex::split(said.lines().last().unwrap_or_default()).unwrap_or_default();
+        assert!(retry.first().is_some_and(|program| program == PROGRAM), "it said: {said}");
+        for _run in 0..2 {
+            assert!(succeeds(dir, &retry[1..].join(" ")).starts_with("Paid"));
+        }
+        assert_eq!(bank.payments().await, 2, "{line:?}, {interrupt:?}");
+    };
+    tokio::join!(
+        run(Line::LosesAnswer, None),
+        run(Line::LosesRequest, None),
+        run(Line::LosesAnswer, Some(Signal::INT)),
+        run(Line::LosesRequest, Some(Signal::TERM)),
+    );
+}
