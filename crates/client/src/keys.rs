@@ -49,17 +49,19 @@ pub fn create_from_seed(path: &Path, seed: [u8; 32]) -> io::Result<SecretKey> {
     Ok(key)
 }
 
-/// Reads a key file. One that every user of the machine can read or change is refused.
+/// Reads a key file. One that its group or any other user can read or change is refused.
 pub fn load(path: &Path) -> io::Result<SecretKey> {
     let read = || {
+        let bytes = fs::read(path)?;
+        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
         // The parser's own message could quote the seed.
-        let file: KeyFile = serde_json::from_slice(&fs::read(path)?).map_err(|_| invalid("not a key file"))?;
+        let file: KeyFile = serde_json::from_slice(json).map_err(|_| invalid("not a key file"))?;
         let key = SecretKey::from_seed(file.seed.0);
         if file.version != 1 {
             Err(invalid("the key file's version is not 1"))
         } else if key.public() != file.public {
             Err(invalid("the key file is damaged: its seed does not give its public key"))
-        } else if fs::metadata(path)?.permissions().mode() & 0o006 != 0 {
+        } else if fs::metadata(path)?.permissions().mode() & 0o066 != 0 {
             Err(invalid("the key file is open to other users; run `chmod 600` on it"))
         } else {
             Ok(key)
@@ -71,6 +73,19 @@ pub fn load(path: &Path) -> io::Result<SecretKey> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_file_may_have_a_byte_order_mark_but_no_access_for_its_group() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("user.key");
+        let key = create(&path).unwrap();
+        fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap())).unwrap();
+        assert_eq!(load(&path).unwrap().public(), key.public());
+        for mode in [0o640, 0o620] {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+            assert!(load(&path).unwrap_err().to_string().contains("chmod 600"));
+        }
+    }
 
     #[test]
     fn a_key_file_is_private_and_never_overwritten() {

@@ -188,6 +188,15 @@ impl Config {
             ("api.limits.in_flight", limits.in_flight),
             ("api.limits.in_flight_bytes", limits.in_flight_bytes),
             ("api.limits.buffer_bytes", limits.buffer_bytes),
+            ("api.limits.stall_ms", limits.stall_ms),
+            ("api.limits.client_connections", limits.client_connections),
+            ("api.limits.client_in_flight", limits.client_in_flight),
+            ("api.limits.client_in_flight_bytes", limits.client_in_flight_bytes),
+            ("api.limits.client_buffer_bytes", limits.client_buffer_bytes),
+            ("api.limits.client_requests_per_s", limits.client_requests_per_s),
+            ("api.limits.client_submit_bytes_per_s", limits.client_submit_bytes_per_s),
+            ("api.limits.client_read_bytes_per_s", limits.client_read_bytes_per_s),
+            ("api.limits.public_read_bytes_per_s", limits.public_read_bytes_per_s),
             ("gateway.max_backlog_bytes", self.gateway.max_backlog_bytes),
         ] {
             ensure!(value > 0, "{key} is 0, but must be at least 1");
@@ -223,6 +232,15 @@ mod tests {
         let config = load("\u{feff}role = \"gateway\"\r\nkey = \"/etc/a.key\"\r\n[api]\r\nthreads = 3\r\n").unwrap();
         assert_eq!((config.role, config.api.threads, &*config.key), (Role::Gateway, 3, Path::new("/etc/a.key")));
         assert!(config.data_dir.is_absolute() && config.data_dir.ends_with("data"));
+    }
+
+    #[test]
+    fn no_limit_of_the_api_may_be_zero() {
+        let defaults: toml::Table = DEFAULTS.parse().unwrap();
+        for (key, _) in defaults["api"]["limits"].as_table().unwrap().iter().filter(|(_, value)| value.is_integer()) {
+            let error = load(&format!("[api.limits]\n{key} = 0")).expect_err(key);
+            assert!(format!("{error:#}").contains(&format!("api.limits.{key} is 0")), "{error:#}");
+        }
     }
 
     #[test]
