@@ -165,10 +165,15 @@ impl Replica {
     pub fn init(genesis: &Genesis, key: PublicKey, dir: &Path, disk: Arc<dyn Disk>) -> io::Result<()> {
         let (_, owner) = identify(genesis, key)?;
         let _lock = claim_folder(&*disk, dir).map_err(io::Error::other)?;
-        if disk.list(dir)?.iter().any(|name| [JOURNAL, "blocks"].contains(&name.as_str())) {
+        if Replica::is_in(dir, &*disk)? {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already holds a journal or blocks"));
         }
         journal::create(disk, dir.join(JOURNAL), owner)
+    }
+
+    /// Whether `dir` has any replica's journal or blocks. It changes nothing there.
+    pub fn is_in(dir: &Path, disk: &dyn Disk) -> io::Result<bool> {
+        Ok(disk.list(dir)?.iter().any(|name| [JOURNAL, "blocks"].contains(&name.as_str())))
     }
 
     /// Opens the data folder and listens. It joins the other replicas in the background: see [`Replica::status`].

@@ -10,12 +10,36 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use tidewater_ledger::Replica;
 use tidewater_rules::{FragmentId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind};
 use tidewater_store::{Disk, Log, Options, Owner, Store, Writer};
 use tokio::{task::spawn_blocking, time::sleep};
 
+use crate::{Config, Role};
+
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Says whether the node's folder holds a journal of its role's kind, and refuses one that holds only the other kind.
+///
+/// A folder with both kinds opens, since releases up to 0.2.0 left such folders. Each journal still checks its owner.
+pub fn has_journal(config: &Config, disk: &Arc<dyn Disk>) -> Result<bool> {
+    let dir = &config.data_dir;
+    let look = || {
+        let of_replica = match Replica::is_in(dir, &**disk) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            found => found?,
+        };
+        let of_sequencer = Store::is_in(dir, disk.clone())?;
+        let (own, other, whose) = match config.role {
+            Role::Ledger => (of_replica, of_sequencer, "a gateway or follower"),
+            Role::Gateway | Role::Follower => (of_sequencer, of_replica, "a ledger replica"),
+        };
+        ensure!(own || !other, "the journal belongs to {whose}, and this node's role is {}", config.role.name());
+        Ok(own)
+    };
+    look().with_context(|| format!("cannot open {}", dir.display()))
+}
 
 /// Opens the journal of `key`. One from before journals named their owner becomes its own, unless its receipts say otherwise.
 pub fn open_journal(

@@ -47,7 +47,7 @@ pub use descriptors::allow_many_files;
 pub use environment::{Environment, WrapMachine, WrapRelayed, WrapSocket};
 pub use exit::exit_status;
 pub use files::{read_json, read_text, read_toml, write_atomically, write_json};
-pub use first_boot::init;
+pub use first_boot::{FirstBoot, init};
 pub use outlets::{Audience, Journal, StoredLog};
 pub use process::run;
 pub use replay::replay;

@@ -10,7 +10,7 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 
-use crate::{Config, Environment, Role, descriptors, exit, logging, replica, sequencer};
+use crate::{Config, Environment, Role, data_folder, descriptors, exit, logging, replica, sequencer};
 
 const REPLICA_THREADS: usize = 4;
 const MAX_BLOCKING_THREADS: usize = 32;
@@ -43,6 +43,7 @@ fn live(mut config: Config, environment: Environment) -> Result<()> {
 
     let (name, role, version) = (&config.name, config.role.name(), env!("CARGO_PKG_VERSION"));
     tracing::info!(name, role, version, key = %key.public(), chain = %genesis.chain().hash, "starting");
+    data_folder::has_journal(&config, &environment.disk)?;
     descriptors::allow_many_files()?;
     descriptors::fit_clients(&mut config);
     if config.role == Role::Follower && genesis.gateways.iter().any(|gateway| gateway.key == key.public()) {

@@ -41,6 +41,11 @@ use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal
 pub struct Store;
 
 impl Store {
+    /// Whether `dir` has a segment of anybody's journal. It changes nothing there.
+    pub fn is_in(dir: &Path, disk: Arc<dyn Disk>) -> Result<bool, Error> {
+        Ok(!Folder { disk, dir: dir.into() }.segments()?.is_empty())
+    }
+
     /// Marks a first boot: the journal says that this node has never voted, which an empty folder cannot say.
     pub fn init(dir: &Path, owner: &Owner, disk: Arc<dyn Disk>) -> Result<(), Error> {
         let (folder, _lock) = lock(dir, disk)?;

@@ -60,7 +60,8 @@ impl User {
 
 async fn show(args: &Args) -> Result<()> {
     println!("Starting 10 gateways, a follower and 3 ledger replicas.");
-    let mut devnet = Devnet::start(args).await?;
+    let mut devnet = Devnet::open(args).await?;
+    devnet.start().await?;
     let genesis = read_genesis(&devnet.cluster.genesis)?;
     let client = |role| Client::new(genesis.clone(), devnet.cluster.with_role(role).map(|node| &node.api));
     let (client, reader) = (client(Role::Gateway)?, client(Role::Follower)?);

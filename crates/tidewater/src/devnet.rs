@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     fs::{self, File},
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -11,12 +12,15 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tidewater_client::unix_ms;
 use tidewater_node::{
-    Config, Role,
+    Role,
     cluster::{Cluster, Plan, Ports, Shape},
 };
 
-use crate::funding::write_funded;
-use crate::supervisor::{Supervisor, until_interrupted};
+use crate::{
+    funding::write_funded,
+    operator::first_boots,
+    supervisor::{Signals, Supervisor},
+};
 
 /// The cluster as it was laid out. `cluster.json` exists only while it runs.
 const LAYOUT: &str = "layout.json";
@@ -84,22 +88,36 @@ pub struct Devnet {
 }
 
 impl Devnet {
-    /// Starts the nodes, and returns once transactions can be saved.
-    pub async fn start(args: &Args) -> Result<Devnet> {
+    /// Lays a new chain out, or finds the earlier one.
+    pub async fn open(args: &Args) -> Result<Devnet> {
         fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
         let dir = args.dir.canonicalize()?;
         let lock = File::open(&dir)?;
         lock.try_lock().ok().with_context(|| format!("another devnet is running in {}", dir.display()))?;
-        let (mut cluster, ports) = if dir.join(LAYOUT).exists() { resume(args, &dir)? } else { create(args, &dir)? };
+        let (cluster, ports) = if dir.join(LAYOUT).exists() { resume(args, &dir)? } else { create(args, &dir).await? };
         _ = fs::remove_file(dir.join(Cluster::FILE));
+        Ok(Devnet { cluster, supervisor: Supervisor::default(), dir, _ports: ports, _lock: lock })
+    }
 
-        let mut supervisor = Supervisor::default();
-        for node in &mut cluster.nodes {
-            node.pid = Some(supervisor.start(node)?);
+    /// Starts the nodes, and returns once transactions can be saved.
+    pub async fn start(&mut self) -> Result<()> {
+        for node in &mut self.cluster.nodes {
+            node.pid = Some(self.supervisor.start(node)?);
         }
-        supervisor.until_ready(READY_WAIT).await?;
-        cluster.write(&dir.join(Cluster::FILE))?;
-        Ok(Devnet { cluster, supervisor, dir, _ports: ports, _lock: lock })
+        self.supervisor.until_ready(READY_WAIT).await?;
+        self.cluster.write(&self.dir.join(Cluster::FILE))
+    }
+
+    async fn serve(&mut self) -> Result<Infallible> {
+        self.start().await?;
+        let cluster = &self.cluster;
+        let [gateways, followers, replicas] =
+            [Role::Gateway, Role::Follower, Role::Ledger].map(|role| cluster.with_role(role).count());
+        let gateway = cluster.with_role(Role::Gateway).next().context("the cluster has no gateway")?;
+        println!("Ready: {gateways} gateways, {followers} followers, {replicas} ledger replicas. Ctrl-C stops them.");
+        println!("  --node {} --genesis {}", gateway.api, cluster.genesis.display());
+        println!("  All nodes: {}", self.dir.join(Cluster::FILE).display());
+        self.supervisor.watch().await
     }
 }
 
@@ -109,13 +127,11 @@ impl Drop for Devnet {
     }
 }
 
-fn create(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {
+async fn create(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {
     let (placements, ports) = args.shape().on_loopback()?;
     let plan = Plan::new("devnet", unix_ms(), rand::random(), placements);
     let cluster = write_funded(plan, dir, dir, &std::env::current_exe()?)?;
-    for node in &cluster.nodes {
-        tidewater_node::init(&Config::load(&node.config)?)?;
-    }
+    first_boots::mark_nodes(&cluster.nodes).await?;
     cluster.write(&dir.join(LAYOUT))?;
     Ok((cluster, ports))
 }
@@ -130,16 +146,9 @@ fn resume(args: &Args, dir: &Path) -> Result<(Cluster, Ports)> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let work = async {
-        let mut devnet = Devnet::start(&args).await?;
-        let cluster = &devnet.cluster;
-        let [gateways, followers, replicas] =
-            [Role::Gateway, Role::Follower, Role::Ledger].map(|role| cluster.with_role(role).count());
-        let gateway = cluster.with_role(Role::Gateway).next().context("the cluster has no gateway")?;
-        println!("Ready: {gateways} gateways, {followers} followers, {replicas} ledger replicas. Ctrl-C stops them.");
-        println!("  --node {} --genesis {}", gateway.api, cluster.genesis.display());
-        println!("  All nodes: {}", devnet.dir.join(Cluster::FILE).display());
-        devnet.supervisor.watch().await
-    };
-    until_interrupted(work).await.map(drop)
+    let mut signals = Signals::listen()?;
+    let mut devnet = Devnet::open(&args).await?;
+    let stop = signals.during(devnet.serve()).await?;
+    devnet.supervisor.pass_on(stop, signals).await;
+    Ok(())
 }

@@ -1,7 +1,9 @@
 //! Runs some of a cluster's nodes as child processes.
 
 use std::{
+    convert::Infallible,
     fs::File,
+    io::{self, Write},
     os::unix::process::CommandExt,
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -11,8 +13,8 @@ use std::{
 use anyhow::{Context, Result, bail};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
-use tidewater_node::cluster::NodeEntry;
-use tokio::signal::unix::{SignalKind, signal};
+use tidewater_node::{Config, cluster::NodeEntry};
+use tokio::signal::unix::{self, SignalKind, signal};
 
 /// How long nodes get to stop before they are killed.
 const STOP_WAIT: Duration = Duration::from_secs(5);
@@ -22,20 +24,39 @@ const POLL: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Supervisor {
     running: Vec<(NodeEntry, Child)>,
+    /// A lock on each node's log, which keeps other supervisors from starting that node.
+    locks: Vec<File>,
+    /// The longest that a node may take to hand its duties over.
+    drain_time: Duration,
 }
 
 impl Supervisor {
     /// Starts a node, with its output appended to `node.log` in its folder, and returns its process id.
+    ///
+    /// It runs this program. The one in the node's `command` may be of an earlier release.
     pub fn start(&mut self, node: &NodeEntry) -> Result<u32> {
+        let drain_time = Duration::from_millis(Config::load(&node.config)?.gateway.drain_timeout_ms);
+        self.drain_time = self.drain_time.max(drain_time);
         let path = log_file(node);
-        let log = File::options().create(true).append(true).open(&path);
-        let log = log.with_context(|| format!("cannot write {}", path.display()))?;
-        let (program, arguments) = node.command.split_first().context("a node's command is empty")?;
-        let mut command = Command::new(program);
-        command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let open = || {
+            File::options()
+                .create(true)
+                .append(true)
+                .open(&path)
+                .with_context(|| format!("cannot write {}", path.display()))
+        };
+        let (lock, log) = (open()?, open()?);
+        lock.try_lock().ok().with_context(|| format!("another `cluster run` or devnet is running {}", node.name))?;
+        self.locks.push(lock);
+        let program = std::env::current_exe()?;
+        let mut command = Command::new(&program);
+        command.args(["run", "--config"]).arg(&node.config).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // A signal to this process's group would otherwise reach the node twice, and a second one ends its handover.
+        command.process_group(0);
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let child = command.spawn().with_context(|| format!("cannot start {} with {program}", node.name))?;
+        let child =
+            command.spawn().with_context(|| format!("cannot start {} with {}", node.name, program.display()))?;
         let pid = child.id();
         self.running.push((node.clone(), child));
         Ok(pid)
@@ -62,11 +83,39 @@ impl Supervisor {
     }
 
     /// Reports each node that ends, for ever. None is restarted.
-    pub async fn watch(&mut self) -> Result<()> {
+    pub async fn watch(&mut self) -> Result<Infallible> {
         let mut endings = signal(SignalKind::child())?;
         loop {
-            self.reap().iter().for_each(|ending| eprintln!("{ending}"));
+            self.reap().iter().for_each(|ending| _ = writeln!(io::stderr(), "{ending}"));
             endings.recv().await;
+        }
+    }
+
+    /// Passes a SIGTERM on, and waits while the nodes hand their duties over, or until the next signal.
+    /// SIGINT is left to [`Drop`].
+    pub async fn pass_on(&mut self, stop: Signal, mut signals: Signals) {
+        if stop != Signal::TERM {
+            return;
+        }
+        self.signal_all(stop);
+        let handovers = tokio::time::timeout(self.drain_time, async {
+            while !self.running.is_empty() {
+                tokio::time::sleep(POLL).await;
+                self.reap();
+            }
+        });
+        tokio::select! {
+            _ = handovers => {}
+            _ = signals.next() => {}
+        }
+    }
+
+    fn signal_all(&self, stop: Signal) {
+        for (_, child) in &self.running {
+            // SIGCONT wakes a paused node.
+            for signal in [stop, Signal::CONT] {
+                _ = kill_process(Pid::from_child(child), signal);
+            }
         }
     }
 
@@ -94,12 +143,7 @@ impl Supervisor {
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        // SIGINT skips the handover, which is of no use when everyone stops. SIGCONT wakes a paused node.
-        for (_, child) in &self.running {
-            for signal in [Signal::INT, Signal::CONT] {
-                _ = kill_process(Pid::from_child(child), signal);
-            }
-        }
+        self.signal_all(Signal::INT);
         let started = Instant::now();
         while !self.running.is_empty() && started.elapsed() < STOP_WAIT {
             std::thread::sleep(POLL);
@@ -120,13 +164,41 @@ fn last_line(node: &NodeEntry) -> Option<String> {
     std::fs::read_to_string(log_file(node)).ok()?.lines().next_back().map(str::to_owned)
 }
 
+/// The SIGINT and SIGTERM that this process gets.
+pub struct Signals {
+    interrupt: unix::Signal,
+    terminate: unix::Signal,
+}
+
+impl Signals {
+    pub fn listen() -> Result<Signals> {
+        Ok(Signals { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+    }
+
+    async fn next(&mut self) -> Signal {
+        tokio::select! {
+            biased;
+            _ = self.interrupt.recv() => Signal::INT,
+            _ = self.terminate.recv() => Signal::TERM,
+        }
+    }
+
+    /// Runs `work` until it fails or a signal comes.
+    pub async fn during(&mut self, work: impl Future<Output = Result<Infallible>>) -> Result<Signal> {
+        tokio::select! {
+            biased;
+            signal = self.next() => Ok(signal),
+            Err(error) = work => Err(error),
+        }
+    }
+}
+
 /// Runs `work` until it ends or SIGINT or SIGTERM comes, which gives `None`.
 pub async fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<Option<T>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut signals = Signals::listen()?;
     tokio::select! {
         biased;
-        _ = interrupt.recv() => Ok(None),
-        _ = terminate.recv() => Ok(None),
+        _ = signals.next() => Ok(None),
         outcome = work => outcome.map(Some),
     }
 }

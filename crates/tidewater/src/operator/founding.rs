@@ -11,6 +11,11 @@ use tidewater_rules::{
     naming::{check_address, check_api, check_label, check_time, zone_among},
 };
 
+use super::founders;
+
+/// With fewer, the ledger stops when any one does.
+const MIN_REPLICAS: usize = 3;
+
 /// What an operator tells the others about a node.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -100,7 +105,8 @@ pub fn describe(args: DescribeArgs) -> Result<()> {
     let Config { role, name, key, .. } = Config::load(&config)?;
     let descriptor = Descriptor { version: 1, role, name, key: keys::load(&key)?.public(), address, zone, api };
     let text = serde_json::to_string_pretty(&descriptor)?;
-    descriptor.add_to(&mut Genesis::new("", 0, Vec::new(), Vec::new())).context("cannot describe the node")?;
+    let mut alone = Genesis::new("", 0, Vec::new(), Vec::new());
+    descriptor.add_to(&mut alone).and_then(|()| founders::check(&alone)).context("cannot describe the node")?;
     println!("{text}");
     Ok(())
 }
@@ -118,7 +124,14 @@ pub fn genesis(args: GenesisArgs) -> Result<()> {
     for (descriptor, path) in descriptors {
         descriptor.add_to(&mut genesis).with_context(|| format!("bad file {}", path.display()))?;
     }
-    genesis.validate().context("these nodes do not make a valid genesis")?;
+    let check = || {
+        founders::check(&genesis)?;
+        genesis.validate()?;
+        let replicas = genesis.ledger.len();
+        ensure!(replicas >= MIN_REPLICAS, "there must be at least {MIN_REPLICAS} ledger replicas, not {replicas}");
+        Ok(())
+    };
+    check().context("these nodes do not make a valid genesis")?;
     write_json(&args.out, &genesis)?;
     println!("Wrote {} for the chain {}, with time_ms {}.", args.out.display(), genesis.chain().hash, genesis.time_ms);
     Ok(())

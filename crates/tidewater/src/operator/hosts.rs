@@ -1,21 +1,19 @@
 //! `tidewater cluster`: a cluster on many machines, from a list of hosts.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{convert::Infallible, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::unix_ms;
 use tidewater_node::{
-    Config,
     cluster::{Cluster, Deal, Plan},
     read_text,
 };
+use tokio::signal::unix::{SignalKind, signal};
 
+use super::{first_boots, founders};
 use crate::{
     funding::{FUNDED_KEY, write_funded},
-    supervisor::{Supervisor, until_interrupted},
+    supervisor::{Signals, Supervisor},
 };
 
 #[derive(clap::Subcommand)]
@@ -24,7 +22,9 @@ pub enum Command {
     ///
     /// Whoever runs this sees every key. Independent operators use `describe` and `genesis` instead.
     New(NewArgs),
-    /// Run one host's nodes in the foreground, each with its log in its folder.
+    /// Run one host's nodes in the foreground with this program, each with its log in its folder.
+    ///
+    /// SIGTERM and SIGINT are passed on to them.
     Run(RunArgs),
 }
 
@@ -44,7 +44,7 @@ pub struct NewArgs {
     /// Keep each node's data in DIR/NAME on its host [default: in the node's folder]
     #[arg(long, value_name = "DIR")]
     data_root: Option<PathBuf>,
-    /// Where `tidewater` is on the hosts [default: where it is here]
+    /// Where `tidewater` is on the hosts, for scripts that use the commands in cluster.json [default: where it is here]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
     /// The largest UDP payload. It must fit the network's MTU.
@@ -81,6 +81,7 @@ fn new(args: NewArgs) -> Result<()> {
             node.config.data_dir = std::path::absolute(root.join(&node.placement.name))?;
         }
     }
+    founders::check(&plan.genesis).with_context(|| format!("bad list of hosts {}", args.hosts.display()))?;
     let program = args.program.map_or_else(std::env::current_exe, Ok)?;
     let cluster = write_funded(plan, &args.out, args.run_dir.as_deref().unwrap_or(&args.out), &program)?;
     let path = args.out.join(Cluster::FILE);
@@ -91,15 +92,15 @@ fn new(args: NewArgs) -> Result<()> {
     Ok(())
 }
 
-async fn run_host(path: &Path, host: &str, init: bool) -> Result<()> {
-    let mut nodes = Cluster::read(path)?.nodes;
+async fn run_host(args: &RunArgs, supervisor: &mut Supervisor) -> Result<Infallible> {
+    let RunArgs { cluster, host, init } = args;
+    let mut nodes = Cluster::read(cluster)?.nodes;
     nodes.retain(|node| node.host.eq_ignore_ascii_case(host));
-    ensure!(!nodes.is_empty(), "{} has no node on the host {host}", path.display());
-    let mut supervisor = Supervisor::default();
+    ensure!(!nodes.is_empty(), "{} has no node on the host {host}", cluster.display());
+    if *init {
+        first_boots::mark_nodes(&nodes).await?;
+    }
     for node in &nodes {
-        if init {
-            tidewater_node::init(&Config::load(&node.config)?)?;
-        }
         println!("Started {} as process {}, at {}.", node.name, supervisor.start(node)?, node.api);
     }
     supervisor.until_ready(Duration::MAX).await?;
@@ -110,6 +111,13 @@ async fn run_host(path: &Path, host: &str, init: bool) -> Result<()> {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::New(args) => new(args),
-        Command::Run(args) => until_interrupted(run_host(&args.cluster, &args.host, args.init)).await.map(drop),
+        Command::Run(args) => {
+            // Like a node, a host outlives its terminal.
+            let _hangups = signal(SignalKind::hangup())?;
+            let (mut signals, mut supervisor) = (Signals::listen()?, Supervisor::default());
+            let stop = signals.during(run_host(&args, &mut supervisor)).await?;
+            supervisor.pass_on(stop, signals).await;
+            Ok(())
+        }
     }
 }

@@ -1,25 +1,19 @@
 //! The commands of those who run nodes.
 
 mod check;
+pub mod first_boots;
+mod founders;
 mod founding;
 mod hosts;
 mod membership;
 mod sign_off;
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tidewater_client::{keys, read_genesis};
 use tidewater_node::{Config, Environment, Role};
-use tidewater_rules::Slot;
 
 use crate::block_on;
-
-/// How long `init` looks for a ledger that is running already.
-const LEDGER_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -93,24 +87,7 @@ impl Command {
 
 async fn init(path: &Path) -> Result<()> {
     let config = Config::load(path)?;
-    if config.role == Role::Gateway {
-        // A key restored on a new machine comes without the note of its first boot, but the ledger may know of it.
-        let genesis = read_genesis(&config.genesis)?;
-        let (replicas, ledger) = (genesis.ledger.len(), tidewater_ledger_client::Client::new(genesis));
-        let mut has_run = false;
-        for replica in 0..replicas {
-            let status = tokio::time::timeout(LEDGER_WAIT, ledger.status(replica)).await;
-            has_run |= matches!(status, Ok(Ok(status)) if status.height > 0);
-        }
-        // A ledger that has run must answer, even if it has to elect a leader first.
-        if has_run
-            && let Some((gateway, settled)) = membership::registered(&ledger, keys::load(&config.key)?.public()).await?
-        {
-            let untouched = settled == Slot(0) || gateway.first_slot.is_none_or(|first| first > settled);
-            ensure!(untouched, "the chain has run with this gateway in its set; run it without init and it recovers");
-        }
-    }
-    tidewater_node::init(&config)?;
+    first_boots::mark(std::slice::from_ref(&config)).await?;
     println!("Initialised {} in {}.", config.name, config.data_dir.display());
     Ok(())
 }

@@ -4,6 +4,7 @@ mod attendance;
 mod devnet;
 mod disks;
 mod harness;
+mod hosts;
 mod operators;
 mod orders;
 mod releases;

@@ -29,20 +29,20 @@ fn launch(dir: &Path, name: &str) -> Process {
 
 #[tokio::test]
 async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
-    let (folder, ports) = (Folder::new(), Ports::claim(22).unwrap());
+    let (folder, ports) = (Folder::new(), Ports::claim(26).unwrap());
     let (dir, ports): (_, Vec<_>) = (folder.path(), ports.list().chunks(2).collect());
-    let founders: Vec<_> = (0..9).map(|n| (format!("n{n}"), if n == 8 { "ledger" } else { "gateway" })).collect();
+    let founders: Vec<_> = (0..11).map(|n| (format!("n{n}"), if n >= 8 { "ledger" } else { "gateway" })).collect();
     for ((name, role), ports) in founders.iter().zip(&ports) {
         let descriptor = succeeds(dir, &format!("describe {} --zone z-{name}", set_up(dir, name, role, ports)));
         fs::write(dir.join(format!("{name}.json")), descriptor).unwrap();
     }
     let bank = keys::create(&dir.join("bank.key")).unwrap().public();
     let make = |count| {
-        let files: Vec<_> = (0..count).map(|n| format!("n{}.json", 8 - n)).collect();
+        let files: Vec<_> = (0..count).map(|n| format!("n{}.json", 10 - n)).collect();
         format!("genesis --name test --out genesis.json --fund {bank}=5000000000 {}", files.join(" "))
     };
-    fails(dir, &make(8), "8 to 256 gateways");
-    succeeds(dir, &make(9));
+    fails(dir, &make(10), "8 to 256 gateways");
+    succeeds(dir, &make(11));
     let mut genesis: Value = tidewater_node::read_json(&dir.join("genesis.json")).unwrap();
     for (setting, value) in [("block_ms", 500), ("lookahead_slots", 3), ("epoch_slots", 2), ("claim_blocks", 1)] {
         genesis[setting] = json!(value);
@@ -52,18 +52,18 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     let api = |n: usize| format!("http://127.0.0.1:{}", ports[n][1]);
     ready(&api(0)).await;
 
-    let addresses = set_up(dir, "new", "gateway", ports[9]);
+    let addresses = set_up(dir, "new", "gateway", ports[11]);
     let register = format!("gateway register {addresses} --zone elsewhere");
     fails(dir, &register, "the ledger refused it");
     let key = keys::load(&dir.join("new/node.key")).unwrap().public();
     succeeds(dir, &format!("transfer --genesis genesis.json --key bank.key --to {key} --amount 1000000000"));
     let newcomer = launch(dir, "new");
-    let unscheduled = async || get(&api(9), "/readyz").await.filter(|why| why.contains("no published epoch"));
+    let unscheduled = async || get(&api(11), "/readyz").await.filter(|why| why.contains("no published epoch"));
     eventually("the newcomer says why it is not ready", unscheduled).await;
     assert!(succeeds(dir, &register).contains("as gateway 8"));
-    let on_duty = async || ready(&api(9)).await.witnesses.contains(&"new".into()).then_some(());
+    let on_duty = async || ready(&api(11)).await.witnesses.contains(&"new".into()).then_some(());
     eventually("the newcomer is a witness", on_duty).await;
-    let through_newcomer = client(&dir.join("genesis.json"), [api(9)]);
+    let through_newcomer = client(&dir.join("genesis.json"), [api(11)]);
     assert_settles(&through_newcomer, &[save(&through_newcomer, "hello").await]).await;
 
     // It moves to other ports, and does its duties from there.
@@ -72,11 +72,11 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
         eventually(what, async || serde_json::from_str(&order("show")).ok().filter(test)).await
     };
     assert!(newcomer.stop(Signal::TERM).await.success());
-    succeeds(dir, &format!("gateway update {}", configure(dir, "new", "gateway", ports[10])));
+    succeeds(dir, &format!("gateway update {}", configure(dir, "new", "gateway", ports[12])));
     let _newcomer = Process::start(&dir.join("new"), "run --config config.toml");
-    shows("a block has the new address", &|entry| entry["member"]["api"] == api(10)).await;
-    until_it_leads(&api(10)).await;
-    assert_eq!(save(&client(&dir.join("genesis.json"), [api(10)]), "moved").await.index, 1);
+    shows("a block has the new address", &|entry| entry["member"]["api"] == api(12)).await;
+    until_it_leads(&api(12)).await;
+    assert_eq!(save(&client(&dir.join("genesis.json"), [api(12)]), "moved").await.index, 1);
 
     fails(
         dir,

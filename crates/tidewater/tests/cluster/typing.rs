@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path};
 
+use serde_json::{Value, json};
 use tidewater_client::{keys, read_genesis};
 
 use crate::harness::*;
@@ -70,4 +71,49 @@ fn a_genesis_refuses_seconds_and_mistyped_addresses_and_zones() {
         replace_in(&path, old, new);
         fails(dir, "init --config nodes/gateway-0/config.toml", cause);
     }
+}
+
+#[test]
+fn a_genesis_refuses_founders_that_cannot_run() {
+    let folder = Folder::new();
+    let dir = folder.path();
+    let founder = |n: usize| {
+        let (role, host) = (if n < 3 { "ledger" } else { "gateway" }, format!("host-{n}.test"));
+        json!({
+            "version": 1, "role": role, "name": format!("n{n}"), "key": keys::generate().public(),
+            "address": format!("{host}:7400"), "zone": format!("z{n}"), "api": format!("http://{host}:7401"),
+        })
+    };
+    let sound: Vec<Value> = (0..11).map(founder).collect();
+    let line = |founders: &[Value]| {
+        let write = |(n, founder): (usize, &Value)| {
+            fs::write(dir.join(format!("{n}.json")), founder.to_string()).unwrap();
+            format!(" {n}.json")
+        };
+        format!("genesis --name a --out genesis.json{}", String::from_iter(founders.iter().enumerate().map(write)))
+    };
+    let with = |n: usize, field: &str, value: Value| {
+        let mut founders = sound.clone();
+        founders[n][field] = value;
+        line(&founders)
+    };
+    fails(dir, &line(&sound[1..]), "at least 3 ledger replicas, not 2");
+    for (n, field, value, cause) in [
+        (0, "address", json!("HOST-1.test.:07400"), "n0 and n1 share the address"),
+        (3, "address", sound[4]["address"].clone(), "n3 and n4 share the address"),
+        (3, "key", sound[0]["key"].clone(), "n0 and n3 share a key"),
+        (0, "address", json!("0.0.0.0:7400"), "nobody can reach n0"),
+        (3, "address", json!("[::]:7400"), "only for listening"),
+        (3, "address", json!("224.0.0.1:7400"), "not the address of one machine"),
+        (3, "api", json!("http://0.0.0.0:7401"), "the API of n3"),
+    ] {
+        fails(dir, &with(n, field, value), cause);
+    }
+    fs::write(dir.join("hosts.txt"), "127.0.1.1\n0.0.0.0\n").unwrap();
+    fails(dir, "cluster new --hosts hosts.txt --out net", "only for listening");
+
+    // A replica's TCP port may have the number of a gateway's UDP port.
+    succeeds(dir, &with(3, "address", sound[0]["address"].clone()));
+    replace_in(&dir.join("genesis.json"), "host-1.test", "host-2.test");
+    read_genesis(&dir.join("genesis.json")).expect("a file that exists opens");
 }

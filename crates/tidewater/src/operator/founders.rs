@@ -1,0 +1,45 @@
+//! What the nodes of a new chain must fulfil to run together. Files that exist already are not held to it.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, Ipv4Addr},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_node::Role;
+use tidewater_rules::Genesis;
+
+/// Refuses an address that reaches no single node, and two nodes with one address or one key.
+pub fn check(genesis: &Genesis) -> Result<()> {
+    let replicas = genesis.ledger.iter().map(|node| (Role::Ledger, &node.name, node.key, &node.address));
+    let gateways = genesis.gateways.iter().map(|node| (Role::Gateway, &node.name, node.key, &node.address));
+    let (mut keys, mut places) = (HashMap::new(), HashMap::new());
+    for (role, name, key, address) in replicas.chain(gateways) {
+        if let Some(other) = keys.insert(key, name) {
+            bail!("{other} and {name} share a key; each node needs its own");
+        }
+        let (host, port) = address.rsplit_once(':').context("an address has no port")?;
+        let host = one_machine(host).with_context(|| format!("nobody can reach {name} at {address}"))?;
+        // A replica's port is TCP and a gateway's UDP, so those two may have one number.
+        if let Some(other) = places.insert((role.name(), host, port.parse::<u16>()?), name) {
+            bail!("{other} and {name} share the address {address}; each node needs its own");
+        }
+    }
+    for gateway in &genesis.gateways {
+        let (name, api) = (&gateway.name, &gateway.api);
+        let reach = || one_machine(api.parse::<hyper::Uri>()?.host().unwrap_or_default());
+        reach().with_context(|| format!("nobody can reach the API of {name} at {api}"))?;
+    }
+    Ok(())
+}
+
+/// The one spelling of a host, unless it stands for no machine or for many.
+fn one_machine(host: &str) -> Result<String> {
+    let Ok(ip) = host.trim_matches(['[', ']']).parse::<IpAddr>() else {
+        return Ok(host.trim_end_matches('.').to_ascii_lowercase());
+    };
+    let ip = ip.to_canonical();
+    ensure!(!ip.is_unspecified(), "{ip} is only for listening; give the address by which others reach the machine");
+    ensure!(!ip.is_multicast() && ip != Ipv4Addr::BROADCAST, "{ip} is not the address of one machine");
+    Ok(ip.to_string())
+}
