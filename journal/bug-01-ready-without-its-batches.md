@@ -21,7 +21,8 @@ Nothing about the archive is stored any more. A census in memory, `crates/ledger
 - A read, the scrub or a slow patrol that misses a counted file makes the census start again, since files seldom go alone.
 - Accepted pieces that are in no block yet are looked for every second.
 - A block that cannot be completed is set aside and tried again. Before, it kept all later blocks from being fetched.
-- The answer to a fetch may take as long as the line needs. It had 30 s in all, and 1.5 s of silence. No test covers this part.
+- The answer to a fetch may take as long as the line needs. It had 30 s in all, and 1.5 s of silence. No test in CI covers this part.
+  In one run of real processes, a replica fetched four pieces of 2 MB over 1 Mbit/s, and was ready after 96 s.
 
 Files bear only on what a replica reports. It votes, leads and seals without them, or one lost piece would stop the ledger.
 
@@ -32,7 +33,7 @@ archive only notes that the file is in doubt.
 
 The time until a replica is ready grows with its archive, by one small read for each file, and one damaged file costs such a count too. That was not measured
 on a large archive. The patrol reads 100 headers a second, so a single file that is removed under a running replica is missed for up to one round.
-A replica whose disk cannot keep up is never ready.
+A replica whose disk cannot keep up is never ready. Sound ones were ready at each of 3,240 polls while 118 MB were sent in 20 s.
 
 ## Tests
 

@@ -38,3 +38,5 @@ that they hold. The programs of 3e9a5c0 wrote `ledger-orders`, which has every e
 
 `a_replay_that_comes_out_otherwise_stops_and_changes_no_block`, `a_signed_block_is_not_replaced_by_another_that_is_signed_too` and, in `rejoin.rs`,
 `a_replica_neither_believes_nor_answers_one_of_an_earlier_release` each failed with the checks taken out.
+
+On real processes, a replica with a foreign block in its archive ended with status 3 and the cause. One of 3e9a5c0 among new ones waited, and a new one beside it named it.

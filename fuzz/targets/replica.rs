@@ -22,7 +22,7 @@ mod forward;
 mod frame;
 #[path = "../../crates/ledger/src/gateway_clocks.rs"]
 mod gateway_clocks;
-#[path = "../../crates/ledger/src/heal.rs"]
+#[path = "../../crates/ledger/src/heal/mod.rs"]
 mod heal;
 #[path = "../../crates/ledger/src/lead.rs"]
 mod lead;
