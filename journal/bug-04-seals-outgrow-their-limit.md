@@ -57,3 +57,6 @@ All were seen to fail with the bounds, the testimony and the log line taken out.
 
 - Simulator, 300 s of fault each: `takeovers_that_open_and_save_nothing_do_not_outgrow_the_seals` and `takeovers_that_reach_no_witness_do_not_outgrow_the_seals`.
 - `gateway/tests/seals.rs`: the largest honest seal, each condition of a void slot, and a seal that is set aside.
+
+`cases/chain-stops-for-good-after-minutes-of-failed-takeovers`: saving resumed 1.5 s after a fault of 420 s and 108 openings, and after 0.5 s with `--control`.
+Folders that the release had left stuck in that case saved again 1.0 s after a start on this build.

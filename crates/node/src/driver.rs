@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use tidewater_net::{Class, Entropy, UsualLoss};
-use tidewater_protocol::{Config, Delivery, Event, Input, Loss, Machine, Node, Now, Output, Span};
+use tidewater_protocol::{Config, Delivery, Event, Input, Loss, Machine, Message, Node, Now, Output, Span};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
@@ -145,6 +145,12 @@ impl Driver {
                 journal.sync(self.last_sync);
             }
             Output::Serve { to, after, bytes } => server.request(to, after, bytes),
+            Output::ServeEpoch { to, slot } => {
+                let send =
+                    |epoch| Output::Send { to: vec![to], delivery: Delivery::Bulk, message: Message::Epoch(epoch) };
+                self.send_messages(Vec::from_iter(audience.signed_epoch(slot).map(send)));
+            }
+            Output::Epoch(epoch) => audience.epoch(epoch),
             Output::Publish { slot, segment, holders } => {
                 let (bytes, alive) = (segment.size(), self.machine.alive(now));
                 if !self.publisher.push(shared.me, Job::Publish { slot, segment, holders, alive }, bytes) {

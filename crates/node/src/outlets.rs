@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_api::Answers;
 use tidewater_protocol::{Event, Output};
-use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment};
+use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment, SignedEpoch, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
 
@@ -31,6 +31,9 @@ pub trait Audience: Send {
     fn gather_for(&self, micros: u64);
     fn event(&self, event: &Event);
     fn offence(&self, offence: Arc<Offence>);
+    fn signed_epoch(&self, slot: Slot) -> Option<Arc<SignedEpoch>>;
+    /// See [`Output::Epoch`].
+    fn epoch(&self, epoch: Arc<SignedEpoch>);
 }
 
 impl Journal for Writer {
@@ -98,5 +101,13 @@ impl Audience for ApiAndLedger {
     fn offence(&self, offence: Arc<Offence>) {
         self.answers.offence(offence.clone());
         self.settler.report(offence);
+    }
+
+    fn signed_epoch(&self, slot: Slot) -> Option<Arc<SignedEpoch>> {
+        self.settler.signed_epoch(slot)
+    }
+
+    fn epoch(&self, epoch: Arc<SignedEpoch>) {
+        self.settler.offer_epochs(vec![epoch]);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewater_rules::{
     ArmVote, Backing, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
-    SignedHeader, Slot, Transaction, merkle::Tree,
+    SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
 use crate::{Checked, Message, Moment, Span};
@@ -160,6 +160,13 @@ pub enum Output {
         /// About how much to send.
         bytes: usize,
     },
+    /// Send `to` a [`Message::Epoch`] with the epoch of `slot`.
+    ServeEpoch {
+        to: PublicKey,
+        slot: Slot,
+    },
+    /// A peer has brought the next epoch. Keep it like one from the ledger, and give the new [`Input::Schedule`].
+    Epoch(Arc<SignedEpoch>),
     /// As leader of `slot`, relay this to every node. Each gets it as a [`Message::Log`] from itself.
     Publish {
         slot: Slot,

@@ -8,6 +8,7 @@ mod accuser;
 mod chain;
 mod context;
 mod dealing;
+mod epochs;
 mod gateway;
 mod io;
 mod line;

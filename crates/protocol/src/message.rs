@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
     ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES,
-    MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedHeader, SignedSeal, Slot, Verify,
-    Vote, VoteKind,
+    MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedEpoch, SignedHeader, SignedSeal,
+    Slot, Verify, Vote, VoteKind,
 };
 
 use crate::{Headroom, Outline, ShardList, Stretch, Testimony, Vouched, parity};
@@ -220,6 +220,12 @@ pub enum Message {
     },
     /// Gateway to gateways, in a long stall.
     Testimony(Testimony),
+    /// The sender's schedule ends at `slot`, which is near.
+    WantEpoch {
+        slot: Slot,
+    },
+    /// The answer, from a node that has more.
+    Epoch(Arc<SignedEpoch>),
 }
 
 impl Message {
@@ -339,6 +345,7 @@ impl Verify for Message {
                 headers.iter().try_for_each(|header| header.collect(schedule, batch))
             }
             Message::Offence(offence) => offence.collect(schedule, batch),
+            Message::Epoch(epoch) => epoch.collect(schedule, batch),
             Message::Gap { .. }
             | Message::Presence(_)
             | Message::Armed { .. }
@@ -348,6 +355,7 @@ impl Verify for Message {
             | Message::Pass { .. }
             | Message::Tail { .. }
             | Message::Testimony(_)
+            | Message::WantEpoch { .. }
             | Message::Ping { .. }
             | Message::Echo { .. }
             | Message::Fetch { .. }

@@ -8,7 +8,7 @@ use tidewater_rules::{
 
 use crate::{
     Client, Config, Input, Machine, Message, Moment, Now, Output, Span, Status, Submission, accuser::Accuser,
-    chain::Chain, context::Context, gateway::Gateway, repair::Repair,
+    chain::Chain, context::Context, epochs::Epochs, gateway::Gateway, repair::Repair,
 };
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
@@ -28,6 +28,7 @@ pub struct Node {
     base: Base,
     gateway: Option<Gateway>,
     sample: Vec<PublicKey>,
+    epochs: Epochs,
 }
 
 impl Node {
@@ -48,7 +49,7 @@ impl Node {
         let mut accuser = Accuser::default();
         accuser.follow_schedule(&ctx.schedule);
         let base = Base { ctx, chain, repair: Repair::default(), accuser };
-        Node { base, gateway, sample: Vec::new() }
+        Node { base, gateway, sample: Vec::new(), epochs: Epochs::default() }
     }
 
     /// A fragment above the last checkpoint.
@@ -81,6 +82,8 @@ impl Node {
             Message::Certified { certificate, .. } | Message::Horizon { floor: certificate, .. } => {
                 chain.certify(ctx, certificate.clone());
             }
+            Message::WantEpoch { slot } => self.epochs.serve(ctx, from, *slot),
+            Message::Epoch(epoch) => Epochs::hear(ctx, epoch),
             Message::Headers(_) => accuser.called_by(from),
             Message::Seal(seal) => chain.certify(ctx, seal.floor.clone()),
             _ => {}
@@ -143,12 +146,14 @@ impl Machine for Node {
         }
         let Base { ctx, chain, repair, accuser } = &mut self.base;
         let (gateway, sample) = (self.gateway.as_ref(), &self.sample);
-        repair.poll(ctx, chain, |ctx| {
-            let gateways = gateway.map(|gateway| gateway.sources(ctx, chain)).unwrap_or_default();
+        let or_others = |ctx: &Context, gateways: Option<Vec<PublicKey>>| {
             let anyone =
                 || ctx.keys(ctx.schedule.epochs().next_back().into_iter().flat_map(|e| &e.members).map(|m| m.id));
-            [gateways, sample.clone()].into_iter().find(|sources| !sources.is_empty()).unwrap_or_else(anyone)
-        });
+            gateways.into_iter().chain([sample.clone()]).find(|sources| !sources.is_empty()).unwrap_or_else(anyone)
+        };
+        repair.poll(ctx, chain, |ctx| or_others(ctx, gateway.map(|gateway| gateway.sources(ctx, chain))));
+        self.epochs
+            .poll(ctx, chain.running(), |ctx| or_others(ctx, gateway.map(|gateway| ctx.keys(gateway.alive(ctx.now)))));
         accuser.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience));
         ctx.request_sync();
         std::mem::take(&mut ctx.outputs)

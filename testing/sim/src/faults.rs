@@ -68,6 +68,7 @@ impl World<'_> {
         match action {
             Action::SendExpired => self.send_expired(&hosts),
             Action::LedgerDown => self.ledger.outages += 1,
+            Action::LedgerCut => hosts.iter().for_each(|host| self.hosts[*host].is_cut_from_ledger = true),
             Action::Leave => self.order(hosts[0], tidewater_inbox::Action::Leave),
             Action::Join => {
                 self.register(self.plan.gateways + self.joined);
@@ -218,6 +219,10 @@ impl World<'_> {
         }
         for index in hosts {
             let host = &mut self.hosts[index];
+            if action == Action::LedgerCut {
+                host.is_cut_from_ledger = false;
+                continue;
+            }
             let place = host.faults.iter().position(|fault| *fault == action).expect("it was struck");
             host.faults.swap_remove(place);
             if host.process.is_none() && !host.faults.iter().any(|fault| fault.is_crash()) {

@@ -37,6 +37,8 @@ pub struct Host {
     pub life: u32,
     pub skew_ms: i64,
     pub has_thin_line: bool,
+    /// It is not among the faults below, since it excuses nothing.
+    pub is_cut_from_ledger: bool,
     /// The faults in force, each as often as it is.
     pub faults: Vec<Action>,
     /// When it was under a fault other than a lie. One still in force has no end.
@@ -70,6 +72,7 @@ impl Host {
             life,
             skew_ms,
             has_thin_line: false,
+            is_cut_from_ledger: false,
             faults,
             troubles,
             restarted_below: Slot(0),
@@ -138,6 +141,7 @@ impl Host {
     /// Whether it is running and can reach the ledger.
     pub fn is_online(&self) -> bool {
         self.process.is_some()
+            && !self.is_cut_from_ledger
             && ![Action::Pause, Action::Isolate, Action::Mute, Action::Deafen].iter().any(|a| self.has(*a))
     }
 

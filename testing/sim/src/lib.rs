@@ -51,6 +51,7 @@ const RARE_PATHS: &[&str] = &[
     "stale disk",
     "empty disk",
     "set change",
+    "epoch from a peer",
     "answer from the log",
     "fetch from disk",
     "outline",

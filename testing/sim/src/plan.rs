@@ -77,6 +77,8 @@ pub enum Action {
     /// A user gives it a transaction whose expiry is the slot before the running one.
     SendExpired,
     LedgerDown,
+    /// It reaches every node, but not the ledger.
+    LedgerCut,
     Leave,
     /// A spare gateway registers.
     Join,

@@ -125,8 +125,7 @@ impl World<'_> {
             let (host, schedule) = (&mut self.hosts[index], &self.ledger.schedule);
             if host.is_online() && host.schedule.end_slot() < schedule.end_slot() && self.rng.bool() {
                 host.schedule = schedule.clone();
-                host.process.iter_mut().for_each(|process| process.relay.set_schedule(schedule.clone()));
-                self.happen(Happening::Input(index, Input::Schedule(schedule.clone()).into()));
+                self.happen(Happening::Schedule(index));
             }
             self.tell_of_slashings(index);
         }

@@ -40,6 +40,8 @@ pub enum Happening {
     /// The host, its life, the number of the sync, and how many records it covers.
     Synced(usize, u32, u64, usize),
     Wake(usize),
+    /// The host's schedule has grown.
+    Schedule(usize),
     Burst,
     Round,
     Fault(Fault),
@@ -245,7 +247,7 @@ impl<'a> World<'a> {
     pub fn happen(&mut self, happening: Happening) {
         let index = match happening {
             Happening::Message(_, host, _) | Happening::Relayed(_, host, _) | Happening::Input(host, _) => host,
-            Happening::Synced(host, ..) | Happening::Wake(host) => host,
+            Happening::Synced(host, ..) | Happening::Wake(host) | Happening::Schedule(host) => host,
             Happening::Burst => return self.burst(),
             Happening::Round => return self.round(),
             Happening::Fault(fault) => return self.inflict(fault),
@@ -277,6 +279,10 @@ impl<'a> World<'a> {
             }
             Happening::Relayed(_, _, bytes) => process.relay.receive(now, from, bytes, || Some(address(sender))),
             Happening::Input(_, input) => process.machine.handle(now, *input),
+            Happening::Schedule(_) => {
+                process.relay.set_schedule(host.schedule.clone());
+                process.machine.handle(now, Input::Schedule(host.schedule.clone()));
+            }
             Happening::Synced(_, life, sync, len) if life == host.life => {
                 host.disk.sync_up_to(len);
                 process.machine.handle(now, Input::Synced(sync));
@@ -433,6 +439,17 @@ impl<'a> World<'a> {
                 let message = Message::Log(host.disk.read_after(after, 3));
                 self.oracle.count("fetch from disk");
                 self.send(index, &[to], message);
+            }
+            Output::ServeEpoch { to, slot } => {
+                let epoch = host.schedule.epoch(slot).expect("a node serves what it has").clone();
+                self.send(index, &[to], Message::Epoch(Arc::new(self.ledger.sign(epoch))));
+            }
+            Output::Epoch(epoch) => {
+                if host.schedule.end_slot() == epoch.value.first_slot {
+                    host.schedule.insert(epoch.value.clone());
+                    self.oracle.count("epoch from a peer");
+                    self.at(self.time, Happening::Schedule(index));
+                }
             }
             Output::Saved { tickets, header, backing, tree } => {
                 self.promised(&tickets, header, &tree, backing);

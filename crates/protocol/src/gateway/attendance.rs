@@ -30,7 +30,7 @@ pub enum Condition {
     Up,
     /// It stutters or its line is thin, so it would rather not lead.
     Declining,
-    /// It is heard, but it is starting, stopping or behind, or its disk is stuck.
+    /// It is heard, but it is starting, stopping, behind or past its schedule, or its disk is stuck.
     Unfit,
     /// It is heard, but it has no record of the slot that the chain waits for.
     LostDisk,

@@ -339,7 +339,8 @@ impl Gateway {
             // After a sign-off, what it lacks may be gone for good.
             let caught_up =
                 (repair.lag(ctx) < BEHIND && self.chase.is_none()) || chain.running() < voter.votes.signed_off_below;
-            let fit = self.draining_since.is_none() && caught_up && !ctx.disk_is_stuck();
+            let has_schedule = !self.roster.is_past_schedule(ctx, chain.running());
+            let fit = self.draining_since.is_none() && caught_up && has_schedule && !ctx.disk_is_stuck();
             let health = Health {
                 starved_for: self.outbox.starved_for(ctx),
                 passed_over,

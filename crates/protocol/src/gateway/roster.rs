@@ -133,6 +133,14 @@ impl Roster {
         self.alive(ctx.now).filter(|(_, said)| said.wish == slot || said.bound == slot).count() > MAX_LIARS
     }
 
+    /// Whether the next slot to be chosen may lie beyond its schedule, so that it could check nothing there.
+    pub fn is_past_schedule(&self, ctx: &Context, running: Slot) -> bool {
+        let end = ctx.schedule.end_slot();
+        running + 1 >= end
+            || self.left_ms(ctx, end - 1) < SLOT_MS / 2
+            || self.alive(ctx.now).filter(|(_, said)| said.wish >= end).count() > MAX_LIARS
+    }
+
     /// Whether the gateway has said that it stutters or that its line is thin.
     pub fn declines(&self, gateway: GatewayId) -> bool {
         self.peers.get(&gateway).is_some_and(|peer| peer.presence.declines)

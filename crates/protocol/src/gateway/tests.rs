@@ -14,6 +14,7 @@ mod carrying;
 mod clients;
 mod clocks;
 mod dealing;
+mod epochs;
 mod links;
 mod probes;
 mod proofs;

@@ -381,4 +381,11 @@ impl Audience for Inside {
     fn offence(&self, offence: Arc<Offence>) {
         cause(Effect::Outward(Outward::Offence(offence)));
     }
+
+    /// The modelled ledger hands out whole schedules, so these nodes hold no signed epochs to pass on.
+    fn signed_epoch(&self, _: tidewater_rules::Slot) -> Option<Arc<tidewater_rules::SignedEpoch>> {
+        None
+    }
+
+    fn epoch(&self, _: Arc<tidewater_rules::SignedEpoch>) {}
 }

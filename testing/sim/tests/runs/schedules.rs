@@ -1,8 +1,8 @@
 //! Nodes whose place in the schedule changes, or who cannot get the schedule from the ledger.
 
-use tidewater_sim::{Action::*, Plan, Target::*};
+use tidewater_sim::{Action::*, Lie, Mix, Plan, Target::*};
 
-use crate::{count, each_seed};
+use crate::{count, each_seed, longest_gap};
 
 /// In the end seven of nine are up, which is a quorum only with the one that came back. Users repeat transactions throughout.
 #[test]
@@ -18,4 +18,24 @@ fn a_gateway_that_registers_again_votes_under_its_new_id() {
         });
         assert_eq!(count(&outcomes, "new id"), 2);
     }
+}
+
+/// Three of ten gateways and both followers, whose schedules end 10 s later at most.
+fn without_the_ledger(seed: u64) -> Plan {
+    let plan = Plan { epoch_slots: 2, lookahead_slots: 3, followers: 2, heal_ms: 41_000, ..Plan::calm(seed, 10) };
+    plan.with(1_000, Hosts(&[0, 1, 2, 10, 11]), LedgerCut, Some(40_000))
+}
+
+#[test]
+fn saving_goes_on_while_a_minority_cannot_reach_the_ledger() {
+    let outcomes = each_seed(2, without_the_ledger);
+    assert!(longest_gap(&outcomes) < 500 && count(&outcomes, "epoch from a peer") >= 2 * 5 * 7, "{outcomes:?}");
+}
+
+#[test]
+fn a_node_that_cannot_reach_the_ledger_gets_proofs_within_a_slot() {
+    let outcomes = each_seed(2, |seed| without_the_ledger(seed).with(24_500, Leader, Lie(Lie::Equivocate), Some(500)));
+    assert_eq!(count(&outcomes, "equivocator exposed"), 2);
+    // The ledger goes down when only some gateways have had its last epoch.
+    each_seed(1, |_| Plan::of(9_108_554, Mix::Liars));
 }
