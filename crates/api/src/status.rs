@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{Cause, Conviction, KnownOffence, NextDuty, RpcError, SignOff, SlotDuty, Slots, Status};
-use tidewater_protocol::furthest_wish;
+use tidewater_protocol::{Hindrance, furthest_wish};
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
 
 use crate::server::Server;
@@ -78,16 +78,18 @@ impl Server {
 
     pub fn why_not_ready(&self) -> Option<String> {
         let node = Some(self.backend.status()).filter(|node| !node.ready)?;
-        let lag = node.known.saturating_sub(node.held);
+        let (hindrance, lag) = (node.hindrance.unwrap_or(Hindrance::Starting), node.known.saturating_sub(node.held));
         let missing = self.backend.peers(&node).into_iter().filter(|peer| peer.missing);
         let missing: Vec<String> = missing.map(|peer| peer.to_string()).collect();
         Some(match node.waiting_for {
-            _ if self.identity.gateway && node.id.is_none() => "no published epoch has this gateway's key".into(),
+            _ if matches!(hindrance, Hindrance::Unregistered | Hindrance::DiskStuck) => hindrance.words().into(),
             Some(what) if !missing.is_empty() => format!("it is waiting for {what}; missing: {}", missing.join(", ")),
             Some(what) => format!("it is waiting for {what}"),
-            None if lag > 0 => format!("it lacks {lag} saved entries"),
-            None if node.idle_ms >= 1_000 => format!("it has not seen the log grow for {} s", node.idle_ms / 1_000),
-            None => "it is starting, catching up, sitting out the slot of its restart, or stopping".into(),
+            None if hindrance == Hindrance::CatchingUp && lag > 0 => format!("it lacks {lag} saved entries"),
+            None if hindrance == Hindrance::StandsStill => {
+                format!("it has not seen the log grow for {} s", node.idle_ms / 1_000)
+            }
+            None => hindrance.words().into(),
         })
     }
 

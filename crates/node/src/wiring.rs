@@ -222,10 +222,12 @@ fn hear_store(shared: &Shared, notice: Notice) {
         Notice::Stalled(cause) => {
             tracing::error!(cause, "cannot write the journal; the node does not vote until it can");
             shared.metrics.disk_stalled.set(1);
+            shared.give(Input::DiskStalled(true));
         }
         Notice::Resumed => {
             tracing::info!("writing the journal again");
             shared.metrics.disk_stalled.set(0);
+            shared.give(Input::DiskStalled(false));
         }
         Notice::Fatal(cause) => shared.fail(anyhow!("the journal has failed: {cause}")),
     }

@@ -32,6 +32,7 @@ pub(crate) struct Context {
     pub line: Line,
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
+    pub disk_has_stalled: bool,
     /// Each with the number of the sync that releases it, and when it began to wait.
     deferred: VecDeque<(u64, Moment, Deferred)>,
     syncs: u64,
@@ -54,6 +55,7 @@ impl Context {
             has_headroom: false,
             line: Line::default(),
             synced_wish: Slot(0),
+            disk_has_stalled: false,
             deferred,
             syncs: 0,
             random: seed,
@@ -178,7 +180,7 @@ impl Context {
     }
 
     pub fn disk_is_stuck(&self) -> bool {
-        self.deferred.front().is_some_and(|(_, began, _)| self.since(*began) > 1_000 * MS)
+        self.disk_has_stalled || self.deferred.front().is_some_and(|(_, began, _)| self.since(*began) > 1_000 * MS)
     }
 }
 

@@ -66,6 +66,8 @@ pub enum Input {
     WantSigned(bool),
     /// Every record before the [`Output::Sync`] with this number, and so before all earlier ones, is on disk.
     Synced(u64),
+    /// Whether the journal cannot be written. A follower asks for no syncs, so only this tells it.
+    DiskStalled(bool),
     /// A newer schedule. It must keep the epochs from the last final slot on.
     Schedule(Schedule),
     /// Before any other input, a gateway must be given the ids of the last `VALIDITY_SLOTS + 1` slots up to its checkpoint.
@@ -303,6 +305,8 @@ pub enum Event {
 pub struct Status {
     /// Caught up and, if a gateway, taking transactions.
     pub ready: bool,
+    /// Why it is not.
+    pub hindrance: Option<crate::Hindrance>,
     pub id: Option<GatewayId>,
     /// The slot now extending the log.
     pub slot: Slot,

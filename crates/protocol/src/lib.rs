@@ -10,6 +10,7 @@ mod context;
 mod dealing;
 mod epochs;
 mod gateway;
+mod hindrance;
 mod io;
 mod line;
 mod message;
@@ -31,6 +32,7 @@ pub use gateway::{
     headroom::Headroom,
     inquest::Testimony,
 };
+pub use hindrance::Hindrance;
 pub use io::{
     CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Promised, Status, Submission,
     Ticket,

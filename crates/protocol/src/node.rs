@@ -7,8 +7,8 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Client, Config, Input, Machine, Message, Moment, Now, Output, Span, Status, Submission, accuser::Accuser,
-    chain::Chain, context::Context, epochs::Epochs, gateway::Gateway, repair::Repair,
+    Client, Config, Hindrance, Input, Machine, Message, Moment, Now, Output, Span, Status, Submission,
+    accuser::Accuser, chain::Chain, context::Context, epochs::Epochs, gateway::Gateway, repair::Repair,
 };
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
@@ -29,6 +29,8 @@ pub struct Node {
     gateway: Option<Gateway>,
     sample: Vec<PublicKey>,
     epochs: Epochs,
+    /// The last slot that it has followed as it ran: in time by the clock, or by the relay.
+    live_slot: Slot,
 }
 
 impl Node {
@@ -49,12 +51,32 @@ impl Node {
         let mut accuser = Accuser::default();
         accuser.follow_schedule(&ctx.schedule);
         let base = Base { ctx, chain, repair: Repair::default(), accuser };
-        Node { base, gateway, sample: Vec::new(), epochs: Epochs::default() }
+        Node { base, gateway, sample: Vec::new(), epochs: Epochs::default(), live_slot: Slot(0) }
     }
 
     /// A fragment above the last checkpoint.
     pub fn fragment(&self, hash: &Hash) -> Option<Arc<Fragment>> {
         self.base.chain.link(hash).map(|link| link.fragment.clone())
+    }
+
+    fn hindrance(&self, now: Now) -> Option<Hindrance> {
+        let (Base { ctx, chain, repair, .. }, gateway) = (&self.base, self.gateway.as_ref());
+        let (held, clock_ms) = (chain.held.header.slot, gateway.map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx)));
+        // A log also grows while its node catches up. So a slot that has outlasted its time must be known to be running.
+        let is_running = || gateway.map_or(self.live_slot == held, |gateway| gateway.is_level(&self.base));
+        let is_current =
+            held + 1 >= ctx.schedule.genesis().slot_at(clock_ms) || (held == chain.running() && is_running());
+        let of_the_log = if repair.lag(ctx) >= BEHIND {
+            Some(Hindrance::CatchingUp)
+        } else if now.at.since(chain.progress_at) >= BEHIND || chain.running() == Slot(0) {
+            Some(Hindrance::StandsStill)
+        } else {
+            (!is_current).then_some(Hindrance::CatchingUp)
+        };
+        let Some(gateway) = gateway else { return ctx.disk_is_stuck().then_some(Hindrance::DiskStuck).or(of_the_log) };
+        let other = of_the_log.or_else(|| gateway.why_users_should_leave(&self.base));
+        // In the last slot of its schedule it takes no further duty, but still serves.
+        gateway.why_unfit(&self.base).filter(|unfit| *unfit != Hindrance::PastSchedule || other.is_some()).or(other)
     }
 
     fn receive(&mut self, from: PublicKey, message: Message) {
@@ -77,6 +99,7 @@ impl Node {
                     repair.answered(ctx, chain, from, segment, news);
                 } else {
                     repair.relayed(ctx, chain, segment, news);
+                    self.live_slot = fragments().map(|relayed| relayed.header().slot).fold(self.live_slot, Slot::max);
                 }
             }
             Message::Certified { certificate, .. } | Message::Horizon { floor: certificate, .. } => {
@@ -110,6 +133,7 @@ impl Machine for Node {
                 self.base.ctx.synced(sync);
                 gateway.stirred |= self.base.ctx.synced_wish > wish;
             }
+            (Input::DiskStalled(stalled), _) => self.base.ctx.disk_has_stalled = stalled,
             (Input::ReadDelay(delay), _) => self.base.repair.read_delay = delay,
             (Input::Assembling(since), _) => self.base.repair.assembling_since = since,
             (Input::Peers(sample), _) => self.sample = sample.into_iter().take(MAX_SAMPLE).collect(),
@@ -154,6 +178,9 @@ impl Machine for Node {
         repair.poll(ctx, chain, |ctx| or_others(ctx, gateway.map(|gateway| gateway.sources(ctx, chain))));
         self.epochs
             .poll(ctx, chain.running(), |ctx| or_others(ctx, gateway.map(|gateway| ctx.keys(gateway.alive(ctx.now)))));
+        if chain.held.header.slot + 1 >= ctx.schedule.genesis().slot_at(ctx.unix_ms) {
+            self.live_slot = self.live_slot.max(chain.held.header.slot);
+        }
         accuser.poll(ctx, chain.root().position.slot, sample, gateway.map_or(&[], Gateway::audience));
         ctx.request_sync();
         std::mem::take(&mut ctx.outputs)
@@ -166,12 +193,12 @@ impl Machine for Node {
     }
 
     fn status(&self, now: Now) -> Status {
-        let Base { ctx, chain, repair, .. } = &self.base;
+        let Base { ctx, chain, .. } = &self.base;
         let idle = now.at.since(chain.progress_at);
-        let clock = self.gateway.as_ref().map_or(now.unix_ms, |gateway| gateway.clock_ms(ctx));
-        let current = chain.running() > Slot(0) && chain.held.header.slot + 1 >= ctx.schedule.genesis().slot_at(clock);
+        let hindrance = self.hindrance(now);
         let mut status = Status {
-            ready: current && idle < BEHIND && repair.lag(ctx) < BEHIND,
+            ready: hindrance.is_none(),
+            hindrance,
             id: ctx.me,
             slot: chain.running(),
             known: chain.best.header.end_index(),

@@ -2,7 +2,7 @@
 
 use tidewater_inbox::Request;
 use tidewater_liars::Lie;
-use tidewater_protocol::{Input, Machine};
+use tidewater_protocol::{Input, Machine, Status};
 use tidewater_rules::{Duty, GatewayId, SLOT_MS, Slot};
 
 use crate::{
@@ -58,6 +58,9 @@ impl World<'_> {
 
     pub fn inflict(&mut self, Fault { target, action, for_ms, .. }: Fault) {
         let hosts = self.choose(target);
+        if let Action::ExpectReady(ready) = action {
+            return hosts.into_iter().for_each(|host| self.expect_ready(host, ready));
+        }
         self.oracle.count("faults");
         if matches!(action, Action::SignOff | Action::SignOffAsTold | Action::SignOffHighest) {
             self.judge_need_for_sign_off();
@@ -123,6 +126,14 @@ impl World<'_> {
             // A lie needs transactions to be about, and a crash needs them to be under way.
             let after = if matches!(fault.action, Action::Lie(_)) { self.rng.u64(..80_000) } else { 0 };
             self.at(self.time.max(near + after), Happening::Burst);
+        }
+    }
+
+    fn expect_ready(&mut self, index: usize, ready: bool) {
+        let host = &self.hosts[index];
+        let status = host.process.as_ref().map(|process| process.machine.status(host.now(self.time)));
+        if let Some(Status { hindrance, .. }) = status.filter(|status| status.ready != ready) {
+            self.oracle.violation(format!("at {} ms node {index} has the hindrance {hindrance:?}", self.time / 1_000));
         }
     }
 

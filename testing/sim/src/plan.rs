@@ -92,6 +92,8 @@ pub enum Action {
     SignOffAsTold,
     /// Each signs off the highest slot that any of them names.
     SignOffHighest,
+    /// No fault, but a look: each of them that is running must say this of its readiness.
+    ExpectReady(bool),
     Lie(Lie),
     /// A second process runs with the same key and a copy of the disk.
     Twin,

@@ -7,7 +7,7 @@
 use tidewater_rules::Slot;
 
 use super::candidate::SIGN_OFF_WAIT;
-use crate::{Headroom, Moment, Span, chain::Chain, context::Context, node::Base};
+use crate::{Headroom, Hindrance, Moment, Span, chain::Chain, context::Context, node::Base};
 
 /// The bounds on how long a leader may be silent. Its signs of life come in a steady stream, so distance adds nothing.
 const LEAST_SILENCE: Span = Span::from_ms(70);
@@ -34,8 +34,8 @@ pub(super) struct Health {
     pub starved_for: Span,
     /// The running leader has passed over a transaction that it could order.
     pub passed_over: bool,
-    /// It could lead or witness.
-    pub fit: bool,
+    /// Why it could not lead or witness.
+    pub unfit: Option<Hindrance>,
     /// Why it would rather not lead.
     pub declines: Option<&'static str>,
     /// How late its timers fire.

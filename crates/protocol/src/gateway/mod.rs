@@ -9,6 +9,7 @@ mod clients;
 mod clock;
 mod credit;
 mod detector;
+mod fitness;
 pub(crate) mod headroom;
 mod impasse;
 pub(crate) mod inquest;
@@ -61,7 +62,7 @@ use crate::{
     CORE_WAIT_PERIOD, Config, Event, Input, Message, Moment, Output, Span,
     chain::{Chain, Change},
     context::{Context, MS},
-    node::{BEHIND, Base},
+    node::Base,
     pace::Fading,
 };
 
@@ -255,7 +256,7 @@ impl Gateway {
                 *signed_off_below = slot.saturating_add(1).max(*signed_off_below);
             }
             (Input::Message(_) | Input::Settled(_) | Input::Synced(_) | Input::Schedule(_), _) => {}
-            (Input::Peers(_) | Input::ReadDelay(_) | Input::Assembling(_), _) => {}
+            (Input::DiskStalled(_) | Input::Peers(_) | Input::ReadDelay(_) | Input::Assembling(_), _) => {}
         }
     }
 
@@ -333,18 +334,16 @@ impl Gateway {
         let growing_for = base.ctx.since(self.stalled_at);
         let passed_over = self.outbox.watch_leader(&mut base.ctx, &base.chain, &self.roster.audience, growing_for);
         self.stirred |= passed_over != std::mem::replace(&mut self.passed_over, passed_over);
+        let is_due = self.stirred || ticked;
+        let unfit = is_due.then(|| self.why_unfit(base)).flatten();
         let Standing::Voting(voter) = &mut self.standing else { return };
-        if std::mem::take(&mut self.stirred) || ticked {
-            let Base { ctx, chain, repair, .. } = &*base;
-            // After a sign-off, what it lacks may be gone for good.
-            let caught_up =
-                (repair.lag(ctx) < BEHIND && self.chase.is_none()) || chain.running() < voter.votes.signed_off_below;
-            let has_schedule = !self.roster.is_past_schedule(ctx, chain.running());
-            let fit = self.draining_since.is_none() && caught_up && has_schedule && !ctx.disk_is_stuck();
+        if is_due {
+            self.stirred = false;
+            let ctx = &base.ctx;
             let health = Health {
                 starved_for: self.outbox.starved_for(ctx),
                 passed_over,
-                fit,
+                unfit,
                 declines: self.strain.reason(),
                 lateness: self.strain.lateness(),
                 forwarded_bytes_per_s: self.outbox.carriage.bytes_per_s(ctx.now),

@@ -24,7 +24,7 @@ use super::{
     voter::Voter,
 };
 use crate::{
-    Delivery, Event, Message, Moment, Presence, Span,
+    Delivery, Event, Hindrance, Message, Moment, Presence, Span,
     context::{Context, Every, MS},
     node::Base,
 };
@@ -111,11 +111,10 @@ impl Pacemaker {
         for slot in self.running.max(voter.fit_from).until(chain.running()) {
             let was_cut_short = slot > self.running || roster.left_ms(ctx, slot) > ARMING_LEAD_MS;
             let was_taken_over = voter.votes.sealed > slot && !(slot == self.running && self.closed);
-            let reason = match health.declines {
+            let reason = match health.declines.or(health.unfit.map(Hindrance::words)) {
                 _ if !ctx.leads(slot) || !(was_cut_short || was_taken_over) => continue,
                 _ if ctx.me.is_some_and(|me| accuser.is_convicted(me)) => "it is convicted",
                 Some(reason) => reason,
-                None if !health.fit => "it is draining, behind, or its disk is stuck",
                 None if was_taken_over => "the others gave up on it",
                 None => "the others did not hear it or its witnesses",
             };
@@ -166,7 +165,7 @@ impl Pacemaker {
             serial: if self.said.serial == 0 { ctx.unix_ms.saturating_mul(1_000) + 1 } else { self.said.serial + 1 },
             unix_ms: ctx.unix_ms,
             chain_ms: roster.clock_ms(ctx),
-            fit_from: if health.fit { voter.first_usable() } else { Slot::MAX },
+            fit_from: if health.unfit.is_none() { voter.first_usable() } else { Slot::MAX },
             arms_from: voter.first_usable(),
             covers_from: voter.votes.covers_from,
             wish: if is_synced { wishes.wish } else { self.said.wish },

@@ -1,6 +1,6 @@
 //! What a gateway tells its operator.
 
-use tidewater_rules::{Refusal, Slot};
+use tidewater_rules::Slot;
 
 use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
 use crate::{
@@ -52,9 +52,6 @@ impl Gateway {
 
     pub fn describe(&self, base: &Base, status: &mut Status) {
         let (ctx, running) = (&base.ctx, base.chain.running());
-        status.ready &= self.closed(base) != Some(Refusal::Unavailable);
-        // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
-        status.ready &= self.voter().is_some_and(|voter| voter.fit_from <= running);
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         let forgotten = self.forgotten_up_to(base);
         status.highest_wish = self.highest_wish(ctx).max(running).max(forgotten.unwrap_or_default());
@@ -69,6 +66,14 @@ impl Gateway {
         let impasse = stopped.then(|| self.impasse(base, status.highest_wish)).flatten();
         // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
         status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone().filter(|_| stands_still));
+        if status.waiting_for.is_none() && ctx.since(base.chain.progress_at) > 6 * BEHIND {
+            // No sign-off helps here, so these name no slot.
+            status.waiting_for = Some(if self.roster.is_past_schedule(ctx, status.next_slot.unwrap_or(running)) {
+                "the ledger to publish more of the schedule".into()
+            } else {
+                "a leader and enough witnesses that are up, fit and in reach of each other".into()
+            });
+        }
         let waits = stopped && (status.waiting_for.is_some() || ctx.since(base.chain.progress_at) > 3 * BEHIND);
         status.attendance = self.attendance(base, waits.then_some(status.highest_wish));
         let can_do_without = |slot: Slot| {

@@ -98,7 +98,9 @@ impl Succession<'_> {
         if ahead::is_leap_to_dead_end(ctx, running, self.due) {
             return running;
         }
-        let early = match (self.is_starting, self.failed) {
+        // A slot that falls further behind the clock could soon order nothing that is signed by the clock.
+        let is_overdue = self.due > running + CLEAN_EARLY_SLOTS + 1;
+        let early = match (self.is_starting, self.failed || is_overdue) {
             (true, _) => STARTING_EARLY_SLOTS,
             (false, true) => MAX_EARLY_SLOTS,
             (false, false) => CLEAN_EARLY_SLOTS,

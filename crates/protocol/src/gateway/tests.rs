@@ -15,6 +15,7 @@ mod clients;
 mod clocks;
 mod dealing;
 mod epochs;
+mod fitness;
 mod links;
 mod probes;
 mod proofs;
@@ -32,7 +33,7 @@ use super::{
 };
 use crate::{
     Client, Now, Origin, Outline, Output, Presence, Share, Status, Submission, chain::Chain,
-    gateway::outbox::WINDOW_BYTES,
+    gateway::outbox::WINDOW_BYTES, node::BEHIND,
 };
 
 const CLIENT: Client = Client::Trusted(0);

@@ -7,6 +7,7 @@ mod dealing;
 mod hostile;
 mod liars;
 mod nuisances;
+mod readiness;
 mod schedules;
 mod stalls;
 mod witnesses;

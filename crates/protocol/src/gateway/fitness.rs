@@ -1,0 +1,54 @@
+//! Whether a gateway can take a duty, and whether users should come to it.
+
+use tidewater_rules::{MAX_LIARS, Refusal, VALIDITY_SLOTS};
+
+use super::Gateway;
+use crate::{
+    Hindrance,
+    node::{BEHIND, Base},
+};
+
+/// Clients let a transaction expire this many slots after their clock's.
+const USUAL_EXPIRY_SLOTS: u64 = 20;
+
+impl Gateway {
+    /// Why it can neither lead nor witness.
+    pub fn why_unfit(&self, Base { ctx, chain, repair, .. }: &Base) -> Option<Hindrance> {
+        let Some(voter) = self.voter() else {
+            return Some(if ctx.me.is_some() { Hindrance::Starting } else { Hindrance::Unregistered });
+        };
+        // After a sign-off, what it lacks may be gone for good.
+        let is_caught_up =
+            (repair.lag(ctx) < BEHIND && self.chase.is_none()) || chain.running() < voter.votes.signed_off_below;
+        if self.draining_since.is_some() {
+            Some(Hindrance::Stopping)
+        } else if ctx.disk_is_stuck() {
+            Some(Hindrance::DiskStuck)
+        } else if !is_caught_up {
+            Some(Hindrance::CatchingUp)
+        } else {
+            self.roster.is_past_schedule(ctx, chain.running()).then_some(Hindrance::PastSchedule)
+        }
+    }
+
+    /// Why a gateway that is fit and has the log is not ready all the same.
+    pub fn why_users_should_leave(&self, base: &Base) -> Option<Hindrance> {
+        let (ctx, running) = (&base.ctx, base.chain.running());
+        let usual_expiry = ctx.schedule.genesis().slot_at(self.clock_ms(ctx)) + USUAL_EXPIRY_SLOTS;
+        match self.closed(base) {
+            _ if !self.hears_quorum => Some(Hindrance::NoQuorum),
+            // Whoever restarts gateways in turn goes on to the next once this one is ready, so a takeover must be able to use it.
+            _ if self.voter().is_none_or(|voter| voter.first_usable() > running) => Some(Hindrance::SitsOut),
+            Some(Refusal::BacklogFull) => Some(Hindrance::BacklogFull),
+            Some(Refusal::ScheduleEnded) => Some(Hindrance::PastSchedule),
+            Some(_) => Some(Hindrance::Unheard),
+            None => (usual_expiry > running + VALIDITY_SLOTS).then_some(Hindrance::SlotOverdue),
+        }
+    }
+
+    /// Whether it hears a quorum, and no honest one of them has gone on to a later slot.
+    pub fn is_level(&self, Base { ctx, chain, .. }: &Base) -> bool {
+        let ahead = self.roster.alive(ctx.now).filter(|(_, said)| said.held.slot > chain.held.header.slot);
+        self.hears_quorum && ahead.count() <= MAX_LIARS
+    }
+}
