@@ -1,12 +1,15 @@
 //! What every part of a node shares: identity, schedule, time, and the way out.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
 use crate::{Delivery, Event, Loss, Message, Moment, Now, Output, Span, line::Line};
 
 pub(crate) use crate::time::MS;
+
+/// A gateway runs many times a second, so a gap of this length is a pause.
+const PAUSE: Span = Span::from_ms(500);
 
 /// Something that may leave the node only once the journal is on disk.
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
@@ -23,6 +26,8 @@ pub(crate) struct Context {
     pub schedule: Schedule,
     pub now: Moment,
     pub unix_ms: u64,
+    /// When it last did not run. What it reads soon after may have waited since then.
+    pub pause: Range<Moment>,
     pub outputs: Vec<Output>,
     /// Messages to itself.
     pub loopback: VecDeque<Message>,
@@ -49,6 +54,7 @@ impl Context {
             schedule,
             now,
             unix_ms,
+            pause: now..now,
             outputs,
             loopback,
             loss: Loss::default(),
@@ -63,6 +69,9 @@ impl Context {
     }
 
     pub fn set_time(&mut self, now: Now) {
+        if now.at.since(self.now) >= PAUSE {
+            self.pause = self.now..now.at;
+        }
         (self.now, self.unix_ms) = (now.at.max(self.now), now.unix_ms);
     }
 

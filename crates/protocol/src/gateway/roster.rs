@@ -37,6 +37,12 @@ impl Peer {
     }
 }
 
+/// How long a presence that seems `age_ms` old has lain unread through a pause. It shows nothing of its sender since.
+fn waited_ms(ctx: &Context, age_ms: u64) -> u64 {
+    let may_have_waited = !ctx.pause.is_empty() && ctx.since(ctx.pause.end) <= ALIVE_FOR && age_ms > MAX_LAG_MS;
+    if may_have_waited { age_ms.min(ctx.since(ctx.pause.start) / MS) } else { 0 }
+}
+
 #[derive(Default)]
 pub(super) struct Roster {
     /// The members of every epoch that is not over, in order.
@@ -71,9 +77,12 @@ impl Roster {
         self.starting.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
-        let clocks = Reading::new(ctx, presence.unix_ms, presence.chain_ms);
-        let lag = self.clock_ms(ctx).saturating_sub(presence.chain_ms).min(MAX_LAG_MS) * MS;
-        self.peers.insert(from, Peer { presence, heard_at: ctx.now, clocks, lag, highest_wish, restarted: false });
+        let age_ms = self.clock_ms(ctx).saturating_sub(presence.chain_ms);
+        let waited_ms = waited_ms(ctx, age_ms);
+        let [unix_ms, chain_ms] = [presence.unix_ms, presence.chain_ms].map(|ms| ms.saturating_add(waited_ms));
+        let (clocks, lag) = (Reading::new(ctx, unix_ms, chain_ms), age_ms.min(MAX_LAG_MS) * MS);
+        let heard_at = ctx.now.saturating_sub(waited_ms * MS);
+        self.peers.insert(from, Peer { presence, heard_at, clocks, lag, highest_wish, restarted: false });
         news
     }
 

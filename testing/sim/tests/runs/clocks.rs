@@ -105,3 +105,12 @@ fn a_gateway_that_restarts_while_the_chain_is_far_ahead_gets_a_slot_to_vote_in()
         assert!((1..=2).contains(&further), "{further} further takeovers");
     }
 }
+
+/// What the others said as the pause began is the first that the paused read.
+#[test]
+fn saving_resumes_at_once_after_a_long_pause_of_a_blocking_minority() {
+    each_seed(3, |seed| {
+        let plan = Plan { heal_ms: 41_000, ..Plan::calm(seed, 8) }.with(3_000, Gateways(3), Pause, Some(35_000));
+        plan.with(40_900, All, ExpectReady(true), None)
+    });
+}

@@ -84,3 +84,18 @@ fn a_chain_that_is_far_ahead_of_the_clock_still_gets_past_a_failure() {
     rig.base.chain.certify(&mut rig.base.ctx, Arc::new(receipts));
     assert!(rig.wish_after(3_000..5_000, |id| (id != down).then_some(Slot(0))) > Slot(71));
 }
+
+/// Its peers spoke at 2 s, as it was paused, and it reads that at 37 s.
+#[test]
+fn what_has_waited_through_a_pause_shows_neither_the_time_nor_a_live_peer() {
+    let mut rig = Rig::voting();
+    let at = |unix_ms| Now { at: Moment::from_ms(unix_ms), unix_ms };
+    for (said_ms, read_ms, alive) in [(1_000, 1_000, 8), (2_000, 37_000, 0), (37_000, 37_010, 8)] {
+        rig.base.ctx.set_time(at(read_ms));
+        let said = Presence { serial: said_ms, unix_ms: said_ms, chain_ms: said_ms, ..Presence::default() };
+        (0..8).for_each(|peer| rig.hear(peer, Message::Presence(said)));
+        rig.gateway.roster.set_clock(&rig.base.ctx, Slot(1));
+        assert!(rig.gateway.clock_ms(&rig.base.ctx).abs_diff(read_ms) <= 10);
+        assert_eq!(rig.gateway.alive(rig.base.ctx.now).len(), alive);
+    }
+}
