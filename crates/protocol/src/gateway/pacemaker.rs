@@ -35,6 +35,8 @@ const ARMING_LEAD_MS: u64 = 450;
 const LAST_WISH_LEAD_MS: u64 = 410;
 /// What a gateway says this long before the end reaches the others before any of them wishes.
 const SETTLED_LEAD_MS: u64 = LAST_WISH_LEAD_MS + STAGGER_MS + 50;
+/// Lost turns are looked for this far back. The whole chain has stood still through a longer gap, which can last years.
+const REPORTED_SLOTS: u64 = 64;
 
 #[derive(Default)]
 pub(super) struct Pacemaker {
@@ -108,7 +110,8 @@ impl Pacemaker {
     /// Tells the operator of its own turns that the log has just passed over or cut short.
     fn report_lost_turns(&self, base: &mut Base, roster: &Roster, voter: &Voter, health: &Health) {
         let Base { ctx, chain, accuser, .. } = base;
-        for slot in self.running.max(voter.fit_from).until(chain.running()) {
+        let recent = chain.running().saturating_sub(REPORTED_SLOTS);
+        for slot in self.running.max(voter.fit_from).max(recent).until(chain.running()) {
             let was_cut_short = slot > self.running || roster.left_ms(ctx, slot) > ARMING_LEAD_MS;
             let was_taken_over = voter.votes.sealed > slot && !(slot == self.running && self.closed);
             let reason = match health.declines.or(health.unfit.map(Hindrance::words)) {

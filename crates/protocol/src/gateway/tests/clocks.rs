@@ -99,3 +99,22 @@ fn what_has_waited_through_a_pause_shows_neither_the_time_nor_a_live_peer() {
         assert_eq!(rig.gateway.alive(rig.base.ctx.now).len(), alive);
     }
 }
+
+#[test]
+fn a_leap_over_weeks_reports_only_the_last_turns_as_lost() {
+    let (mut rig, landing) = (Rig::voting(), Slot(1_000_000));
+    let Base { ctx, chain, .. } = &mut rig.base;
+    let first = ctx.schedule.epoch(Slot(0)).unwrap().clone();
+    ctx.schedule.insert(tidewater_rules::Epoch {
+        number: 1,
+        first_slot: first.end_slot,
+        end_slot: landing + 99,
+        ..first
+    });
+    let mut receipts = Certificate { kind: VoteKind::Receipt, ..Certificate::genesis(ctx.schedule.chain()) };
+    receipts.header.header.slot = landing;
+    chain.certify(ctx, Arc::new(receipts));
+    rig.gateway.poll(&mut rig.base);
+    let lost = rig.base.ctx.outputs.iter().filter(|output| matches!(output, Output::Event(Event::LostTurn { .. })));
+    assert_eq!(lost.count(), 64 / 8);
+}
