@@ -112,6 +112,8 @@ pub struct Outcome {
     /// The most slots that an honest seal has listed as armed, and the most headers that one has reported.
     pub most_armed: usize,
     pub most_reported: usize,
+    /// The most fragments that the log has of one slot.
+    pub most_fragments: u32,
     /// Two runs of one plan have the same digest.
     pub digest: Option<Hash>,
 }

@@ -215,6 +215,8 @@ impl<'a> World<'a> {
         }
         self.judge_log(due);
         self.count_takeovers();
+        let lengths = self.ledger.log.iter().map(|fragment| fragment.header().sequence + 1);
+        self.oracle.outcome.most_fragments = lengths.max().unwrap_or(0);
         self.judge_service();
         self.judge_liars();
         self.judge_claims();

@@ -25,3 +25,15 @@ fn takeovers_that_reach_no_witness_do_not_outgrow_the_seals() {
     let outcomes = each_seed(1, |seed| small_mtu(seed, All, 300_000));
     assert!((32..=70).contains(&outcomes[0].most_armed), "{outcomes:?}");
 }
+
+/// Three of nine are down, so the leader and five witnesses save, but nothing becomes final and no slot can follow.
+#[test]
+fn a_leader_that_waits_for_a_quorum_signs_no_more_the_longer_it_waits() {
+    let for_ms = 700_000;
+    let outcomes = each_seed(1, |seed| {
+        let plan = Plan { heal_ms: 3_000 + for_ms, bursts_per_s: 1, ..Plan::calm(seed, 9) };
+        plan.with(3_000, Bystanders(1), PowerLoss, Some(for_ms)).with(3_000, Witnesses(2), PowerLoss, Some(for_ms))
+    });
+    // 40 a second for 10 s, and 2.5 a second up to ten minutes. To go on to the end would make 2,150.
+    assert!((1_800..2_000).contains(&outcomes[0].most_fragments), "{outcomes:?}");
+}

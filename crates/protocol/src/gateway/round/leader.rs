@@ -34,6 +34,11 @@ use crate::{
 
 /// An idle leader signs an empty fragment this often, and any leader shows what is saved this often.
 const BEAT: Span = Span::from_ms(25);
+/// Every node keeps what is not final. So once nothing has become final for a while, an idle leader signs only often enough not
+/// to be given up on, and in the end not at all.
+const SLOW_AFTER: Span = Span::from_ms(10_000);
+const SLOW_BEAT: Span = Span::from_ms(400);
+const STOP_AFTER: Span = Span::from_ms(600_000);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -94,6 +99,8 @@ pub(in crate::gateway) struct Leader {
     answered_at: BTreeMap<GatewayId, Moment>,
     beat: Every,
     checkpoint: Every,
+    /// The end of the final log, and since when.
+    finalized: (Position, Moment),
 }
 
 impl Leader {
@@ -138,6 +145,7 @@ impl Leader {
             answered_at: BTreeMap::new(),
             beat: Every::default(),
             checkpoint,
+            finalized: (chain.root().position, ctx.now),
         }
     }
 
@@ -158,6 +166,19 @@ impl Leader {
 
     pub fn deadline(&self) -> Moment {
         self.next_cut
+    }
+
+    /// When to sign an empty fragment.
+    fn next_beat(&mut self, ctx: &Context, chain: &Chain) -> Moment {
+        if self.finalized.0 != chain.root().position {
+            self.finalized = (chain.root().position, ctx.now);
+        }
+        // The receipts for the next fragment stand in for lost ones, so one follows any transactions promptly.
+        match ctx.since(self.finalized.1) {
+            waited if waited < SLOW_AFTER || self.tip.count > 0 => self.cut_at + BEAT,
+            waited if waited < STOP_AFTER => self.cut_at + SLOW_BEAT,
+            _ => Moment::NEVER,
+        }
     }
 
     /// Signs the next fragment, if it is time.
@@ -193,8 +214,9 @@ impl Leader {
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
         let period = if full { Span::ZERO } else { cut_period(ctx, self.save_time, ready_bytes) };
-        if !(closing || self.opening.is_some() || ctx.since(self.cut_at) >= if busy { period } else { BEAT }) {
-            self.next_cut = self.cut_at + if busy { period } else { BEAT };
+        let due_at = if busy { self.cut_at + period } else { self.next_beat(ctx, chain) };
+        if !(closing || self.opening.is_some() || ctx.now >= due_at) {
+            self.next_cut = due_at;
             return;
         }
         let mut to = self.duty.witnesses.to_vec();
