@@ -16,7 +16,7 @@ const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
 
 /// By how many slots wrong clocks have put the chain ahead. Slots may start that much earlier.
 ///
-/// Takeovers do not add to it, so however many leaders fail, the chain gains no more on the clock than it usually can.
+/// From the genesis time on takeovers do not add to it, so however many leaders fail, the chain gains no more on the clock than it usually can.
 #[derive(Default)]
 pub(super) struct HeadStart {
     pub slots: u64,
@@ -29,7 +29,9 @@ impl HeadStart {
         let ahead = by_an_honest_one.min(ctx.schedule.end_slot()).since(due);
         // Another gateway's slot can be due a moment before this one's.
         let has_leapt = ahead > self.slots + MAX_EARLY_SLOTS + 1;
-        self.slots = if has_leapt { ahead } else { self.slots.min(ahead) };
+        // No slot comes due before the genesis time, so the slots that failures use up until then must not count.
+        let is_before_genesis = roster.clock_ms(ctx) < ctx.schedule.genesis().time_ms;
+        self.slots = if has_leapt || is_before_genesis { ahead } else { self.slots.min(ahead) };
     }
 }
 

@@ -114,3 +114,19 @@ fn saving_resumes_at_once_after_a_long_pause_of_a_blocking_minority() {
         plan.with(40_900, All, ExpectReady(true), None)
     });
 }
+
+/// All clocks are an hour short of the genesis time, and the leader restarts again and again.
+#[test]
+fn restarts_before_the_genesis_time_do_not_stop_saving() {
+    let outcomes = each_seed(2, |seed| {
+        let plan = Plan { heal_ms: 84_000, bursts_per_s: 1, ..Plan::calm(seed, 8) }.with(
+            0,
+            All,
+            ClockJump(-3_600),
+            Some(83_000),
+        );
+        let plan = (1..=24).fold(plan, |plan, n| plan.with(3_000 * n, Leader, PowerLoss, Some(100)));
+        plan.with(82_000, All, ExpectReady(true), None)
+    });
+    assert!(count(&outcomes, "takeover") >= 2 * 24);
+}
