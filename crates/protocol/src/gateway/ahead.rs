@@ -37,9 +37,17 @@ impl HeadStart {
 
 /// Whether a leap to `due` would land so near the schedule's end that a takeover from there might find no slot. Right clocks
 /// lead there only while the ledger is out of reach.
-pub(super) fn is_leap_to_dead_end(ctx: &Context, running: Slot, due: Slot) -> bool {
+///
+/// It is no leap if the running slot has lasted that long, by this gateway's monotonic `age` of it or by an honest peer's wish.
+pub(super) fn is_leap_to_dead_end(ctx: &Context, roster: &Roster, running: Slot, age: Span, due: Slot) -> bool {
+    let wished = ctx
+        .schedule
+        .epoch(running)
+        .ok()
+        .and_then(|epoch| roster.ranked(ctx, epoch, |said| said.wish).get(MAX_LIARS).copied());
+    let borne_out = (running + age.ms() / SLOT_MS).max(wished.unwrap_or(running));
     let spare_slots = SPARE_SLOTS.min(ctx.schedule.genesis().lookahead_slots / 4);
-    due > running + MAX_EARLY_SLOTS && due + spare_slots >= ctx.schedule.end_slot()
+    due.since(borne_out) > MAX_EARLY_SLOTS && due + spare_slots >= ctx.schedule.end_slot()
 }
 
 /// Whether to end the running slot, which has lasted `age`, so that gateways which have restarted in it can vote again.

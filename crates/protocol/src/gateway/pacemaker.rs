@@ -149,6 +149,7 @@ impl Pacemaker {
             roster,
             voter,
             due,
+            age: self.detector.age(ctx),
             head_start_slots: self.head_start.slots,
             failed: self.failed,
             is_declined: self.declined,

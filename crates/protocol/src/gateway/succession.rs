@@ -27,6 +27,8 @@ pub(super) struct Succession<'a> {
     pub voter: &'a Voter,
     /// The slot whose time has come, or is about to.
     pub due: Slot,
+    /// How long the running slot has run, as far as this gateway has seen.
+    pub age: Span,
     /// How far wrong clocks have put the chain ahead of that.
     pub head_start_slots: u64,
     /// It has given up on the running slot.
@@ -95,7 +97,7 @@ impl Succession<'_> {
     /// The last slot that may start now.
     fn last_slot(&self) -> Slot {
         let (ctx, running) = (&self.base.ctx, self.base.chain.running());
-        if ahead::is_leap_to_dead_end(ctx, running, self.due) {
+        if ahead::is_leap_to_dead_end(ctx, self.roster, running, self.age, self.due) {
             return running;
         }
         // A slot that falls further behind the clock could soon order nothing that is signed by the clock.

@@ -39,3 +39,14 @@ fn a_node_that_cannot_reach_the_ledger_gets_proofs_within_a_slot() {
     // The ledger goes down when only some gateways have had its last epoch.
     each_seed(1, |_| Plan::of(9_108_554, Mix::Liars));
 }
+
+/// The schedule ends at slot 68. A quorum is lost in slot 33, and is back in slot 54.
+#[test]
+fn without_the_ledger_saving_resumes_after_an_outage_near_the_schedules_end() {
+    each_seed(1, |seed| {
+        Plan { epoch_slots: 8, lookahead_slots: 60, heal_ms: 120_000, bursts_per_s: 1, ..Plan::calm(seed, 8) }
+            .with(0, All, LedgerDown, Some(120_000))
+            .with(67_000, Gateways(3), PowerLoss, Some(42_000))
+            .with(119_000, All, ExpectReady(true), None)
+    });
+}
