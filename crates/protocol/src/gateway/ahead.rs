@@ -6,7 +6,7 @@
 
 use tidewater_rules::{Epoch, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
 
-use super::{roll_call::blocking, roster::Roster};
+use super::roster::Roster;
 use crate::{Span, context::Context};
 
 /// A turn that lasts as long as this many slots is waited out.
@@ -52,12 +52,13 @@ pub(super) fn is_leap_to_dead_end(ctx: &Context, roster: &Roster, running: Slot,
 
 /// Whether to end the running slot, which has lasted `age`, so that gateways which have restarted in it can vote again.
 ///
-/// Too many to leave a quorum may not be kept waiting, since nothing becomes final. A single one may, for as long as failed
+/// They may not be kept waiting if the others that are up are no quorum, since nothing becomes final. A single one may, for as long as failed
 /// leaders could make it. Its word ends a slot less often than the clock does, so a liar cannot keep the chain ahead.
 pub(super) fn is_sat_out(ctx: &Context, roster: &Roster, running: Slot, age: Span) -> bool {
     let left_slots = roster.left_ms(ctx, running) / SLOT_MS;
     let Some(epoch) = ctx.schedule.epoch(running).ok().filter(|_| left_slots >= BEARABLE_SLOTS) else { return false };
     let is_endless = left_slots > MAX_EARLY_SLOTS + 1 && age.ms() > BEARABLE_SLOTS * SLOT_MS;
-    let absent = roster.ranked(ctx, epoch, |said| said.arms_from).into_iter().filter(|from| *from > running).count();
-    absent >= if is_endless { 1 } else { blocking(epoch) }
+    let voting_from = roster.ranked(ctx, epoch, |said| said.arms_from);
+    let absent = voting_from.iter().filter(|from| **from > running).count();
+    absent > 0 && (is_endless || voting_from.len() - absent < epoch.quorum())
 }

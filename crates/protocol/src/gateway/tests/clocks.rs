@@ -118,3 +118,18 @@ fn a_leap_over_weeks_reports_only_the_last_turns_as_lost() {
     let lost = rig.base.ctx.outputs.iter().filter(|output| matches!(output, Output::Event(Event::LostTurn { .. })));
     assert_eq!(lost.count(), 64 / 8);
 }
+
+/// Slot 9 has started early, and one of eight has restarted in it.
+#[test]
+fn an_early_slot_is_ended_for_one_restarted_gateway_if_the_others_that_are_up_are_no_quorum() {
+    for (up, is_ended) in [(7, false), (6, true)] {
+        let mut rig = Rig::voting();
+        for id in 0..up {
+            rig.hear(
+                id,
+                Message::Presence(Presence { arms_from: Slot(if id == 0 { 10 } else { 1 }), ..Presence::default() }),
+            );
+        }
+        assert_eq!(ahead::is_sat_out(&rig.base.ctx, &rig.gateway.roster, Slot(9), Span::ZERO), is_ended);
+    }
+}
