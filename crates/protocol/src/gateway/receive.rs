@@ -222,7 +222,7 @@ impl Gateway {
                 let believed = votes.as_ref().map(|votes| votes.wished).filter(|wished| !rejoin.exposes(*wished));
                 let signed_off = signed_off_below.checked_sub(1);
                 believed.map_or_else(
-                    || signed_off.map(|slot| rejoin.stand_in(ctx, chain.running(), slot)),
+                    || signed_off.map(|slot| rejoin.stand_in(ctx, &self.roster, chain.running(), slot)),
                     |wished| Some(wished).max(signed_off),
                 )
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot};
 
-use super::roll_call::blocking;
+use super::{roll_call::blocking, roster::Roster};
 use crate::{
     Delivery, Message, Moment, Span,
     chain::Chain,
@@ -25,9 +25,13 @@ pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
 }
 
 /// The highest wish that an honest peer can have made: by the clock, or on the word of more peers than can lie.
-pub(super) fn credible(ctx: &Context, mut wishes: Vec<Slot>) -> Slot {
+/// That word gives the time too, since this gateway's clock may be slow.
+pub(super) fn credible(ctx: &Context, roster: &Roster, mut wishes: Vec<Slot>) -> Slot {
     wishes.sort_unstable();
-    let by_the_clock = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
+    let mut times = Vec::from_iter(roster.alive(ctx.now).map(|(_, said)| said.chain_ms));
+    times.sort_unstable();
+    let unix_ms = times.into_iter().nth_back(MAX_LIARS).unwrap_or(0).max(ctx.unix_ms);
+    let by_the_clock = furthest_wish(ctx.schedule.genesis(), unix_ms);
     wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(Slot(0)).max(by_the_clock)
 }
 
@@ -84,16 +88,17 @@ impl Rejoin {
 
     /// What a gateway with no record gives as its highest wish, once its operator has signed `slot` off. Others take their
     /// horizons from that, so it must bound what was forgotten even if the operator has named too low a slot.
-    pub fn stand_in(&self, ctx: &Context, running: Slot, slot: Slot) -> Slot {
-        let credible = credible(ctx, self.wishes());
+    pub fn stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> Slot {
+        let credible = credible(ctx, roster, self.wishes());
         let heard = self.wishes().into_iter().filter(|wish| *wish <= credible).fold(slot.max(running), Slot::max);
         if is_remembered(ctx, running, |id| self.has_answer(id)) { heard } else { heard.max(self.furthest) }
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.
-    pub fn poll(&mut self, ctx: &mut Context, audience: &[GatewayId], running: Slot) -> Option<Slot> {
+    pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, running: Slot) -> Option<Slot> {
+        let audience = &roster.audience;
         // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
-        let credible = credible(ctx, self.answers.values().map(|(wished, _)| *wished).collect());
+        let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
         let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= credible.max(running));
         if self.ask.due(ctx.now, 100 * MS) {
             // An answer that cannot be used may be out of date, so all are asked again now and then.

@@ -21,7 +21,7 @@ impl Gateway {
             }
         };
         // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
-        let credible = rejoin::credible(ctx, wishes.clone());
+        let credible = rejoin::credible(ctx, &self.roster, wishes.clone());
         wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
     }
 

@@ -133,3 +133,20 @@ fn an_early_slot_is_ended_for_one_restarted_gateway_if_the_others_that_are_up_ar
         assert_eq!(ahead::is_sat_out(&rig.base.ctx, &rig.gateway.roster, Slot(9), Span::ZERO), is_ended);
     }
 }
+
+/// Its clock shows slot 0 in slot 100. Five peers answer, so the highest of their wishes is its horizon.
+#[test]
+fn a_restarted_gateway_with_a_slow_clock_takes_a_horizon_that_the_peers_clocks_allow() {
+    for (peers_with_the_time, expected) in [(2, None), (3, Some(Slot(103)))] {
+        let mut rig = Rig::rejoining();
+        let (me, mut rejoin) = (rig.me, Rejoin::new(&rig.base.ctx, 7));
+        for (place, peer) in (0..8).filter(|id| *id != me).take(5).enumerate() {
+            rejoin.answer(peer, 7, Slot(if place == 0 { 103 } else { 101 }), Slot(0));
+            let chain_ms = if place < peers_with_the_time { 200_000 } else { 0 };
+            rig.hear(peer, Message::Presence(Presence { chain_ms, ..Presence::default() }));
+        }
+        rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(100));
+        rig.base.ctx.now += 300 * MS;
+        assert_eq!(rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(100)), expected);
+    }
+}

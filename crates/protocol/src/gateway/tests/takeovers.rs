@@ -354,15 +354,15 @@ fn a_restarted_gateway_hears_the_rest_before_it_takes_a_horizon_that_skips_slots
         [(3, 10, 0, None), (3, 13, 0, Some(1)), (3, 10, 300, Some(4)), (6, 13, 0, Some(4)), (2, 10, 0, Some(1))]
     {
         let mut rig = Rig::among(14);
-        let (ctx, audience) = (&mut rig.base.ctx, Vec::from_iter(0..14));
+        let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
         let mut rejoin = Rejoin::new(ctx, 7);
         for (place, peer) in (0..14).filter(|id| *id != rig.me).take(answering).enumerate() {
             rejoin.answer(peer, 7, if place < ahead { Slot(4) } else { Slot(1) }, Slot(0));
         }
-        rejoin.poll(ctx, &audience, Slot(0));
+        rejoin.poll(ctx, roster, Slot(0));
         ctx.now += waited * MS;
         assert_eq!(
-            rejoin.poll(ctx, &audience, Slot(0)),
+            rejoin.poll(ctx, roster, Slot(0)),
             expected.map(Slot),
             "{ahead} of {answering} ahead, after {waited} ms"
         );
