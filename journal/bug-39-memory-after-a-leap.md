@@ -10,4 +10,4 @@
 
 **Cost.** A gateway that is passed over in a gap of more than 64 slots counts only the last of those turns.
 
-**Test.** `a_leap_over_weeks_reports_only_the_last_turns_as_lost`.
+**Test.** `a_leap_over_weeks_reports_only_the_last_turns_as_lost`. It was seen to fail without the fix.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Test.** `without_the_ledger_saving_resumes_after_an_outage_near_the_schedules_end` in the simulator.
+**Test.** `without_the_ledger_saving_resumes_after_an_outage_near_the_schedules_end` in the simulator. It was seen to fail without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts those that are up and can vote. **Cost.** One takeover in that case.
 
-**Test.** `an_early_slot_is_ended_for_one_restarted_gateway_if_the_others_that_are_up_are_no_quorum`.
+**Test.** `an_early_slot_is_ended_for_one_restarted_gateway_if_the_others_that_are_up_are_no_quorum`. It was seen to fail without the fix.

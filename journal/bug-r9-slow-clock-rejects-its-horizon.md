@@ -9,4 +9,4 @@ a gateway whose clock was minutes slow took it for a lie. It never rejoined, and
 
 **Fix.** It is the later of its own and the third-highest of its peers' times, which come with their answers. Two liars still cannot raise it. **Cost.** None.
 
-**Test.** `a_restarted_gateway_with_a_slow_clock_takes_a_horizon_that_the_peers_clocks_allow`.
+**Test.** `a_restarted_gateway_with_a_slow_clock_takes_a_horizon_that_the_peers_clocks_allow`. It was seen to fail without the fix.

@@ -126,7 +126,10 @@ impl Machine for Node {
             (Input::Settled(segment), _) => {
                 let Base { ctx, chain, .. } = &mut self.base;
                 segment.fragments.iter().for_each(|fragment| chain.insert_settled(ctx, fragment.clone()));
+                // It comes like the relay's, but is old.
+                let live_slot = self.live_slot;
                 self.receive(self.base.ctx.key.public(), Message::Log(segment));
+                self.live_slot = live_slot;
             }
             (Input::Synced(sync), Some(gateway)) => {
                 let wish = self.base.ctx.synced_wish;

@@ -12,11 +12,13 @@ fn a_follower_is_ready_in_an_overdue_slot_only_by_the_relay_and_never_on_a_stall
     let config = Config { key: key(60), gateway: false, seed: 0, max_backlog_bytes: 0 };
     let mut node = Node::new(config, schedule.clone(), Recovered::empty(schedule.chain()), now);
     let mut tip = rig.base.chain.held.header.header;
-    for (from, expected) in [(61, Some(Hindrance::CatchingUp)), (60, None)] {
+    let from = |id| move |segment| Input::Message(Checked { from: key(id).public(), message: Message::Log(segment) });
+    let sources: [&dyn Fn(Segment) -> Input; 3] = [&from(61), &Input::Settled, &from(60)];
+    for (source, expected) in sources.into_iter().zip([Some(Hindrance::CatchingUp), Some(Hindrance::CatchingUp), None])
+    {
         let (fragment, receipts) = rig.saved(&tip, &[]);
         tip = fragment.header().header;
-        let message = Message::Log(Segment { fragments: vec![fragment], certificates: vec![receipts] });
-        node.handle(now, Input::Message(Checked { from: key(from).public(), message }));
+        node.handle(now, source(Segment { fragments: vec![fragment], certificates: vec![receipts] }));
         assert_eq!(node.status(now).hindrance, expected);
     }
     for (stalled, expected) in [(true, Some(Hindrance::DiskStuck)), (false, None)] {
