@@ -8,7 +8,7 @@ If the leader's window had closed, the node reported the witnesses. When another
 and it passed on the final `WindowClosed` from before. It asks the ledger again in that case. The test is
 `a_claim_is_not_refused_for_good_when_its_proofs_have_just_opened_a_stake_by_another_way`.
 
-The gateways' claimant had handled that race, and the two had drifted in other ways. Which proofs follow from a lost promise is one function, `Offence::for_lost_promise`.
+The gateways' claimant had handled that race, and the two had drifted in other ways. Which proofs follow from a lost promise is decided in one place, `Scene`.
 
 ## A gateway dropped a lost promise after a day's stall
 

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use tidewater_client::wire::{At, Cause, ClaimFor, Conviction, Evidence, Judgement, RpcError};
 use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request};
 use tidewater_rules::{
-    GatewayId, Invalid, Level, Offence, Position, Promise, Schedule, SignedBlock, SignedHeader, Verify,
+    GatewayId, Invalid, Level, MAX_PROOF_EPOCHS, Offence, Position, Promise, Scene, Schedule, SignedBlock,
+    SignedHeader, Verify,
 };
 use tidewater_store::Log;
 
 use crate::{ledger::rejected, listener::Peer};
 
-/// The most epochs that one piece of evidence may make the node fetch.
-const MAX_FETCHES: usize = 8;
 /// How much of the log around a reported header is compared with it.
 const COMPARED_BYTES: usize = 64 * 1024;
 
@@ -42,7 +41,7 @@ impl Peer {
         check: impl Fn(&Schedule) -> Result<T, Invalid> + Send + Sync + 'static,
     ) -> Result<T, RpcError> {
         let (check, mut schedule) = (Arc::new(check), self.backend.schedule());
-        for _ in 0..MAX_FETCHES {
+        for _ in 0..MAX_PROOF_EPOCHS {
             let (check, known) = (check.clone(), schedule.clone());
             match self.blocking(move |_| check(&known)).await {
                 Err(Invalid::UnknownSlot(slot)) if self.learn_slot(&mut schedule, slot).await? => {}
@@ -169,13 +168,13 @@ impl Peer {
 
     /// The proofs against the gateways whose rival, old disks or absence lost a promise, with which its claim finds a stake.
     async fn proofs(&self, claim: &Claim, block: Arc<SignedBlock>) -> Result<Vec<Offence>, RpcError> {
-        let (Claim { promise, winner, .. }, slot) = (claim.clone(), claim.promise.fragment.slot);
-        let is_saved = promise.level() == Level::Saved;
-        let takeover = if is_saved { self.backend.ledger().opening_after(slot).await? } else { None };
-        let arms = self.backend.dropped_arms(slot);
-        self.checked(move |schedule| {
-            Offence::for_lost_promise(schedule, (&promise, winner.as_ref()), &block, &[], takeover.as_ref(), &arms)
-        })
-        .await
+        let (Claim { promise, winner, .. }, mut scene) = (claim.clone(), Scene::default());
+        while let Some(position) = scene.wants(&promise.fragment)
+            && let Some((fragment, backing)) = self.backend.ledger().settled_from(position).await?
+        {
+            scene.add(&fragment, backing);
+        }
+        let arms = self.backend.dropped_arms(promise.fragment.slot);
+        self.checked(move |schedule| scene.proofs(schedule, &promise, winner.as_ref(), &block, &arms)).await
     }
 }

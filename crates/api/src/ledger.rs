@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use tidewater_client::wire::{Cause, LedgerState, Page, RpcError};
 use tidewater_inbox::{Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error};
-use tidewater_rules::{FinalOpening, Position, Promise, SignedBlock, SignedEpoch, Slot};
+use tidewater_rules::{Backing, Fragment, Position, Promise, SignedBlock, SignedEpoch, Slot};
 
 use crate::reads::cut;
 
@@ -22,8 +22,8 @@ pub trait Ledger: Send + Sync {
     /// About `max_bytes` of the settled log, starting with the fragment that holds entry `index`.
     async fn page(&self, index: u64, max_bytes: usize) -> Result<Option<Page>, RpcError>;
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError>;
-    /// The first opening of the settled log after `slot`.
-    async fn opening_after(&self, slot: Slot) -> Result<Option<FinalOpening>, RpcError>;
+    /// The first settled fragment at or after `position`, with its evidence.
+    async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError>;
 }
 
 pub(crate) fn rejected(rejection: Rejection) -> RpcError {
@@ -72,10 +72,8 @@ impl Ledger for Client {
         Client::promise(self, index).await.map_err(failed)
     }
 
-    async fn opening_after(&self, slot: Slot) -> Result<Option<FinalOpening>, RpcError> {
-        let next = Position { slot: slot.saturating_add(1), sequence: 0 };
-        let Some(page) = self.read(Cursor::At(next)).await.map_err(failed)? else { return Ok(None) };
-        let (first, backing) = (&page.segment.fragments[0], page.backing(0));
-        Ok(first.opening().map(|opening| FinalOpening { header: *first.header(), backing, opening: opening.clone() }))
+    async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError> {
+        let page = self.read(Cursor::At(position)).await.map_err(failed)?;
+        Ok(page.map(|page| (page.segment.fragments[0].clone(), page.backing(0))))
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_inbox::{Claim, DAY_MS, Outcome, Page, Rejection, Request, Window};
 use tidewater_rules::{
-    ArmVote, Backing, Basis, Block, Epoch, FinalOpening, Fragment, Invalid, Offence, Position, Promise, PublicKey,
+    ArmVote, Backing, Block, Epoch, Fragment, Invalid, MAX_PROOF_EPOCHS, Offence, Position, Promise, PublicKey, Scene,
     Schedule, SignedBlock, Slot,
 };
 
@@ -12,8 +12,6 @@ use crate::{Given, given::Key};
 
 /// A claim takes over 256 bytes, so this also keeps a request within the ledger's count of claims.
 const REQUEST_BYTES: usize = 1 << 20;
-/// The most epochs that are fetched for one check.
-const MAX_FETCHES: usize = 64;
 
 /// The ledger cannot answer now. The same work is tried again in the next round.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,17 +112,13 @@ impl Claimant {
         claim: &Claim,
         block: &Arc<SignedBlock>,
     ) -> Result<Vec<Offence>, Unavailable> {
-        let lost = claim.promise.fragment;
-        let mut rivals = vec![*ledger.settled_from(lost.position())?.0.header()];
-        let (next, backing) = ledger.settled_from(Position { slot: lost.slot + 1, sequence: 0 })?;
-        if let Some(Basis::Closing(closing)) = next.opening().map(|opening| &opening.basis) {
-            rivals.push(*ledger.settled_from(closing.position())?.0.header());
+        let (Claim { promise, winner, .. }, mut scene) = (claim, Scene::default());
+        while let Some(position) = scene.wants(&promise.fragment) {
+            let (fragment, backing) = ledger.settled_from(position)?;
+            scene.add(&fragment, backing);
         }
-        let takeover =
-            next.opening().map(|opening| FinalOpening { header: *next.header(), backing, opening: opening.clone() });
-        let (loss, arms) = ((&claim.promise, claim.winner.as_ref()), ledger.dropped_arms(lost.slot));
-        let find =
-            |schedule: &Schedule| Offence::for_lost_promise(schedule, loss, block, &rivals, takeover.as_ref(), &arms);
+        let arms = ledger.dropped_arms(promise.fragment.slot);
+        let find = |schedule: &Schedule| scene.proofs(schedule, promise, winner.as_ref(), block, &arms);
         Ok(self.with_epochs(ledger, find)?.unwrap_or_default())
     }
 
@@ -156,7 +150,7 @@ impl Claimant {
         ledger: &mut impl Ledger,
         check: impl Fn(&Schedule) -> Result<T, Invalid>,
     ) -> Result<Option<T>, Unavailable> {
-        for _ in 0..MAX_FETCHES {
+        for _ in 0..MAX_PROOF_EPOCHS {
             match check(&self.schedule) {
                 Err(Invalid::UnknownSlot(slot)) => self.schedule.insert(ledger.epoch(slot)?),
                 verdict => return Ok(verdict.ok()),

@@ -1,12 +1,23 @@
-//! How far back the ledger takes evidence on a chain with late windows.
+//! How far back the ledger takes evidence.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::Slot;
+use tidewater_rules::{Genesis, Slot};
 
-use crate::{payment::late_blocks, penalties::Sealing};
+use crate::{
+    payment::late_blocks,
+    penalties::{KEPT_BLOCKS, Sealing},
+};
 
 /// A proof can cite a floor from somewhat before the slot that it is about: an hour.
 const MARGIN_SLOTS: u64 = 1_800;
+
+const SHORT_EVIDENCE_MS: u64 = 70 * 60 * 1_000;
+
+/// On a chain without late windows, for how many blocks after a slot has settled evidence about it is taken at the least. The
+/// record that keeps a promise from being paid twice outlasts them.
+pub fn short_evidence_blocks(genesis: &Genesis) -> Option<u64> {
+    late_blocks(genesis).is_none().then(|| SHORT_EVIDENCE_MS.div_ceil(genesis.block_ms).min(KEPT_BLOCKS / 2))
+}
 
 /// Where the settled log ended at the start of each of the last two days.
 ///

@@ -17,7 +17,7 @@ use crate::{
 /// The most claims of each of the two kinds against one pool: three slots at peak.
 const MAX_CLAIMS: u64 = 250_000;
 /// How long a pool and its claims can be looked up after its last payment, at the least: a day of 12 s blocks.
-const KEPT_BLOCKS: u64 = 7_200;
+pub(crate) const KEPT_BLOCKS: u64 = 7_200;
 
 /// An accepted claim. There is at most one for each transaction and slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

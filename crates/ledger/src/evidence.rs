@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use tidewater_inbox::{Command, Rejection, Request};
-use tidewater_rules::Slot;
+use tidewater_inbox::{Command, Rejection, Request, short_evidence_blocks};
+use tidewater_rules::{MAX_PROOF_EPOCHS, Slot};
 use tokio::time::timeout;
 
 use crate::{
@@ -14,10 +14,8 @@ use crate::{
     replica::Shared,
 };
 
-/// A check stops at the first epoch that it lacks, and one proof can need those of a promise, a floor and a takeover.
-const MAX_CHECKS: usize = 6;
-/// The most epochs that are read for one request.
-const MAX_EPOCHS: usize = 16;
+/// The most epochs that are read for one request of claims, whose sender chooses their slots freely.
+const MAX_CLAIM_EPOCHS: usize = 16;
 
 fn unknown_slots(verdict: &Result<Command, Rejection>) -> BTreeSet<Slot> {
     let slot = |rejection: &Rejection| if let Rejection::UnknownSlot(slot) = rejection { Some(*slot) } else { None };
@@ -29,12 +27,20 @@ fn unknown_slots(verdict: &Result<Command, Rejection>) -> BTreeSet<Slot> {
 }
 
 impl Shared {
+    /// The state of a chain without late windows forgets epochs by their slots, so the block that settles a takeover after a
+    /// long wait forgets the slot that it has lost. The archive says where the log ended while that evidence is still taken.
+    async fn recently_settled_from(&self) -> Result<Slot, Failure> {
+        let Some(blocks) = short_evidence_blocks(self.base.genesis()) else { return Ok(Slot::MAX) };
+        let then = self.block(self.height().saturating_sub(blocks)).await?;
+        Ok(then.map_or(Slot(0), |record| record.block().tip.position.slot))
+    }
+
     pub async fn check_request(&self, body: Bytes) -> Result<Command, Failure> {
         let (mut schedule, oldest) = {
             let inbox = &self.views.state.borrow().inbox;
             (inbox.schedule().clone(), inbox.oldest_evidence_slot())
         };
-        let mut checks = 0;
+        let (mut oldest, mut is_exact) = (oldest, false);
         let mut epochs_read = 0;
         loop {
             let turn = timeout(QUEUE_TIMEOUT, self.limits.checks.clone().acquire_owned()).await;
@@ -47,10 +53,15 @@ impl Shared {
                 Request::try_from_slice(&body).map_err(malformed)?.check(&known)
             };
             let verdict = blocking(check).await;
-            checks += 1;
+            let unknown = unknown_slots(&verdict);
+            if !is_exact && unknown.first().is_some_and(|slot| *slot < oldest) {
+                (oldest, is_exact) = (oldest.min(self.recently_settled_from().await?), true);
+            }
+            // A check of a proof stops at the first epoch that it lacks.
+            let most = if verdict.is_err() { MAX_PROOF_EPOCHS } else { MAX_CLAIM_EPOCHS };
             let read_before = epochs_read;
-            for &slot in unknown_slots(&verdict).range(oldest..schedule.end_slot()) {
-                if checks < MAX_CHECKS && epochs_read < MAX_EPOCHS && schedule.epoch(slot).is_err() {
+            for &slot in unknown.range(oldest..schedule.end_slot()) {
+                if epochs_read < most && schedule.epoch(slot).is_err() {
                     let archived = self.epoch_at(slot).await?;
                     schedule.insert(archived.map_or_else(|| schedule.genesis().first_epoch(), |epoch| epoch.value));
                     epochs_read += 1;

@@ -28,8 +28,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often the claiming thread looks for a new block or a new suspect.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// A loss is judged by the pages of its own position, of its slot's end and of its winners.
-const CACHED_PAGES: usize = 3;
+/// A loss is judged by the pages of its own position, of its slot's closing, of the next opening and of its winners.
+const CACHED_PAGES: usize = 4;
 
 /// What the protocol has answered, on its way to the book.
 #[derive(Default)]
@@ -173,7 +173,7 @@ struct Remote {
     book: Arc<Mutex<Book>>,
     runtime: Runtime,
     client: Client,
-    /// Each with the cursor that it was read at, the newest first.
+    /// Each with the cursor that it was read at, the last used first.
     pages: VecDeque<(Cursor, Page)>,
 }
 
@@ -182,10 +182,21 @@ fn required<T>(answer: Result<Option<T>, Error>) -> Result<T, Unavailable> {
     answer.map_err(|error| Unavailable(error.to_string()))?.ok_or_else(|| Unavailable("the ledger lacks it".into()))
 }
 
+/// Which of the fragments of a page that was read at `read_at` is the log's first at or after `position`.
+fn place_from(read_at: Cursor, fragments: &[Arc<Fragment>], position: Position) -> Option<usize> {
+    let at = fragments.partition_point(|fragment| fragment.id().position < position);
+    // A page that starts beyond the position may have left out the fragment that is wanted, unless it was asked for from below.
+    let is_first = at > 0 || matches!(read_at, Cursor::At(from) if from <= position);
+    fragments.get(at).filter(|fragment| is_first || fragment.id().position == position).map(|_| at)
+}
+
 impl Remote {
     /// What `find` gives for a cached page, or else for the page at `cursor`.
     fn in_page<T>(&mut self, cursor: Cursor, find: impl Fn(Cursor, &Page) -> Option<T>) -> Result<T, Unavailable> {
-        if let Some(found) = self.pages.iter().find_map(|(read_at, page)| find(*read_at, page)) {
+        let cached =
+            self.pages.iter().enumerate().find_map(|(place, (read_at, page))| Some((place, find(*read_at, page)?)));
+        if let Some((place, found)) = cached {
+            self.pages.make_contiguous()[..=place].rotate_right(1);
             return Ok(found);
         }
         let page = required(self.runtime.block_on(self.client.read(cursor)))?;
@@ -214,14 +225,9 @@ impl Ledger for Remote {
     }
 
     fn settled_from(&mut self, position: Position) -> Result<(Arc<Fragment>, Backing), Unavailable> {
-        let cursor = Cursor::At(position);
-        self.in_page(cursor, |read_at, page| {
-            let fragments = &page.segment.fragments;
-            let at = fragments.partition_point(|fragment| fragment.id().position < position);
-            let fragment = fragments.get(at)?;
-            // A page that starts beyond the position may have left out the fragment that is wanted.
-            (at > 0 || read_at == cursor || fragment.id().position == position)
-                .then(|| (fragment.clone(), page.backing(at)))
+        self.in_page(Cursor::At(position), |read_at, page| {
+            let at = place_from(read_at, &page.segment.fragments, position)?;
+            Some((page.segment.fragments[at].clone(), page.backing(at)))
         })
     }
 
@@ -247,5 +253,30 @@ impl Ledger for Remote {
             outcome => tracing::info!(?outcome, "reported who answers for a lost promise"),
         }
         Ok(Ok(outcome))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_rules::{Basis, ChainId, Entries, Hash, Header, Opening, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn one_page_serves_for_every_fragment_of_a_lost_tail() {
+        let (chain, at) = (ChainId::new(Hash::ZERO), |sequence| Position { slot: Slot(1), sequence });
+        let parent = Header::genesis(&chain);
+        let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+        let page = [Arc::new(Fragment::sign(
+            &chain,
+            &SecretKey::from_seed([1; 32]),
+            &parent,
+            opening,
+            Entries::default(),
+            false,
+        ))];
+        let places = [4, 5, 600].map(|sequence| place_from(Cursor::At(at(5)), &page, at(sequence)));
+        assert_eq!(places, [None, Some(0), Some(0)]);
+        assert_eq!(place_from(Cursor::Index(0), &page, at(5)), None);
     }
 }

@@ -42,7 +42,7 @@ pub use genesis::{Genesis, Replica};
 pub use hash::{Hash, encode};
 pub use header::{FragmentId, Header, Position, SignedHeader};
 pub use lengths::Lengths;
-pub use loss::{FinalOpening, LostPromise};
+pub use loss::{FinalOpening, LostPromise, MAX_PROOF_EPOCHS, Scene};
 pub use offence::{Fork, Offence, Statement};
 pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};

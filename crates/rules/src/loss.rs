@@ -6,10 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Backing, Basis, Batch, Certificate, FragmentId, GatewayId, Invalid, Level, Offence, Opening, Promise,
-    Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind, error::require,
-    walk::Counting,
+    ArmVote, Backing, Basis, Batch, Certificate, Fragment, FragmentId, GatewayId, Invalid, Level, Offence, Opening,
+    Position, Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind,
+    error::require, walk::Counting,
 };
+
+/// The most epochs that one proof can need: those of the whole wait before its takeover. They double in length after every
+/// 16 while nothing settles, so this is beyond any wait.
+pub const MAX_PROOF_EPOCHS: usize = 1_024;
 
 /// A saved promise, and the final or settled entry that has its index instead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -86,23 +90,54 @@ impl LostPromise {
     }
 }
 
-impl Offence {
-    /// All that has to be reported for a promise that `block` has not kept. `winner` is the settled entry at its index,
-    /// `rivals` are settled headers that its own may conflict with, and the rest is as for [`LostPromise::proofs`].
+/// What the settled log has where a promise was made. Gateways and the API both look for proofs by it.
+#[derive(Clone, Default)]
+pub struct Scene {
+    /// The headers that the promise's own may conflict with.
+    rivals: Vec<SignedHeader>,
+    /// The first opening after its slot.
+    next: Option<FinalOpening>,
+    steps: usize,
+}
+
+impl Scene {
+    /// The position at or after which the first settled fragment is wanted next, for a promise in the fragment `lost`: its own,
+    /// the end of its slot, and that slot's closing.
+    pub fn wants(&self, lost: &SignedHeader) -> Option<Position> {
+        match (self.steps, self.next.as_ref().map(|next| &next.opening.basis)) {
+            (0, _) => Some(lost.position()),
+            (1, _) => Some(Position { slot: lost.slot.saturating_add(1), sequence: 0 }),
+            (2, Some(Basis::Closing(closing))) => Some(closing.position()),
+            _ => None,
+        }
+    }
+
+    /// Takes the fragment that it [wants](Scene::wants).
+    pub fn add(&mut self, fragment: &Fragment, backing: Backing) {
+        let header = *fragment.header();
+        self.rivals.push(header);
+        if self.steps == 1 {
+            self.next = fragment.opening().map(|opening| FinalOpening { header, backing, opening: opening.clone() });
+        }
+        self.steps += 1;
+    }
+
+    /// All that has to be reported for a promise that `block` has not kept. `winner` is the settled entry at its index, and
+    /// `arms` are as for [`LostPromise::proofs`].
     ///
     /// A sign-off comes last and only once, since one proof charges all the absent witnesses.
-    pub fn for_lost_promise(
+    pub fn proofs(
+        &self,
         schedule: &Schedule,
-        (promise, winner): (&Promise, Option<&Promise>),
+        promise: &Promise,
+        winner: Option<&Promise>,
         block: &Arc<SignedBlock>,
-        rivals: &[SignedHeader],
-        takeover: Option<&FinalOpening>,
         arms: &[ArmVote],
     ) -> Result<Vec<Offence>, Invalid> {
-        let mut rivals = rivals.iter().chain(winner.map(|winner| &winner.fragment));
+        let mut rivals = self.rivals.iter().chain(winner.map(|winner| &winner.fragment));
         let rival = rivals.find(|rival| rival.conflicts_with(&promise.fragment));
         let mut proofs = Vec::from_iter(rival.map(|rival| Offence::ConflictingHeaders(*rival, promise.fragment)));
-        if let Some(takeover) = takeover {
+        if let Some(takeover) = &self.next {
             let loss = Loss { saved: promise, harm: winner.map_or(Harm::Vacant(block), Harm::Displaced) };
             let (lies, sign_offs): (Vec<_>, Vec<_>) =
                 loss.proofs(schedule, takeover, arms)?.into_iter().partition(Offence::convicts);
@@ -156,6 +191,8 @@ impl Loss<'_> {
         schedule: &Schedule,
     ) -> Result<&'a SignedSeal, Invalid> {
         let seal = takeover.seal_of(denied.signer()).ok_or(Invalid::WrongSigner(denied.signer()))?;
+        // At once, since the walk has its caller fetch every epoch that the takeover spans.
+        takeover.verify(schedule)?;
         let (FragmentId { position: built_on, .. }, counting) = takeover.opening.justify(&takeover.header, schedule)?;
         let slot = self.saved.fragment.slot;
         let counted = counting.count(schedule.epoch(slot)?, slot, &takeover.seals());

@@ -246,7 +246,7 @@ impl Verify for Offence {
                 let (loss, takeover) = self.loss().expect("it rests on a loss");
                 loss.require_reliance(denied, takeover, schedule)?.collect_signature(schedule, batch)?;
                 loss.collect(schedule, batch)?;
-                vec![denied.signed(), takeover]
+                vec![denied.signed()]
             }
         };
         parts.into_iter().try_for_each(|part| part.collect(schedule, batch))

@@ -196,13 +196,14 @@ impl Tasks<'_> {
         Ok(())
     }
 
-    /// A gateway that was dropped as absent asks to be scheduled again, once it has caught up.
+    /// A gateway that was dropped as absent asks to be scheduled again, once its log is ahead of the ledger's. Only peers
+    /// bring that about, and a gateway that hears none would just raise the quorum.
     async fn rejoin(&self, tip: Position) -> Result<(), Error> {
         let (client, key) = (&self.shared.client, &self.shared.config.key);
         let schedule = self.shared.schedule();
         let newest = schedule.epochs().next_back();
         let scheduled = newest.is_some_and(|epoch| epoch.members.iter().any(|member| member.key == key.public()));
-        if !self.shared.config.gateway || scheduled || self.log.checkpoint().position() < tip {
+        if !self.shared.config.gateway || scheduled || self.log.checkpoint().position() <= tip {
             return Ok(());
         }
         // With a nonce that is no newer than the standing, the order fails if the operator has sent any since, such as to leave.

@@ -52,7 +52,7 @@ fn settler(cluster: &Cluster, n: u32, dir: &Path, settings: Settings) -> Settler
 }
 
 fn settler_on(client: Client, n: u32, dir: &Path, settings: Settings, disk: Arc<dyn Disk>) -> Settler {
-    let config = Config { key: key(n), gateway: n < GATEWAYS, dir: dir.into(), disk, clock: system_clock(), settings };
+    let config = Config { key: key(n), gateway: n <= GATEWAYS, dir: dir.into(), disk, clock: system_clock(), settings };
     Settler::open(config, client)
 }
 

@@ -2,13 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tidewater_api::{Ledger, Limits};
 use tidewater_client::wire::Hex;
 use tidewater_inbox::{Fate, Request};
 use tidewater_rules::*;
 
 use crate::{
     node::{Node, client},
-    world::{World, gateway_key, user},
+    world::{World, gateway_key, open_store, user},
 };
 
 type Lost = (LostPromise, FinalOpening, Transaction);
@@ -20,14 +21,14 @@ pub fn lose(world: &World, change: impl Fn(Seal, Option<Report>) -> Option<Seal>
 /// After a first fragment in slot 1, `slot` saves a transaction. The next slot takes over below that, on seals that `change`
 /// has shaped, given what their signers held. Returns the loss, the takeover and the transaction.
 pub fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) -> Option<Seal>) -> Lost {
-    let (saved, takeover, transaction) = pass_over(world, slot, 1, change);
+    let (saved, takeover, transaction) = pass_over(world, (slot, slot + 1), 1, change);
     (LostPromise { saved, winner: world.log.promise(1, Level::Settled).unwrap() }, takeover, transaction)
 }
 
-/// The takeover brings this many `others`.
+/// The takeover comes in `next_slot`, and brings this many `others`.
 fn pass_over(
     world: &World,
-    slot: Slot,
+    (slot, next_slot): (Slot, Slot),
     others: u64,
     change: impl Fn(Seal, Option<Report>) -> Option<Seal>,
 ) -> (Promise, FinalOpening, Transaction) {
@@ -36,20 +37,23 @@ fn pass_over(
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
     let seal = |signer| {
         let plain = Seal {
-            late_below: slot + 1,
+            late_below: next_slot,
             armed: Slot(1).through(slot).collect(),
-            ..Seal::blank(slot + 1, signer, floor.clone())
+            ..Seal::blank(next_slot, signer, floor.clone())
         };
         let held_it = certificate.votes().any(|vote| vote.signer == signer);
         let held = held_it.then(|| Report { ancestors: Vec::new(), tip: *dropped.header() });
         Some(Arc::new(change(plain, held)?.sign(&world.chain, &gateway_key(signer))))
     };
+    while world.schedule().end_slot() <= next_slot {
+        world.settle();
+    }
     let schedule = world.schedule();
     let seals = schedule.epoch(Slot(1)).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
-    let arm = |id| ArmVote::sign(&world.chain, &gateway_key(id), id, slot + 1, Slot(0));
+    let arm = |id| ArmVote::sign(&world.chain, &gateway_key(id), id, next_slot, Slot(0));
     let opening = Opening { votes: (0..8).map(arm).collect(), basis: Basis::Takeover { floor, seals } };
-    let (leader, others) = (gateway_key(schedule.duty(slot + 1).unwrap().leader), world.transactions(others, 0));
-    let opens = Some((slot + 1, opening.clone()));
+    let (leader, others) = (gateway_key(schedule.duty(next_slot).unwrap().leader), world.transactions(others, 0));
+    let opens = Some((next_slot, opening.clone()));
     let next = Arc::new(Fragment::sign(&world.chain, &leader, first.header(), opens, others.iter().collect(), false));
     world.store(&next);
     world.settle();
@@ -75,7 +79,8 @@ async fn one_claim_is_paid_by_the_witnesses_that_lost_a_saved_promise_and_convic
     for ((change, convicted), others) in causes.into_iter().flat_map(|cause| [(cause, 1), (cause, 0)]) {
         let world = World::new();
         let node = Node::start(&world);
-        let ((saved, _, transaction), client) = (pass_over(&world, Slot(1), others, change), client(&[&node]));
+        let ((saved, _, transaction), client) =
+            (pass_over(&world, (Slot(1), Slot(2)), others, change), client(&[&node]));
         assert_eq!(client.fate(&saved).await.unwrap(), Fate::Lost);
         let before = client.balance(user().public()).await.unwrap().1;
         let block_after_the_claim = async {
@@ -198,10 +203,13 @@ async fn a_restarted_seal_convicts_only_if_a_takeover_relied_on_it_and_lost_a_sa
 async fn a_vacancy_is_shown_only_by_a_signed_block_that_has_left_the_slot_short_of_the_index() {
     for change in [wiped_and_signed_off as fn(_, _) -> _, on_backups] {
         let world = World::new();
-        let ((saved, takeover, _), schedule) = (pass_over(&world, Slot(1), 0, change), world.schedule());
-        let proofs = |block: Arc<SignedBlock>| {
-            Offence::for_lost_promise(&schedule, (&saved, None), &block, &[], Some(&takeover), &[]).unwrap().len()
-        };
+        let ((saved, ..), schedule) = (pass_over(&world, (Slot(1), Slot(2)), 0, change), world.schedule());
+        let mut scene = Scene::default();
+        while let Some(position) = scene.wants(&saved.fragment) {
+            let (fragment, backing) = world.settled_from(position).await.unwrap().unwrap();
+            scene.add(&fragment, backing);
+        }
+        let proofs = |block: Arc<SignedBlock>| scene.proofs(&schedule, &saved, None, &block, &[]).unwrap().len();
         let vacant = world.settle();
         assert!(proofs(vacant.clone()) > 0);
         assert_eq!(
@@ -232,4 +240,32 @@ async fn a_claim_is_not_refused_for_good_when_its_proofs_have_just_opened_a_stak
     let claim = serde_json::json!({ "promise": saved, "transaction": Hex(transaction.bytes().clone()) });
     assert!(node.rpc().call::<bool>("tw_claim", claim).await.unwrap());
     assert_eq!(world.claims(), 1);
+}
+
+#[tokio::test]
+async fn a_claim_convicts_old_backups_though_their_takeover_came_many_epochs_later() {
+    let world = World::new();
+    let node = Node::start(&world);
+    let (saved, _, transaction) = pass_over(&world, (Slot(1), Slot(60)), 1, on_backups);
+    assert!(world.schedule().epochs().count() > 12);
+    let claim = serde_json::json!({ "promise": saved, "transaction": Hex(transaction.bytes().clone()) });
+    let refusal = node.rpc().call::<bool>("tw_claim", claim.clone()).await.unwrap_err().to_string();
+    assert!(node.rpc().call::<bool>("tw_claim", claim).await.is_ok(), "{refusal}");
+}
+
+/// The lie took the place of an empty fragment, so the entry that has its index says nothing against it.
+#[tokio::test]
+async fn a_claim_convicts_a_lying_leader_at_a_node_that_does_not_hold_its_slot() {
+    let world = World::new();
+    let (_writer, empty, _folder) = open_store(&world.chain);
+    let node = Node::with(&world, empty, Limits::default());
+    let (first, victim) = (world.save(&world.transactions(1, 0)).0, world.transactions(1, 0));
+    let fragment = *world.fragment(first.header(), Slot(1), &victim).header();
+    world.save(&[]);
+    world.save_in(Slot(2), &world.transactions(1, 0));
+    world.settle();
+    let promise = Promise { id: victim[0].id(), index: 1, fragment, path: Vec::new(), backing: Backing::None };
+    let claim = serde_json::json!({ "promise": promise, "transaction": Hex(victim[0].bytes().clone()) });
+    let refusal = node.rpc().call::<bool>("tw_claim", claim.clone()).await.unwrap_err().to_string();
+    assert!(node.rpc().call::<bool>("tw_claim", claim).await.is_ok(), "{refusal}");
 }

@@ -256,11 +256,9 @@ impl Ledger for World {
         Ok(self.log.promise(index, Level::Settled).ok())
     }
 
-    async fn opening_after(&self, slot: Slot) -> Result<Option<FinalOpening>, RpcError> {
-        let fragments = self.log.read_after(Position { slot, sequence: u32::MAX }, 1).unwrap_or_default().fragments;
-        Ok(fragments.first().and_then(|first| {
-            let backing = self.log.backing(first.header(), Level::Settled).ok()?;
-            Some(FinalOpening { header: *first.header(), backing, opening: first.opening()?.clone() })
-        }))
+    async fn settled_from(&self, position: Position) -> Result<Option<(Arc<Fragment>, Backing)>, RpcError> {
+        let fragments = self.log.batch_after(Position::default(), usize::MAX).unwrap_or_default().fragments;
+        let first = fragments.into_iter().find(|fragment| fragment.id().position >= position);
+        Ok(first.and_then(|first| Some((first.clone(), self.log.backing(first.header(), Level::Settled).ok()?))))
     }
 }

@@ -9,3 +9,4 @@ mod network;
 mod partitions;
 mod reach;
 mod service;
+mod uploads;

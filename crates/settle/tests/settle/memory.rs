@@ -4,8 +4,9 @@ use std::panic::AssertUnwindSafe;
 
 use futures_util::FutureExt;
 use tidewater_faultdisk::FaultDisk;
-use tidewater_inbox::Request;
+use tidewater_inbox::{Posting, Request};
 use tidewater_ledger::Replica;
+use tidewater_rules::Member;
 use tidewater_settle::cached_schedule;
 
 use super::*;
@@ -108,4 +109,62 @@ async fn a_node_follows_on_while_its_disk_hangs_and_caches_the_schedule_afterwar
     disk.set_hung(false);
     assert!(outcome.is_ok());
     until(|| cached_schedule(&cluster.genesis, &OsDisk, &folder(&cluster, 20)).end_slot() >= end).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_gateway_rejoins_only_once_its_peers_have_brought_it_further_than_the_ledger() {
+    let ninth = |genesis: &mut Genesis| {
+        short(genesis);
+        let member =
+            Member { id: GATEWAYS, name: "ninth".into(), key: key(GATEWAYS).public(), ..genesis.gateways[0].clone() };
+        genesis.gateways.push(member);
+    };
+    let mut cluster = Cluster::plan(1, 80, ninth).started().await;
+    let gap = cluster.epoch(1).await;
+    cluster.chain.schedule.insert(gap.value.clone());
+    let (chain, mut batch) = (&mut cluster.chain, Segment::default());
+    for slot in Slot(1).until(Slot(60)) {
+        if chain.schedule.duty(slot).unwrap().leader != GATEWAYS {
+            let more = chain.extend(slot, [Default::default()]);
+            batch.fragments.extend(more.fragments);
+            batch.certificates = more.certificates;
+        }
+    }
+    // The set changes only while the log moves. A posting by the ninth would show its life.
+    within(async {
+        loop {
+            while let Some(epoch) = cluster.client.epoch_at(chain.schedule.end_slot()).await.unwrap() {
+                chain.schedule.insert(epoch.value.clone());
+            }
+            let others = |slot: &Slot| chain.schedule.duty(*slot).is_ok_and(|duty| duty.leader != GATEWAYS);
+            let Some(slot) = (chain.now() - 1).through(chain.now() + 1).find(others) else { continue };
+            let checkpoint = batch.certificates[0].clone();
+            let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, checkpoint);
+            cluster.client.post(&posting, &batch.fragments).await.ok();
+            if cluster.client.tip().await.unwrap() == chain.tip {
+                if chain.schedule.epochs().next_back().unwrap().member(GATEWAYS).is_none() {
+                    return;
+                }
+                batch = chain.extend(chain.tip.slot, [Default::default()]);
+            }
+            pause().await;
+        }
+    })
+    .await;
+    let absent = start(&cluster, GATEWAYS);
+    until(|| absent.log.settled_position() == cluster.chain.tip.position()).await;
+    let height = absent.settler.status().height;
+    until(|| absent.settler.status().height > height + 5).await;
+    let nonce = async || cluster.client.nonce(key(GATEWAYS).public()).await.unwrap();
+    assert_eq!(nonce().await, 0);
+
+    let mut peers = Chain { schedule: cluster.chain.schedule.clone(), tip: cluster.chain.tip, headers: Vec::new() };
+    append(&absent.writer, &peers.small(peers.tip.slot));
+    within(async {
+        // It may have a turn left to post in, which shows its life as well.
+        while nonce().await == 0 && cluster.client.tip().await.unwrap() == cluster.chain.tip {
+            pause().await;
+        }
+    })
+    .await;
 }

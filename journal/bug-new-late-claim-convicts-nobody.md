@@ -1,0 +1,25 @@
+# A victim's own claim did not convict the leader that had lied to it
+
+**Found by** an independent test of a recorded run, which a model ran.
+
+## How it showed
+
+A leader gave its own user a promise that conflicted with its closing. Ninety seconds later, `tw_claim` said for ever that nobody was slashed: on every
+node if the chain had been idle, and otherwise on any node that had pruned the slot.
+
+## Cause
+
+The API looked for the rival only near the last entry of its own store, and in the winner's fragment, which at a handoff lies in a later slot. The gateways'
+claimant asked the ledger for the right three fragments, but here the gateway was the liar.
+
+## Fix
+
+Both use one search, `Scene`, which names the settled fragments that it wants: the one at the promise's position, the next opening, and the closing that this cites.
+
+## Cost
+
+A claim that finds no stake reads up to three pages from the ledger, where it read one for a saved promise and none for a signed one.
+
+## Test
+
+`a_claim_convicts_a_lying_leader_at_a_node_that_does_not_hold_its_slot` in `crates/api/tests/api/losses.rs`.
