@@ -42,7 +42,7 @@ impl Gateway {
             }
             match self.judge(base, &conditions, client, transaction, &nothing) {
                 Verdict::Take => self.outbox.submit(&base.ctx, submission),
-                Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
+                Verdict::Found(index) => self.answer_found(base, submission, index),
                 Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
             }
         }
@@ -82,10 +82,18 @@ impl Gateway {
         let ticket = submission.ticket;
         match self.judge_by_log(base, &submission.transaction) {
             Verdict::Take => return Some(submission),
-            Verdict::Found(index) => base.ctx.outputs.push(Output::Found { ticket, index }),
+            Verdict::Found(index) => self.answer_found(base, submission, index),
             Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
         }
         None
+    }
+
+    /// Its sender gets this gateway's promise, so the gateway must have it ordered again if that loses.
+    fn answer_found(&mut self, base: &mut Base, Submission { ticket, client, transaction }: Submission, index: u64) {
+        if let Some(holder) = base.chain.unfinal_holder(index) {
+            self.outbox.keep_saved(&base.ctx, client, transaction, holder, index);
+        }
+        base.ctx.outputs.push(Output::Found { ticket, index });
     }
 
     /// What is in flight cannot be refused. If it came with an appeal, the submission takes that one's room.

@@ -11,7 +11,7 @@ mod appeals;
 mod streams;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, hash_map::Entry},
     sync::Arc,
 };
 
@@ -116,7 +116,7 @@ pub(super) struct Outbox {
     newest_saved: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
-    /// The fragment and index of each item that a collector has reported saved, until the final log has passed it.
+    /// The fragment and index of each item that a collector or a repeat has shown to be saved, until the final log has passed it.
     placed: HashMap<Hash, (FragmentId, u64)>,
     /// For each slot that is not all final, the last fragment that holds a saved item.
     saved_in: BTreeMap<Slot, FragmentId>,
@@ -259,6 +259,23 @@ impl Outbox {
         self.carriage.note(ctx.now, transaction.bytes().len());
         let item = self.wait(ctx, self.end(), client, ticket, transaction);
         self.queue.push_back(item);
+        self.skip_what_no_leader_needs();
+    }
+
+    /// Queues a transaction that the log has in a fragment that may still lose, unless a repeat has done so already.
+    pub fn keep_saved(
+        &mut self,
+        ctx: &Context,
+        client: Client,
+        transaction: Transaction,
+        holder: FragmentId,
+        index: u64,
+    ) {
+        let Entry::Vacant(place) = self.placed.entry(transaction.id()) else { return };
+        place.insert((holder, index));
+        self.rely_on(holder);
+        let state = State::Saved(holder);
+        self.queue.push_back(Item { transaction, state, client, submitted_at: ctx.now, forwarded_at: Moment::START });
         self.skip_what_no_leader_needs();
     }
 

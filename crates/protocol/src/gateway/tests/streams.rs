@@ -68,6 +68,26 @@ fn nothing_overtakes_a_transaction_whose_saved_fragment_lost() {
     }
 }
 
+/// The gateway that took it first may be dead, and its sender holds this one's promise.
+#[test]
+fn a_repeat_that_was_answered_from_the_log_goes_to_the_next_leader_once_if_its_fragment_loses() {
+    let (mut gateway, mut leader) = (Rig::voting(), Rig::voting());
+    let (genesis, all) = (gateway.base.chain.held.header.header, gateway.transactions(2, 0));
+    open(&mut gateway, Slot(1), &genesis, &all);
+    for ticket in 0..3 {
+        gateway
+            .gateway
+            .admit(&mut gateway.base, vec![Submission { ticket, client: CLIENT, transaction: all[1].clone() }]);
+        assert!(matches!(gateway.base.ctx.outputs.pop(), Some(Output::Found { index: 1, .. })));
+    }
+    assert_eq!(taken(&mut gateway, &mut leader), []);
+
+    let rival = open(&mut leader, Slot(1), &genesis, &[]);
+    open(&mut gateway, Slot(1), &genesis, &[]);
+    open(&mut gateway, Slot(2), &rival, &[]);
+    assert_eq!(taken(&mut gateway, &mut leader), all[1..]);
+}
+
 /// A slot that starts early can last half a minute, so the next leader is too long to wait for.
 #[test]
 fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
