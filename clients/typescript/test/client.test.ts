@@ -101,6 +101,16 @@ test("a running chain sets the expiry though every clock has leapt", async (cont
   assert.equal((await client.sign(user, "x")).expiry, 23);
 });
 
+test("an expiry follows a chain that has skipped ahead", async (context) => {
+  context.mock.timers.enable({ apis: ["Date"], now: new Client(genesis).verifier.genesis.time_ms });
+  let slot = 1;
+  const client = new Client(genesis, [await serve(context, { tw_status: () => statusAt(slot) })]);
+  assert.equal((await client.sign(user, "x")).expiry, 21);
+  slot = 18;
+  context.mock.timers.tick(5000);
+  assert.equal((await client.sign(user, "x")).expiry, 38);
+});
+
 test("a fast gateway does not choose the expiry, even as the only node", async (context) => {
   const now = () => Math.floor((Date.now() - new Client(genesis).verifier.genesis.time_ms) / 2000);
   const fast = await serve(context, { tw_status: () => ({ ...statusAt(now()), clock_slot: now() + 15 }) });

@@ -151,7 +151,14 @@ impl Client {
 
     /// Whether a claim that the block at `closes_height` pays has missed the first window, and so waits for up to a day.
     pub async fn is_late(&self, closes_height: Option<u64>) -> Result<bool, Error> {
-        let (block, _) = self.ledger(Query { first: Key::Totals, last: Key::Totals }).await?;
+        let deadline = Instant::now() + self.timeout;
+        let block = loop {
+            match self.ledger(Query { first: Key::Totals, last: Key::Totals }).await {
+                Ok((block, _)) => break block,
+                Err(error) if Instant::now() + POLL >= deadline => return Err(error),
+                Err(_) => sleep(POLL).await,
+            }
+        };
         let first_window_ends_by = block.height + self.verifier().genesis().claim_blocks;
         Ok(closes_height.is_some_and(|height| height > first_window_ends_by))
     }

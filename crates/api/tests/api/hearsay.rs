@@ -75,6 +75,24 @@ async fn a_claim_ends_as_lost_once_most_nodes_have_tried_it_and_blocks_show_no_s
     assert!(matches!((&most, &half), (Ok(Fate::Lost), Err(_))), "{most:?}, {half:?}");
 }
 
+#[tokio::test]
+async fn each_step_of_a_claim_outlasts_a_node_that_is_down() {
+    let world = World::new();
+    let (promise, transaction) = lost_without_a_lie(&world);
+    let node = Node::start(&world);
+    let client = client(&[&node]);
+    drop(node);
+    // It gives up only at its timeout, a minute later.
+    let steps = async {
+        tokio::select! {
+            ended = client.claim(&promise, &transaction) => format!("claim: {ended:?}"),
+            ended = client.is_late(Some(1)) => format!("is_late: {ended:?}"),
+            ended = client.payment(&promise) => format!("payment: {ended:?}"),
+        }
+    };
+    assert_eq!(timeout(Duration::from_secs(1), steps).await.ok(), None);
+}
+
 /// A chain at `slot`, whose time this machine's clock puts at `own_slot`.
 fn chain_at(slot: u64, own_slot: u64) -> (Arc<World>, Node, Client) {
     let genesis = Genesis { time_ms: unix_ms() - own_slot * SLOT_MS, ..genesis() };
