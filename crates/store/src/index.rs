@@ -103,6 +103,10 @@ impl Span {
     pub fn row_pages(&self) -> u64 {
         (self.to.rows - self.from.rows).div_ceil(PAGE_ROWS)
     }
+
+    fn key_pages(&self) -> u64 {
+        (self.to.header.end_index() - self.from.header.end_index()).div_ceil(PAGE_KEYS)
+    }
 }
 
 /// An open index. Its reads give `None` where it is damaged.
@@ -118,15 +122,28 @@ impl Index {
     }
 
     /// The pages of rows come first.
+    fn page_at(&self, number: u64) -> u64 {
+        4 + self.span.head_bytes() + number * PAGE_BYTES as u64
+    }
+
     pub fn page<T: BorshDeserialize>(&self, number: u64) -> io::Result<Option<Vec<T>>> {
-        let at = 4 + self.span.head_bytes() + number * PAGE_BYTES as u64;
-        Ok(get(&*self.file, self.name, at, PAGE_BYTES)?.filter(|page: &Vec<T>| !page.is_empty()))
+        Ok(get(&*self.file, self.name, self.page_at(number), PAGE_BYTES)?.filter(|page: &Vec<T>| !page.is_empty()))
+    }
+
+    /// Whether every page has the right checksum.
+    pub fn is_whole(&self) -> io::Result<bool> {
+        for number in 0..self.span.row_pages() + self.span.key_pages() {
+            if get::<()>(&*self.file, self.name, self.page_at(number), PAGE_BYTES)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The log indexes of the entries with this fingerprint.
     pub fn candidates(&self, print: u32) -> io::Result<Option<Vec<u64>>> {
         let (first, print) = (self.span.from.header.end_index(), u64::from(print));
-        let pages = (self.span.to.header.end_index() - first).div_ceil(PAGE_KEYS);
+        let pages = self.span.key_pages();
         // Ids are spread evenly, so the guess is nearly always the right page or its neighbour.
         let guess = (print * pages) >> 32;
         let (mut unread, mut found) = (Vec::from_iter((pages > 0).then_some(guess)), Vec::new());

@@ -236,8 +236,14 @@ impl Recovery<'_> {
 }
 
 fn check_replay(cursor: &mut Cursor) -> Result<(), Fault> {
-    let mut addresses = Vec::new();
-    for number in cursor.seek_replay()?..cursor.finalized.rows {
+    let (first, mut addresses) = (cursor.seek_replay()?, Vec::new());
+    let indexed = cursor.journal.state.lock().view.indexed.clone();
+    for span in indexed.iter().filter(|span| span.to.rows > first) {
+        if !cursor.index(span)?.is_whole()? {
+            return Err(Fault::BadIndex(span.segment));
+        }
+    }
+    for number in first..cursor.finalized.rows {
         let row = cursor.row(number)?;
         addresses.extend([Some(row.fragment), row.receipts, row.checkpoint].into_iter().flatten());
     }

@@ -3,11 +3,11 @@
 use std::{fs, io, os::unix::fs::symlink, sync::mpsc, time::Duration};
 
 use tidewater_faultdisk::FaultDisk;
-use tidewater_rules::{Record, Slot};
+use tidewater_rules::{Record, Slot, VALIDITY_SLOTS};
 use tidewater_store::{Disk, Mode, Notice, Options, OsDisk, Store};
 
 use crate::{
-    filled, initialised,
+    close, files, filled, initialised,
     model::fragment,
     rig::{Rig, owner, small},
 };
@@ -83,5 +83,24 @@ fn a_disks_errors_name_the_file() {
     ];
     for (error, name, kind) in failures {
         assert!(error.to_string().contains(name) && error.kind() == kind, "{error}");
+    }
+}
+
+#[test]
+fn damage_to_any_page_of_a_recent_index_is_mended_at_a_gateways_start() {
+    let (dir, rig, model, _) = filled(&small(), 150);
+    close(&dir, rig, &small());
+    assert!(model.checkpoint.header.slot.0 <= VALIDITY_SLOTS && files(&dir, "idx").len() > 1);
+    for index in files(&dir, "idx") {
+        for at in (100..fs::metadata(&index).unwrap().len() as usize).step_by(4096) {
+            let mut bytes = fs::read(&index).unwrap();
+            bytes[at] ^= 1;
+            fs::write(&index, bytes).unwrap();
+            let (rig, recovered) = Rig::open(dir.path(), &small());
+            assert!(model.matches(&recovered) && model.votes == recovered.votes);
+            let ids = model.log[..model.saved()].iter().flat_map(|fragment| fragment.entries().ids());
+            ids.zip(0..).for_each(|(id, place)| assert_eq!(rig.log.find(id), Ok(Some(place)), "{index:?} at {at}"));
+            close(&dir, rig, &small());
+        }
     }
 }
