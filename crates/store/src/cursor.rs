@@ -6,6 +6,7 @@ use tidewater_rules::{Certificate, Fragment, Header, Record, Recovered, Segment,
 
 use crate::{
     ReadError,
+    folder::readable,
     frame::{Address, Item, Point, Reader},
     index::{Index, PAGE_ROWS, Row, Span},
     journal::Journal,
@@ -157,20 +158,22 @@ impl Cursor {
             }
             *state.segments.get(&address.segment).ok_or(Fault::Missing)?
         };
-        let frame = self.reader.frame(&self.journal.folder, name, address.offset)?;
+        let frame = readable(self.reader.frame(&self.journal.folder, name, address.offset))?;
         if let Some(item) = frame.and_then(|frame| frame.item()) {
             return Ok(item);
         }
         // The reader may have read ahead to here before this frame was written.
         self.reader = Reader::default();
-        let frame = self.reader.frame(&self.journal.folder, name, address.offset)?;
+        let frame = readable(self.reader.frame(&self.journal.folder, name, address.offset))?;
         frame.and_then(|frame| frame.item()).ok_or(Fault::BadFrame(address))
     }
 
     /// Checks a frame on disk without decoding it.
     pub fn check(&mut self, address: Address) -> Result<(), Fault> {
         let name = *self.journal.state.lock().segments.get(&address.segment).ok_or(Fault::Missing)?;
-        self.reader.frame(&self.journal.folder, name, address.offset)?.map(drop).ok_or(Fault::BadFrame(address))
+        readable(self.reader.frame(&self.journal.folder, name, address.offset))?
+            .map(drop)
+            .ok_or(Fault::BadFrame(address))
     }
 
     fn record(&mut self, address: Address) -> Result<Record, Fault> {

@@ -95,6 +95,17 @@ fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |cause| io::Error::new(cause.kind(), FileError { path: path.into(), cause })
 }
 
+/// Whether the disk or its file system says that the data asked for is damaged.
+pub fn is_damage(error: &io::Error) -> bool {
+    let named = error.get_ref().and_then(|inner| inner.downcast_ref::<FileError>());
+    match named.map_or(error, |named| &named.cause).raw_os_error() {
+        Some(libc::EIO | libc::ENODATA | libc::EILSEQ | libc::EBADMSG) => true,
+        #[cfg(target_os = "linux")]
+        Some(libc::EUCLEAN) => true,
+        _ => false,
+    }
+}
+
 /// The operating system's files. Its errors name the file.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsDisk;

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Disk, DiskFile, Error, Mode, frame::Address};
+use crate::{Disk, DiskFile, Error, Mode, disk::is_damage, frame::Address};
 
 /// Identifies a segment file and its index. The salt seeds their checksums, so that neither what a reused file held
 /// before nor a user's payload can pass for a frame.
@@ -81,7 +81,7 @@ impl Folder {
 
     /// An address up to which the journal is known to have been synced. `None` if that file is missing or damaged.
     pub fn read_mark(&self) -> io::Result<Option<Address>> {
-        let bytes = optional(self.disk.read(&self.mark()))?.unwrap_or_default();
+        let bytes = readable(optional(self.disk.read(&self.mark())))?.unwrap_or_default();
         let mark: Option<(Address, u32)> = borsh::from_slice(&bytes).ok();
         Ok(mark.filter(|(_, checksum)| *checksum == crc32fast::hash(&bytes[..8])).map(|(address, _)| address))
     }
@@ -106,5 +106,16 @@ pub fn optional<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
+    }
+}
+
+/// Turns a sector that cannot be read into `None`, as a wrong checksum gives.
+pub fn readable<T>(result: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_damage(&error) => {
+            tracing::warn!(%error, "part of the journal is unreadable");
+            Ok(None)
+        }
+        result => result,
     }
 }

@@ -11,7 +11,7 @@ use tidewater_rules::{Certificate, FragmentId, Hash, Header, Position, Record, S
 
 use crate::{
     BLOCK_BYTES, Blocks, DiskFile, Mode,
-    folder::{Folder, Name, optional},
+    folder::{Folder, Name, optional, readable},
 };
 
 pub const VERSION: u32 = 2;
@@ -138,7 +138,13 @@ impl Reader {
             self.ahead = (2 * self.ahead).clamp(BLOCK_BYTES, MAX_READ_AHEAD_BYTES);
             self.start = offset - offset % BLOCK_BYTES;
             self.buffer.resize((offset - self.start + length + self.ahead).next_multiple_of(BLOCK_BYTES));
-            let read = file.read_at(self.start as u64, &mut self.buffer);
+            let mut read = file.read_at(self.start as u64, &mut self.buffer);
+            if read.is_err() {
+                // The bad sector may lie in what was only read ahead.
+                self.ahead = 0;
+                self.buffer.resize((offset - self.start + length).next_multiple_of(BLOCK_BYTES));
+                read = file.read_at(self.start as u64, &mut self.buffer);
+            }
             self.buffer.resize(*read.as_ref().unwrap_or(&0));
             read?;
         }
@@ -162,8 +168,12 @@ impl Reader {
         Ok(frame.map(|frame| Frame { body: &frame[HEAD_BYTES..], synced, end: offset + length as u32 }))
     }
 
-    /// Whether some later frame shows that the bad one at `bad` had been synced.
+    /// Whether some later frame shows that the bad one at `bad` had been synced. One that cannot be read may.
     pub fn was_synced(&mut self, folder: &Folder, name: Name, bad: u32) -> io::Result<bool> {
+        Ok(readable(self.find_later_sync(folder, name, bad).map(Some))?.unwrap_or(true))
+    }
+
+    fn find_later_sync(&mut self, folder: &Folder, name: Name, bad: u32) -> io::Result<bool> {
         let mut offset = bad + 1;
         while let Some(head) = self.bytes(folder, name, offset as usize, HEAD_BYTES)? {
             let plausible = word(head, 2) == offset && word(head, 3) > bad;

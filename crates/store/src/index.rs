@@ -10,7 +10,7 @@ use tidewater_rules::{Hash, Header, encode};
 
 use crate::{
     DiskFile, Mode,
-    folder::{Folder, Name, optional},
+    folder::{Folder, Name, optional, readable},
     frame::{Address, Point},
 };
 
@@ -67,9 +67,13 @@ fn put(file: &mut Vec<u8>, name: Name, value: &impl BorshSerialize, size: usize)
     file[at..at + 4].copy_from_slice(&checksum);
 }
 
+fn open(folder: &Folder, name: Name) -> io::Result<Option<Arc<dyn DiskFile>>> {
+    readable(optional(folder.disk.open(&folder.index(name), Mode::Read)))
+}
+
 fn get<T: BorshDeserialize>(file: &dyn DiskFile, name: Name, at: u64, size: usize) -> io::Result<Option<T>> {
     let mut bytes = vec![0; size];
-    if size < 4 || file.read_at(at, &mut bytes)? < size {
+    if size < 4 || readable(file.read_at(at, &mut bytes).map(Some))? != Some(size) {
         return Ok(None);
     }
     let checksum = std::mem::replace(&mut bytes.as_chunks_mut().0[0], (at as u32).to_le_bytes());
@@ -90,10 +94,14 @@ pub fn build(name: Name, span: &Span, rows: &[Row], fingerprints: impl Iterator<
 impl Span {
     /// `None` if the index is missing or damaged.
     pub fn load(folder: &Folder, name: Name) -> io::Result<Option<Span>> {
-        let Some(file) = optional(folder.disk.open(&folder.index(name), Mode::Read))? else { return Ok(None) };
+        let Some(file) = open(folder, name)? else { return Ok(None) };
         let mut length = [0; 4];
-        file.read_at(0, &mut length)?;
-        get(&*file, name, 4, u64::from(u32::from_le_bytes(length)).min(file.size()?) as usize)
+        readable(file.read_at(0, &mut length).map(Some))?;
+        let span = get(&*file, name, 4, u64::from(u32::from_le_bytes(length)).min(file.size()?) as usize)?;
+        if span.is_none() {
+            tracing::warn!(file = %folder.index(name).display(), "an index is damaged");
+        }
+        Ok(span)
     }
 
     fn head_bytes(&self) -> u64 {
@@ -118,7 +126,7 @@ pub struct Index {
 
 impl Index {
     pub fn open(folder: &Folder, name: Name, span: Arc<Span>) -> io::Result<Option<Index>> {
-        Ok(optional(folder.disk.open(&folder.index(name), Mode::Read))?.map(|file| Index { span, name, file }))
+        Ok(open(folder, name)?.map(|file| Index { span, name, file }))
     }
 
     /// The pages of rows come first.

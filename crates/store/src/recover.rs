@@ -10,7 +10,7 @@ use tidewater_rules::{Certificate, Recovered, Votes};
 use crate::{
     BLOCK_BYTES, Error, Mode, Options, Owner,
     cursor::{Cursor, Fault},
-    folder::{Folder, Name},
+    folder::{Folder, Name, readable},
     frame::{Address, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
     index::Span,
     journal::{Journal, State},
@@ -71,8 +71,9 @@ impl Recovery<'_> {
     }
 
     fn cut(&self, segments: &BTreeMap<u32, Name>, at: Address) -> Result<(), Error> {
-        tracing::warn!(?at, "the journal has lost a synced record, and is cut there");
         let folder = self.folder;
+        let file = segments.get(&at.segment).map_or(folder.dir.clone(), |name| folder.segment(*name));
+        tracing::warn!(file = %file.display(), at.offset, "the journal has lost a synced record, and is cut there");
         // First, so that a crash in between cannot hide the loss.
         folder.reset_mark(Address::MAX)?;
         for (_, name) in segments.range(at.segment..).rev() {
@@ -100,7 +101,7 @@ impl Recovery<'_> {
 
     fn start_of(&self, name: Name) -> Result<Option<Arc<Start>>, Error> {
         let mut reader = Reader::default();
-        let Some(frame) = reader.frame(self.folder, name, 0)? else { return Ok(None) };
+        let Some(frame) = readable(reader.frame(self.folder, name, 0))? else { return Ok(None) };
         // Every version begins with a zero byte and its number.
         let version = frame.body.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |bytes| u32::from_le_bytes(*bytes));
         let owner = match version {
@@ -207,7 +208,12 @@ impl Recovery<'_> {
     }
 
     fn newest_start(&self, segments: &BTreeMap<u32, Name>) -> Result<Option<Arc<Start>>, Error> {
-        segments.values().rev().find_map(|name| self.start_of(*name).transpose()).transpose()
+        let start = segments.values().rev().find_map(|name| self.start_of(*name).transpose()).transpose()?;
+        // A disk that gives nothing at all may only be out of reach, so its journal is not given up.
+        for name in segments.values().filter(|_| start.is_none()) {
+            Reader::default().frame(self.folder, *name, 0)?;
+        }
+        Ok(start)
     }
 
     fn oldest_start(&self, segments: &BTreeMap<u32, Name>, origin: u32) -> Result<(u32, Arc<Start>), Setback> {
@@ -220,10 +226,18 @@ impl Recovery<'_> {
     }
 
     /// Applies frames up to `length` or the first bad one. Of an `indexed` segment only the records matter.
-    fn apply_segment(&self, view: &mut View, name: Name, length: Option<u32>, indexed: bool) -> Result<Address, Error> {
+    fn apply_segment(
+        &self,
+        view: &mut View,
+        name: Name,
+        length: Option<u32>,
+        indexed: bool,
+    ) -> Result<Address, Setback> {
         let (mut reader, mut address) = (Reader::default(), Address::start_of(name.number));
         while length.is_none_or(|length| address.offset < length) {
-            let Some(frame) = reader.frame(self.folder, name, address.offset)? else { break };
+            // What cannot be read may have been synced.
+            let read = readable(reader.frame(self.folder, name, address.offset).map(Some))?;
+            let Some(frame) = read.ok_or(Setback::Lost(address))? else { break };
             match frame.item() {
                 None => break,
                 Some(Item::Start(_) | Item::Block(..)) if indexed => {}

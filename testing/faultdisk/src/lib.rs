@@ -92,6 +92,7 @@ struct Unsynced {
     writes: Vec<Held>,
     /// The file, if it has early appends, and its length before them.
     appended: Option<(Arc<File>, u64)>,
+    unreadable: Range<u64>,
 }
 
 fn write_out(held: &mut Unsynced) -> io::Result<()> {
@@ -148,6 +149,11 @@ impl FaultDisk {
     /// Files cannot be opened for direct I/O, as on a file system that lacks it.
     pub fn set_no_direct_io(&self, on: bool) {
         self.switches.no_direct_io.store(on, SeqCst);
+    }
+
+    /// Reads that touch these bytes fail, as on a bad sector, until the file is removed, replaced or cut short of them.
+    pub fn set_unreadable(&self, path: &Path, bytes: Range<u64>) {
+        self.files.lock().entry(path.into()).or_default().lock().unreadable = bytes;
     }
 
     /// Writes stay in this process's memory until they are synced, so that killing it is a power loss. Turning this
@@ -265,6 +271,9 @@ impl DiskFile for FaultFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let held = self.held.lock();
         let stored = self.file.read_at(offset, buffer)?;
+        if held.unreadable.start.max(offset) < held.unreadable.end.min(offset + stored as u64) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let held_end = held.writes.iter().map(Held::end).max().unwrap_or(0);
         let count = stored.max(held_end.saturating_sub(offset).min(buffer.len() as u64) as usize);
         buffer[stored..count].fill(0);

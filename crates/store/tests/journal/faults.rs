@@ -2,14 +2,17 @@
 
 use std::{fs, io, os::unix::fs::symlink, sync::mpsc, time::Duration};
 
-use tidewater_faultdisk::FaultDisk;
+use tidewater_faultdisk::{FaultDisk, data_files};
 use tidewater_rules::{Record, Slot, VALIDITY_SLOTS};
 use tidewater_store::{Disk, Mode, Notice, Options, OsDisk, Store};
 
 use crate::{
-    close, files, filled, initialised,
+    close, files, filled,
+    folder::{contents, copy_files},
+    initialised,
     model::fragment,
     rig::{Rig, owner, small},
+    surviving,
 };
 
 /// Lets the disk go when a test fails, since closing the store waits for it.
@@ -103,4 +106,40 @@ fn damage_to_any_page_of_a_recent_index_is_mended_at_a_gateways_start() {
             close(&dir, rig, &small());
         }
     }
+}
+
+#[test]
+fn an_unreadable_sector_costs_what_a_garbled_one_does() {
+    let (original, rig, whole, mut rng) = filled(&small(), 400);
+    close(&original, rig, &small());
+    let mut cuts = 0;
+    for (number, file) in data_files(original.path()).unwrap().into_iter().enumerate() {
+        let size = fs::metadata(&file).unwrap().len();
+        for at in [0, size / 2 / 4096 * 4096] {
+            let (dir, disk) = (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), FaultDisk::new());
+            copy_files(original.path(), dir.path());
+            disk.set_unreadable(&dir.path().join(file.file_name().unwrap()), at..at + 512);
+            let (rig, recovered) = Rig::open_on(dir.path(), &Options { check_replay: number % 3 > 0, ..small() }, disk);
+            let model = surviving(&whole.steps, &rig, &recovered);
+            if recovered.votes.is_some() {
+                assert!(whole.matches(&recovered) && whole.votes == recovered.votes, "a loss is hidden");
+            } else {
+                assert!(file.extension().is_none_or(|extension| extension != "idx"), "an index has cost the votes");
+                cuts += 1;
+            }
+            rig.check_reads(&model, &mut rng, true);
+            assert!(rig.sync(&model));
+        }
+    }
+    assert!(cuts > 0);
+}
+
+#[test]
+fn a_journal_that_cannot_be_read_at_all_is_left_as_it_is() {
+    let (dir, rig, ..) = filled(&small(), 200);
+    drop(rig);
+    let (before, disk) = (contents(dir.path()), FaultDisk::new());
+    before.iter().for_each(|(file, _)| disk.set_unreadable(file, 0..u64::MAX));
+    assert!(Store::open(dir.path(), &owner(), small(), disk).is_err());
+    assert!(contents(dir.path()) == before);
 }

@@ -15,11 +15,11 @@ use crate::{
     rig::{owner, small},
 };
 
-fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     data_files(dir).unwrap().into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn copy_files(from: &Path, to: &Path) {
+pub fn copy_files(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for file in data_files(from).unwrap() {
         fs::copy(&file, to.join(file.file_name().unwrap())).unwrap();

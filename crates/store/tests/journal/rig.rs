@@ -31,8 +31,12 @@ pub fn small() -> Options {
 
 impl Rig {
     pub fn open(dir: &Path, options: &Options) -> (Rig, Recovered) {
+        Rig::open_on(dir, options, FaultDisk::new())
+    }
+
+    pub fn open_on(dir: &Path, options: &Options, disk: Arc<FaultDisk>) -> (Rig, Recovered) {
         // A loaded machine's syncs can take seconds.
-        Rig::open_as_given(dir, &Options { patience: Duration::from_secs(3600), ..options.clone() }, FaultDisk::new())
+        Rig::open_as_given(dir, &Options { patience: Duration::from_secs(3600), ..options.clone() }, disk)
     }
 
     pub fn open_as_given(dir: &Path, options: &Options, disk: Arc<FaultDisk>) -> (Rig, Recovered) {
