@@ -2,7 +2,7 @@
 
 use std::{io, path::Path};
 
-use crate::{BLOCK_BYTES, Blocks, DirLock, Disk, Error, Mode};
+use crate::{BLOCK_BYTES, Blocks, DirLock, Disk, Error, Mode, disk::is_lack_of_room};
 
 /// Creates a data folder if need be, locks it, and makes sure that its file system has direct I/O.
 pub fn claim_folder(disk: &dyn Disk, dir: &Path) -> Result<DirLock, Error> {
@@ -14,9 +14,7 @@ pub fn claim_folder(disk: &dyn Disk, dir: &Path) -> Result<DirLock, Error> {
     match write_directly(disk, &dir.join("probe")) {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(Error::NoDirectIo(dir.into())),
         // A full disk must not keep a node from starting.
-        Err(error) if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-            Err(error.into())
-        }
+        Err(error) if !is_lack_of_room(&error) => Err(error.into()),
         _ => Ok(lock),
     }
 }

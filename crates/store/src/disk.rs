@@ -95,6 +95,10 @@ fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |cause| io::Error::new(cause.kind(), FileError { path: path.into(), cause })
 }
 
+pub fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Whether the disk or its file system says that the data asked for is damaged.
 pub fn is_damage(error: &io::Error) -> bool {
     let named = error.get_ref().and_then(|inner| inner.downcast_ref::<FileError>());

@@ -11,7 +11,7 @@ use crate::{
     BLOCK_BYTES, Blocks, DiskFile, Mode, Notice,
     folder::{Name, encode_mark, optional},
     frame::Address,
-    journal::{Journal, Recent, WRITE_OUT_BYTES},
+    journal::{Journal, Recent, State, WRITE_OUT_BYTES},
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -83,15 +83,16 @@ pub struct Flusher {
     tail: Option<Tail>,
     /// Where the first frame goes.
     first: Address,
-    mark: Arc<dyn DiskFile>,
+    /// Opened at the first sync, since a full disk may not let it be created.
+    mark: Option<Arc<dyn DiskFile>>,
     marked: Option<Address>,
     last_sync: Instant,
 }
 
 impl Flusher {
-    pub fn new(journal: Arc<Journal>) -> io::Result<Flusher> {
-        let (mark, first) = (journal.folder.open_mark()?, journal.state.lock().synced);
-        Ok(Flusher { journal, tail: None, first, mark, marked: None, last_sync: Instant::now() })
+    pub fn new(journal: Arc<Journal>) -> Flusher {
+        let first = journal.state.lock().synced;
+        Flusher { journal, tail: None, first, mark: None, marked: None, last_sync: Instant::now() }
     }
 
     pub fn run(mut self) {
@@ -100,7 +101,8 @@ impl Flusher {
             let mut state = journal.state.lock();
             let deadline = if stalled { Instant::now() + RETRY_INTERVAL } else { self.last_sync + SYNC_INTERVAL };
             let (mut due, mut write_at) = (false, None);
-            while !(due || state.closing || state.health.fatal.is_some() || (!stalled && state.wanted.is_some())) {
+            let is_awaited = |state: &State| state.wanted.is_some() || journal.is_full(state);
+            while !(due || state.closing || state.health.fatal.is_some() || (!stalled && is_awaited(&state))) {
                 if write_at.is_some_and(|at| Instant::now() >= at) {
                     break;
                 }
@@ -116,7 +118,8 @@ impl Flusher {
             }
             wanted = state.wanted.take().or(wanted);
             let closing = state.closing;
-            let sync = wanted.is_some() || due || closing || state.unsynced_bytes >= SYNC_BYTES;
+            let sync =
+                wanted.is_some() || due || closing || journal.is_full(&state) || state.unsynced_bytes >= SYNC_BYTES;
             let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
@@ -175,12 +178,16 @@ impl Flusher {
         // The mark only has to be a lower bound, so it is left to the page cache. But recovery may have left one that
         // says "records were lost", which has to be gone for good before any sync counts.
         self.journal.busy_with(self.journal.folder.mark());
-        self.mark.write_at(0, &encode_mark(synced))?;
+        let mark = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
+        let mark = self.mark.insert(mark);
+        mark.write_at(0, &encode_mark(synced))?;
         if self.marked.is_none() {
-            self.mark.sync()?;
+            mark.sync()?;
+            self.journal.folder.sync()?;
         }
         let mut state = self.journal.state.lock();
         state.mark_synced(synced);
+        self.journal.wake_appender.notify_all();
         if self.marked.replace(synced).is_none_or(|before| before.segment < synced.segment) {
             self.journal.request_upkeep(&mut state);
         }

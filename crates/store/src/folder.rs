@@ -7,7 +7,11 @@ use std::{
     sync::Arc,
 };
 
-use crate::{Disk, DiskFile, Error, Mode, disk::is_damage, frame::Address};
+use crate::{
+    BLOCK_BYTES, Disk, DiskFile, Error, Mode,
+    disk::{is_damage, is_lack_of_room},
+    frame::Address,
+};
 
 /// Identifies a segment file and its index. The salt seeds their checksums, so that neither what a reused file held
 /// before nor a user's payload can pass for a frame.
@@ -75,6 +79,16 @@ impl Folder {
         self.remove(&self.segment(name)).map(drop)
     }
 
+    /// Frees what lies past the end of a finished segment, such as the rest of a larger file that it has reused.
+    pub fn trim(&self, name: Name, length: u32) -> io::Result<()> {
+        let (path, needed) = (self.segment(name), u64::from(length).next_multiple_of(BLOCK_BYTES as u64));
+        // Opening a deleted file to write would hide that it is gone.
+        if self.disk.open(&path, Mode::Read)?.size()? > needed {
+            self.disk.open(&path, Mode::Write)?.set_size(needed)?;
+        }
+        Ok(())
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.disk.sync_dir(&self.dir)
     }
@@ -86,8 +100,21 @@ impl Folder {
         Ok(mark.filter(|(_, checksum)| *checksum == crc32fast::hash(&bytes[..8])).map(|(address, _)| address))
     }
 
-    pub fn reset_mark(&self, synced: Address) -> io::Result<()> {
-        self.disk.replace(&self.mark(), &encode_mark(synced))
+    /// Says whether there was room for it, since a full disk must not keep a node from starting.
+    pub fn reset_mark(&self, synced: Address) -> io::Result<bool> {
+        match self.disk.replace(&self.mark(), &encode_mark(synced)) {
+            Err(error) if is_lack_of_room(&error) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Leaves word that records were lost. The lack of a mark says so too, and needs no room.
+    pub fn mark_loss(&self) -> io::Result<()> {
+        if !self.reset_mark(Address::MAX)? {
+            self.remove(&self.mark())?;
+            self.sync()?;
+        }
+        Ok(())
     }
 
     pub fn open_mark(&self) -> io::Result<Arc<dyn DiskFile>> {

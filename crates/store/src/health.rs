@@ -8,13 +8,28 @@ use crate::{Notice, journal::Journal};
 
 /// The time is counted in looks, so that a pause of the whole process is not held against the disk.
 const LOOKS_PER_PATIENCE: u32 = 8;
+/// A disk that is only slow for a moment must not stop the node, so it gets this many looks.
+const HUNG_LOOKS: u32 = 5 * LOOKS_PER_PATIENCE;
 
 #[derive(Default)]
 pub struct Health {
     /// The file that the writer's thread is waiting for, and how many looks have found it so.
     busy: Option<(PathBuf, u32)>,
     stall: Option<String>,
+    /// The last attempt to write has ended in an error.
+    failing: bool,
     pub fatal: Option<String>,
+}
+
+impl Health {
+    pub fn is_stalled(&self) -> bool {
+        self.stall.is_some()
+    }
+
+    /// Whether waiting for the disk can be expected to end.
+    pub fn is_working(&self) -> bool {
+        !self.failing && self.fatal.is_none() && self.busy.as_ref().is_none_or(|(_, looks)| *looks <= HUNG_LOOKS)
+    }
 }
 
 /// What the listener has heard.
@@ -33,6 +48,7 @@ impl Journal {
     /// The writer's thread has done what it had to, or has failed.
     pub fn flushed(&self, failure: Option<String>) {
         let mut state = self.state.lock();
+        state.health.failing = failure.is_some();
         (state.health.busy, state.health.stall) = (None, failure);
         drop(state);
         self.report();
@@ -45,8 +61,9 @@ impl Journal {
         self.report();
     }
 
-    /// Tells the listener what has changed since it last heard, or since the start.
+    /// Tells an append that waits, and the listener, what has changed since they last heard.
     pub fn report(&self) {
+        self.wake_appender.notify_all();
         let (told, Some(listener)) = (&mut *self.told.lock(), self.listener.get()) else { return };
         let (stall, fatal) = {
             let health = &self.state.lock().health;

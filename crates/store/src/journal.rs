@@ -142,6 +142,7 @@ pub struct Journal {
     pub wake_writer: Condvar,
     pub wake_upkeep: Condvar,
     pub wake_watch: Condvar,
+    pub wake_appender: Condvar,
     pub lengths: watch::Sender<Lengths>,
     pub listener: OnceLock<Listener>,
     /// Locked before `state`, and held while the listener runs, so that it hears things in order.
@@ -162,11 +163,16 @@ impl Journal {
             wake_writer: Condvar::new(),
             wake_upkeep: Condvar::new(),
             wake_watch: Condvar::new(),
+            wake_appender: Condvar::new(),
             listener: OnceLock::new(),
             told: Mutex::default(),
             waiting_blocks: Mutex::default(),
             block_trees: Mutex::default(),
         }
+    }
+
+    pub fn is_full(&self, state: &State) -> bool {
+        state.unsynced_bytes > self.options.max_unsynced_bytes
     }
 
     pub fn append(&self, item: Item) {
@@ -177,16 +183,25 @@ impl Journal {
 
     fn try_append(&self, item: Item) -> Result<(), String> {
         let frame_bytes = item.frame_bytes();
-        let state = &mut *self.state.lock();
-        let needless = matches!(&item, Item::Record(record) if !state.view.needs(record));
-        if needless || state.closing || state.health.fatal.is_some() {
+        let state = &mut self.state.lock();
+        if matches!(&item, Item::Record(record) if !state.view.needs(record)) {
+            return Ok(());
+        }
+        // A block always has room: it comes on threads that must not wait, and only after the records that it settles.
+        let lacks_room = |state: &State| matches!(item, Item::Record(_)) && self.is_full(state);
+        while lacks_room(state) && state.health.is_working() {
+            self.wake_writer.notify_one();
+            self.wake_appender.wait(state);
+        }
+        let state = &mut **state;
+        if state.closing || state.health.fatal.is_some() {
             return Ok(());
         }
         let (bound, dir) = (self.options.max_unsynced_bytes, self.folder.dir.display());
         let refusal = if frame_bytes > MAX_FRAME_BYTES {
             Some(format!("a record of {frame_bytes} bytes is too large for the journal"))
         } else {
-            (state.unsynced_bytes > bound)
+            lacks_room(state)
                 .then(|| format!("more than {bound} bytes are waiting for {dir}, whose disk is full, broken or hung"))
         };
         if let Some(reason) = refusal {

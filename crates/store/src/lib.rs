@@ -1,6 +1,6 @@
 //! A node's journal, and the readers' view of the log.
 //!
-//! A [`Writer`] appends records without blocking, and a [`Log`] shows them at once. One thread writes and syncs the
+//! A [`Writer`] appends records, as a rule without blocking, and a [`Log`] shows them at once. One thread writes and syncs the
 //! segment files; another indexes and prunes them; a third times the first.
 //! `docs/storage.md` describes the files and what recovery does.
 
@@ -17,6 +17,7 @@ mod journal;
 mod log;
 mod presence;
 mod recover;
+mod retention;
 mod types;
 mod upkeep;
 mod view;
@@ -87,7 +88,7 @@ impl Store {
             return Err(Error::NoOwner);
         }
         let (journal, recovered) = recovery.run()?;
-        let (flusher, kept) = (Flusher::new(journal.clone())?, journal.clone());
+        let (flusher, kept) = (Flusher::new(journal.clone()), journal.clone());
         let mut writer = Writer { journal: journal.clone(), threads: Vec::new(), _lock: lock };
         writer.threads.push(thread::Builder::new().name("store-write".into()).spawn(|| flusher.run())?);
         writer.threads.push(thread::Builder::new().name("store-upkeep".into()).spawn(|| upkeep::run(kept))?);
@@ -104,7 +105,7 @@ fn lock(dir: &Path, disk: Arc<dyn Disk>) -> Result<(Folder, DirLock), Error> {
 
 fn sync_new_segment(journal: Arc<Journal>) -> Result<(), Error> {
     let (end, _) = journal.state.lock().end_block();
-    Ok(Flusher::new(journal)?.flush(end, true)?)
+    Ok(Flusher::new(journal).flush(end, true)?)
 }
 
 /// The appending end of a journal. Dropping it makes one last attempt to sync.
@@ -121,6 +122,7 @@ impl Writer {
         self.journal.report();
     }
 
+    /// Past [`Options::max_unsynced_bytes`] it waits for the disk, unless that fails or hangs.
     pub fn append(&self, record: Record) {
         self.journal.append(Item::Record(record));
     }

@@ -3,7 +3,7 @@
 //! Any prefix of the journal is a state that the node was once in. So recovery has one answer to damage that it
 //! cannot do without: cut the journal there, and try again.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use tidewater_rules::{Certificate, Recovered, Votes};
 
@@ -75,7 +75,7 @@ impl Recovery<'_> {
         let file = segments.get(&at.segment).map_or(folder.dir.clone(), |name| folder.segment(*name));
         tracing::warn!(file = %file.display(), at.offset, "the journal has lost a synced record, and is cut there");
         // First, so that a crash in between cannot hide the loss.
-        folder.reset_mark(Address::MAX)?;
+        folder.mark_loss()?;
         for (_, name) in segments.range(at.segment..).rev() {
             if name.number == at.segment && at.offset > 0 {
                 folder.remove_index(*name)?;
@@ -128,7 +128,12 @@ impl Recovery<'_> {
             match mark {
                 Some(mark) if mark <= end => {}
                 Some(Address::MAX) => view.votes = None,
-                _ => return Err(Setback::Lost(end)),
+                Some(_) => return Err(Setback::Lost(end)),
+                None => {
+                    tracing::warn!(file = %folder.mark().display(), "missing or damaged, so records may have been lost");
+                    folder.mark_loss()?;
+                    view.votes = None;
+                }
             }
             for name in segments.split_off(&(end.segment + 1)).into_values() {
                 folder.remove_segment(name)?;
@@ -137,11 +142,8 @@ impl Recovery<'_> {
             self.shorten(segments[&end.segment], end.offset.next_multiple_of(BLOCK_BYTES as u32))?;
             folder.sync()?;
             if mark.is_some_and(|mark| mark < end) {
-                // The node now relies on all that it has found. A full disk must not keep it from starting, though.
-                match folder.reset_mark(end) {
-                    Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
-                    outcome => outcome?,
-                }
+                // The node now relies on all that it has found.
+                folder.reset_mark(end)?;
             }
             (view, end)
         };

@@ -25,7 +25,7 @@ pub struct Options {
     pub retain_bytes: u64,
     /// Memory for recent records, which are read without the disk.
     pub cache_bytes: usize,
-    /// Memory for records that the disk has not synced yet. Passing it is fatal.
+    /// Memory for records that the disk has not synced yet. Passing it is fatal if the disk fails or hangs.
     pub max_unsynced_bytes: usize,
     /// The size at which a new segment file is started: 1 GiB at most.
     pub segment_bytes: u32,

@@ -2,8 +2,6 @@
 
 use std::{io, sync::Arc, time::Instant};
 
-use tidewater_rules::VALIDITY_SLOTS;
-
 use crate::{
     Log,
     folder::optional,
@@ -54,6 +52,7 @@ fn write_indexes(journal: &Journal) -> io::Result<()> {
         let Some(fresh) = copy_rows(journal, &span) else { continue };
         let rows: Vec<Row> = fresh.iter().map(|fresh| fresh.row).collect();
         let bytes = index::build(name, &span, &rows, fresh.iter().flat_map(|fresh| fresh.prints.iter().copied()));
+        journal.folder.trim(name, span.length)?;
         journal.folder.disk.replace(&journal.folder.index(name), &bytes)?;
 
         let mut state = journal.state.lock();
@@ -87,33 +86,21 @@ fn copy_rows(journal: &Journal, span: &Span) -> Option<Vec<FreshRow>> {
     Some(rows)
 }
 
-/// How many of the oldest spans can go. It judges by the newest index, which a crash cannot take back.
-fn expired(view: &View, retain_bytes: u64) -> usize {
-    let Some(newest) = view.indexed.back() else { return 0 };
-    let settled = || view.indexed.iter().take_while(|span| span.to.rows <= newest.settled.rows);
-    let mut kept: u64 = settled().map(|span| u64::from(span.length)).sum();
-    let is_spare = |span: &&Arc<Span>| {
-        kept -= u64::from(span.length);
-        kept >= retain_bytes && span.to.header.slot.saturating_add(VALIDITY_SLOTS) < newest.to.header.slot
-    };
-    settled().take_while(is_spare).count()
-}
-
 fn prune(journal: &Journal) -> io::Result<()> {
     let folder = &journal.folder;
     let mut state = journal.state.lock();
-    if state.synced <= Address::start_of(state.view.origin.segment) {
-        return Ok(());
-    }
-    let count = expired(&state.view, journal.options.retain_bytes);
-    state.view.indexed.drain(..count);
-    let needless: Vec<_> = state.segments.range(..state.view.oldest_span().resume).map(|(_, name)| *name).collect();
+    let (needed, stalled) = (state.expire(journal.options.retain_bytes), state.health.is_stalled());
+    let needless: Vec<_> = state.segments.range(..needed).map(|(_, name)| *name).collect();
     drop(state);
     for name in needless {
         // Overwriting a file needs no new blocks, which makes its syncs faster. This replaces any earlier spare.
         folder.remove_index(name)?;
         optional(folder.disk.rename(&folder.segment(name), &folder.spare()))?;
         journal.state.lock().segments.remove(&name.number);
+    }
+    if stalled {
+        // The segment being written may need its room.
+        optional(folder.disk.remove(&folder.spare()))?;
     }
     Ok(())
 }

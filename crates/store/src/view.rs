@@ -29,6 +29,8 @@ pub struct View {
     /// What new segments are marked with.
     pub owner: Hash,
     pub origin: Origin,
+    /// The oldest segment that a restart needs until the origin is on disk.
+    pub needed_before_origin: u32,
     pub votes: Option<Votes>,
     pub checkpoint: Arc<Certificate>,
     /// The fragments above the checkpoint, on any branch. Here a row's `bytes` is its own size.
@@ -82,6 +84,7 @@ impl View {
         View {
             owner: start.owner,
             origin: start.origin,
+            needed_before_origin: 0,
             votes: start.votes.clone(),
             checkpoint: start.checkpoint.clone(),
             staged: HashMap::new(),
@@ -161,6 +164,7 @@ impl View {
 
     fn restart(&mut self, segment: u32, start: &Start) {
         let old = std::mem::replace(self, View::new(segment, start));
+        self.needed_before_origin = old.least_to_recover();
         (self.staged, self.witnessed, self.generation) = (old.staged, old.witnessed, old.generation + 1);
         (self.rewinds, self.rewound_to) = (old.rewinds, old.rewound_to);
         self.forget_final();

@@ -34,6 +34,7 @@ struct Switches {
     slow: AtomicBool,
     hung: AtomicBool,
     full: AtomicBool,
+    over_quota: AtomicBool,
     volatile: AtomicBool,
     failing_syncs: AtomicBool,
     garbling: AtomicBool,
@@ -54,6 +55,9 @@ impl Switches {
     }
 
     fn need_space(&self) -> io::Result<()> {
+        if self.over_quota.load(SeqCst) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         if self.full.load(SeqCst) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
@@ -133,6 +137,11 @@ impl FaultDisk {
     /// Writing, and creating or growing a file, fail for lack of space.
     pub fn set_full(&self, on: bool) {
         self.switches.full.store(on, SeqCst);
+    }
+
+    /// Like [`FaultDisk::set_full`], with the error of a quota.
+    pub fn set_over_quota(&self, on: bool) {
+        self.switches.over_quota.store(on, SeqCst);
     }
 
     /// Syncs of files fail. On a volatile disk they also drop the writes that they covered, as Linux may.

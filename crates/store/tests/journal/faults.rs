@@ -10,7 +10,7 @@ use crate::{
     close, files, filled,
     folder::{contents, copy_files},
     initialised,
-    model::fragment,
+    model::{Step, fragment},
     rig::{Rig, owner, small},
     surviving,
 };
@@ -142,4 +142,24 @@ fn a_journal_that_cannot_be_read_at_all_is_left_as_it_is() {
     before.iter().for_each(|(file, _)| disk.set_unreadable(file, 0..u64::MAX));
     assert!(Store::open(dir.path(), &owner(), small(), disk).is_err());
     assert!(contents(dir.path()) == before);
+}
+
+#[test]
+fn records_that_outrun_a_working_disk_wait_for_it() {
+    let options = Options { max_unsynced_bytes: 100_000, segment_bytes: 1 << 20, ..small() };
+    let (dir, rig, mut model, mut rng) = filled(&options, 0);
+    rig.disk.set_slow(true);
+    let mut last = fragment(&mut rng, &model.origin, Slot(1), 100);
+    for _ in 0..20 {
+        rig.writer.append(Record::Fragment(last.clone()));
+        model.apply(Step::Record(Record::Fragment(last.clone())));
+        last = fragment(&mut rng, last.header(), Slot(1), 100);
+    }
+    // Four times the limit has gone in. The disk is volatile, so a fragment in the file has been synced.
+    let Step::Record(Record::Fragment(early)) = &model.steps[10] else { unreachable!() };
+    let (bytes, entry) = (fs::read(files(&dir, "log").last().unwrap()).unwrap(), &early.entries().bytes()[..57]);
+    assert!(bytes.windows(entry.len()).any(|window| window == entry));
+    assert!(rig.sync(&model));
+    drop(rig);
+    assert!(model.matches(&Rig::open(dir.path(), &options).1));
 }

@@ -4,6 +4,7 @@ mod faults;
 mod folder;
 mod model;
 mod rig;
+mod room;
 
 use std::{fs, path::PathBuf, sync::Arc};
 
