@@ -173,6 +173,10 @@ impl Parents {
         }
     }
 
+    pub fn lacks_one(&self) -> bool {
+        self.feeds.iter().any(|feed| feed.parent.is_none())
+    }
+
     pub fn depth(&self) -> usize {
         self.all().map(|parent| parent.path.len()).max().unwrap_or(0)
     }
@@ -344,7 +348,12 @@ impl Parents {
         {
             return Some(io.dial(*known));
         }
-        let mut gateways = Vec::from_iter(entries.gateways[usize::from(stripe)].iter().copied().filter(fit));
+        let feeders = &entries.gateways[usize::from(stripe)];
+        let mut gateways = Vec::from_iter(feeders.iter().copied().filter(fit));
+        // A stripe may have no more gateways than a search remembers, and only asking makes it forget.
+        if gateways.is_empty() && !eager {
+            gateways.clone_from(feeders);
+        }
         if search.tries < NEAR_TRIES {
             entries.zones.keep_nearest(&mut gateways);
         }

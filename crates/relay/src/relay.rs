@@ -299,6 +299,9 @@ impl Relay {
         self.bundles.retain_slots(|slot| present.is_near(slot));
         self.children.expire(io.read_until());
         self.sample.tick(io, &self.gateways);
+        if !self.gateways.seated() {
+            self.sample.call_seeds(io, self.parents.lacks_one());
+        }
         self.sample.announce(io, &self.gateways, self.parents.keys());
         if self.gateways.seated() {
             for stripe in 0..STRIPES {

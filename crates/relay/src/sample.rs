@@ -28,6 +28,8 @@ const MAX_CANDIDATES: usize = 16;
 const MEET: u64 = 4_000 * MS;
 const MEET_SOON: u64 = 300 * MS;
 const YOUNG_MEETINGS: usize = 12;
+/// A follower that lacks a parent or a gateway greets one of its absent seeds this often.
+const SEED: u64 = 2_000 * MS;
 /// One member is checked in each such period, and dropped if it has not answered after `ANSWER`.
 const CHECK: u64 = 500 * MS;
 const ANSWER: u64 = 1_000 * MS;
@@ -52,6 +54,8 @@ pub(crate) struct Sample {
     /// Followers heard of but not from.
     candidates: VecDeque<Contact>,
     seeds: Vec<Contact>,
+    seed_turn: usize,
+    seed_at: u64,
     /// Greetings that have no answer yet, and when each was sent.
     pending: Vec<(PublicKey, u64)>,
     meetings: usize,
@@ -177,6 +181,20 @@ impl Sample {
         }
         if io.now >= self.meet_at {
             self.meet(io, gateways);
+        }
+    }
+
+    /// Greets the absent seeds in turn. A sample that is not empty may hold only followers that are cut off too.
+    pub fn call_seeds(&mut self, io: &mut Io, lacks_a_parent: bool) {
+        if io.now < self.seed_at || !(lacks_a_parent || self.count(Origin::Gateway) == 0) {
+            return;
+        }
+        self.seed_at = io.now + SEED + io.read_delay;
+        let absent = Vec::from_iter(self.seeds.iter().copied().filter(|seed| !self.contains(&seed.key)));
+        if let Some(at) = self.seed_turn.checked_rem(absent.len()) {
+            self.seed_turn = self.seed_turn.wrapping_add(1);
+            let key = io.dial(absent[at]);
+            self.greet(io, key, true);
         }
     }
 

@@ -95,3 +95,37 @@ fn hearsay_moves_no_gateway_and_strangers_cause_no_dialling() {
     assert!(matches!(seen.sent[..], [(to, Message::Subscribe { .. })] if to == gateway) && seen.dialled.is_empty());
     assert!((0..50).all(|_| bench.wait(100).dialled.is_empty()));
 }
+
+#[test]
+fn a_search_goes_on_after_it_has_asked_every_gateway_of_its_stripe() {
+    for gateways in [8, 20, 27, 34, 64] {
+        let mut bench = Bench::within(100, schedule_of(gateways));
+        (0..150).for_each(|_| drop(bench.wait(100)));
+        for _ in 0..10 {
+            for (gateway, stripe, _) in bench.wait(100).subscriptions() {
+                bench.tell(gateway, Message::Accept { stripe, path: Vec::new() });
+            }
+        }
+        assert_eq!(bench.relay.stats().parents, 5, "a second after a cut, with {gateways} gateways");
+    }
+}
+
+#[test]
+fn a_follower_without_parents_greets_its_seed_again_though_it_has_other_peers() {
+    let (mut bench, seed, neighbour) = (Bench::new(100), key(101).public(), key(102).public());
+    bench.relay.set_seeds(&[(seed, ADDRESS)]);
+    bench.tell(neighbour, Message::Hello { introduce: true });
+    let mut greetings_in_ten_seconds = || {
+        let mut greetings = 0;
+        for (to, message) in (0..100).flat_map(|_| {
+            let sent = bench.wait(100).sent;
+            bench.tell(neighbour, Message::Peers { contacts: Vec::new() });
+            sent
+        }) {
+            greetings += usize::from(to == seed && matches!(message, Message::Hello { .. }));
+        }
+        greetings
+    };
+    greetings_in_ten_seconds();
+    assert!((3..=10).contains(&greetings_in_ten_seconds()));
+}
