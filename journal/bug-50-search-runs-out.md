@@ -26,4 +26,5 @@ A follower that finds no place sends two small messages a second for each stripe
 ## Tests
 
 `a_search_goes_on_after_it_has_asked_every_gateway_of_its_stripe`, with 8 to 64 gateways, in `crates/relay/src/tests/trees.rs`, seen to fail without
-the fix. CASE
+the fix.
+The case passes with and without `--control`.

@@ -22,4 +22,5 @@ One greeting every 2 s from such a follower. Others send nothing more.
 
 ## Tests
 
-`a_follower_without_parents_greets_its_seed_again_though_it_has_other_peers`, in `crates/relay/src/tests/trees.rs`, seen to fail without the fix. CASE
+`a_follower_without_parents_greets_its_seed_again_though_it_has_other_peers`, in `crates/relay/src/tests/trees.rs`, seen to fail without the fix.
+The case passes with and without `--control`.

@@ -24,5 +24,5 @@ Two listings of the folder at each start. No format changes.
 
 ## Tests
 
-`a_gateway_and_a_replica_refuse_each_others_folder`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the released program. It covers
+`a_gateway_and_a_replica_refuse_each_others_folder`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the program before the fix. It covers
 `init` and a folder with both kinds too. The case passes with and without `--control`.

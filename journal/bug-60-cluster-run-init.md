@@ -26,6 +26,6 @@ could take the first one's `/readyz` for its own. Both lock each node's log befo
 
 ## Tests
 
-`a_replaced_host_is_not_initialised_again`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the released program. The lock is in
+`a_replaced_host_is_not_initialised_again`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the program before the fix. The lock is in
 `a_host_runs_its_nodes_with_its_own_program_and_only_once`, which on that program fails before it gets there. The case passes with and without
 `--control`.

@@ -28,5 +28,5 @@ SIGTERM to either command can take as long as `drain_timeout_ms`, 10 s by defaul
 
 ## Tests
 
-`a_host_passes_on_the_signal_that_it_gets`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the released program. SIGHUP has no test.
+`a_host_passes_on_the_signal_that_it_gets`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the program before the fix. SIGHUP has no test.
 The case passes with and without `--control`.

@@ -21,5 +21,5 @@ suggestion, would have left the upgrade undone.
 
 ## Tests
 
-`a_host_runs_its_nodes_with_its_own_program_and_only_once`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the released program. The
+`a_host_runs_its_nodes_with_its_own_program_and_only_once`, in `crates/tidewater/tests/cluster/hosts.rs`, seen to fail on the program before the fix. The
 case passes with and without `--control`. It ran with the program of 7de8819 as the earlier one.
