@@ -27,13 +27,11 @@ impl Locator {
         let address_of = |name: &str| {
             shared.names.known(name).into_iter().min_by_key(|found| found.is_ipv4() != self.local.is_ipv4())
         };
-        shared.peers.set_gateways(shared.network(), &schedule, address_of, shared.gateway);
+        let gateways = shared.peers.set_gateways(shared.network(), &schedule, address_of, shared.gateway);
         let seeds = self.seeds.iter().filter_map(|seed| Some((seed.key, address_of(&seed.address)?)));
         shared.relay.give(Job::Seeds(seeds.collect()));
 
-        let members =
-            schedule.epochs().flat_map(|epoch| &epoch.members).filter_map(|member| schedule.member(member.id));
-        let mut in_use: HashSet<&str> = members.map(|member| &*member.address).collect();
+        let mut in_use: HashSet<&str> = gateways.iter().map(String::as_str).collect();
         in_use.extend(schedule.genesis().ledger.iter().map(|replica| &*replica.address));
         in_use.extend(self.seeds.iter().map(|seed| &*seed.address));
         shared.names.retain(|name| in_use.contains(name));

@@ -23,10 +23,18 @@ struct Followers {
 pub struct Peers {
     /// Each member of a current epoch, with the address that the network has for it.
     gateways: RwLock<BTreeMap<PublicKey, Option<SocketAddr>>>,
+    /// The addresses in the ledger's latest block, which are newer than those of any epoch.
+    registered: Mutex<BTreeMap<PublicKey, String>>,
     followers: Mutex<Followers>,
 }
 
 impl Peers {
+    /// Says whether that changes anything.
+    pub fn set_registered(&self, addresses: BTreeMap<PublicKey, String>) -> bool {
+        let mut registered = self.registered.lock();
+        std::mem::replace(&mut *registered, addresses) != *registered
+    }
+
     pub fn gateways(&self) -> Vec<PublicKey> {
         self.gateways.read().keys().copied().collect()
     }
@@ -36,24 +44,27 @@ impl Peers {
     }
 
     /// Follows the members of the schedule's epochs. A gateway keeps its links to them `warm`. One for which
-    /// `address_of` has no answer stays where it was, and can still dial in.
+    /// `address_of` has no answer stays where it was, and can still dial in. Returns the addresses in use.
     pub fn set_gateways(
         &self,
         network: &Network,
         schedule: &Schedule,
         address_of: impl Fn(&str) -> Option<SocketAddr>,
         warm: bool,
-    ) {
+    ) -> Vec<String> {
+        // Held throughout, so that a call with older addresses cannot end after one with newer.
+        let registered = self.registered.lock();
         let ids: BTreeSet<_> = schedule.epochs().flat_map(|epoch| &epoch.members).map(|member| member.id).collect();
         let members = ids.into_iter().filter_map(|id| schedule.member(id));
-        let members: BTreeMap<_, _> = members.map(|member| (member.key, &member.address)).collect();
+        let members: BTreeMap<_, _> =
+            members.map(|member| (member.key, registered.get(&member.key).unwrap_or(&member.address))).collect();
         let gone: Vec<_> = self.gateways.write().extract_if(.., |key, _| !members.contains_key(key)).collect();
         // A gateway that has left may still be talking to this node, so its link stays, as a follower's.
         for (key, _) in gone {
             network.set_priority(key, false);
             self.remember(network, key);
         }
-        for (key, name) in members {
+        for (&key, name) in &members {
             let known = self.gateways.read().get(&key).copied();
             let address = address_of(name).or(known.flatten());
             if known != Some(address) {
@@ -64,6 +75,7 @@ impl Peers {
                 network.set_priority(key, warm);
             }
         }
+        members.into_values().cloned().collect()
     }
 
     /// Takes another node's word for where a follower is. It never moves a gateway.

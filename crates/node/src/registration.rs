@@ -1,17 +1,20 @@
-//! Keeps a gateway's own stake and standing at hand, so that its status shows them while the ledger is out of reach.
+//! A gateway's copy of the ledger's registry: its own stake and standing, which its status shows while the ledger is out of
+//! reach, and the other gateways' addresses, which epochs bring only a minute later.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewater_client::wire::Registration;
-use tidewater_inbox::{Key, Query, Standing};
-use tidewater_ledger_client::{Client, Error};
-use tidewater_rules::PublicKey;
+use tidewater_inbox::{Gateway, Query, Standing};
+use tidewater_ledger_client::Client;
 use tidewater_settle::Settler;
 use tokio::time::sleep;
 
+use crate::Core;
+
 /// The ledger is asked this often at most, and only after a new block.
 const CHECK_EVERY: Duration = Duration::from_secs(3);
+const BLOCK_POLL: Duration = Duration::from_millis(100);
 
 /// `None` until a block has listed the gateway's key. Clones share it.
 #[derive(Clone, Default)]
@@ -22,35 +25,35 @@ impl OwnRegistration {
         *self.0.lock()
     }
 
-    pub async fn follow(self, key: PublicKey, ledger: Client, settler: Settler) {
+    pub async fn follow(self, core: Core, ledger: Client, settler: Settler) {
         let mut read_at_height = 0;
         loop {
-            let (height, before) = (settler.status().height, self.get());
-            // The settler logs a ledger that cannot be reached.
-            if height > read_at_height
-                && let Ok(now) = read(key, &ledger, before).await
+            while settler.status().height <= read_at_height {
+                sleep(BLOCK_POLL).await;
+            }
+            // The settler logs a ledger that cannot be reached. A replica that is behind must not undo a move.
+            if let Ok(Some((block, page))) = ledger.query(Query::GATEWAYS).await
+                && block.value.height > read_at_height
             {
-                log_change(before, now);
+                read_at_height = block.value.height;
+                // A key that has left may register again, under a later id.
+                let own = page.gateways.iter().rfind(|gateway| gateway.member.key == core.shared.me);
+                let now = own.map(|own| registration(own, read_at_height));
+                log_change(self.get(), now);
                 *self.0.lock() = now;
-                read_at_height = height;
+                let addresses = page.gateways.into_iter().map(|gateway| (gateway.member.key, gateway.member.address));
+                if core.shared.peers.set_registered(addresses.collect()) {
+                    core.locate_peers();
+                }
             }
             sleep(CHECK_EVERY).await;
         }
     }
 }
 
-async fn read(key: PublicKey, ledger: &Client, known: Option<Registration>) -> Result<Option<Registration>, Error> {
-    // A key that has left may register again, under a new id.
-    let id = known.filter(|known| known.standing == Standing::Active).map(|known| Key::Gateway(known.id));
-    let query = id.map_or(Query::GATEWAYS, |id| Query { first: id, last: id });
-    let Some((block, page)) = ledger.query(query).await? else { return Ok(None) };
-    Ok(page.gateways.into_iter().rfind(|gateway| gateway.member.key == key).map(|gateway| Registration {
-        id: gateway.member.id,
-        stake: gateway.stake,
-        standing: gateway.standing,
-        unlock_height: gateway.unlock_height,
-        height: block.value.height,
-    }))
+fn registration(gateway: &Gateway, height: u64) -> Registration {
+    let Gateway { stake, standing, unlock_height, .. } = *gateway;
+    Registration { id: gateway.member.id, stake, standing, unlock_height, height }
 }
 
 fn log_change(before: Option<Registration>, now: Option<Registration>) {

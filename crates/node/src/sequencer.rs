@@ -153,7 +153,7 @@ fn start(
     tokio::spawn(clock_watch::watch(move || timekeeper.clock_offsets()));
     let registration = OwnRegistration::default();
     if gateway {
-        tokio::spawn(registration.clone().follow(me, ledger.clone(), settler.clone()));
+        tokio::spawn(registration.clone().follow(core.clone(), ledger.clone(), settler.clone()));
         tokio::spawn(attendance::log_changes(core.shared.clone()));
     }
     let first_height = Arc::default();

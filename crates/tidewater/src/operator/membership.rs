@@ -8,7 +8,7 @@ use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_rules::{PublicKey, SecretKey, Slot, naming::zone_among};
 
-use super::NodeArgs;
+use super::{NodeArgs, moving};
 use crate::supervisor::until_interrupted;
 
 #[derive(clap::Args)]
@@ -144,7 +144,9 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             (action, effect)
         }
         Update { addresses: Addresses { address, api }, .. } => {
-            (Action::ChangeAddress { address, api }, "Peers use the new addresses once the next epoch is published.")
+            retry.place(&ledger, &key, Action::ChangeAddress { address: address.clone(), api }).await?;
+            println!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
+            return moving::until_listed(&ledger, key.public(), &address).await;
         }
         Leave(_) => (Action::Leave, "Keep the node running until `gateway show` gives an unlock_height."),
         Rejoin(_) => (Action::Rejoin, "It is a candidate for the next epoch to be published."),

@@ -6,6 +6,7 @@ mod founders;
 mod founding;
 mod hosts;
 mod membership;
+mod moving;
 mod sign_off;
 
 use std::path::{Path, PathBuf};

@@ -3,7 +3,7 @@
 use std::{fs, os::unix::process::CommandExt, path::Path};
 
 use rustix::process::{Pid, Signal, getpgid};
-use tidewater_node::cluster::{Cluster, NodeEntry};
+use tidewater_node::cluster::{Cluster, NodeEntry, Ports};
 
 use crate::harness::*;
 
@@ -107,4 +107,29 @@ async fn a_host_runs_its_nodes_with_its_own_program_and_only_once() {
     list(&bench, &["gateway-0"], "false");
     let _host = run_host(&bench).await;
     refused(bench.folder.path(), RUN, "is running gateway-0").await;
+}
+
+#[tokio::test]
+async fn gateways_that_have_both_moved_find_each_other_before_the_next_epoch() {
+    let mut bench = Bench::planned(8, 0, |plan| plan.genesis.epoch_slots = 10_000);
+    bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
+    let (ports, dir) = (Ports::claim(2).unwrap(), bench.folder.path().to_owned());
+    for (name, port) in ["gateway-0", "gateway-1"].into_iter().zip(ports.list()) {
+        let (node, address) = (bench.node(name).clone(), format!("127.0.0.1:{port}"));
+        ready(&node.api).await;
+        bench.stop(name, Signal::TERM).await;
+        fs::write(&node.config, fs::read_to_string(&node.config).unwrap().replace(&node.address, &address)).unwrap();
+        let config = format!("--config nodes/{name}/config.toml");
+        succeeds(&dir, &format!("gateway update {config} --address {address} --api {}", node.api));
+        bench.restart(name);
+    }
+    let api = &bench.node("gateway-1").api;
+    let hears = async || {
+        ready(api).await;
+        let status = succeeds(&dir, &format!("status --node {api}"));
+        let is_heard =
+            |line: &str| line.starts_with("peer") && line.contains("gateway-0") && line.contains("up, heard");
+        status.lines().any(is_heard).then_some(())
+    };
+    eventually("the second hears the first", hears).await;
 }
