@@ -446,6 +446,7 @@ impl Shared {
             loop {
                 let metrics = raft.metrics().borrow_watched().clone();
                 metrics.running_state.map_err(io::Error::other)?;
+                self.views.mismatch.borrow().clone().map_or(Ok(()), Err)?;
                 let stalled = watch.check(metrics.last_applied, metrics.local_committed);
                 if self.stalled.swap(stalled, Relaxed) != stalled && stalled {
                     tracing::error!("the disk does not answer, so this replica leaves the lead to others");

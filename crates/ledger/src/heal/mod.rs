@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use tidewater_rules::LedgerStatement;
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
@@ -25,6 +26,7 @@ use self::census::{Census, Extent};
 use crate::{
     archive::{Key, Record, blocking},
     peer::Message,
+    raft::replay::Mismatch,
     replica::Shared,
 };
 
@@ -138,7 +140,13 @@ impl Shared {
 
     async fn complete(&self, height: u64) -> io::Result<Extent> {
         let record = self.record(height).await?;
-        let before = if height > 1 { Extent::of(&self.record(height - 1).await?) } else { Extent::default() };
+        let parent = if height > 1 { Some(self.record(height - 1).await?) } else { None };
+        if parent.as_ref().is_some_and(|parent| parent.block().hash() != record.block().parent) {
+            let mismatch = Mismatch(format!("the archive's block {height} does not follow its block {}", height - 1));
+            self.views.mismatch.send_replace(Some(mismatch.clone()));
+            return Err(mismatch.into());
+        }
+        let before = parent.as_ref().map(Extent::of).unwrap_or_default();
         let (extent, missing) = (Extent::of(&record), self.absent(files(before, &record)).await);
         if !missing.is_empty() {
             self.healing.census.lock().note_incomplete(height);

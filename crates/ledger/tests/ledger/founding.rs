@@ -52,6 +52,25 @@ async fn replicas_on_empty_folders_found_no_second_ledger() {
     cluster.check().await;
 }
 
+/// Replay does not notice it, since the block lies below the snapshot.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_with_a_block_of_a_second_ledger_stops_its_replica() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.stop(0).await;
+    let path = cluster.data(0).join("blocks/0/1");
+    let foreign = fs::read(&path).unwrap();
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    init(&cluster, 0).unwrap();
+    cluster.start(0).await;
+    until(|| cluster.status(0).height >= 20).await;
+    cluster.stop(0).await;
+    fs::write(&path, foreign).unwrap();
+    cluster.start(0).await;
+    let mismatch = within(cluster.nodes[0].replica.as_ref().unwrap().mismatch()).await;
+    assert_eq!(mismatch.0, "the archive's block 2 does not follow its block 1");
+    assert!(!cluster.status(0).ready);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_is_lost_before_the_first_start_does_not_prevent_it() {
     let cluster = Cluster::plan(3, 1, |_| {});
