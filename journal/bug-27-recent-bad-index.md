@@ -15,3 +15,5 @@ Older indexes, and a follower's, are not read at a start, as the manual says. Th
 ## Test
 
 `damage_to_any_page_of_a_recent_index_is_mended_at_a_gateways_start` flips a bit in every 4 KiB of every index in turn, and looks every id up. It was seen to fail without the fix.
+
+The case `recent-bad-index-not-rebuilt` passes, with and without `--control`.

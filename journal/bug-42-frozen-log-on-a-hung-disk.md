@@ -23,3 +23,5 @@ In `crates/store/tests/journal/faults.rs`. Each was seen to fail without its par
 - `a_hung_disk_is_reported_by_name_and_is_fatal_past_the_limit`
 - `a_listener_hears_what_happened_before_it_was_set`
 - `a_disks_errors_name_the_file`
+
+The case `log-frozen-but-ready-on-hung-disk` passes, with and without `--control`.

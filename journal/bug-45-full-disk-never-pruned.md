@@ -19,3 +19,5 @@ Pruning at open, as the report suggested, would help only after a restart with a
 ## Test
 
 `a_full_disk_is_pruned_though_the_skip_cannot_be_written` skips twice on a full disk, waits for the segments to go, and recovers from what is left. It was seen to fail without the fix.
+
+The case `full-disk-never-pruned-after-skip` passes, with and without `--control`.

@@ -2,7 +2,7 @@
 //!
 //! The writer's thread hangs with the disk. So a thread that does no I/O times it, and reports what it cannot.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{cell::Cell, path::PathBuf, sync::Arc};
 
 use crate::{Notice, journal::Journal};
 
@@ -19,11 +19,26 @@ pub struct Health {
     /// The last attempt to write has ended in an error.
     failing: bool,
     pub fatal: Option<String>,
+    told: Told,
 }
 
 impl Health {
     pub fn is_stalled(&self) -> bool {
         self.stall.is_some()
+    }
+
+    fn take_news(&mut self) -> Option<Notice> {
+        let (told, stalled) = (&mut self.told, self.stall.is_some());
+        if told.under_way || told.fatal {
+            return None;
+        }
+        let news = if std::mem::replace(&mut told.stalled, stalled) != stalled {
+            self.stall.clone().map_or(Notice::Resumed, Notice::Stalled)
+        } else {
+            Notice::Fatal(self.fatal.clone()?)
+        };
+        (told.under_way, told.fatal) = (true, matches!(news, Notice::Fatal(_)));
+        Some(news)
     }
 
     /// Whether waiting for the disk can be expected to end.
@@ -34,9 +49,20 @@ impl Health {
 
 /// What the listener has heard.
 #[derive(Default)]
-pub struct Told {
+struct Told {
     stalled: bool,
     fatal: bool,
+    /// Some thread is telling it, and will look for more news afterwards. So they come in order, and under no lock.
+    under_way: bool,
+}
+
+thread_local! {
+    static IS_IN_LISTENER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The listener runs on the store's own threads, so what it appends cannot wait for them.
+pub fn may_wait() -> bool {
+    !IS_IN_LISTENER.get()
 }
 
 impl Journal {
@@ -64,20 +90,18 @@ impl Journal {
     /// Tells an append that waits, and the listener, what has changed since they last heard.
     pub fn report(&self) {
         self.wake_appender.notify_all();
-        let (told, Some(listener)) = (&mut *self.told.lock(), self.listener.get()) else { return };
-        let (stall, fatal) = {
-            let health = &self.state.lock().health;
-            (health.stall.clone(), health.fatal.clone())
-        };
-        if told.fatal {
-            return;
+        while self.listener.get().is_some() {
+            let Some(news) = self.state.lock().health.take_news() else { return };
+            self.notify(news);
+            self.state.lock().health.told.under_way = false;
         }
-        if std::mem::replace(&mut told.stalled, stall.is_some()) != stall.is_some() {
-            listener(stall.map_or(Notice::Resumed, Notice::Stalled));
-        }
-        if let Some(reason) = fatal {
-            told.fatal = true;
-            listener(Notice::Fatal(reason));
+    }
+
+    pub fn notify(&self, notice: Notice) {
+        if let Some(listener) = self.listener.get() {
+            let before = IS_IN_LISTENER.replace(true);
+            listener(notice);
+            IS_IN_LISTENER.set(before);
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     BLOCK_BYTES, Lengths, Notice, Options,
     folder::{Folder, Name},
     frame::{Address, Item, MAX_FRAME_BYTES},
-    health::{Health, Told},
+    health::{Health, may_wait},
     view::View,
 };
 
@@ -145,8 +145,6 @@ pub struct Journal {
     pub wake_appender: Condvar,
     pub lengths: watch::Sender<Lengths>,
     pub listener: OnceLock<Listener>,
-    /// Locked before `state`, and held while the listener runs, so that it hears things in order.
-    pub told: Mutex<Told>,
     /// Ledger blocks whose tip is not final here yet. Locked before `state`.
     pub waiting_blocks: Mutex<VecDeque<Arc<SignedBlock>>>,
     /// The trees of the blocks last asked for, by height.
@@ -165,7 +163,6 @@ impl Journal {
             wake_watch: Condvar::new(),
             wake_appender: Condvar::new(),
             listener: OnceLock::new(),
-            told: Mutex::default(),
             waiting_blocks: Mutex::default(),
             block_trees: Mutex::default(),
         }
@@ -189,7 +186,7 @@ impl Journal {
         }
         // A block always has room: it comes on threads that must not wait, and only after the records that it settles.
         let lacks_room = |state: &State| matches!(item, Item::Record(_)) && self.is_full(state);
-        while lacks_room(state) && state.health.is_working() {
+        while lacks_room(state) && state.health.is_working() && may_wait() {
             self.wake_writer.notify_one();
             self.wake_appender.wait(state);
         }
@@ -201,7 +198,7 @@ impl Journal {
         let refusal = if frame_bytes > MAX_FRAME_BYTES {
             Some(format!("a record of {frame_bytes} bytes is too large for the journal"))
         } else {
-            lacks_room(state)
+            (lacks_room(state) && !state.health.is_working())
                 .then(|| format!("more than {bound} bytes are waiting for {dir}, whose disk is full, broken or hung"))
         };
         if let Some(reason) = refusal {
@@ -238,11 +235,5 @@ impl Journal {
     pub fn request_upkeep(&self, state: &mut State) {
         state.upkeep_due = true;
         self.wake_upkeep.notify_one();
-    }
-
-    pub fn notify(&self, notice: Notice) {
-        if let Some(listener) = self.listener.get() {
-            listener(notice);
-        }
     }
 }

@@ -116,7 +116,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Sets who hears of syncs and failures, earlier failures too. It is called on any thread, and must not append. Only the first call counts.
+    /// Sets who hears of syncs and failures, earlier failures too. It is called on any thread, and may append. Only the first call counts.
     pub fn on_notice(&self, listener: impl Fn(Notice) + Send + Sync + 'static) {
         self.journal.listener.get_or_init(|| Box::new(listener));
         self.journal.report();

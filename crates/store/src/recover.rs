@@ -10,6 +10,7 @@ use tidewater_rules::{Certificate, Recovered, Votes};
 use crate::{
     BLOCK_BYTES, Error, Mode, Options, Owner,
     cursor::{Cursor, Fault},
+    disk::is_damage,
     folder::{Folder, Name, readable},
     frame::{Address, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
     index::Span,
@@ -79,7 +80,13 @@ impl Recovery<'_> {
         for (_, name) in segments.range(at.segment..).rev() {
             if name.number == at.segment && at.offset > 0 {
                 folder.remove_index(*name)?;
-                self.shorten(*name, at.offset)?;
+                match self.shorten(*name, at.offset) {
+                    // To cut inside a block, the file system has to read it.
+                    Err(Error::Io(error)) if is_damage(&error) => {
+                        self.shorten(*name, at.offset - at.offset % BLOCK_BYTES as u32)?;
+                    }
+                    outcome => outcome?,
+                }
             } else {
                 folder.remove_segment(*name)?;
             }

@@ -336,7 +336,12 @@ impl DiskFile for FaultFile {
         if size > self.size()? {
             self.switches.need_space()?;
         }
-        write_out(&mut self.held.lock())?;
+        let mut held = self.held.lock();
+        // To cut inside a block, a file system has to read it.
+        if held.unreadable.start.max(size - size % BLOCK_BYTES as u64) < held.unreadable.end.min(size) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        write_out(&mut held)?;
         self.file.set_size(size)
     }
 

@@ -1,6 +1,11 @@
 //! Disks that hang, are slow, are full or cannot be read in places.
 
-use std::{fs, io, os::unix::fs::symlink, sync::mpsc, time::Duration};
+use std::{
+    fs, io,
+    os::unix::fs::symlink,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use tidewater_faultdisk::{FaultDisk, data_files};
 use tidewater_rules::{Record, Slot, VALIDITY_SLOTS};
@@ -43,8 +48,11 @@ fn a_hung_disk_is_reported_by_name_and_is_fatal_past_the_limit() {
     rig.writer.sync(1);
     assert!(matches!(rig.notice(), Notice::Stalled(cause) if names_it(&cause)));
     drop(hung);
-    assert_eq!(rig.notice(), Notice::Resumed);
-    rig.await_notice(|notice| *notice == Notice::Synced(1));
+    let mut awaited = vec![Notice::Resumed, Notice::Synced(1)];
+    while !awaited.is_empty() {
+        let notice = rig.notice();
+        awaited.retain(|other| *other != notice);
+    }
 
     let _hung = Hung::new(&rig.disk);
     let mut append = || rig.writer.append(Record::Fragment(fragment(&mut rng, &model.origin, Slot(1), 100)));
@@ -66,7 +74,7 @@ fn a_listener_hears_what_happened_before_it_was_set() {
     (0..10).for_each(|_| writer.append(Record::Fragment(fragment(&mut rng, &model.origin, Slot(1), 100))));
     let (sender, notices) = mpsc::channel();
     writer.on_notice(move |notice| drop(sender.send(notice)));
-    assert!(notices.try_iter().any(|notice| matches!(notice, Notice::Fatal(_))));
+    while !matches!(notices.recv_timeout(Duration::from_secs(60)).unwrap(), Notice::Fatal(_)) {}
 }
 
 #[test]
@@ -162,4 +170,31 @@ fn records_that_outrun_a_working_disk_wait_for_it() {
     assert!(rig.sync(&model));
     drop(rig);
     assert!(model.matches(&Rig::open(dir.path(), &options).1));
+}
+
+/// In a node, the thread that brings a notice takes the protocol's next turn.
+#[test]
+fn a_listener_can_append_past_the_limit() {
+    for full in [false, true] {
+        let (dir, rig, model, mut rng) = filled(&small(), 0);
+        drop(rig);
+        let (disk, patience) = (FaultDisk::new(), Duration::from_secs(3600));
+        let options = Options { max_unsynced_bytes: 100_000, patience, ..small() };
+        let writer = Arc::new(Store::open(dir.path(), &owner(), options, disk.clone()).unwrap().0);
+        let turn = Vec::from_iter((0..10).map(|_| Record::Fragment(fragment(&mut rng, &model.origin, Slot(1), 100))));
+        let (own, (sender, notices)) = (Arc::downgrade(&writer), mpsc::channel());
+        disk.set_full(full);
+        writer.on_notice(move |notice| {
+            if matches!(notice, Notice::Synced(1) | Notice::Stalled(_)) {
+                let writer = own.upgrade().unwrap();
+                turn.iter().for_each(|record| writer.append(record.clone()));
+                writer.sync(2);
+            }
+            _ = sender.send(notice);
+        });
+        writer.sync(1);
+        let next = || notices.recv_timeout(Duration::from_secs(60)).expect("the store waits for itself");
+        let (_, last) = (next(), next());
+        assert!(if full { matches!(last, Notice::Fatal(_)) } else { last == Notice::Synced(2) }, "{last:?}");
+    }
 }
