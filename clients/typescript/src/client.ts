@@ -32,6 +32,8 @@ const HEDGE_MS = 1000;
 const POLL_MS = 5000;
 /** A report that finds a culprit shows within this many blocks. */
 const REPORT_BLOCKS = 3;
+/** More would bring a request near its limit. A node needs no backing to gather the evidence of a fate. */
+const MAX_SENT_LINKS = 1000;
 
 export interface CallOptions {
   timeoutMs?: number;
@@ -210,8 +212,11 @@ export class Client {
   /** What became of a promise, as of the block at `height`. */
   async fate(promised: Preconfirmation, options: CallOptions = {}): Promise<Fate & AsOf> {
     const promise = this.verify(promised).evidence;
+    const { backing } = promise;
+    const isLong = backing !== "none" && "certificate" in backing && backing.certificate.links.length > MAX_SENT_LINKS;
+    const asked = { promise: isLong ? { ...promise, backing: "none" as const } : promise };
     const { answer } = await this.#recency.ask(patience(options), async (peer) => {
-      const judgement = await peer.call("tw_fate", { promise }, Judgement);
+      const judgement = await peer.call("tw_fate", asked, Judgement);
       return [judgement.block.value, await peer.verify((verifier) => deriveFate(verifier, promise, judgement))];
     });
     return answer;

@@ -6,7 +6,7 @@ import { BrokenPromiseError, Client, type Evidence, parseTransaction, Unconfirme
 import { vectorText } from "@tidewater/testing";
 
 import { tagged } from "#internal/crypto";
-import { Epoch } from "#internal/formats";
+import { Epoch, type Header } from "#internal/formats";
 import { preconfirmation } from "#internal/preconfirmation";
 
 import {
@@ -164,4 +164,25 @@ test("a claim goes on until the ledger proves the payment", async (context) => {
   const fate = await client.claim(held);
   assert(fate.fate === "paid");
   assert.deepEqual([fate.amount, claims], [BigInt(step("paid").result.amount), 2]);
+});
+
+test("the fate of a promise with very many links is asked for without them", async (context) => {
+  const [branch, links] = [new Branch("a"), [] as Header[]];
+  for (let count = 0; count < 1001; count++) {
+    branch.append();
+    links.push(branch.tip);
+  }
+  branch.append();
+  const backing = { certificate: { links, certificate: branch.checkpoint() } };
+  const sent: unknown[] = [];
+  const url = await serve(context, {
+    tw_fate: (params) => {
+      sent.push((params as unknown as { promise: Evidence }).promise.backing);
+      refuse("invalid_params", null);
+    },
+  });
+  const client = new Client(genesis, [url]);
+  const held = preconfirmation(client.verifier, { ...(branch.promise(0, "saved") ?? assert.fail()), backing });
+  await assert.rejects(client.fate(held));
+  assert.equal(sent[0], "none");
 });

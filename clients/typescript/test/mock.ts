@@ -61,6 +61,10 @@ export class Branch {
     return this.#entries.length;
   }
 
+  get tip(): SignedHeader["header"] {
+    return this.#tip?.header ?? assert.fail("the branch is empty");
+  }
+
   grow(letters: string) {
     for (const [token] of letters.matchAll(/\(..\)|./g)) {
       if (token === "|") this.#slot++;

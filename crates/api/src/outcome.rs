@@ -82,7 +82,14 @@ impl Peer {
     async fn strongest_promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
         let lengths = self.lengths();
         let level = [Level::Settled, Level::Final].into_iter().find(|level| index < lengths.at(*level));
-        self.await_promise(At { index, level: level.unwrap_or(Level::Saved), timeout_ms: 0 }).await
+        match self.await_promise(At { index, level: level.unwrap_or(Level::Saved), timeout_ms: 0 }).await {
+            // Only the ledger can back an entry whose block is partly pruned, but the node still has a checkpoint.
+            failure @ (Ok(None) | Err(_)) if level == Some(Level::Settled) => {
+                let held = self.blocking(move |backend| backend.log().promise(index, Level::Final)).await;
+                held.map(Some).or(failure)
+            }
+            promise => promise,
+        }
     }
 
     /// The strongest promise for a transaction that the node holds.

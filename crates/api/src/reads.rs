@@ -81,9 +81,18 @@ pub(crate) fn cut<'a>(stored: impl Iterator<Item = &'a Arc<Fragment>>, max_bytes
 
 /// The stored page that starts with the fragment of entry `index`.
 fn stored_page(log: &Log, index: u64, level: Level, max_bytes: usize) -> Result<Page, ReadError> {
+    if index >= log.lengths().settled {
+        return page_backed_at(log, index, level.max(Level::Saved), max_bytes);
+    }
+    // A block's evidence is the shortest, and covers any number of slots. But it takes all of the block's fragments.
+    match page_backed_at(log, index, Level::Settled, max_bytes) {
+        Err(ReadError::NotHeld) if level < Level::Settled => page_backed_at(log, index, Level::Final, max_bytes),
+        page => page,
+    }
+}
+
+fn page_backed_at(log: &Log, index: u64, level: Level, max_bytes: usize) -> Result<Page, ReadError> {
     let lengths = log.lengths();
-    // A block's evidence is the shortest, and covers any number of slots.
-    let level = if index < lengths.settled { Level::Settled } else { level.max(Level::Saved) };
     let stored = log.read(index, max_bytes, Level::Saved)?.fragments;
     let slot = stored.first().ok_or(ReadError::NotYet)?.header().slot;
     // Receipts vouch for their own slot only.

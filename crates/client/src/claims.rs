@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures_util::StreamExt;
 use tidewater_inbox::{Fate, Key, Page, Query};
-use tidewater_rules::{Block, Promise, PublicKey, Transaction};
+use tidewater_rules::{Backing, Block, Promise, PublicKey, Transaction};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -22,6 +22,8 @@ const POLL: Duration = Duration::from_millis(500);
 const LATENESS_MS: u64 = 5_000;
 /// A report that finds a culprit shows within this many blocks.
 const REPORT_BLOCKS: u64 = 3;
+/// More would bring a request near its limit. A node needs no backing to gather the evidence of a fate.
+const MAX_SENT_LINKS: usize = 1_000;
 
 impl Client {
     /// Whether, by this machine's clock, a later block should exist. Its node may have hidden that one.
@@ -84,11 +86,13 @@ impl Client {
     /// The same, with that block.
     pub async fn fate_as_of(&self, promise: &Promise) -> Result<(Block, Fate), Error> {
         self.checked(|verifier| verifier.promise(promise)).await?;
+        let is_long = matches!(&promise.backing, Backing::Certificate { links, .. } if links.len() > MAX_SENT_LINKS);
+        let backing = if is_long { Backing::None } else { promise.backing.clone() };
+        let asked = &FateOf { promise: Promise { backing, path: promise.path.clone(), ..*promise } };
         self.newest(|node| async move {
-            let asked = FateOf { promise: promise.clone() };
             let judgement: Judgement = node.call_within("tw_fate", asked, LEDGER_TIME).await?;
             let fate = self.checked(|verifier| judgement.derive(promise, &verifier.schedule())).await?;
-            require(fate == judgement.fate, "the evidence shows another fate")?;
+            require(is_long || fate == judgement.fate, "the evidence shows another fate")?;
             Ok((judgement.block.value, fate))
         })
         .await

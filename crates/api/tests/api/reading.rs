@@ -91,6 +91,42 @@ async fn what_a_node_has_pruned_comes_from_the_ledger() {
 }
 
 #[tokio::test]
+async fn held_entries_are_served_without_the_ledger_though_their_block_is_not_all_held() {
+    let world = World::new();
+    world.save(&world.transactions(2, 0));
+    let (writer, log, _folder) = open_store(&world.chain);
+    writer.start_from(world.finalize()).unwrap();
+    let (fragment, _) = world.save(&world.transactions(2, 0));
+    [Record::Fragment(fragment), Record::Certificate(world.finalize())].into_iter().for_each(|r| writer.append(r));
+    log.settle((*world.settle()).clone()).unwrap();
+    assert_eq!((log.first_index(), log.lengths().settled), (2, 4));
+
+    let with_ledger = Node::with(&world, log.clone(), Limits::default());
+    let promise = client(&[&with_ledger]).lookup(stored(&world)[3]).await.unwrap().unwrap();
+    assert_eq!(promise.level(), Level::Settled);
+    // The ledger of another world has none of it.
+    let without = Node::with(&World::new(), log, Limits::default());
+    let client = client(&[&without]);
+    for level in [Level::Saved, Level::Final] {
+        assert_eq!(read_all(&client, 2, level).await, stored(&world)[2..]);
+    }
+    assert_eq!(client.lookup(stored(&world)[3]).await.unwrap().unwrap().level(), Level::Final);
+}
+
+#[tokio::test]
+async fn a_final_promise_that_is_larger_than_a_request_has_a_fate() {
+    let world = World::new();
+    world.save(&world.transactions(1, 0));
+    (0..5_000).for_each(|_| world.store(&world.fragment(&world.tip(), Slot(1), &[])));
+    world.settle();
+    let node = Node::start(&world);
+    let client = client(&[&node]);
+    let promise = client.promise_at(0, Level::Final, Default::default()).await.unwrap().unwrap();
+    assert!(serde_json::to_vec(&promise).unwrap().len() > 1 << 20);
+    assert_eq!(client.fate(&promise).await.unwrap(), tidewater_inbox::Fate::Settled);
+}
+
+#[tokio::test]
 async fn a_subscription_that_starts_ahead_of_the_log_waits_for_its_index() {
     let world = World::new();
     world.save(&world.transactions(2, 0));

@@ -307,3 +307,23 @@ fn every_id_and_row_is_found_in_an_index_of_many_pages() {
     }
     assert_eq!(rig.log.find(&Hash::ZERO), Ok(None));
 }
+
+#[test]
+fn a_page_without_certificates_stays_within_twice_its_size() {
+    for count in [0, 1, 50] {
+        let (_dir, rig, model, mut rng) = filled(&Options::default(), 0);
+        let mut last = fragment(&mut rng, &model.origin, Slot(1), count);
+        for _ in 0..200 {
+            rig.writer.append(Record::Fragment(last.clone()));
+            last = fragment(&mut rng, last.header(), Slot(1), count);
+        }
+        rig.writer.append(Record::Fragment(last.clone()));
+        rig.writer.append(Record::Certificate(certificate(VoteKind::Checkpoint, &last)));
+        // The first fills its budget exactly. A message adds two bytes.
+        for max_bytes in [last.size() * 20, 10_000, 20_001] {
+            let page = rig.log.read_after(model.origin.position(), max_bytes).unwrap();
+            assert!(page.certificates.is_empty() && page.size() > max_bytes);
+            assert!(tidewater_rules::encode(&page).len() + 2 <= 2 * max_bytes);
+        }
+    }
+}
