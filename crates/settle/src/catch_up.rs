@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_ledger_client::{Cursor, Error};
-use tidewater_rules::Position;
+use tidewater_ledger_client::{Cursor, Error, Page};
+use tidewater_rules::{Header, Position};
 use tokio::time::{Instant, sleep};
 
 use crate::{Tasks, Update, scatter};
@@ -47,6 +47,16 @@ impl Tasks<'_> {
         }
     }
 
+    /// Stops the node unless `page`, which was read from just after its checkpoint `own`, continues that. The ledger's
+    /// fragments would never connect, and a skip ahead would delete the evidence.
+    pub async fn require_continuation(&self, own: &Header, page: &Page) -> Result<(), Error> {
+        if page.first().follows(own) {
+            return Ok(());
+        }
+        self.send(Update::Diverged(page.first().position())).await;
+        Err(Error::Unavailable("its log does not continue this node's final log".into()))
+    }
+
     async fn peers_help(&self, tip: Position) -> bool {
         if self.shared.config.gateway || tip.slot > self.log.checkpoint().position().slot + NEAR_SLOTS {
             return false;
@@ -58,7 +68,8 @@ impl Tasks<'_> {
 
     /// Hands over a page at a time, since a batch can be of any size. It stays at most two batches ahead of the final log.
     async fn stream(&self) -> Result<(), Error> {
-        let mut sent = self.log.checkpoint().position();
+        let own = self.log.checkpoint().header.header;
+        let (mut sent, mut unchecked) = (own.position(), Some(own));
         let (mut pages, mut failures) = (self.shared.client.pages(Cursor::after(sent)), 0);
         while sent < *self.shared.tip.borrow() {
             // To begin again would be to read a large batch from its start.
@@ -71,6 +82,9 @@ impl Tasks<'_> {
                     continue;
                 }
             };
+            if let Some(own) = unchecked.take() {
+                self.require_continuation(&own, &page).await?;
+            }
             let (end, complete) = (page.last().position(), page.checkpoint().is_some());
             if self.has(end) {
                 return Ok(());

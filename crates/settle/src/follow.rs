@@ -79,6 +79,9 @@ impl Tasks<'_> {
         // Only the leader answers this, and the log is followed without it.
         let slashings = self.learn_slashings(&head).await;
         if let Some(start) = start {
+            let own = self.log.checkpoint().header.header;
+            let page = self.shared.client.read(Cursor::after(own.position())).await?.ok_or_else(denied)?;
+            self.require_continuation(&own, &page).await?;
             tracing::info!(slot = start.position().slot.0, "far behind the ledger, so skipping ahead");
             progress.proved.clear();
             self.send(Update::StartFrom(start.clone())).await;

@@ -261,3 +261,30 @@ async fn replicas_that_start_a_day_ahead_do_not_publish_a_day_of_schedule() {
     assert!(head.block.value.time_ms.abs_diff(system_clock()()) < 60_000);
     assert_eq!(head.epoch, 0);
 }
+
+/// Its final log ends in slot 3 on a fragment that the settled log does not have.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_final_log_the_ledger_contradicts_is_stopped_and_does_not_skip_ahead() {
+    let mut cluster = Cluster::plan(1, 60, |_| {}).started().await;
+    let dead_branch = Chain::new(&cluster.genesis).small(Slot(3));
+    for slot in [5, 25, 60] {
+        let batch = cluster.chain.small(Slot(slot));
+        cluster.chain.post(&cluster.client, &batch).await;
+        cluster.settled().await;
+    }
+    let patient = Settings::default();
+    for (n, settings) in [(20, patient.clone()), (21, Settings { max_catch_up_slots: 0, ..patient })] {
+        let (dir, owner) = (folder(&cluster, n), Owner { chain: cluster.genesis.chain(), key: key(n).public() });
+        Store::init(&dir, &owner, Arc::new(OsDisk)).unwrap();
+        let (writer, log, _) = Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
+        append(&writer, &dead_branch);
+        let (sender, mut updates) = mpsc::channel(1);
+        let running = tokio::spawn(settler(&cluster, n, &dir, settings).run(log, sender));
+        let mut update = within(updates.recv()).await;
+        while matches!(update, Some(Update::Schedule(_))) {
+            update = within(updates.recv()).await;
+        }
+        assert!(matches!(update, Some(Update::Diverged(at)) if at.slot == Slot(5)), "{update:?}");
+        running.abort();
+    }
+}
