@@ -9,6 +9,7 @@ A test that cuts nodes off from the ledger shows the same finding for each of th
 
 **Fix.** A node whose schedule ends within 32 slots sends `WantEpoch` to one peer after another: once a second, and every 150 ms in the last two slots. A peer that has more answers with
 the next epoch and the ledger's signatures. It is cached and applied like one from the ledger. Only the very next epoch is taken, so a peer cannot leave a hole.
+A node that stays cut off forgets old epochs by its final log, since it hears of nothing settled.
 Each gateway gets one answer in 50 ms at most, and so do all other nodes together.
 
 **Cost.** Two appended messages. On a default genesis nobody asks until the ledger has been out of reach for about four minutes.

@@ -147,11 +147,15 @@ impl Tasks<'_> {
         Ok(found.map(|(_, checkpoint)| checkpoint).filter(|checkpoint| checkpoint.position().slot + START_SLOTS > far))
     }
 
+    /// For how many slots past epochs are kept. A proof has to be checkable for as long as its offender can still be scheduled.
+    pub fn kept_slots(&self) -> u64 {
+        let genesis = self.shared.client.genesis();
+        genesis.lookahead_slots + 2 * genesis.epoch_slots + VALIDITY_SLOTS
+    }
+
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
     async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
-        let (shared, genesis) = (self.shared, self.shared.client.genesis());
-        // A proof has to be checkable for as long as its offender can still be scheduled.
-        let kept = genesis.lookahead_slots + 2 * genesis.epoch_slots + VALIDITY_SLOTS;
+        let (shared, kept) = (self.shared, self.kept_slots());
         let own = self.log.settled_position().slot;
         let (mut slot, mut fetched) = (start.unwrap_or(own).saturating_sub(kept), Vec::new());
         loop {

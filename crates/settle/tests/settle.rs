@@ -288,3 +288,21 @@ async fn a_node_whose_final_log_the_ledger_contradicts_is_stopped_and_does_not_s
         running.abort();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_gets_its_epochs_from_peers_forgets_the_old_ones() {
+    let short = |genesis: &mut Genesis| (genesis.epoch_slots, genesis.lookahead_slots) = (4, 8);
+    let mut cluster = Cluster::plan(1, 120, short).started().await;
+    let mut epochs = Vec::new();
+    for number in 1..=3 {
+        epochs.push(cluster.epoch(number).await);
+        cluster.chain.schedule.insert(epochs[number as usize - 1].value.clone());
+    }
+    cluster.stop(0).await;
+    let cut_off = node(&cluster, 20, Settings::default());
+    append(&cut_off.writer, &cluster.chain.small(Slot(120)));
+    cut_off.settler.offer_epochs(epochs);
+    until(|| cut_off.seen.lock().schedule.is_some()).await;
+    let schedule = cut_off.seen.lock().schedule.clone().unwrap();
+    assert!(schedule.duty(Slot(120)).is_ok() && schedule.duty(Slot(1)).is_err());
+}
