@@ -245,7 +245,7 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
     if shared.gateway {
         let quorum = schedule.epoch(status.slot).map_or(0, |epoch| epoch.quorum());
         sheet.gauge("pending_transactions", "Submissions that are not saved yet", status.pending as u64);
-        sheet.gauge("gateways_alive", "Gateways heard from lately", status.gateways_alive as u64);
+        sheet.gauge("gateways_alive", "Gateways of the running set heard from lately", status.gateways_alive as u64);
         sheet.gauge("gateways_declining", "Gateways that decline to lead", status.declining.len() as u64);
         sheet.gauge(
             "declining",

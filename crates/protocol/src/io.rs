@@ -324,9 +324,9 @@ pub struct Status {
     pub idle_ms: u64,
     /// Submissions that are not saved yet.
     pub pending: usize,
-    /// Gateways heard from lately, itself included.
+    /// Members of the running set that it has heard from lately, itself included.
     pub gateways_alive: usize,
-    /// Those of them that decline to lead, since they cannot keep up.
+    /// The gateways that decline to lead, since they cannot keep up.
     pub declining: Vec<GatewayId>,
     /// Those whose own users fill much of their lines.
     pub busiest: Vec<GatewayId>,

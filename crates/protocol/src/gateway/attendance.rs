@@ -43,6 +43,8 @@ pub enum Condition {
 struct Needed {
     slot: Slot,
     gateways: Vec<GatewayId>,
+    /// They are wanted for a slot to run, and not for their seals.
+    must_be_fit: bool,
 }
 
 impl Gateway {
@@ -59,7 +61,8 @@ impl Gateway {
                 Some(_) if silent_for > ALIVE_FOR => Condition::Down,
                 Some((_, said)) => condition(said, running, needed_for),
             };
-            let is_absent = matches!(condition, Condition::Unheard | Condition::Down | Condition::LostDisk);
+            let is_absent = matches!(condition, Condition::Unheard | Condition::Down | Condition::LostDisk)
+                || (condition == Condition::Unfit && needed.as_ref().is_some_and(|needed| needed.must_be_fit));
             Attendee { id, condition, silent_for, missing: needed_for.is_some() && is_absent }
         };
         let others = self.roster.audience.iter().copied().filter(|id| Some(*id) != ctx.me);
@@ -70,11 +73,23 @@ impl Gateway {
     fn needed(&self, base: &Base, top: Slot) -> Option<Needed> {
         let schedule = &base.ctx.schedule;
         let unresolved = self.voter().and_then(|voter| impasse::unresolved(base, &self.roster, voter, top));
+        if unresolved.is_none() && self.hears_quorum && impasse::is_held(base, &self.roster) {
+            // No slot in reach can run, which may be for want of a coming set's members.
+            return Some(Needed {
+                slot: base.chain.running(),
+                gateways: self.roster.audience.clone(),
+                must_be_fit: true,
+            });
+        }
         Some(match unresolved.unwrap_or(Unresolved::Quorum(base.chain.running())) {
-            Unresolved::Witnesses(slot) => Needed { slot, gateways: schedule.duty(slot).ok()?.witnesses.to_vec() },
-            Unresolved::Quorum(slot) => {
-                Needed { slot, gateways: schedule.epoch(slot).ok()?.members.iter().map(|member| member.id).collect() }
+            Unresolved::Witnesses(slot) => {
+                Needed { slot, gateways: schedule.duty(slot).ok()?.witnesses.to_vec(), must_be_fit: false }
             }
+            Unresolved::Quorum(slot) => Needed {
+                slot,
+                gateways: schedule.epoch(slot).ok()?.members.iter().map(|member| member.id).collect(),
+                must_be_fit: false,
+            },
         })
     }
 }

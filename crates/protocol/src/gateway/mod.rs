@@ -326,9 +326,8 @@ impl Gateway {
             self.rejoin(base);
             self.chase.take_if(|chase| chase.is_over(&base.ctx, &base.chain));
             let epoch = base.ctx.schedule.epoch(base.chain.running());
-            self.hears_quorum = epoch.is_ok_and(|epoch| {
-                self.roster.alive(base.ctx.now).filter(|(id, _)| epoch.member(*id).is_some()).count() >= epoch.quorum()
-            });
+            self.hears_quorum =
+                epoch.is_ok_and(|epoch| self.roster.members_alive(base.ctx.now, epoch) >= epoch.quorum());
         }
         self.arrears.report(&mut base.ctx, &base.chain, self.outbox.credit.base_trip());
         let growing_for = base.ctx.since(self.stalled_at);

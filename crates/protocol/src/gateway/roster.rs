@@ -123,6 +123,10 @@ impl Roster {
         self.heard_since(now.saturating_sub(ALIVE_FOR))
     }
 
+    pub fn members_alive(&self, now: Moment, epoch: &Epoch) -> usize {
+        self.alive(now).filter(|(id, _)| epoch.member(*id).is_some()).count()
+    }
+
     /// The live members' values of a field, highest first.
     pub fn ranked<T: Ord>(&self, ctx: &Context, epoch: &Epoch, field: impl Fn(&Presence) -> T) -> Vec<T> {
         let (mut members, mut values) = (epoch.members.iter().peekable(), Vec::with_capacity(epoch.members.len()));

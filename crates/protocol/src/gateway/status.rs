@@ -57,7 +57,8 @@ impl Gateway {
         status.highest_wish = self.highest_wish(ctx).max(running).max(forgotten.unwrap_or_default());
         status.hears_too_few_disks = forgotten.is_some();
         status.pending = self.outbox.clients.waiting();
-        status.gateways_alive = self.roster.alive(ctx.now).count();
+        status.gateways_alive =
+            ctx.schedule.epoch(running).map_or(0, |epoch| self.roster.members_alive(ctx.now, epoch));
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();
         status.busiest = carriage::busiest(ctx, &self.roster);
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;

@@ -66,6 +66,8 @@ fn members_of_a_coming_set_do_not_make_up_the_running_sets_quorum() {
         rig.gateway.follow_schedule(&mut rig.base.ctx, &rig.base.chain);
         (0..members_up).chain(8..12).for_each(|id| rig.hear(id, Message::Presence(Presence::default())));
         rig.gateway.poll(&mut rig.base);
-        assert_eq!(rig.gateway.hears_quorum, hears_quorum);
+        let mut status = Status::default();
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!((rig.gateway.hears_quorum, status.gateways_alive), (hears_quorum, members_up as usize));
     }
 }

@@ -52,3 +52,18 @@ fn a_chain_that_waits_for_no_seal_still_says_what_it_waits_for() {
         "{status:?}"
     );
 }
+
+#[test]
+fn a_chain_with_no_slot_that_can_run_misses_the_unfit_and_the_silent_members_of_a_coming_set() {
+    let mut rig = Rig::stopped();
+    let first = Rig::among(26).base.ctx.schedule.epoch(Slot(0)).unwrap().clone();
+    let first_slot = rig.base.ctx.schedule.end_slot();
+    rig.base.ctx.schedule.insert(tidewater_rules::Epoch { number: 1, first_slot, end_slot: first_slot + 9, ..first });
+    rig.gateway.follow_schedule(&mut rig.base.ctx, &rig.base.chain);
+    let unfit = rig.leader;
+    rig.wish_after(3_000..9_000, |id| Some(if id == unfit { Slot::MAX } else { Slot(0) }));
+    let mut status = Status::default();
+    rig.gateway.describe(&rig.base, &mut status);
+    let missing = status.attendance.peers.iter().filter(|peer| peer.missing).map(|peer| peer.id);
+    assert_eq!(Vec::from_iter(missing), [unfit, 24, 25]);
+}
