@@ -26,6 +26,8 @@ const HELD_UP: Span = Span::from_ms(12);
 const LEAST_BYTES_PER_S: u64 = 1_000_000;
 /// How long it waits for echoes, on top of the time that saving takes.
 const ECHO_MARGIN: Span = Span::from_ms(100);
+/// That time is not known at a gateway without users, so it waits up to this long for the empty ping's echoes to show it.
+const LONGEST_WAIT: Span = Span::from_ms(600);
 /// A stall or a spell of loss looks like a thin line, but seldom twice in a row.
 const FAILURES_TO_BE_SURE: u32 = 2;
 
@@ -92,6 +94,10 @@ impl Probe {
         if trial.pings.len() < PINGS {
             return trial.ping(ctx, outlook.base_trip + ECHO_MARGIN);
         }
+        if let Some(later) = trial.echoes_due_at().filter(|due_at| ctx.now < *due_at && trial.was_held_up()) {
+            trial.next_at = later.min(ctx.now + ECHO_MARGIN / 4);
+            return;
+        }
         self.failures = if trial.was_held_up() { self.failures.saturating_add(1) } else { 0 };
         if (1..FAILURES_TO_BE_SURE).contains(&self.failures) {
             trial.pings.clear();
@@ -118,6 +124,17 @@ impl Trial {
         ctx.send(self.witnesses.clone(), Delivery::Fleeting, Message::Ping { sent_us: ctx.now.micros(), padding });
         self.pings.push(Ping { sent_at: ctx.now, trips: BTreeMap::new() });
         self.next_at = ctx.now + if self.pings.len() < PINGS { BETWEEN_PINGS } else { wait_for_echoes };
+    }
+
+    /// By when a sound line has brought enough echoes, going by the empty ping's. Liars' echoes may be among the quickest.
+    fn echoes_due_at(&self) -> Option<Moment> {
+        let first = self.pings.first()?;
+        let mut trips = Vec::from_iter(first.trips.values().copied());
+        trips.sort_unstable();
+        Some(
+            first.sent_at
+                + trips.get(2 * MAX_LIARS).map_or(LONGEST_WAIT, |trip| (*trip + ECHO_MARGIN).min(LONGEST_WAIT)),
+        )
     }
 
     /// Its own line holds up or drops the pings to all. So prompt echoes clear it, whatever the other witnesses do.

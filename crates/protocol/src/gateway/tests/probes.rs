@@ -58,3 +58,12 @@ fn neither_most_witnesses_nor_one_stall_can_make_a_line_look_thin() {
 fn two_liars_cannot_make_a_thin_line_look_sound() {
     assert!(try_line(2, 2_500_000, |place, ping| if place < 2 && ping % 3 == 0 { 90 } else { 15 }).0);
 }
+
+/// It has had no user, so it takes 25 ms for the time to save.
+#[test]
+fn distance_does_not_make_a_line_look_thin_or_sound() {
+    for trip_ms in [150, 350] {
+        let verdicts = [125_000_000, 2_500_000].map(|rate| try_line(2, rate, |_, _| trip_ms).0);
+        assert_eq!(verdicts, [false, true], "{trip_ms} ms");
+    }
+}
