@@ -15,6 +15,7 @@ use crate::{
     dealing::Dealer,
     environment::WrapMachine,
     lane::{Lane, Spec},
+    lasting::Lasting,
     outlets::{Audience, Journal},
     pump::Turns,
     queue::Bounds,
@@ -62,6 +63,7 @@ pub struct Driver {
     machine: Box<dyn Machine>,
     builder: Builder,
     outlets: Outlets,
+    lasting: Lasting,
     /// Each machine numbers its syncs anew, so the store's numbers are the machine's plus `sync_base`.
     sync_base: u64,
     last_sync: u64,
@@ -85,7 +87,18 @@ impl Driver {
             },
         );
         let dealer = Dealer::new(&shared);
-        Ok(Driver { dealer, shared, machine, builder, outlets, sync_base: 0, last_sync: 0, publisher, backlog_at: 0 })
+        Ok(Driver {
+            dealer,
+            shared,
+            machine,
+            builder,
+            outlets,
+            lasting: Lasting::default(),
+            sync_base: 0,
+            last_sync: 0,
+            publisher,
+            backlog_at: 0,
+        })
     }
 
     pub fn machine(&mut self) -> &mut dyn Machine {
@@ -96,7 +109,10 @@ impl Driver {
         match command {
             Command::Input(Input::Synced(number)) if number < self.sync_base => {}
             Command::Input(Input::Synced(number)) => self.machine.handle(now, Input::Synced(number - self.sync_base)),
-            Command::Input(input) => self.machine.handle(now, input),
+            Command::Input(input) => {
+                self.lasting.note(&input);
+                self.machine.handle(now, input);
+            }
             Command::StartFrom(checkpoint) => {
                 if let Err(error) = self.start_from(checkpoint) {
                     self.shared.fail(error.context("cannot start from a settled checkpoint"));
@@ -113,6 +129,7 @@ impl Driver {
         };
         tracing::info!(slot = slot.0, index, "far behind, so going on from a settled checkpoint");
         self.machine = self.builder.build(&self.shared, recovered);
+        self.lasting.inputs().for_each(|input| self.machine.handle(self.shared.clocks.now(), input));
         self.sync_base = self.last_sync + 1;
         Ok(())
     }

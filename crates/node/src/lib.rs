@@ -21,6 +21,7 @@ mod files;
 mod first_boot;
 mod inbound;
 mod lane;
+mod lasting;
 mod locator;
 mod logging;
 mod metrics;

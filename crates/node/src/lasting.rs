@@ -1,0 +1,139 @@
+//! What a machine is told only once, and its successor after a skip ahead must be told again.
+
+use tidewater_protocol::Input;
+use tidewater_rules::{PublicKey, Slot};
+
+#[derive(Default)]
+pub struct Lasting {
+    drains: bool,
+    /// A gateway that has yet to rejoin has this only in memory.
+    signed_off: Option<Slot>,
+    peers: Vec<PublicKey>,
+    disk_has_stalled: bool,
+}
+
+impl Lasting {
+    pub fn note(&mut self, input: &Input) {
+        match input {
+            Input::Drain => self.drains = true,
+            Input::SignOff(slot) => self.signed_off = self.signed_off.max(Some(*slot)),
+            Input::Peers(peers) => self.peers.clone_from(peers),
+            Input::DiskStalled(stalled) => self.disk_has_stalled = *stalled,
+            _ => {}
+        }
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = Input> + use<> {
+        let states = [Input::Peers(self.peers.clone()), Input::DiskStalled(self.disk_has_stalled)];
+        states.into_iter().chain(self.drains.then_some(Input::Drain)).chain(self.signed_off.map(Input::SignOff))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use tidewater_net::{Entropy, UdpSocket};
+    use tidewater_protocol::{Client, Event, Machine, Moment, Now, Output, Span, Status};
+    use tidewater_rules::{
+        ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Refusal, Replica, Schedule, SecretKey, SignedEpoch,
+        Transaction,
+    };
+    use tidewater_runtime::Runtime;
+    use tidewater_settle::Update;
+    use tidewater_store::{Options, OsDisk, Owner, Store};
+
+    use super::*;
+    use crate::{Audience, Config, Parts, Unconnected};
+
+    /// Tells of the inputs that it gets, with the slot that it started from.
+    struct Listener(Slot, mpsc::Sender<(Slot, String)>);
+
+    impl Machine for Listener {
+        fn handle(&mut self, _: Now, input: Input) {
+            _ = self.1.send((self.0, format!("{input:?}")));
+        }
+        fn poll(&mut self, _: Now) -> Vec<Output> {
+            Vec::new()
+        }
+        fn deadline(&self) -> Moment {
+            Moment::NEVER
+        }
+        fn status(&self, _: Now) -> Status {
+            Status::default()
+        }
+        fn alive(&self, _: Now) -> Vec<GatewayId> {
+            Vec::new()
+        }
+        fn screen(&mut self, _: Now, _: Client, _: &[Transaction]) -> Vec<(usize, Refusal)> {
+            Vec::new()
+        }
+        fn gather_period(&self) -> Span {
+            Span::ZERO
+        }
+        fn dropped_arms(&self, _: Slot) -> Vec<ArmVote> {
+            Vec::new()
+        }
+    }
+
+    struct Nobody;
+
+    impl Audience for Nobody {
+        fn deliver(&self, _: Output) {}
+        fn wants_signed(&self) -> bool {
+            false
+        }
+        fn gather_for(&self, _: u64) {}
+        fn event(&self, _: &Event) {}
+        fn offence(&self, _: Arc<Offence>) {}
+        fn signed_epoch(&self, _: Slot) -> Option<Arc<SignedEpoch>> {
+            None
+        }
+        fn epoch(&self, _: Arc<SignedEpoch>) {}
+    }
+
+    #[test]
+    fn a_skip_ahead_forgets_no_drain_sign_off_or_stalled_disk() {
+        let (key, text) = (|n: u32| SecretKey::from_seed([n as u8; 32]), String::new);
+        let member =
+            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
+        let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
+        let schedule = Schedule::new(Genesis::new("skip", 0, ledger, (0..8).map(member).collect()));
+        let (dir, owner) = (tempfile::tempdir().unwrap(), Owner { chain: *schedule.chain(), key: key(0).public() });
+        let (writer, log, recovered) = Store::open(dir.path(), &owner, Options::default(), Arc::new(OsDisk)).unwrap();
+        let mut checkpoint = Certificate::genesis(schedule.chain());
+        checkpoint.header.header.slot = Slot(100);
+        let (tell, told) = mpsc::channel();
+        let parts = Parts {
+            key: key(0),
+            schedule,
+            runtime: Runtime::system(),
+            entropy: Entropy::system(),
+            clock: Arc::new(|| 0),
+            names: Default::default(),
+            journal: Box::new(writer),
+            log: Box::new(log),
+            recovered,
+            recent_ids: Default::default(),
+            audience: Box::new(Nobody),
+            machine: Box::new(move |node, _, _| {
+                Box::new(Listener(node.status(Now { at: Moment::START, unix_ms: 0 }).slot, tell.clone()))
+            }),
+            relayed: Box::new(Some),
+            decode_bundle: Box::new(|_| None),
+            failures: tokio::sync::mpsc::channel(1).0,
+        };
+        let socket = UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let core = Unconnected::new(&Config::default(), parts).unwrap().connect(Arc::new(socket)).unwrap();
+
+        [Input::Drain, Input::SignOff(Slot(7)), Input::DiskStalled(true)].into_iter().for_each(|i| core.shared.give(i));
+        core.hear_ledger(Update::StartFrom(Arc::new(checkpoint)));
+        core.shared.give(Input::Backlog(12_345));
+        let inputs = told.iter().take_while(|(_, input)| input != "Backlog(12345)");
+        let given_again = Vec::from_iter(inputs.filter(|(from, _)| *from == Slot(100)).map(|(_, input)| input));
+        core.stop();
+        for input in ["Drain", "SignOff(7)", "DiskStalled(true)"] {
+            assert!(given_again.iter().any(|given| given == input), "{input} is not in {given_again:?}");
+        }
+    }
+}
