@@ -19,9 +19,10 @@ With so few disks the end of the final log may be gone too, and the chain could 
 A chain that has lost every disk thereby resumes from its settled log.
 
 **Wrong turns.** Going by the clock alone left a chain with a schedule of four slots waiting 24 s for the slot to be published. Going by the clock whenever the usual horizon
-cannot be had was dropped unbuilt, since it would start the next slot 32 s early after far smaller losses.
+cannot be had was dropped unbuilt, since it would start the next slot 32 s early after far smaller losses. The first version read the clock once, at the start. Two of 700 seeds of `losses` then named the
+schedule's last slot, since one clock had been an hour ahead for that moment. It counts back from the present time instead, and those seeds are a test.
 
-**What is left.** The bound by the clock fails if the chain had [leapt ahead on wrong clocks](../docs/protocol.md#time) and no disk shows it. With just enough disks left,
+**What is left.** A gateway on an empty disk whose clock stays ahead names too high a slot, which costs time. The bound by the clock fails if the chain had [leapt ahead on wrong clocks](../docs/protocol.md#time) and no disk shows it. With just enough disks left,
 two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 
 **Cost.** After the loss of a quorum's disks, the next slot starts up to 32 s early and its leader keeps the log that long. A sign-off waits up to one block.
@@ -33,5 +34,7 @@ two liars among them can understate. Final entries that had not settled are lost
 - `with_too_few_disks_left_a_sign_off_waits_for_the_ledger` in the API's tests.
 - On real processes, by a script that is not kept: all eight folders were deleted in slot 10. A sign-off 2 s later was refused. Another 8 s later the statuses named slot 28,
   saving resumed 1.3 s after its sign-off, and the log settled on with no proof of lying. 400 seeds of `losses` passed.
+- An independent test of the operator's tools found the survivors that had been away on real processes meanwhile (its find 7): five honest witnesses lost their stakes.
+  Its case needed the statuses to name too low a slot, so it cannot set up. Its replacement, `cases/empty-disks-slashed-after-a-sign-off-of-the-named-slot`, types that slot. It fails on the release and passes here.
 - **One test was wrong, and was changed.** `a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks` signed off the running slot and the next, whatever the statuses named.
   In one seed that is not enough once the horizon respects the survivors' wishes. It now signs off the slot that the statuses name, as the manual says. Its faults, seeds and limits are the same.

@@ -45,8 +45,9 @@ pub(super) fn is_remembered(ctx: &Context, running: Slot, remembers: impl Fn(Gat
 
 pub(super) struct Rejoin {
     nonce: u64,
-    /// No gateway can have wished for a later slot before this one started, by the clock or by the ledger's schedule.
-    pub furthest: Slot,
+    started_at: Moment,
+    /// The last slot that the ledger had published at some time since, if that is known.
+    last_published: Slot,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     enough_since: Option<Moment>,
@@ -55,8 +56,14 @@ pub(super) struct Rejoin {
 
 impl Rejoin {
     pub fn new(ctx: &Context, nonce: u64) -> Rejoin {
-        let furthest = furthest_wish(ctx.schedule.genesis(), ctx.unix_ms);
-        Rejoin { nonce, furthest, answers: BTreeMap::new(), enough_since: None, ask: Every::default() }
+        Rejoin {
+            nonce,
+            started_at: ctx.now,
+            last_published: Slot::MAX,
+            answers: BTreeMap::new(),
+            enough_since: None,
+            ask: Every::default(),
+        }
     }
 
     pub fn answer(&mut self, from: GatewayId, nonce: u64, wished: Slot, seen: Slot) {
@@ -79,10 +86,15 @@ impl Rejoin {
         self.answers.contains_key(&from)
     }
 
+    /// No gateway can have wished for a later slot before this one started.
+    pub fn furthest(&self, ctx: &Context, roster: &Roster) -> Slot {
+        roster.furthest_wish_at(ctx, self.started_at).min(self.last_published)
+    }
+
     /// With too few disks left, a sign-off comes only once the ledger has been read, so no vote lies beyond the schedule.
     pub fn sign_off(&mut self, ctx: &Context, running: Slot) {
         if !is_remembered(ctx, running, |id| self.has_answer(id)) {
-            self.furthest = self.furthest.min(ctx.schedule.end_slot() - 1);
+            self.last_published = self.last_published.min(ctx.schedule.end_slot() - 1);
         }
     }
 
@@ -91,7 +103,11 @@ impl Rejoin {
     pub fn stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> Slot {
         let credible = credible(ctx, roster, self.wishes());
         let heard = self.wishes().into_iter().filter(|wish| *wish <= credible).fold(slot.max(running), Slot::max);
-        if is_remembered(ctx, running, |id| self.has_answer(id)) { heard } else { heard.max(self.furthest) }
+        if is_remembered(ctx, running, |id| self.has_answer(id)) {
+            heard
+        } else {
+            heard.max(self.furthest(ctx, roster))
+        }
     }
 
     /// Once it is known, the last slot in which the gateway may have signed anything.

@@ -48,8 +48,8 @@ pub(super) struct Roster {
     /// The members of every epoch that is not over, in order.
     pub audience: Vec<GatewayId>,
     peers: BTreeMap<GatewayId, Peer>,
-    /// Those that have asked for their horizon and not spoken since: the question's number, and their clock's bound on wishes.
-    starting: BTreeMap<GatewayId, (u64, Slot)>,
+    /// Those that have asked for their horizon and not spoken since: the question's number, and when it first came.
+    starting: BTreeMap<GatewayId, (u64, Moment)>,
     clock: Clock,
 }
 
@@ -90,13 +90,18 @@ impl Roster {
     pub fn hear_restart(&mut self, ctx: &Context, gateway: GatewayId, nonce: u64) {
         self.peers.entry(gateway).and_modify(|peer| peer.restarted = true);
         if self.starting.get(&gateway).is_none_or(|(asked, _)| *asked != nonce) {
-            self.starting.insert(gateway, (nonce, furthest_wish(ctx.schedule.genesis(), ctx.unix_ms)));
+            self.starting.insert(gateway, (nonce, ctx.now));
         }
     }
 
     /// The highest slot that those who are starting can have wished for before, by this gateway's clock.
-    pub fn forgotten_by_the_clock(&self) -> Option<Slot> {
-        self.starting.values().map(|(_, slot)| *slot).max()
+    pub fn forgotten_by_the_clock(&self, ctx: &Context) -> Option<Slot> {
+        self.starting.values().map(|(_, at)| self.furthest_wish_at(ctx, *at)).max()
+    }
+
+    /// It counts back from the present time, since the clock may have been wrong then.
+    pub fn furthest_wish_at(&self, ctx: &Context, then: Moment) -> Slot {
+        furthest_wish(ctx.schedule.genesis(), self.clock_ms(ctx).saturating_sub(ctx.since(then) / MS))
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {

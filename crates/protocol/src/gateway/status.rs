@@ -34,11 +34,14 @@ impl Gateway {
             }
             Standing::Rejoining { rejoin, votes, .. } => {
                 let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && votes.is_some());
-                (rejoin::is_remembered(ctx, chain.running(), remembers), votes.is_none().then_some(rejoin.furthest))
+                (
+                    rejoin::is_remembered(ctx, chain.running(), remembers),
+                    votes.is_none().then(|| rejoin.furthest(ctx, &self.roster)),
+                )
             }
         };
         // Their clocks may be a little ahead of this one.
-        let furthest = own.max(self.roster.forgotten_by_the_clock()).filter(|_| !is_remembered)? + 1;
+        let furthest = own.max(self.roster.forgotten_by_the_clock(ctx)).filter(|_| !is_remembered)? + 1;
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
 

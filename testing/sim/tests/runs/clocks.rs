@@ -130,3 +130,9 @@ fn restarts_before_the_genesis_time_do_not_stop_saving() {
     });
     assert!(count(&outcomes, "takeover") >= 2 * 24);
 }
+
+/// One gateway's clock is an hour ahead just as it, or its peers, start on empty disks.
+#[test]
+fn a_clock_that_was_wrong_for_a_moment_does_not_raise_the_slot_to_sign_off() {
+    each_seed(2, |run| Plan::of([700_388, 700_560][run as usize], Mix::Losses));
+}
