@@ -34,6 +34,11 @@ const STALL_TIME: Duration = Duration::from_secs(2);
 const CLOSING_PLACES: usize = 64;
 /// The first byte of a [`tidewater_inbox::Request::Report`].
 const REPORT: u8 = 1;
+/// The small submissions of one address that may run at once.
+const SUBMISSIONS_EACH: u32 = 32;
+/// Orders and claims that fail may have been synced by all replicas. A stranger gets this many a second, and this many bytes.
+const VAIN_PER_S: u32 = 100;
+const VAIN_BYTES_PER_S: u32 = 1 << 20;
 
 pub struct Limits {
     pub members: Members,
@@ -52,6 +57,8 @@ pub struct Limits {
     /// When the next of those may go.
     next_follower_page: Mutex<Instant>,
     pub postings: Turns,
+    /// Small answers, for which the leader may have to confirm its majority.
+    pub lookups: Turns,
     /// A proof that is bound to fail never waits for Raft, so this queue moves however many orders and claims come.
     proofs: Turns,
     small_submissions: Turns,
@@ -74,6 +81,18 @@ pub async fn turn(turns: &Turns, source: Source, limit: &str) -> Result<Turn, Fa
     timeout(QUEUE_TIMEOUT, turns.take(source)).await.map_err(|_| busy(limit))
 }
 
+/// How long a submission that has failed keeps its address's place in the queue.
+pub fn cost_of_failure(source: Source, body: &[u8]) -> Duration {
+    let (second, bytes) = (Duration::from_secs(1), body.len() as u32);
+    let time = second / VAIN_PER_S + second * bytes / VAIN_BYTES_PER_S;
+    match body {
+        _ if source.is_member => Duration::ZERO,
+        _ if body.len() > SMALL_BYTES => time,
+        [REPORT, ..] => Duration::ZERO,
+        _ => time * SUBMISSIONS_EACH,
+    }
+}
+
 impl Limits {
     pub fn new(clients: usize) -> Limits {
         let descriptors = clients.saturating_add(stranger_places(clients) + CLOSING_PLACES);
@@ -89,8 +108,9 @@ impl Limits {
             follower_pages: Turns::new(16, 8),
             next_follower_page: Mutex::new(Instant::now()),
             postings: Turns::new(32, 16),
+            lookups: Turns::new(512, 256),
             proofs: Turns::new(16, 4),
-            small_submissions: Turns::new(128, 32),
+            small_submissions: Turns::new(128, SUBMISSIONS_EACH as usize),
             large_submissions: Turns::new(1, 1),
             checks: Arc::new(Semaphore::new(4)),
         }

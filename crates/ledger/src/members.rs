@@ -24,6 +24,10 @@ impl Members {
         let member = Source::member(address);
         if self.0.read().sources.contains(&member) { member } else { Source::stranger(address) }
     }
+
+    pub fn calls_from(&self, key: &PublicKey, address: IpAddr) -> bool {
+        self.0.read().by_key.get(key).is_some_and(|(source, _)| *source == Source::member(address))
+    }
 }
 
 impl Shared {

@@ -5,12 +5,13 @@ use std::{io, net::IpAddr, sync::Arc, time::Duration};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures_util::FutureExt;
+use tidewater_inbox::Outcome;
 use tidewater_ledger_client::{
     link::{Lengths, Link, MAX_REQUEST, invalid},
     wire::{Hello, Request, Response, VERSION},
 };
 use tidewater_rules::{PublicKey, encode};
-use tidewater_shares::{Occupant, Seat, Source, Turn};
+use tidewater_shares::{Occupant, Seat, Source};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, oneshot},
@@ -19,7 +20,7 @@ use tokio::{
 
 pub use crate::admission::{Limits, stranger_places};
 use crate::{
-    admission::{Progress, busy, turn},
+    admission::{Progress, busy, cost_of_failure, turn},
     answer::{Failure, unavailable},
     forward::{forward, forwarded_address},
     peer,
@@ -194,12 +195,22 @@ impl Shared {
     }
 
     async fn submit_in_turn(self: &Arc<Self>, body: Bytes, seat: Seat) -> Result<Response, Failure> {
-        let turn = self.limits.turn_to_submit(seat.source(), &body).await?;
+        let mut turn = self.limits.turn_to_submit(seat.source(), &body).await?;
         let (shared, (report, outcome)) = (self.clone(), oneshot::channel());
         // The check and Raft go on if the client hangs up, so it is they that hold the turn.
         self.spawn(async move {
-            let _held: (Turn, Seat) = (turn, seat);
-            _ = report.send(shared.submit(body).await);
+            let cost = cost_of_failure(seat.source(), &body);
+            let outcome = shared.submit(body).await;
+            let has_failed = match &outcome {
+                Ok(Response::Outcome(Outcome::Claims(verdicts))) => verdicts.iter().all(Result::is_err),
+                outcome => matches!(outcome, Ok(Response::Rejected(_)) | Err(Failure::Rejected(_))),
+            };
+            _ = report.send(outcome);
+            drop(seat);
+            if has_failed {
+                turn.yield_to_others();
+                sleep(cost).await;
+            }
         });
         outcome.await.map_err(|_| unavailable("it is stopping"))?
     }
@@ -207,12 +218,19 @@ impl Shared {
     async fn answer_in_turn(&self, caller: &Caller, request: &Request) -> Result<Reply, Failure> {
         let Caller { address, source, key, ref occupant } = *caller;
         // A crowd of followers that has fallen behind must leave room on the replica's link for settlement.
-        let is_paced = matches!(request, Request::Read(_)) && key.is_some_and(|key| !self.is_gateway(&key));
+        let is_gateway = |key| self.is_gateway(&key) && self.limits.members.calls_from(&key, address);
+        let is_paced = matches!(request, Request::Read(_)) && !key.is_some_and(is_gateway);
         let _turn = match request {
             _ if is_paced => Some(turn(&self.limits.follower_pages, source, "followers' pages").await?),
             Request::Read(_) | Request::Query(_) | Request::Proof(_) => {
                 Some(turn(&self.limits.reads, source, "reads").await?)
             }
+            Request::Latest
+            | Request::Nonce(_)
+            | Request::Block(_)
+            | Request::BlockFor(_)
+            | Request::Epoch(_)
+            | Request::EpochAt(_) => Some(turn(&self.limits.lookups, source, "look-ups").await?),
             _ => None,
         };
         if let Request::Time(Some(report)) = request {

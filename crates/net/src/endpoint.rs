@@ -11,6 +11,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_rules::PublicKey;
+use tidewater_shares::Source;
 
 use crate::{
     Class, Config, LinkStats, MS, Micros, NEVER, SECOND,
@@ -101,6 +102,32 @@ struct Timers {
     driver_at: Micros,
     /// When the strangers may next be searched for one to evict.
     evict_at: Micros,
+    /// What the last search found, if it was in vain. Until the next, it tells who could have made another make way.
+    census: Census,
+}
+
+/// How many strangers each address has.
+#[derive(Default)]
+struct Census {
+    by_source: HashMap<Source, usize>,
+    most: usize,
+}
+
+impl Census {
+    fn count(&mut self, source: Source) {
+        let count = self.by_source.entry(source).or_default();
+        *count += 1;
+        self.most = self.most.max(*count);
+    }
+
+    fn of(&self, source: Source) -> usize {
+        self.by_source.get(&source).copied().unwrap_or(0)
+    }
+
+    /// Whether some address has far more. With a narrow margin, crowds behind two addresses would keep displacing each other.
+    fn favours(&self, source: Source) -> bool {
+        self.most >= 2 * (self.of(source) + 1)
+    }
 }
 
 pub struct Endpoint {
@@ -308,7 +335,7 @@ impl Endpoint {
         if self.gate.lock().answer(now, hello, out) {
             return;
         }
-        let allowed = hello.reserved || self.gate.lock().admit_stranger(now);
+        let allowed = hello.reserved || self.gate.lock().admit_stranger(now, hello.from);
         match allowed.then(|| self.shared.config.identity.welcome(hello.id, &hello.datagram)).flatten() {
             Some((keys, welcome)) => self.gate.lock().welcome(now, hello, keys, welcome, out),
             None => self.shared.counters.handshakes_refused.add(1),
@@ -319,7 +346,7 @@ impl Endpoint {
     fn admit(&self, now: Micros, id: u32, address: SocketAddr, keys: Keys, out: &mut Output) -> Option<Slot> {
         let key = keys.peer;
         let full = self.tables.read().strangers >= self.shared.config.max_strangers;
-        if full && self.by_key(&key).is_none() && self.evict_stranger(now, out).is_none() {
+        if full && self.by_key(&key).is_none() && self.evict_stranger(now, address, out).is_none() {
             self.shared.counters.handshakes_refused.add(1);
             return None;
         }
@@ -327,20 +354,30 @@ impl Endpoint {
         self.by_key(&key)
     }
 
-    fn evict_stranger(&self, now: Micros, out: &mut Output) -> Option<()> {
-        if now < self.timers.lock().evict_at {
+    /// Makes room for a stranger at `address`, in place of a quiet one, or else the quietest of an address that has far more.
+    fn evict_stranger(&self, now: Micros, address: SocketAddr, out: &mut Output) -> Option<()> {
+        let (newcomer, timers) = (Source::stranger(address.ip()), self.timers.lock());
+        if now < timers.evict_at && !timers.census.favours(newcomer) {
             return None;
         }
+        drop(timers);
         let slots: Vec<Slot> = self.tables.read().by_key.values().cloned().collect();
-        let quiet_since = |slot: &Slot| {
-            let peer = &slot.lock().peer;
+        let describe = |slot| {
+            let peer = &Mutex::<Entry>::lock(slot).peer;
+            let source = Source::stranger(peer.known_address(now).filter(|_| peer.is_stranger())?.ip());
             // The key breaks ties, which the table's order must not.
-            peer.heard_at().filter(|at| peer.is_stranger() && now > at + EVICT_AFTER).map(|at| (at, peer.key))
+            Some(((peer.heard_at()?, peer.key), source))
         };
-        let Some((_, slot)) =
-            slots.iter().filter_map(|slot| Some((quiet_since(slot)?, slot))).min_by_key(|found| found.0)
-        else {
-            self.timers.lock().evict_at = now + 100 * MS;
+        let strangers: Vec<_> = slots.iter().filter_map(|slot| Some((describe(slot)?, slot))).collect();
+        let mut census = Census::default();
+        strangers.iter().for_each(|((_, source), _)| census.count(*source));
+        let may_go = |heard_at, source| {
+            now > heard_at + EVICT_AFTER || census.favours(newcomer) && census.of(source) == census.most
+        };
+        let candidates = strangers.iter().filter(|(((heard_at, _), source), _)| may_go(*heard_at, *source));
+        let Some((_, slot)) = candidates.min_by_key(|((rank, _), _)| *rank) else {
+            let timers = &mut *self.timers.lock();
+            (timers.evict_at, timers.census) = (now + 100 * MS, census);
             return None;
         };
         self.update(now, slot, out, |entry, _| entry.removed = entry.peer.is_stranger());

@@ -6,6 +6,7 @@ use std::{
 };
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
+use tidewater_shares::Source;
 
 use crate::{
     Micros, SECOND,
@@ -20,6 +21,9 @@ use crate::{
 const CONFIRM_WITHIN: Micros = 3 * SECOND;
 /// A handshake costs about 0.3 ms.
 const STRANGER_HELLOS_PER_S: u64 = 300;
+/// Once those are used up, so many more are for addresses that have had none of them for a while.
+const SPARE_HELLOS_PER_S: u64 = 50;
+const SPARE_HELLO_INTERVAL: Micros = 2 * SECOND;
 const PRIORITY_HELLOS_PER_S: u64 = 10;
 /// Anybody can put the address of a peer with priority on a hello. Past this rate, such a hello needs a cookie.
 const UNPROVEN_HELLOS_PER_S: u64 = 1;
@@ -52,6 +56,9 @@ pub struct Gate {
     unconfirmed: HashMap<u32, Unconfirmed>,
     by_age: VecDeque<(Micros, u32)>,
     strangers: Bucket,
+    spare: Bucket,
+    /// Who has had a spare hello lately, and when. The rate of those bounds it.
+    spared: VecDeque<(Micros, Source)>,
     reserved: HashMap<SocketAddr, Reservation>,
     resets: Bucket,
 }
@@ -62,6 +69,8 @@ impl Gate {
             unconfirmed: HashMap::new(),
             by_age: VecDeque::new(),
             strangers: Bucket::new(STRANGER_HELLOS_PER_S, STRANGER_HELLOS_PER_S / 3),
+            spare: Bucket::new(SPARE_HELLOS_PER_S, SPARE_HELLOS_PER_S / 5),
+            spared: VecDeque::new(),
             reserved: HashMap::new(),
             resets: Bucket::new(RESETS_PER_S, RESETS_PER_S / 5),
         }
@@ -94,8 +103,15 @@ impl Gate {
     }
 
     /// Whether a stranger's new hello is worth a key exchange now.
-    pub fn admit_stranger(&mut self, now: Micros) -> bool {
-        self.strangers.admit(now, 1)
+    pub fn admit_stranger(&mut self, now: Micros, from: SocketAddr) -> bool {
+        if self.strangers.admit(now, 1) {
+            return true;
+        }
+        while self.spared.pop_front_if(|(at, _)| now >= *at + SPARE_HELLO_INTERVAL).is_some() {}
+        let source = Source::stranger(from.ip());
+        let admitted = self.spared.iter().all(|(_, other)| *other != source) && self.spare.admit(now, 1);
+        self.spared.extend(admitted.then_some((now, source)));
+        admitted
     }
 
     /// Likewise for a hello from a reserved address. If it lacks the `expected` cookie and needs it, that is sent.

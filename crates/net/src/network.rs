@@ -57,6 +57,10 @@ impl Network {
         *self.driver.endpoint.shared.feeders.write() = keys;
     }
 
+    pub fn is_feeder(&self, key: &PublicKey) -> bool {
+        self.driver.endpoint.shared.feeders.read().contains(key)
+    }
+
     /// Says whether receivers may be short of cores. What has a second path then gets no further send of its own, and its
     /// copies only ride with later messages.
     pub fn set_sends_are_dear(&self, are_dear: bool) {

@@ -175,7 +175,9 @@ impl Inbound {
         let (shared, relayed) = (&self.shared, is_relayed(bytes));
         let (lane, inline_bytes) = match Channel::claimed(bytes) {
             // A follower that cannot keep up must not leave its backlog in the socket, where a proof would wait behind it.
-            None if relayed && !shared.gateway => (&self.shards, INLINE_SHARD_BYTES),
+            None if relayed && !shared.gateway && shared.network().is_feeder(from) => {
+                (&self.shards, INLINE_SHARD_BYTES)
+            }
             None if !relayed => return Route::Nowhere,
             Some(Channel::Proofs) if shared.peers.is_gateway(from) || self.has_room_for_proof(bytes.len()) => {
                 (&self.proofs, 0)

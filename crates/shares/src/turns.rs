@@ -19,8 +19,16 @@ pub struct Turns {
 
 /// Ends when dropped.
 pub struct Turn {
-    _permits: [OwnedSemaphorePermit; 2],
+    shared: Option<OwnedSemaphorePermit>,
+    _place: OwnedSemaphorePermit,
     _queue: OwnQueue,
+}
+
+impl Turn {
+    /// Lets other addresses go on. Its own has one place fewer until it is dropped.
+    pub fn yield_to_others(&mut self) {
+        self.shared = None;
+    }
 }
 
 /// An address's queue, which is forgotten with its last user.
@@ -45,7 +53,7 @@ impl Turns {
         let own = self.own.lock().entry(source).or_insert_with(|| Arc::new(Semaphore::new(self.places_each))).clone();
         let place = own.acquire_owned().await.expect("it is never closed");
         let shared = self.by_kind[usize::from(source.is_member)].clone();
-        Turn { _permits: [place, shared.acquire_owned().await.expect("it is never closed")], _queue }
+        Turn { shared: Some(shared.acquire_owned().await.expect("it is never closed")), _place: place, _queue }
     }
 }
 

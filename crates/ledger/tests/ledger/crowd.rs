@@ -1,10 +1,14 @@
 //! Strangers that hold all they can of a replica's port.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use borsh::BorshDeserialize;
 use futures_util::future::join_all;
-use tidewater_inbox::{Outcome, Query};
+use tidewater_inbox::{Action, Outcome, Query};
 use tidewater_ledger_client::{
     ClockReport, Cursor,
     link::{Link, MAX_REQUEST, MAX_RESPONSE},
@@ -181,4 +185,28 @@ async fn unread_pages_keep_out_no_query_and_no_other_reader() {
     let query = Request::Query(Query::account(key(0).public()));
     assert!(matches!(ask(&mut link, &query).await, Ok(Response::Answer(..))));
     assert!(matches!(ask(&mut link, &Request::Read(Cursor::Index(0))).await, Ok(Response::Page(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submissions_that_fail_slow_their_own_address_down() {
+    let cluster = Cluster::running(1).await;
+    let (mut link, started) = (cluster.greet(0, address(1), None).await, Instant::now());
+    let order = encode(&tidewater_inbox::Request::order(&cluster.genesis.chain(), &key(0), 99, Action::Leave));
+    let mut fail = async |body: &[u8]| loop {
+        link.send(&encode(&Request::Submit), body).await.unwrap();
+        match Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await.unwrap().0).unwrap() {
+            Response::Unavailable { .. } => {}
+            answer => break assert!(matches!(answer, Response::Rejected(_)), "{answer:?}"),
+        }
+    };
+    // 32 come at once, and then 100 a second.
+    for _ in 0..3 * 32 + 1 {
+        within(fail(&order)).await;
+    }
+    assert!(started.elapsed() >= Duration::from_millis(3 * 320));
+    let started = Instant::now();
+    for _ in 0..2 {
+        within(fail(&vec![2; 1 << 19])).await;
+    }
+    assert!(started.elapsed() >= Duration::from_millis(500));
 }

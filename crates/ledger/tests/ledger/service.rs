@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tidewater_inbox::{Action, Outcome, Posting, Query, Rejection};
 use tidewater_ledger::Replica;
 use tidewater_ledger_client::{
-    Client, Cursor, Error,
+    Client, ClockReport, Cursor, Error,
     link::{Link, MAX_REQUEST, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
@@ -55,8 +55,14 @@ async fn followers_share_one_rate_of_reading_and_hold_up_nobody_else() {
     within(read(client(20))).await;
     // That page has used up minutes.
     assert!(tokio::time::timeout(Duration::from_secs(1), read(client(21))).await.is_err());
+    // A gateway's name, or none, earns nothing until the gateway has signed from this address.
+    let unproved = async {
+        tokio::select! { _ = read(client(0)) => {}, _ = read(cluster.client.clone()) => {} }
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(1), unproved).await.is_err());
+    let report = || Some(ClockReport::sign(&cluster.genesis.chain(), &key(0), 1));
+    within(async { while client(0).times(0, report).await.is_err() {} }).await;
     within(read(client(0))).await;
-    within(read(cluster.client.clone())).await;
     assert!(client(21).latest().await.unwrap().is_some());
 }
 

@@ -47,8 +47,11 @@ fn config_with_boundless_line(seed: u8) -> Config {
     Config { line_bytes_per_s: Some(u64::MAX), ..config(seed) }
 }
 
+/// The one node with another IP address.
+const ELSEWHERE: usize = 250;
+
 fn address(node: usize) -> SocketAddr {
-    ([127, 0, 0, 1], node as u16).into()
+    ([127, 0, 0, if node == ELSEWHERE { 2 } else { 1 }], node as u16).into()
 }
 
 struct Node {

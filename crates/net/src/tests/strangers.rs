@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use super::{ONE_WAY, World, address, config};
+use super::{ELSEWHERE, ONE_WAY, World, address, config};
 use crate::{
     Class, Config, MAX_MESSAGE_BYTES, MS, SECOND,
     handshake::HANDSHAKE_BYTES,
@@ -113,4 +113,34 @@ fn a_burst_of_answers_to_a_stranger_leaves_few_blocks_waiting() {
     world.send(0, 1, Class::Gossip, vec![3]);
     world.run(SECOND);
     assert_eq!(world.nodes[1].inbox.last().unwrap().2, vec![3]);
+}
+
+#[test]
+fn an_address_that_holds_all_places_makes_way_for_another() {
+    let mut world = World::new((0..=ELSEWHERE as u8).map(config));
+    world.nodes[0].endpoint.shared.config.max_strangers = 10;
+    for second in 0..3 {
+        // Some of these are refused again and again, just before the newcomer.
+        for node in (1..20).chain((second == 2).then_some(ELSEWHERE)) {
+            world.introduce(node, 0, false);
+            world.send_stamped(node, 0, Class::Urgent, 8);
+        }
+        world.run(SECOND);
+    }
+    assert!(world.nodes[0].inbox.iter().any(|(_, from, _)| *from == world.key(ELSEWHERE)));
+}
+
+#[test]
+fn an_address_that_uses_up_all_handshakes_delays_no_other() {
+    let mut world = World::new((0..=ELSEWHERE as u8).map(config));
+    world.introduce(ELSEWHERE, 0, false);
+    world.send_stamped(ELSEWHERE, 0, Class::Urgent, 8);
+    for ms in 0..20 {
+        (0..200).for_each(|n| world.arrive(1, 0, junk_hello(ms * 200 + n)));
+        // What has accrued since is used up again before the newcomer's hello is read.
+        world.now += MS;
+        (0..5).for_each(|n| world.arrive(1, 0, junk_hello(u32::MAX - ms * 5 - n)));
+        world.run(0);
+    }
+    assert_eq!(world.latencies(0), [3 * ONE_WAY]);
 }
