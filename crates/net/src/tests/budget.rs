@@ -150,3 +150,29 @@ fn bursts_on_a_line_that_mostly_idles_are_not_taken_for_its_rate() {
         assert_eq!(found_rate(&world), None);
     }
 }
+
+#[test]
+fn links_that_get_longer_are_not_taken_for_a_full_line_and_hide_none() {
+    for (step, jitter, loss) in [(40 * MS, 0, 0.0), (150 * MS, 0, 0.0), (60 * MS, 4 * MS, 0.0), (60 * MS, MS, 0.1)] {
+        let mut world = behind_a_line(5, config(0));
+        world.jitter = jitter;
+        world.set_loss(loss, 1.0);
+        let light = |world: &mut World, round: u64| world.send_stamped(0, 1 + round as usize % 7, Class::Urgent, 4_000);
+        vote(&mut world, 2_000 * MS, light);
+        world.delay += step;
+        vote(&mut world, 2_000 * MS, light);
+        let delays = vote(&mut world, 3_000 * MS, |world, round| {
+            light(world, round);
+            let limit = world.nodes[0].endpoint.shared.budget.lock().limit_bytes_per_s(world.now);
+            assert_eq!(limit, None, "at {} after a step of {step}", world.now);
+        });
+        assert!(delays[delays.len() / 2] < step + 10 * MS);
+        // The figure is rough on long links.
+        let mut is_found = false;
+        vote(&mut world, 3_000 * MS, |world, round| {
+            relay(world, round);
+            is_found |= found_rate(world).is_some_and(|rate| (3_000_000..6_000_000).contains(&rate));
+        });
+        assert!(is_found, "{step}");
+    }
+}
