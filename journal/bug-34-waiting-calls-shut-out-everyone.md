@@ -30,3 +30,15 @@ and have to ask for the outcomes of what they had in flight.
 `waiting_calls_leave_room_for_small_requests` and `when_many_addresses_fill_a_limit_those_that_hold_most_are_cut_off` in `crates/api/tests/api/hoarding.rs`, both seen to fail on the old code.
 
 The case passes with and without `--control`, and with 27 addresses of 18 connections: 20 of 20 were saved each time.
+
+## What the guards cost together
+
+The machine was shared, at a load of 20 to 50 on 32 cores.
+
+| Run | Before | After |
+| --- | --- | --- |
+| `scripts/crowd`, growth in its six trials | 109, 36, 113, 46, 178 and 3 MiB | 109, 35, 123, 46, 180 and 3 MiB |
+| `simulate scenarios/hog.toml`, 8 gateways at 5,000 tx/s | p99 36.2 ms | the same |
+| `run scenarios/lan.toml` at 10,000 tx/s, twice each | p99 11 and 24 ms, 121 and 114 MB | p99 16 and 55 ms, 124 and 125 MB |
+
+The first row sets the release against a development build. The last row's waits rose from run to run with the machine's load, so they show nothing. Nothing was measured at peak.
