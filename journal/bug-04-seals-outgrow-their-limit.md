@@ -60,3 +60,9 @@ All were seen to fail with the bounds, the testimony and the log line taken out.
 
 `cases/chain-stops-for-good-after-minutes-of-failed-takeovers`: saving resumed 1.5 s after a fault of 420 s and 108 openings, and after 0.5 s with `--control`.
 Folders that the release had left stuck in that case saved again 1.0 s after a start on this build.
+
+The simulator's three mixes ran 600 seeds each on a build that uses the new rules far more: one report in a seal, and testimony after one slot of stall. One seed failed, `liars` 500291,
+where the only follower got a proof 3 s late. No seal or saved fragment had a part in that, and it was not traced further. The shipped numbers then passed 700 seeds each of `crashes` and `liars`.
+Two of 700 of `losses` failed on [another change](bug-e9-sign-off-and-forgotten-votes.md). These campaigns are small beside the 210,000 seeds of an earlier release.
+
+`scripts/mutants` has five new wrong variants of these rules. Each was patched in by hand, and the unit tests caught it.

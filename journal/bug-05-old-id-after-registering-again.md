@@ -26,3 +26,5 @@ Each was seen to fail without its part of the fix.
 - Simulator: `a_gateway_that_registers_again_votes_under_its_new_id`, with the node kept running, restarted, and restarted on an empty disk.
 - `a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id`
 - `members_of_a_coming_set_do_not_make_up_the_running_sets_quorum`
+
+Its four cases, from `gateway-that-registers-again-never-votes` to `chain-stops-after-four-register-again`, are right with and without `--control`.

@@ -15,3 +15,5 @@ Stamping datagrams on arrival would not do: the kernel's stamps are of the wall 
 **Cost.** After a pause, a peer whose chain time is truly behind by seconds is not counted for 2.4 s.
 
 **Tests.** `what_has_waited_through_a_pause_shows_neither_the_time_nor_a_live_peer`, and `saving_resumes_at_once_after_a_long_pause_of_a_blocking_minority` in the simulator. Both were seen to fail without the fix.
+
+`cases/nothing-saved-for-30-s-after-a-pause-ends` saves 0.3 s after the pause, and its control is right.

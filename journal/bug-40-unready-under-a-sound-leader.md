@@ -21,3 +21,5 @@ At first only the relay counted for followers. In 5 of 24 simulated seeds one wa
 **Cost.** The leader after a long gap keeps the log for up to 32 s. The `reason` of `lost_turns_total` has four texts where it had "it is draining, behind, or its disk is stuck".
 
 **Tests.** `nodes_stay_ready_while_a_sound_leader_outlasts_its_slot` in the simulator, seen to fail without either of the first two parts. `gateway/tests/fitness.rs` has the follower's evidence and `waiting_for`.
+
+`cases/every-node-unready-and-refusing-with-a-sound-leader` has no second unready and none refused, with or without `--control`.

@@ -14,3 +14,5 @@ The report suggested taking nothing before that time, but the manual promises sa
 **Cost.** The first leader after the genesis time keeps the log for 2 s for each slot used up.
 
 **Test.** `restarts_before_the_genesis_time_do_not_stop_saving` in the simulator. It was seen to fail without the fix.
+
+`cases/restarts-before-the-start-time-stop-saving` saves after each of 24 restarts, with or without `--control`.

@@ -12,3 +12,5 @@ sets its clock by those, so it sees none.
 **Cost.** A line that drops the pings is found up to a second later.
 
 **Test.** `distance_does_not_make_a_line_look_thin_or_sound`, seen to fail without the fix.
+
+In `cases/distant-gateway-without-users-never-leads` the two lead 8 of their 8 turns, with or without `--control`.

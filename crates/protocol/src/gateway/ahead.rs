@@ -60,5 +60,7 @@ pub(super) fn is_sat_out(ctx: &Context, roster: &Roster, running: Slot, age: Spa
     let is_endless = left_slots > MAX_EARLY_SLOTS + 1 && age.ms() > BEARABLE_SLOTS * SLOT_MS;
     let voting_from = roster.ranked(ctx, epoch, |said| said.arms_from);
     let absent = voting_from.iter().filter(|from| **from > running).count();
-    absent > 0 && (is_endless || voting_from.len() - absent < epoch.quorum())
+    // Seals cannot be taken back, and one from an empty disk does not count. So a takeover that would wait is not begun.
+    let can_be_passed = || roster.lacks(ctx, running, true, Slot::MAX).is_none();
+    absent > 0 && (is_endless || voting_from.len() - absent < epoch.quorum()) && can_be_passed()
 }

@@ -150,3 +150,16 @@ fn a_restarted_gateway_with_a_slow_clock_takes_a_horizon_that_the_peers_clocks_a
         assert_eq!(rejoin.poll(&mut rig.base.ctx, &rig.gateway.roster, Slot(100)), expected);
     }
 }
+
+/// Its seal would not count for the slot, so the takeover would wait for a sign-off. The clean handoff needs no seals.
+#[test]
+fn a_slot_is_not_ended_for_a_gateway_without_whose_record_no_takeover_can_pass_it() {
+    for running in [Slot(9), Slot(90)] {
+        let mut rig = Rig::voting();
+        for id in 0..6 {
+            let from = if id == 0 { running + 1 } else { Slot(1) };
+            rig.hear(id, Message::Presence(Presence { arms_from: from, covers_from: from, ..Presence::default() }));
+        }
+        assert!(!ahead::is_sat_out(&rig.base.ctx, &rig.gateway.roster, running, 7_000 * MS));
+    }
+}
