@@ -37,6 +37,15 @@ Designs that were dropped on paper:
 - *One upload for each tip, for as long as it makes progress.* A liar that sends a byte a second would hold the tip.
 - *Resume from what is stored.* The line would stand idle at each handover while the last pieces reach a majority. So a poster goes on from what is checked.
 
+## A hole in the first fix
+
+An independent test, which a model ran, held the tip for good with one lying poster. It began 32 uploads, had each refused at its first piece, and kept them open. A refused upload gave up
+its gateway's one place while the ledger read on to its end, but kept one of the 32 turns that the port shares among all posters.
+
+That turn lasts only until the posting is checked. Everything that a poster can draw out lies under its one place, and ends when it begins again or is overtaken. What is read past is not kept in
+memory, and a poster that takes no keep-alives holds up no work. The test is `a_liar_has_one_place_however_many_uploads_it_leaves_open`, which failed with the turn kept. The case
+`lying-poster-holds-every-upload-place` is right, and so is its control.
+
 ## Cost
 
 Two requests and one answer are appended to the ledger's protocol. Posting a checkpoint takes one round trip more, and a backlog takes more
@@ -63,5 +72,5 @@ On real processes, at a load average of over 100 on 32 threads:
 | `settlement-keeps-moving-under-heavy-loss`, 20% loss and 300 tx/s for three minutes | 269 a second had settled at the end, the rest being about a block and a half |
 | the same at 932 tx/s | 395 a second |
 
-Each ran once. So at 20% loss on all of the ledger's links, settlement carries about 400 small transactions a second, far short of the brief's peak.
+Each ran once, and the controls of the first two are right. The released programs settled 16 of those 300 a second. So at 20% loss on all of the ledger's links, settlement carries about 400 small transactions a second, far short of the brief's peak.
 One TCP connection stalls too often for more, and these links had no delay.

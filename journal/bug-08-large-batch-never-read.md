@@ -32,3 +32,10 @@ None in formats. Signatures of a page are checked once, where it was twice. A no
 ## Test
 
 `a_settled_batch_becomes_final_though_it_has_more_fragments_than_may_lie_loose` in `crates/protocol/src/chain/tests.rs`.
+It failed when settled fragments
+were left loose. The case `node-never-gets-past-ledger-batch` is right, and so is its control.
+
+## What is left
+
+A later independent test, which a model ran, found two ways in which a node on a very slow line does not catch up. Both are in the released programs too. At 2 Mbit/s
+its peers' answers fill the line and starve the ledger's. At 600 kbit/s a page of 2 MB takes longer than the 20 s that a replica gives an answer.

@@ -28,3 +28,5 @@ Each node asks the ledger's leader once for each slashing, followers after a ran
 
 `a_slashing_is_known_though_its_proof_is_too_old_to_check_and_after_a_restart_without_the_ledger` in `crates/settle/tests/settle/memory.rs`, and
 `a_slashed_gateway_is_barred_without_a_proof_and_one_that_turns_up_is_still_kept` in `crates/protocol/src/gateway/tests/proofs.rs`. The full queue has no test.
+The first failed when the state was not read, and the second when the accuser ignored the ids.
+The cases `slashed-gateway-leads-again-after-restarts` and `slashed-gateway-keeps-leading-after-late-proof` are right, and so are their controls.

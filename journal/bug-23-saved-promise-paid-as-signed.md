@@ -27,6 +27,7 @@ late window, so up to a day later, and out of what the first has left, which is 
 
 ## Tests
 
-`a_saved_promise_is_paid_in_full_and_no_more_though_it_was_paid_as_a_signed_one_first` in `crates/inbox/tests/ledger/late.rs`.
+`a_saved_promise_is_paid_in_full_and_no_more_though_it_was_paid_as_a_signed_one_first` in `crates/inbox/tests/ledger/late.rs`. It failed under the old rule.
+The case `saved-promise-paid-at-the-signed-rate` is right, and so is its control. It does not wait for the late payment.
 
 Two older tests expected `AlreadyClaimed` for a saved claim after a paid signed one, when every window had closed. They expect `WindowClosed` for it, and `AlreadyClaimed` for a repeat of the signed one.

@@ -24,3 +24,4 @@ Until that block, a node asks a replica about once a second whether it has the p
 ## Test
 
 `a_proof_outlasts_a_restart_while_the_ledger_is_down_and_is_dropped_once_a_block_shows_its_slashing` in `crates/settle/tests/settle/memory.rs`.
+It failed when the file was not written. The case `liar-never-slashed-after-restarts-in-a-ledger-outage` is right, and so is its control.

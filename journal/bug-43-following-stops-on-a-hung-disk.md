@@ -22,3 +22,4 @@ On a disk that slow, a node can store fragments before their epoch. If it then c
 ## Test
 
 `a_node_follows_on_while_its_disk_hangs_and_caches_the_schedule_afterwards` in `crates/settle/tests/settle/memory.rs`.
+It failed when the schedule waited for the disk. The case `node-stops-following-on-hung-disk` is right, and so is its control.

@@ -24,3 +24,5 @@ An absent gateway does not rejoin while the log stands still.
 ## Test
 
 `an_absent_gateway_rejoins_only_once_its_peers_have_brought_it_further_than_the_ledger` in `crates/settle/tests/settle/memory.rs`.
+It failed under the old rule. The case
+`unreachable-gateway-rejoins-a-waiting-chain-and-blocks-it` is right with both halves, and so is its control.

@@ -22,3 +22,5 @@ A page that was read at any position up to the wanted one serves. The cache has 
 ## Test
 
 `one_page_serves_for_every_fragment_of_a_lost_tail` in `crates/node/src/claiming.rs`.
+It failed under the old rule. The case `gateway-claims-too-slowly-for-the-first-window`
+is right, and so is its control. A first run of it could not set up, since too few transactions were saved.

@@ -23,3 +23,4 @@ A claim that finds no stake reads up to three pages from the ledger, where it re
 ## Test
 
 `a_claim_convicts_a_lying_leader_at_a_node_that_does_not_hold_its_slot` in `crates/api/tests/api/losses.rs`.
+It failed with only the winner as a rival. The case `liar-never-slashed-on-its-victims-late-claim` is right, and so is its control.

@@ -33,3 +33,5 @@ covered only by the case `old-backups-never-slashed-after-a-long-outage`.
 
 The test in `crates/ledger/tests/ledger/late.rs` asserted the third bug: that an old chain refuses a slot of five hours ago which has only just settled. Its replacement
 has that evidence taken 60 minutes after the settling block, and refused after 70.
+
+Both tests failed with their fixes taken out. That case, `claim-refused-for-too-many-epochs-after-a-long-wait` and `sign-off-victims-unpaid-on-old-chains-after-a-long-wait` are right, and so are their controls.

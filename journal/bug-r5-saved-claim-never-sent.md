@@ -28,3 +28,4 @@ None in formats. A Rust client of an earlier release derives another fate than t
 
 The test of [the ledger's half](bug-23-saved-promise-paid-as-signed.md), and `after_a_liars_claim` in `crates/api/tests/api/charges.rs`, whose fates are in
 `vectors/charges.json` for TypeScript.
+The first of those, and TypeScript's test of the vectors, failed when a signed record counted. The case `kept-promise-is-called-paid` is right, and so is its control.

@@ -1,6 +1,6 @@
 # Three faults in claiming
 
-**Found by** a design review by reading, which a model did. Each was shown in a test, and none on real processes.
+**Found by** a design review by reading, which a model did. None was shown on real processes.
 
 ## `tw_claim` refused for good a claim that had just become payable
 
@@ -19,4 +19,5 @@ first looks at it. A restart begins that day anew, which costs only room in a bo
 
 A round ended at the first promise whose pages could not be read. It goes on unless the ledger has stopped answering altogether.
 
-The test of both is `crates/claimant/tests/waiting.rs`.
+The test of both is `crates/claimant/tests/waiting.rs`. It failed when a round ended at the first error, and the test of `tw_claim` when the ledger was not asked again.
+The count in slots was not put back to see it fail.

@@ -31,9 +31,11 @@ impl Client {
     }
 
     async fn head(&self, route: Route, request: Request, fits: impl Fn(&Block) -> bool) -> Result<Option<Head>, Error> {
+        let check =
+            if matches!(request, Request::BlockAbove(_)) { Client::check_next_block } else { Client::check_block };
         let accept = |response| match response {
             Response::Block(head) if fits(&head.block.value) => {
-                self.check_block(&head.block)?;
+                check(self, &head.block)?;
                 Ok(Some(head))
             }
             Response::Missing => Ok(None),
@@ -75,6 +77,7 @@ impl Client {
         let accept = |response| match response {
             Response::Epoch(epoch) if fits(&epoch) => {
                 epoch.verify(&self.shared.base)?;
+                self.require_no_doubt()?;
                 Ok(Some(Arc::new(epoch)))
             }
             Response::Missing => Ok(None),

@@ -9,6 +9,8 @@ use crate::{Client, link::invalid};
 #[derive(Default)]
 pub(crate) struct Held {
     block: Option<Block>,
+    /// A replica has contradicted `block`, so whatever cannot be compared with it exactly may be of that other ledger.
+    in_doubt: bool,
     /// The last refusal that nobody has asked for yet.
     contradiction: Option<String>,
 }
@@ -27,8 +29,8 @@ fn agree(one: &Block, other: &Block) -> bool {
 impl Client {
     /// From now on, a replica that answers with a block which contradicts this one is passed over.
     pub fn hold(&self, block: Block) {
-        let held = &mut self.shared.held.lock().block;
-        *held = held.filter(|held| held.height > block.height).or(Some(block));
+        let mut held = self.shared.held.lock();
+        (held.block, held.in_doubt) = (held.block.filter(|held| held.height > block.height).or(Some(block)), false);
     }
 
     /// Says how a replica has contradicted the held block, if one has since the last call.
@@ -37,10 +39,23 @@ impl Client {
     }
 
     pub(crate) fn check_block(&self, block: &SignedBlock) -> io::Result<()> {
+        self.check_next_block(block)?;
+        let is_far_ahead = self.shared.held.lock().block.is_some_and(|own| block.value.height > own.height + 1);
+        if is_far_ahead { self.require_no_doubt() } else { Ok(()) }
+    }
+
+    /// For a block that its caller follows the ledger by, and ties to the held one before it [holds](Client::hold) it.
+    pub(crate) fn check_next_block(&self, block: &SignedBlock) -> io::Result<()> {
         block.verify(&self.shared.base)?;
         let mut held = self.shared.held.lock();
         let Some(own) = held.block.filter(|own| !agree(own, &block.value)) else { return Ok(()) };
         let why = format!("its block {} contradicts block {}, which this node holds", block.value.height, own.height);
+        held.in_doubt = true;
         Err(invalid(held.contradiction.insert(why).clone()))
+    }
+
+    pub(crate) fn require_no_doubt(&self) -> io::Result<()> {
+        let in_doubt = self.shared.held.lock().in_doubt;
+        if in_doubt { Err(invalid("it may be of the ledger that has contradicted this node's block")) } else { Ok(()) }
     }
 }

@@ -12,6 +12,7 @@ use tidewater_rules::PublicKey;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::Notify,
     time::{Instant, timeout},
 };
 
@@ -211,15 +212,21 @@ impl Link {
         }
     }
 
-    /// Sends keep-alives until `work` is done.
+    /// Sends keep-alives until `work` is done. That goes on, and frees what it holds, while the other end takes none.
     pub async fn busy<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
-        let mut work = std::pin::pin!(work);
-        loop {
-            match timeout(KEEP_ALIVE, &mut work).await {
-                Ok(result) => return Ok(result),
-                Err(_) => self.send(&[], &[]).await?,
+        let (mut work, done) = (std::pin::pin!(work), Notify::new());
+        let work = async {
+            let result = work.as_mut().await;
+            done.notify_one();
+            Ok(result)
+        };
+        let tell = async {
+            while timeout(KEEP_ALIVE, done.notified()).await.is_err() {
+                self.send(&[], &[]).await?;
             }
-        }
+            io::Result::Ok(())
+        };
+        Ok(tokio::try_join!(work, tell)?.0)
     }
 }
 

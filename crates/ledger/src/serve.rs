@@ -174,7 +174,7 @@ impl Shared {
                 Request::Forward(leader) => return Ok(leader),
                 Request::Post(posting) => match link.busy(turn(&self.limits.postings, caller.source, "uploads")).await?
                 {
-                    Ok(_turn) => upload::receive(self, link, posting).await?.map(Reply::plain),
+                    Ok(turn) => upload::receive(self, link, posting, turn).await?.map(Reply::plain),
                     Err(failure) => Err(failure),
                 },
                 Request::Piece | Request::End => return Err(invalid("there is no upload")),

@@ -17,6 +17,7 @@ use tidewater_ledger_client::{
     wire::{Request, Response},
 };
 use tidewater_rules::{GatewayId, Hash, Header, Position, SLOT_MS, Schedule, Segment, Slot, encode};
+use tidewater_shares::Turn;
 use tokio::{
     sync::{Semaphore, oneshot, watch},
     time::timeout,
@@ -106,8 +107,15 @@ impl Shared {
         self.stage(|stage| stage.starts())
     }
 
-    async fn tip_passes(&self, position: Position) {
-        self.views.state.subscribe().wait_for(|state| state.inbox.tip().position() > position).await.ok();
+    /// Gives up on `work` once the inbox's tip is beyond `position`.
+    async fn unless_passed<T>(&self, position: Position, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let mut state = self.views.state.subscribe();
+        let passed = async { state.wait_for(|state| state.inbox.tip().position() > position).await.is_ok() };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            _ = passed => Err(io::Error::other("another upload has overtaken it")),
+        }
     }
 }
 
@@ -129,35 +137,54 @@ struct Upload {
 }
 
 /// Runs one upload. The outer error is the connection's.
-pub async fn receive(shared: &Arc<Shared>, link: &mut Link, posting: Posting) -> io::Result<Result<Response, Failure>> {
-    let (mut upload, running) = match link.busy(Upload::admit(shared, posting)).await? {
+///
+/// The `turn` is shared by all posters, so it lasts only until the posting is checked. From then on, whatever the poster can draw
+/// out lies under its own one place, and ends when it begins again or is overtaken.
+pub async fn receive(
+    shared: &Arc<Shared>,
+    link: &mut Link,
+    posting: Posting,
+    turn: Turn,
+) -> io::Result<Result<Response, Failure>> {
+    let admit = async {
+        let _turn = turn;
+        Upload::admit(shared, posting).await
+    };
+    let (mut upload, running) = match link.busy(admit).await? {
         Ok(admitted) => admitted,
         Err(failure) => return Ok(Err(failure)),
     };
+    let taken = tokio::select! {
+        biased;
+        taken = take_all(&mut upload, link) => taken?,
+        () = running.replaced.cancelled() => return Err(io::Error::other("its poster has begun another upload")),
+    };
+    drop(running);
+    link.busy(async {
+        taken?;
+        upload.finish().await
+    })
+    .await
+}
+
+/// Takes pieces until the upload's end, or until one is refused.
+async fn take_all(upload: &mut Upload, link: &mut Link) -> io::Result<Result<(), Failure>> {
+    let shared = upload.shared.clone();
     let mut position = shared.upload_starts().iter().map(Header::position).max().unwrap_or_default();
     link.send(&encode(&Response::Ready), &[]).await?;
     for _ in 0..=MAX_PIECES {
-        let (head, body) = tokio::select! {
-            biased;
-            frame = link.receive_telling(BULK_PATIENCE, MAX_REQUEST) => frame?,
-            () = running.replaced.cancelled() => return Err(io::Error::other("its poster has begun another upload")),
-            () = shared.tip_passes(position) => return Err(io::Error::other("another upload has overtaken it")),
-        };
+        let (head, body) = shared.unless_passed(position, link.receive_telling(BULK_PATIENCE, MAX_REQUEST)).await?;
         let answered = match Request::try_from_slice(&head)? {
             Request::Step => true,
             Request::Piece => false,
-            Request::End => {
-                drop(running);
-                return link.busy(upload.finish()).await;
-            }
+            Request::End => return Ok(Ok(())),
             _ => break,
         };
         match link.busy(upload.take(body)).await? {
             Ok(last) => position = last,
             Err(failure) if answered => return Ok(Err(failure)),
             Err(failure) => {
-                drop(running);
-                return timeout(DRAIN_TIME, drain(link)).await?.map(|()| Err(failure));
+                return timeout(DRAIN_TIME, shared.unless_passed(position, drain(link))).await?.map(|()| Err(failure));
             }
         }
         if answered {
@@ -167,9 +194,15 @@ pub async fn receive(shared: &Arc<Shared>, link: &mut Link, posting: Posting) ->
     Err(invalid("an upload has room only for its pieces"))
 }
 
+/// Reads past pieces, which alone have a body, and the request that ends them.
 async fn drain(link: &mut Link) -> io::Result<()> {
-    while matches!(Request::try_from_slice(&link.receive(BULK_PATIENCE, MAX_REQUEST).await?.0)?, Request::Piece) {}
-    Ok(())
+    loop {
+        let lengths = link.next(BULK_PATIENCE).await?;
+        link.skip(lengths.head + lengths.body).await?;
+        if lengths.body == 0 {
+            return Ok(());
+        }
+    }
 }
 
 impl Upload {

@@ -1,10 +1,14 @@
 //! Uploads that are slow, cut short, or made by a liar.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tidewater_inbox::Posting;
-use tidewater_ledger_client::{Client, Upload};
-use tidewater_rules::{Entries, Fragment, Segment, Slot};
+use tidewater_ledger_client::{
+    Client, Upload,
+    link::{Link, MAX_RESPONSE},
+    wire::{Hello, Request, Response},
+};
+use tidewater_rules::{Entries, Fragment, Segment, Slot, encode};
 
 use crate::common::*;
 
@@ -106,4 +110,26 @@ async fn a_piece_whose_holder_was_wiped_is_stored_again_before_its_batch_is_acce
         cluster.chain.post(&client, &batch).await;
     }
     assert!((0..3).filter(|&n| holds_first(&cluster, n)).count() >= 2);
+}
+
+/// Each of its uploads is refused at its first piece, and never ended. They are more than the ledger checks at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_has_one_place_however_many_uploads_it_leaves_open() {
+    let mut cluster = Cluster::running(1).await;
+    let batch = cluster.chain.small(cluster.chain.tip.slot);
+    let (chain, wait, mut links) = (&cluster.chain, Duration::from_secs(30), Vec::new());
+    while links.len() < 40 {
+        let mut link = Link::connect(&Default::default(), &cluster.genesis.ledger[0].address, wait).await.unwrap();
+        link.send(&encode(&Hello::new(chain.schedule.chain(), None, None)), &[]).await.unwrap();
+        link.send(&encode(&Request::Post(chain.posting(&batch))), &[]).await.unwrap();
+        match borsh::from_slice(&link.receive(wait, MAX_RESPONSE).await.unwrap().0).unwrap() {
+            Response::Ready => link.send(&encode(&Request::Piece), b"x").await.unwrap(),
+            // Turns have passed, and those of earlier slots are a crowd.
+            Response::Rejected(_) => continue,
+            other => panic!("after {} uploads: {other:?}", links.len()),
+        }
+        links.push(link);
+    }
+    cluster.chain.post(&cluster.client, &batch).await;
+    cluster.settled().await;
 }

@@ -24,7 +24,10 @@ fn start(cluster: &Cluster, n: u32) -> Node {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_a_second_ledger_running_or_restarted_and_goes_on_with_the_first() {
     let mut cluster = Cluster::plan(1, 20, short).started().await;
-    let (running, restarted) = (start(&cluster, 20), start(&cluster, 21));
+    let client = Client::new(cluster.genesis.clone()).with_timeout(Duration::from_millis(200));
+    let running =
+        node_with(&cluster, 20, |dir| settler_on(client.clone(), 20, dir, Settings::default(), Arc::new(OsDisk)));
+    let restarted = start(&cluster, 21);
     let reach = cluster.status(0).height + 1;
     until(|| running.settler.status().height > reach && folder(&cluster, 21).join("ledger.state").exists()).await;
     restarted.stop().await;
@@ -42,6 +45,9 @@ async fn a_node_refuses_a_second_ledger_running_or_restarted_and_goes_on_with_th
     until(|| cluster.status(0).height > before[0] + 5).await;
     assert_eq!((heights(), before[1]), (before, 0));
     assert!(nodes[0].settler.schedule().epochs().eq(held.epochs()));
+    // Its API asks through the same client.
+    assert!(client.latest().await.is_err() && client.query(Query::GATEWAYS).await.is_err());
+    assert!(client.block(before[0] + 4).await.is_err() && client.epoch(1).await.is_err());
 
     cluster.stop(0).await;
     std::fs::remove_dir_all(&data).unwrap();
