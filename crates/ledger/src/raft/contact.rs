@@ -43,7 +43,7 @@ pub struct Word {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Way {
     pub reign: Reign,
-    /// Whether probes get through on it.
+    /// Whether probes get through on it, both ways.
     pub proven: bool,
     pub direct: bool,
     /// The replica to call.
@@ -62,6 +62,11 @@ fn is_recent(at: Option<Instant>, now: Instant) -> bool {
 }
 
 impl Other {
+    /// Whether large messages get through in both directions.
+    fn is_probed(&self, now: Instant) -> bool {
+        is_recent(self.probed_at, now) && is_recent(self.probed_by_at, now)
+    }
+
     fn word(&self, now: Instant) -> Option<Word> {
         self.word.filter(|(at, _)| is_recent(Some(*at), now)).map(|(_, word)| word)
     }
@@ -105,10 +110,7 @@ impl Contacts {
     }
 
     pub fn is_central(&self, now: Instant) -> bool {
-        let is_linked = |other: &&Other| {
-            let takes_part = other.word(now).is_some_and(|word| word.takes_part);
-            takes_part && is_recent(other.probed_at, now) && is_recent(other.probed_by_at, now)
-        };
+        let is_linked = |other: &&Other| other.word(now).is_some_and(|word| word.takes_part) && other.is_probed(now);
         2 * (1 + self.others.iter().filter(is_linked).count()) > self.others.len()
     }
 
@@ -122,7 +124,7 @@ impl Contacts {
     /// The best way to the newest leader, given the one that this replica's Raft node is in touch with.
     pub fn way(&self, own: Option<Reign>, now: Instant) -> Option<Way> {
         let way = |reign: Reign, next: usize| {
-            let proven = is_recent(self.others.get(next)?.probed_at, now);
+            let proven = self.others.get(next)?.is_probed(now);
             Some(Way { reign, proven, direct: next == reign.1 as usize, next })
         };
         let told = self.others.iter().enumerate().filter_map(|(next, other)| way(other.word(now)?.leader?, next));
@@ -163,8 +165,11 @@ mod tests {
         assert_eq!((next(&contacts, None), next(&contacts, Some((7, 1)))), (None, Some((1, 1))));
         contacts.hear(word(2, true, Some((7, 1))), now);
         contacts.note_probe_of(2, now);
+        contacts.note_probe_by(2, now);
         assert_eq!((next(&contacts, Some((7, 1))), next(&contacts, Some((8, 3)))), (Some((1, 2)), Some((3, 3))));
         contacts.note_probe_of(1, now);
+        assert_eq!(next(&contacts, Some((7, 1))), Some((1, 2)), "the leader's large answers may not come back");
+        contacts.note_probe_by(1, now);
         assert_eq!(next(&contacts, Some((7, 1))), Some((1, 1)));
     }
 }
