@@ -35,6 +35,19 @@ impl FinalOpening {
         self.opening.seals().find(|seal| seal.signer == signer)
     }
 
+    /// The position of the fragment that it follows. A takeover builds on one of its floors, or on a header of a report.
+    fn parent(&self) -> Option<Position> {
+        let floor = match &self.opening.basis {
+            Basis::Closing(closing) => return Some(closing.position()),
+            Basis::Takeover { floor, .. } => floor,
+        };
+        let seals = self.seals();
+        let floors = seals.iter().map(|seal| &seal.floor).chain([floor]).map(|floor| &floor.header.header);
+        let reports = seals.iter().flat_map(|seal| seal.reports.iter().chain(&seal.passed_on));
+        let mut headers = floors.chain(reports.flat_map(|report| report.headers()));
+        headers.find(|header| header.hash() == self.header.parent).map(|header| header.position())
+    }
+
     fn seals(&self) -> Vec<&Seal> {
         self.opening.seals().map(|signed| &signed.seal).collect()
     }
@@ -102,12 +115,12 @@ pub struct Scene {
 
 impl Scene {
     /// The position at or after which the first settled fragment is wanted next, for a promise in the fragment `lost`: its own,
-    /// the end of its slot, and that slot's closing.
+    /// the next opening, and the last of its slot.
     pub fn wants(&self, lost: &SignedHeader) -> Option<Position> {
-        match (self.steps, self.next.as_ref().map(|next| &next.opening.basis)) {
+        match (self.steps, &self.next) {
             (0, _) => Some(lost.position()),
             (1, _) => Some(Position { slot: lost.slot.saturating_add(1), sequence: 0 }),
-            (2, Some(Basis::Closing(closing))) => Some(closing.position()),
+            (2, Some(next)) => next.parent().filter(|parent| parent.slot == lost.slot),
             _ => None,
         }
     }

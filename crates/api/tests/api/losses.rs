@@ -269,3 +269,38 @@ async fn a_claim_convicts_a_lying_leader_at_a_node_that_does_not_hold_its_slot()
     let refusal = node.rpc().call::<bool>("tw_claim", claim.clone()).await.unwrap_err().to_string();
     assert!(node.rpc().call::<bool>("tw_claim", claim).await.is_ok(), "{refusal}");
 }
+
+/// The lie has the position after the slot's last, and another parent.
+#[tokio::test]
+async fn a_claim_convicts_a_leader_whose_lie_forks_from_where_a_takeover_has_ended_its_slot() {
+    for is_adopted in [false, true] {
+        let world = World::new();
+        let (_writer, empty, _folder) = open_store(&world.chain);
+        let node = Node::with(&world, empty, Limits::default());
+        let ((first, below), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
+        let (last, on_last) = world.save(&[]);
+        let hidden = Header { parent: Hash::ZERO, ..last.header().header };
+        let fragment = *world.fragment(&hidden, Slot(1), &victim).header();
+        let (floor, reports) = match is_adopted {
+            true => (below, vec![Report { ancestors: vec![first.header().header], tip: *last.header() }]),
+            false => (on_last, Vec::new()),
+        };
+        let seal = Seal { reports, ..Seal::blank(Slot(2), 0, floor.clone()) }.sign(&world.chain, &gateway_key(0));
+        let opening = Opening { votes: Vec::new(), basis: Basis::Takeover { floor, seals: vec![Arc::new(seal)] } };
+        let (leader, others) = (gateway_key(world.schedule().duty(Slot(2)).unwrap().leader), world.transactions(1, 0));
+        let opens = Some((Slot(2), opening));
+        world.store(&Arc::new(Fragment::sign(
+            &world.chain,
+            &leader,
+            last.header(),
+            opens,
+            others.iter().collect(),
+            false,
+        )));
+        world.settle();
+        let promise = Promise { id: victim[0].id(), index: 1, fragment, path: Vec::new(), backing: Backing::None };
+        let claim = serde_json::json!({ "promise": promise, "transaction": Hex(victim[0].bytes().clone()) });
+        let refusal = node.rpc().call::<bool>("tw_claim", claim.clone()).await.unwrap_err().to_string();
+        assert!(node.rpc().call::<bool>("tw_claim", claim).await.is_ok(), "{refusal}");
+    }
+}
