@@ -27,6 +27,13 @@ pub(crate) enum Sealer {
 }
 
 impl Sealer {
+    /// Whether a block's batches can have signatures from well before it. The block before it settled up to `settled`.
+    pub fn is_after_a_wait(self, genesis: &Genesis, settled: Slot, now: Slot) -> bool {
+        self == Sealer::Current
+            && settled > Slot(0)
+            && now.since(settled) > USUAL_LAG_SLOTS + genesis.block_ms.div_ceil(SLOT_MS)
+    }
+
     fn next_set(self, genesis: &Genesis, registry: &Registry, last: &Epoch, log_moves: bool) -> Vec<GatewayId> {
         match self {
             Sealer::Current if log_moves => sets::next(genesis, registry, last.end_slot),

@@ -1,6 +1,6 @@
 //! The gateways that have staked, and what the settled log shows of their presence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,9 @@ impl Gateway {
 pub(crate) struct Registry {
     pub gateways: BTreeMap<GatewayId, Gateway>,
     next_id: u64,
+    /// Those that have signed nothing since the log last stood still. A snapshot has them at its end.
+    #[borsh(skip)]
+    pub doubted: BTreeSet<GatewayId>,
 }
 
 impl Registry {
@@ -92,7 +95,11 @@ impl Registry {
             (member.id, Gateway { first_slot: Some(Slot(0)), end_slot, seen: true, ..gateway })
         };
         let next_id = genesis.gateways.last().map_or(0, |member| u64::from(member.id) + 1);
-        Registry { gateways: genesis.gateways.iter().map(founder).collect(), next_id }
+        Registry { gateways: genesis.gateways.iter().map(founder).collect(), next_id, doubted: BTreeSet::new() }
+    }
+
+    pub fn doubt_all(&mut self) {
+        self.doubted = self.gateways.keys().copied().collect();
     }
 
     pub fn by_key(&self, key: &PublicKey) -> Option<&Gateway> {
@@ -160,6 +167,7 @@ impl Registry {
             }
             last = slot;
         }
+        self.doubted.retain(|id| !batch.signers.contains(id));
         let absent_slots = 2 * schedule.genesis().lookahead_slots;
         for gateway in self.gateways.values_mut() {
             if batch.signers.contains(&gateway.member.id) {

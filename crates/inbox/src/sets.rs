@@ -18,6 +18,7 @@ pub(crate) struct Set<'a> {
     added: Vec<GatewayId>,
     released: Vec<GatewayId>,
     first_slot: Slot,
+    doubted: &'a BTreeSet<GatewayId>,
 }
 
 /// The set that follows the one that ends at `first_slot`, with only the changes that a trial draw shows to be safe.
@@ -48,7 +49,7 @@ pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot) -> 
 /// to be live still make one, with one to spare. Those in `waiting` do not change its size.
 pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &BTreeSet<GatewayId>) -> Set<'a> {
     let (members, outside) = registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
-    let mut set = Set { members, added: Vec::new(), released: Vec::new(), first_slot };
+    let mut set = Set { members, added: Vec::new(), released: Vec::new(), first_slot, doubted: &registry.doubted };
     while let Some(at) = set.least_useful().filter(|_| set.members.len() > MIN_GATEWAYS) {
         set.members.remove(at);
     }
@@ -77,7 +78,7 @@ impl Set<'_> {
 
     fn live(&self) -> impl Iterator<Item = GatewayId> {
         let is_live = |gateway: &&&Gateway| gateway.end_slot == self.first_slot && gateway.is_live();
-        self.members.iter().filter(is_live).map(|gateway| gateway.member.id)
+        self.members.iter().filter(is_live).map(|gateway| gateway.member.id).filter(|id| !self.doubted.contains(id))
     }
 
     fn least_useful(&self) -> Option<usize> {

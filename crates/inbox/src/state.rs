@@ -23,8 +23,8 @@ use crate::{
     rejection::ensure,
 };
 
-/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 3 before the verdicts on orders.
-const VERSION: u8 = 4;
+/// The version of a snapshot. Version 1 ends before the charges, and 2 before the advances.
+const VERSION: u8 = 3;
 /// The least balance that a transfer may leave is one part in this many of the stake.
 const DUST_PARTS: u64 = 10_000;
 
@@ -202,6 +202,10 @@ impl State {
 
     fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
+        let settled_before = self.block().map_or(Slot(0), |block| block.tip.position.slot);
+        if sealer.is_after_a_wait(self.genesis(), settled_before, now) {
+            self.registry.doubt_all();
+        }
         let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, &self.inbox, entropy, sealer);
         let genesis = self.schedule.genesis();
         self.registry.start_unlocking(genesis, tip.slot, height);
@@ -348,7 +352,8 @@ impl BorshSerialize for State {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (VERSION, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
-        (&self.penalties.v2, self.horizon, &self.penalties.advances, &self.verdicts).serialize(writer)
+        (&self.penalties.v2, self.horizon).serialize(writer)?;
+        (&self.penalties.advances, &self.verdicts, &self.registry.doubted).serialize(writer)
     }
 }
 
@@ -366,10 +371,8 @@ impl BorshDeserialize for State {
             (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if version > 2 {
-            state.penalties.advances = BorshDeserialize::deserialize_reader(reader)?;
-        }
-        if version > 3 {
-            state.verdicts = Verdicts::deserialize_reader(reader)?;
+            (state.penalties.advances, state.verdicts, state.registry.doubted) =
+                BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }

@@ -92,6 +92,26 @@ fn the_set_stays_as_it_is_while_the_chain_waits_and_changes_once_it_runs() {
 }
 
 #[test]
+fn no_leaver_goes_on_the_signatures_from_before_a_wait() {
+    for wait in 36..52 {
+        let mut world = World::new(10);
+        world.run(10);
+        // The dead have voted for this fragment, which is posted only after the wait.
+        let unposted = world.extend(&[]);
+        world.idle(4);
+        world.order(9, Action::Leave).unwrap();
+        world.idle(wait);
+        world.post(&[unposted]).unwrap();
+        world.down.extend(0..3);
+        world.idle(2);
+        world.restart();
+        world.run(40);
+        let has_quorum = |epoch: &Epoch| epoch.members.iter().filter(|member| member.id >= 3).count() >= epoch.quorum();
+        assert!(published(&world).iter().all(has_quorum), "{wait}");
+    }
+}
+
+#[test]
 fn the_seed_depends_on_the_ledgers_entropy_and_on_nothing_that_gateways_do() {
     let seed = |busy: bool, entropy: u8| {
         let mut world = World::new(8);
