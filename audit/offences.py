@@ -18,6 +18,8 @@ def offender(chain: Chain, offence: Json) -> int:
         "false_seal": _seal,
         "signed_off": _signed_off,
         "lost_by_seal": _lost_by_seal,
+        "vacated_by_sign_off": _signed_off,
+        "vacated_by_seal": _lost_by_seal,
     }
     return rules[kind](chain, proof)
 
@@ -93,19 +95,30 @@ def _denies_vote(seal: Json, kind: str, fragment: Json) -> bool:
     return (slot, sequence) > Header.of(seal["floor"]["header"]["header"])[:2]
 
 
-def _lost(chain: Chain, loss: Json) -> Header:
-    """The fragment of a saved promise whose index another transaction has taken for good."""
-    saved, winner = loss["saved"], loss["winner"]
+def _saved(proof: Json) -> Json:
+    return proof.get("loss", proof)["saved"]
+
+
+def _lost(chain: Chain, proof: Json) -> Header:
+    """The fragment of a saved promise whose index is another transaction's, or is left vacant."""
+    saved = _saved(proof)
     header, level = chain.promise(saved)
-    require(level in (f.SAVED, f.FINAL) and chain.promise(winner)[1] >= f.FINAL, "a weak loss")
-    require(saved["index"] == winner["index"] and saved["id"] != winner["id"], "nothing was lost")
+    require(level in (f.SAVED, f.FINAL), "a weak loss")
+    if "loss" in proof:
+        winner = proof["loss"]["winner"]
+        require(chain.promise(winner)[1] >= f.FINAL, "a weak loss")
+        lost = saved["index"] == winner["index"] and saved["id"] != winner["id"]
+    else:
+        block = chain.block(proof["block"])
+        lost = block["tip"]["position"]["slot"] > header.slot and block["settled"] <= saved["index"]
+    require(lost, "nothing was lost")
     return header
 
 
 def _passed_over(chain: Chain, proof: Json) -> tuple[Header, Json]:
     """The fragment of the proof's loss, and the basis of the final takeover that left it out."""
-    takeover, index = proof["takeover"], proof["loss"]["saved"]["index"]
-    lost, first = _lost(chain, proof["loss"]), chain.header(takeover["header"])
+    takeover, index = proof["takeover"], _saved(proof)["index"]
+    lost, first = _lost(chain, proof), chain.header(takeover["header"])
     require(chain.backing(first, takeover["backing"]) >= f.FINAL, "the takeover is not final")
     opening = f.tagged("opening", f.OPENING, takeover["opening"])
     require(takeover["header"]["header"]["opening"] == opening, "another opening")
@@ -135,7 +148,7 @@ def _is_signed_off(chain: Chain, slot: int, basis: Json) -> bool:
 
 def _signed_off(chain: Chain, proof: Json) -> int:
     witness, (lost, basis) = proof["witness"], _passed_over(chain, proof)
-    receipts = proof["loss"]["saved"]["backing"]["certificate"]["certificate"]
+    receipts = _saved(proof)["backing"]["certificate"]["certificate"]
     signers = [signer for signer, _ in receipts["signatures"]]
     require(receipts["kind"] == "receipt" and witness in signers, "the witness gave no receipt")
     require(_is_signed_off(chain, lost.slot, basis), "too few signed the slot off")
@@ -196,7 +209,7 @@ def _lost_by_seal(chain: Chain, proof: Json) -> int:
         unarmed = _are_a_quorum(chain, slot, (s for s in counted if slot not in s["armed"]))
         hidden = slot == lost.slot and unarmed and parent and parent.slot < slot
     else:
-        top = chain.certificate(proof["loss"]["saved"]["backing"]["certificate"]["certificate"])
+        top = chain.certificate(_saved(proof)["backing"]["certificate"]["certificate"])
         hidden = top.id == denied["fragment"]
         hidden = hidden and _denies_vote(own[0]["seal"], denied["kind"], lost.id)
     require(hidden, "the seal did not hide the lost promise")

@@ -82,12 +82,6 @@ def fate(chain: Chain, promise: Json, evidence: Json) -> tuple[str, int]:
         require(
             settled and winner["index"] == promise["index"], "the winner is not the settled one"
         )
-    if claims:
-        claim = claims[0]["claim"]
-        if claim["paid"] is not None:
-            return "paid", claim["paid"]
-        payer = _payer(penalties, claim["gateway"], slot)
-        return "claimed_late" if payer and payer["closed"] else "claimed", 0
     if winner and winner["id"] == promise["id"]:
         return "settled", 0
     if not winner and block["tip"]["position"]["slot"] <= slot:
@@ -97,4 +91,11 @@ def fate(chain: Chain, promise: Json, evidence: Json) -> tuple[str, int]:
     if kind == "certificate":
         liable.update(signer for signer, _ in backing["certificate"]["signatures"])
     payable = any(_payer(penalties, gateway, slot) for gateway in liable)
+    # An open stake still owes the rest for a saved promise that was claimed for as a signed one.
+    if claims and (claims[0]["claim"]["saved"] or kind != "certificate" or not payable):
+        claim = claims[0]["claim"]
+        if claim["paid"] is not None:
+            return "paid", claim["paid"]
+        payer = _payer(penalties, claim["gateway"], slot)
+        return "claimed_late" if payer and payer["closed"] else "claimed", 0
     return "claimable" if payable else "lost", 0

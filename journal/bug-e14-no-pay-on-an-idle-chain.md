@@ -32,3 +32,4 @@ If a whole slot was hidden, only a node that held its opening can prove that.
 `a_vacancy_is_shown_only_by_a_signed_block_that_has_left_the_slot_short_of_the_index` is beside it. The simulator demands a gateway's claim for every lost saved promise, where it
 excused a vacant one.
 With a vacancy counting for nothing, the first of those tests waited for ever and the second failed. It was not run on real processes.
+The audit checks both kinds by its own code, against `vectors/proofs.json`.

@@ -29,3 +29,4 @@ A claim that finds no stake reads up to three pages from the ledger, where it re
 It failed with only the winner as a rival. The case `liar-never-slashed-on-its-victims-late-claim` is right, and so is its control.
 
 `a_claim_convicts_a_leader_whose_lie_forks_from_where_a_takeover_has_ended_its_slot` failed before the second fix.
+Its case, `liar-never-slashed-for-a-fork-at-a-takeover`, is right, and so is the control.

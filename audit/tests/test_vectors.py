@@ -135,6 +135,14 @@ def test_ledger_answers_and_fates(chain: Chain) -> None:
         assert state.fate(chain, case["promise"], case["result"]) == expected
 
 
+def test_fates_under_a_charge_and_after_a_claim_as_signed() -> None:
+    chain = Chain(vectors("charges")["genesis"])
+    for case in vectors("charges")["fates"]:
+        stated = case["result"]
+        fate, amount = state.fate(chain, case["promise"], stated)
+        assert (fate.removesuffix("_late"), amount) == (stated["fate"], stated.get("amount", 0))
+
+
 def test_a_proof_needs_two_conflicting_signed_headers(chain: Chain) -> None:
     conviction = vectors("ledger")["conviction"]
     assert offences.offender(chain, conviction["offence"]) == conviction["offender"]

@@ -26,7 +26,7 @@ pub fn lose_in(world: &World, slot: Slot, change: impl Fn(Seal, Option<Report>) 
 }
 
 /// The takeover comes in `next_slot`, and brings this many `others`.
-fn pass_over(
+pub fn pass_over(
     world: &World,
     (slot, next_slot): (Slot, Slot),
     others: u64,

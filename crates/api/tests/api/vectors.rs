@@ -14,7 +14,7 @@ use tidewater_inbox::{Claim, Fate, Query, Request};
 use tidewater_rules::*;
 
 use crate::{
-    losses::{lose, lose_in, on_backups, wiped_and_signed_off},
+    losses::{lose, lose_in, on_backups, pass_over, wiped_and_signed_off},
     world::{World, gateway_key, genesis, user},
 };
 
@@ -392,6 +392,19 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
         let denied = Statement::Arm(ArmVote::sign(&chain, &gateway_key(0), 0, Slot(2), Slot(1)));
         Offence::LostBySeal { denied, loss: loss.into(), takeover: takeover.into() }
     };
+    // The takeover brings this many other entries.
+    let vacated = |by_seal: bool, others| {
+        let (world, witness) = (World::new(), witnesses[0]);
+        let change = if by_seal { on_backups } else { wiped_and_signed_off };
+        let (saved, takeover, _) = pass_over(&world, (Slot(1), Slot(2)), others, change);
+        let receipt = Vote::sign(&chain, &gateway_key(witness), witness, VoteKind::Receipt, saved.fragment.id());
+        let (denied, saved, block, takeover) =
+            (Statement::Vote(receipt), saved.into(), world.settle(), takeover.into());
+        match by_seal {
+            true => Offence::VacatedBySeal { denied, saved, block, takeover },
+            false => Offence::VacatedBySignOff { witness, saved, block, takeover },
+        }
+    };
     vec![
         ("a holder that a sign-off did without", signed_off(witnesses[0]), true),
         ("a witness that gave no receipt", signed_off(witnesses[6]), false),
@@ -399,6 +412,10 @@ fn losses() -> Vec<(&'static str, Offence, bool)> {
         ("a restarted seal that did not count", hidden_receipt(lose(&World::new(), uncounted)), false),
         ("one of a quorum of restarted seals that hid a slot", hidden_slot(8), true),
         ("one of too few restarted seals to hide a slot", hidden_slot(7), false),
+        ("a sign-off that left an index vacant", vacated(false, 0), true),
+        ("a sign-off, by a block that has that index", vacated(false, 1), false),
+        ("a restarted seal that left an index vacant", vacated(true, 0), true),
+        ("a restarted seal, by a block that has that index", vacated(true, 1), false),
     ]
 }
 
