@@ -201,8 +201,12 @@ impl Client {
         let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: level, timeout_ms };
         let promise: Promise = node.call_within("tw_submit", submit, wait + 5 * PAUSE).await?;
         require(promise.id == transaction.id(), "the promise is for another transaction")?;
-        self.verify_promise(&promise, level).await?;
-        Ok(promise)
+        match self.verify_promise(&promise, level).await {
+            Ok(()) => Ok(promise),
+            Err(invalid @ Error::Invalid(_)) => Err(invalid),
+            // Checking can take a call for an epoch, whose failure must not pass for that of the submission.
+            Err(error) => Err(node.no_answer(format!("its promise cannot be checked: {error}"))),
+        }
     }
 }
 

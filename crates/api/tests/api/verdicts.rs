@@ -4,14 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use tidewater_api::Limits;
 use tidewater_client::{
-    Error, Outcome,
+    Client, Error, Outcome,
     wire::{Cause, Hex, Submit},
 };
 use tidewater_rules::{ChainId, Hash, Level, Promise, Refusal, Slot, Transaction};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
 
 use crate::{
     node::{Conduct, Node, client},
-    world::{World, open_store, user},
+    world::{World, genesis, open_store, user},
 };
 
 const SHORT: Duration = Duration::from_millis(100);
@@ -65,6 +69,27 @@ async fn a_failure_is_certain_only_if_the_client_can_see_why() {
     drop(node);
     assert!(matches!(client.send(&user(), 2, b"", Level::Saved).await, Err(Error::Unreachable { .. })));
     assert!(matches!(client.submit(&sent_before, Level::Saved).await, Err(Error::Unknown { .. })));
+}
+
+#[tokio::test]
+async fn a_gateway_that_stops_before_its_promise_is_checked_leaves_the_outcome_unknown() {
+    let world = World::new();
+    world.leave_genesis_epoch();
+    let transactions = world.transactions(1, 0);
+    world.save(&transactions);
+    let body = serde_json::json!({ "result": world.log.promise(0, Level::Saved).unwrap() }).to_string();
+    let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(genesis(), [format!("http://{}", gateway.local_addr().unwrap())]).unwrap();
+    tokio::spawn(async move {
+        let (mut socket, _) = gateway.accept().await.unwrap();
+        drop(gateway);
+        while socket.read_u8().await.unwrap() != b'}' {}
+        let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
+        socket.write_all((head + &body).as_bytes()).await.unwrap();
+        _ = socket.read_to_end(&mut Vec::new()).await;
+    });
+    let sent = client.with_timeout(10 * SHORT).submit_new(&transactions[0], Level::Saved).await;
+    assert!(matches!(sent, Err(Error::Unknown { .. })), "{sent:?}");
 }
 
 /// Submits a transaction that expires in slot 3, whose position another takes. The chain goes on to `slot`, and the
