@@ -32,12 +32,26 @@ impl Client {
 
     /// Whether the node proves that the final log has passed a fragment's position without growing that long.
     pub(crate) async fn is_outrun(&self, node: &Rpc, fragment: Header) -> Result<bool, Error> {
+        Ok(self.checkpoint_from(node, |checkpoint| outruns(checkpoint, &fragment)).await?.is_some())
+    }
+
+    /// The verified end of the node's final log, if it is `wanted`.
+    pub(crate) async fn checkpoint_from(
+        &self,
+        node: &Rpc,
+        wanted: impl Fn(&Header) -> bool,
+    ) -> Result<Option<Header>, Error> {
         // Asking for the outcome of any id gives the node's checkpoint.
         let checkpoint = self.progress_at(node, OutcomeOf { id: Hash::ZERO, expiry: None }).await?.checkpoint;
-        if checkpoint.position() < fragment.position() || checkpoint.header.end_index() >= fragment.end_index() {
-            return Ok(false);
+        if !wanted(&checkpoint.header.header) {
+            return Ok(None);
         }
         require(checkpoint.is_checkpoint(), "receipts do not make the log final")?;
-        self.verify(&*checkpoint).await.map(|()| true)
+        self.verify(&*checkpoint).await.map(|()| Some(checkpoint.header.header))
     }
+}
+
+/// Whether a final log that ends at `checkpoint` can never have `fragment`, since it is past it and shorter.
+pub(crate) fn outruns(checkpoint: &Header, fragment: &Header) -> bool {
+    checkpoint.position() >= fragment.position() && checkpoint.end_index() < fragment.end_index()
 }

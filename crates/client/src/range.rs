@@ -7,6 +7,7 @@ use tidewater_rules::{Header, Level};
 
 use crate::{
     Client, Error, Rpc,
+    audit::outruns,
     outcome::held,
     rpc::CALL_TIME,
     trail::may_descend,
@@ -21,6 +22,8 @@ pub struct Range {
     end: u64,
     /// Below this index it takes only final pages, of which there is one history.
     final_end: u64,
+    /// The latest that any node proved at its start. What this has outrun is no part of the log.
+    checkpoint: Option<Header>,
     /// The last fragment given.
     tip: Option<Header>,
 }
@@ -28,27 +31,38 @@ pub struct Range {
 impl Client {
     /// The log at `level` from index `from` on, as long as it is now.
     pub async fn range(&self, from: u64, level: Level) -> Result<Range, Error> {
-        let (end, final_end) = tokio::try_join!(self.length(level), self.length(level.max(Level::Final)))?;
-        Ok(Range { client: self.clone(), level, next: from, end, final_end, tip: None })
+        let checkpoint = async { Ok(if level < Level::Final { self.latest_checkpoint().await } else { None }) };
+        let (ends, final_ends, checkpoint) =
+            tokio::try_join!(self.ends(level), self.ends(level.max(Level::Final)), checkpoint)?;
+        let final_end = final_ends.iter().map(|(length, _)| *length).fold(0, u64::max);
+        let standing = ends.iter().filter(|(_, last)| !has_lost(last, checkpoint));
+        let end = standing.map(|(length, _)| *length).fold(final_end, u64::max);
+        Ok(Range { client: self.clone(), level, next: from, end, final_end, checkpoint, tip: None })
     }
 
-    /// The greatest length that a node proves, since one that is cut off knows only a shorter log.
-    async fn length(&self, level: Level) -> Result<u64, Error> {
-        let mut lengths = self.ask_all(|node| async move {
+    /// The length that each node proves, if above 0, with its last fragment. One that is cut off knows another log.
+    async fn ends(&self, level: Level) -> Result<Vec<(u64, Header)>, Error> {
+        let mut ends = self.ask_all(|node| async move {
             let length = self.status_of(node.clone(), CALL_TIME).await?.lengths.at(level);
-            let Some(last) = length.checked_sub(1) else { return Ok(0) };
+            let Some(last) = length.checked_sub(1) else { return Ok(Vec::new()) };
             let proof = self.persist_at(|| self.promise_from(&node, last, level, Duration::ZERO)).await?;
-            held(&node, proof).map(|_| length)
+            held(&node, proof).map(|proof| vec![(length, proof.fragment.header)])
         });
-        let mut longest = lengths.next().await.expect("a client has at least one node");
-        while let Some(other) = lengths.next().await {
-            longest = match (longest, other) {
-                (Ok(one), Ok(other)) => Ok(one.max(other)),
+        let mut all = ends.next().await.expect("a client has at least one node");
+        while let Some(other) = ends.next().await {
+            all = match (all, other) {
+                (Ok(some), Ok(other)) => Ok([some, other].concat()),
                 (Err(Error::Unreachable { .. }), other) | (Err(_), other @ Ok(_)) => other,
                 (kept, _) => kept,
             };
         }
-        longest
+        all
+    }
+
+    async fn latest_checkpoint(&self) -> Option<Header> {
+        let answers =
+            self.ask_all(|node| async move { self.persist_at(|| self.checkpoint_from(&node, |_| true)).await.ok()? });
+        answers.collect::<Vec<_>>().await.into_iter().flatten().max_by_key(Header::position)
     }
 
     /// Waits out one node's limit on reads, a few times.
@@ -81,6 +95,9 @@ impl Range {
     async fn page_from(&self, node: Rpc) -> Result<Page, Error> {
         let level = if self.next < self.final_end { self.level.max(Level::Final) } else { self.level };
         let page = held(&node, self.client.page_from(&node, self.next, level).await?)?;
+        if page.fragments.iter().any(|part| has_lost(&part.fragment.header, self.checkpoint)) {
+            return Err(node.no_answer("its log is on a branch that has lost"));
+        }
         let first = &page.fragments[0].fragment.header;
         let Some(tip) = self.tip.filter(|tip| !first.follows(tip)) else { return Ok(page) };
         let mut continues = may_descend(first, &tip);
@@ -90,4 +107,8 @@ impl Range {
         }
         if continues { Ok(page) } else { Err(node.no_answer("its log is on another branch than the entries so far")) }
     }
+}
+
+fn has_lost(fragment: &Header, checkpoint: Option<Header>) -> bool {
+    checkpoint.is_some_and(|checkpoint| outruns(&checkpoint, fragment))
 }

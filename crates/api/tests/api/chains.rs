@@ -304,6 +304,24 @@ async fn a_range_is_the_longest_log_and_has_nothing_of_a_branch_that_lost() {
 }
 
 #[tokio::test]
+async fn a_range_ignores_a_saved_tail_that_a_checkpoint_has_outrun() {
+    // How many entries the sound log has after the loss, final and then only saved. The lost tail has three.
+    for (finalized, saved) in [(0, 0), (1, 0), (0, 1), (0, 4)] {
+        let world = World::new();
+        world.save(&world.transactions(1, 0));
+        let cut_off = View::with_tail(&world, &[1, 1, 1]);
+        world.save_in(Slot(2), &world.transactions(finalized, 0));
+        world.finalize();
+        world.save(&world.transactions(saved, 0));
+        let sound = Node::start(&world);
+        for nodes in [[&sound, &cut_off.node], [&cut_off.node, &sound]] {
+            let read = read_range(&client(&nodes), Level::Saved).await;
+            assert_eq!(read.unwrap(), ids(&world.log), "{finalized} final, {saved} saved");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_range_does_not_join_two_branches_before_either_is_final() {
     let world = World::new();
     world.save(&world.transactions(1, 0));
