@@ -25,6 +25,11 @@ pub struct OrderId {
     pub random: u64,
 }
 
+impl OrderId {
+    /// The text of [`Rejection::Invalid`] for an id whose verdict is on another action. It does not say which verdict.
+    pub const TAKEN: &str = "that id belongs to another order";
+}
+
 impl fmt::Display for OrderId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}-{:016x}", self.since, self.random)
@@ -85,7 +90,7 @@ impl Verdicts {
         let NamedOrder { id, order } = named;
         let own = || self.oldest_first.iter().filter(|record| record.signer == order.signer);
         if let Some(record) = own().find(|record| record.id == *id) {
-            valid(record.action == named.action_hash(), "that id belongs to another order")?;
+            valid(record.action == named.action_hash(), OrderId::TAKEN)?;
             return Ok(Some(record.verdict.clone()));
         }
         // Verdicts are dropped oldest first, so one from that time vouches for all later ones.

@@ -4,7 +4,7 @@ use std::{env, path::PathBuf};
 
 use anyhow::{Context, Result, bail};
 use tidewater_client::{keys, read_genesis};
-use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query};
+use tidewater_inbox::{Action, Gateway, OrderId, Outcome, Query, Rejection};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_rules::{PublicKey, SecretKey, Slot, naming::zone_among};
 
@@ -28,12 +28,27 @@ struct Retry {
 
 impl Retry {
     /// Places the order. If its outcome stays unknown, the error has the command that finishes it.
-    async fn place(&self, ledger: &Client, key: &SecretKey, action: Action) -> Result<Outcome> {
+    ///
+    /// `earlier` are the other actions that the same command may have signed under the id.
+    async fn place(&self, ledger: &Client, key: &SecretKey, action: Action, earlier: &[Action]) -> Result<Outcome> {
         let id = match self.order {
             Some(id) => id,
             None => ledger.new_order_id(key.public()).await?,
         };
-        let why = match until_interrupted(async { Ok(ledger.order_as(id, key, action).await) }).await? {
+        let ordering = async {
+            // An id that is taken has its verdict, so the later tries only ask for that.
+            for action in [&action].into_iter().chain(earlier) {
+                match ledger.order_as(id, key, action.clone()).await {
+                    Err(Error::Rejected(Rejection::Invalid(why))) if why == OrderId::TAKEN => {}
+                    answer => return Ok(answer),
+                }
+            }
+            bail!(
+                "order {id} was given with other details, and may have been carried out with those. \
+                 To learn its outcome, repeat it with the arguments and the configuration that it had."
+            )
+        };
+        let why = match until_interrupted(ordering).await? {
             Some(Ok(outcome)) => return Ok(outcome),
             Some(Err(refused @ Error::Rejected(_))) => return Err(refused.into()),
             Some(Err(unknown)) => unknown.to_string(),
@@ -109,7 +124,9 @@ pub struct TransferArgs {
 }
 
 pub async fn transfer(TransferArgs { genesis, key, to, amount, retry }: TransferArgs) -> Result<()> {
-    retry.place(&Client::new(read_genesis(&genesis)?), &keys::load(&key)?, Action::Transfer { to, amount }).await?;
+    retry
+        .place(&Client::new(read_genesis(&genesis)?), &keys::load(&key)?, Action::Transfer { to, amount }, &[])
+        .await?;
     println!("Paid {amount} to {to}. The next block shows it.");
     Ok(())
 }
@@ -127,13 +144,24 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
         &command;
     let config = node.gateway()?;
     let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
+    let mut earlier = Vec::new();
     let (action, effect) = match command {
         Register { zone, addresses: Addresses { address, api }, stake, .. } => {
             let stake = stake.unwrap_or(ledger.genesis().stake);
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
-            let zone = zone_among(members.map(|member| &*member.zone), &zone).into();
-            let action = Action::Register { stake, name: config.name, zone, address, api };
+            let register = |name: &str, zone: &str| Action::Register {
+                stake,
+                name: name.into(),
+                zone: zone.into(),
+                address: address.clone(),
+                api: api.clone(),
+            };
+            let action = register(&config.name, zone_among(members.clone().map(|member| &*member.zone), &zone));
+            // Since the first try, a block may have brought another spelling, and the name may have been edited.
+            earlier.push(register(&config.name, &zone));
+            let own = members.filter(|member| member.key == key.public() && member.zone.eq_ignore_ascii_case(&zone));
+            earlier.extend(own.map(|member| register(&member.name, &member.zone)));
             let effect = match ledger.genesis().version {
                 ..=3 => {
                     "Its duties can begin with the next epoch to be published; have the node running by then. On this \
@@ -144,7 +172,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             (action, effect)
         }
         Update { addresses: Addresses { address, api }, .. } => {
-            retry.place(&ledger, &key, Action::ChangeAddress { address: address.clone(), api }).await?;
+            retry.place(&ledger, &key, Action::ChangeAddress { address: address.clone(), api }, &[]).await?;
             println!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
             return moving::until_listed(&ledger, key.public(), &address).await;
         }
@@ -158,7 +186,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             return Ok(());
         }
     };
-    match retry.place(&ledger, &key, action).await? {
+    match retry.place(&ledger, &key, action, &earlier).await? {
         Outcome::Done { gateway: Some(id) } => println!("Accepted, as gateway {id}. {effect}"),
         _ => println!("Accepted. {effect}"),
     }

@@ -3,12 +3,14 @@
 use std::{
     fs,
     net::SocketAddr,
+    path::PathBuf,
     process::Stdio,
     sync::{Arc, Mutex},
 };
 
 use rustix::process::Signal;
 use tidewater_client::{Query, keys, read_genesis, unix_ms};
+use tidewater_inbox::Action;
 use tidewater_ledger_client::Client;
 use tidewater_node::{
     Config, Role,
@@ -39,6 +41,8 @@ struct Bank {
     /// With how many requests it has harmed.
     line: Arc<Mutex<(Line, usize)>>,
     ledger: Client,
+    /// The configuration of a gateway that is not registered.
+    spare: PathBuf,
     _replica: (Process, Cluster, [Ports; 2]),
 }
 
@@ -81,7 +85,7 @@ async fn relay(
 
 impl Bank {
     async fn open(payments: u64) -> Bank {
-        let shape = Shape { gateways: 8, spare_gateways: 0, followers: 0, ledger_replicas: 1, zones: 4 };
+        let shape = Shape { gateways: 8, spare_gateways: 1, followers: 0, ledger_replicas: 1, zones: 4 };
         let ((placements, ports), hidden, folder) =
             (shape.on_loopback().unwrap(), Ports::claim(1).unwrap(), Folder::new());
         let (dir, mut plan) = (folder.path(), Plan::new("test", unix_ms(), rand::random(), placements));
@@ -101,7 +105,8 @@ impl Bank {
             }
         });
         let (process, ledger) = (Process::of(node), Client::new(read_genesis(&cluster.genesis).unwrap()));
-        let bank = Bank { payee, line, ledger, _replica: (process, cluster, [ports, hidden]), folder };
+        let spare = cluster.with_role(Role::Gateway).last().unwrap().config.clone();
+        let bank = Bank { payee, line, ledger, spare, _replica: (process, cluster, [ports, hidden]), folder };
         bank.payments().await;
         bank
     }
@@ -195,4 +200,28 @@ async fn the_retry_that_a_failed_transfer_prints_pays_exactly_once() {
         run(Line::LosesAnswer, Some(Signal::INT)),
         run(Line::LosesRequest, Some(Signal::TERM)),
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_of_a_registration_is_not_refused_because_its_zone_or_name_reads_otherwise() {
+    for first_name in [None, Some("renamed-since")] {
+        let bank = Bank::open(1 << 30).await;
+        let (dir, ledger, config) = (bank.folder.path(), &bank.ledger, Config::load(&bank.spare).unwrap());
+        let (payer, key) = (keys::load(&dir.join("payer.key")).unwrap(), keys::load(&config.key).unwrap());
+        let stake = ledger.genesis().stake;
+        let register = |name: &str, zone: &str, port: u16| {
+            let (address, api) = (format!("127.0.0.1:{port}"), format!("http://127.0.0.1:{port}"));
+            Action::Register { stake, name: name.into(), zone: zone.into(), address, api }
+        };
+        ledger.order(&payer, Action::Transfer { to: key.public(), amount: stake }).await.unwrap();
+        ledger.order(&payer, register("rival", "Newland", 1)).await.unwrap();
+        let id = ledger.new_order_id(key.public()).await.unwrap();
+        ledger.order_as(id, &key, register(first_name.unwrap_or(&config.name), "newland", 2)).await.unwrap();
+        bank.payments().await;
+
+        let retry = format!("gateway register --config {} --zone newland --order {id}", bank.spare.display());
+        let retry = |port| format!("{retry} --address 127.0.0.1:{port} --api http://127.0.0.1:{port}");
+        assert!(succeeds(dir, &retry(2)).starts_with("Accepted"));
+        fails(dir, &retry(3), "may have been carried out");
+    }
 }
