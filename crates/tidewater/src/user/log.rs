@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use tidewater_client::{Client, Error, Level, Update, wire::Entry};
+use tidewater_client::{Client, Level, Update, wire::Entry};
 
 use super::{LevelName, Network, Output};
 
@@ -49,7 +49,6 @@ impl Log {
                 Ok(Update::Rewind { index }) => self.output.print(&serde_json::json!({ "rewind": index }), || {
                     format!("rewind: the entries from {index} on were replaced")
                 })?,
-                Err(error @ Error::Invalid(tidewater_rules::Invalid::Signature)) => return Err(error.into()),
                 Err(error) if !std::mem::replace(&mut warned, true) => eprintln!("warning: {error}; trying again"),
                 Err(_) => {}
             }

@@ -1,6 +1,13 @@
 //! The commands for users.
 
-use std::{fs, path::Path};
+use std::{
+    fs,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -9,7 +16,7 @@ use tidewater_client::{Level, Transaction, read_genesis, wire::RpcError};
 use tidewater_node::Role;
 use tidewater_rules::Refusal;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, copy},
     net::{TcpListener, TcpStream},
 };
 
@@ -99,6 +106,50 @@ async fn a_followed_log_has_each_entry_once_across_a_restart_of_its_node() {
     for level in levels {
         assert_eq!(printed(level, 3).await, Vec::from_iter(promises[1..].iter().map(|promise| json!(promise.id))));
     }
+}
+
+/// Passes bytes on to a node, and spoils the signatures of as many answers as `forgeries` says.
+async fn forge(mut near: TcpStream, node: String, forgeries: Arc<AtomicUsize>) -> Option<()> {
+    let mut far = TcpStream::connect(node).await.ok()?;
+    let ((mut from_user, mut to_user), (mut from_node, mut to_node)) = (near.split(), far.split());
+    let downward = async {
+        let mut bytes = Vec::with_capacity(1 << 16);
+        while from_node.read_buf(&mut bytes).await.ok()? > 0 {
+            let is_signature = |text: &&mut [u8]| text.len() == 128 && text.iter().all(u8::is_ascii_hexdigit);
+            let signatures = Vec::from_iter(bytes.split_mut(|byte| *byte == b'"').filter(is_signature));
+            if !signatures.is_empty() && forgeries.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+                signatures.into_iter().for_each(|text| text[0] = if text[0] == b'0' { b'1' } else { b'0' });
+            }
+            to_user.write_all(&bytes).await.ok()?;
+            bytes.clear();
+        }
+        None
+    };
+    tokio::select! {
+        end = downward => end,
+        _ = copy(&mut from_user, &mut to_node) => None,
+    }
+}
+
+#[tokio::test]
+async fn a_followed_log_goes_on_after_a_bad_signature() {
+    let bench = Bench::start(8, 0).await;
+    let (dir, promise) = (bench.folder.path(), save(&gateways(&bench.cluster), "entry").await);
+    let (relay, forgeries) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicUsize::new(3)));
+    let line =
+        format!("log --node http://{} --genesis genesis.json --level final --follow", relay.local_addr().unwrap());
+    let (node, left) = (bench.node("gateway-0").api.replace("http://", ""), forgeries.clone());
+    tokio::spawn(async move {
+        while let Ok((near, _)) = relay.accept().await {
+            tokio::spawn(forge(near, node.clone(), left.clone()));
+        }
+    });
+    let out = fs::File::create(dir.join("said")).unwrap();
+    let _reader = Process::spawn(command(dir, &line).stdout(out.try_clone().unwrap()).stderr(out));
+    let has_ended =
+        |said: &String| said.contains(&promise.id.to_string()) || said.lines().any(|line| line.starts_with("error:"));
+    let said = eventually("an entry", async || fs::read_to_string(dir.join("said")).ok().filter(has_ended)).await;
+    assert!(said.contains(&promise.id.to_string()) && forgeries.load(Relaxed) == 0, "{said}");
 }
 
 #[tokio::test]
