@@ -14,7 +14,7 @@ has nowhere to say it, and throws unless two nodes have answered. Its expiry is 
 **What stays.** A node can hide a block for its first 5 s, and for longer from a user whose clock is slow.
 
 **Cost.** While the ledger stands still, or the user's clock is fast, each such call goes to every node. With a fast clock and one node,
-TypeScript's `balance` throws, and `query` gives the answer.
+TypeScript's `balance` threw, which was [a bug of its own](bug-new-balance-with-a-fast-clock.md).
 
 **Tests.** `api::a_balance_comes_from_the_newest_block_and_never_goes_back`, two in `ledger.test.ts`, and "an expiry rests on two clocks that agree, or on
 one node as far as a signed schedule goes". I saw them fail before the fix, the one on TypeScript's `balance` with its check taken out. The last replaces a

@@ -22,6 +22,7 @@ import { Inquiry, type Outcome } from "./outcome.js";
 import type { Peer } from "./peer.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { type AsOf, Recency } from "./recency.js";
+import { slotAt } from "./schedule.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { sleep, within } from "./time.js";
 import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
@@ -279,11 +280,14 @@ export class Client {
     });
   }
 
-  /** A public key's balance on the base ledger, where compensation is paid. A stale block needs a second node. */
+  /** A public key's balance on the base ledger, where compensation is paid. A stale block needs a second opinion. */
   async balance(publicKey: string, options: CallOptions = {}): Promise<bigint> {
     const account = plainHex(publicKey);
-    const { answer, answers } = await this.#query({ first: { account }, last: { account } }, options);
-    if (answer.stale && answers < 2) {
+    const { answer, answers, staleAtMs } = await this.#query({ first: { account }, last: { account } }, options);
+    // With no other node to ask, only the node's clock can show that this machine's is fast.
+    const isClockFast = async () =>
+      this.#nodes.count === 1 && (await this.status(options)).clock_slot <= slotAt(this.verifier.genesis, staleAtMs);
+    if (answer.stale && answers < 2 && !(await isClockFast())) {
       const old = new Error(`only one node answers, from block ${answer.height}, which is old by this machine's clock`);
       throw new NoAnswerError(new Map([[this.#nodes.first, old]]));
     }

@@ -33,6 +33,10 @@ export class Nodes {
     return new Nodes(this.#urls, this.verifier);
   }
 
+  get count(): number {
+    return this.#urls.length;
+  }
+
   get first(): string {
     return this.#urls[0] ?? "";
   }

@@ -21,17 +21,18 @@ export class Recency {
     private readonly blockMs: number,
   ) {}
 
-  /** The first answer whose block is not stale, or else the newest of all, with how many nodes gave one. */
+  /** The first answer whose block is not stale, or else the newest of all, with how many nodes gave one and when it turns stale. */
   async ask<T>(
     patience: Patience,
     attempt: (peer: Peer) => Promise<[Block, T]>,
-  ): Promise<{ answer: T & AsOf; answers: number }> {
-    const [seen, began, answers] = [this.#height, performance.now(), [] as (T & AsOf)[]];
+  ): Promise<{ answer: T & AsOf; answers: number; staleAtMs: number }> {
+    const [seen, began, answers] = [this.#height, performance.now(), [] as { answer: T & AsOf; staleAtMs: number }[]];
     const collect = async (peer: Peer) => {
       const [{ height, time_ms }, value] = await attempt(peer);
       check(height >= seen, "it shows an older block than one seen before");
-      const answer = { ...value, height, stale: Date.now() - time_ms > this.blockMs + LATENESS_MS };
-      answers.push(answer);
+      const staleAtMs = time_ms + this.blockMs + LATENESS_MS;
+      const answer = { ...value, height, stale: Date.now() > staleAtMs };
+      answers.push({ answer, staleAtMs });
       return answer;
     };
     await this.nodes
@@ -43,8 +44,8 @@ export class Recency {
         if (!(error instanceof NoAnswerError) || (answers.length === 0 && timeoutMs < 1)) throw error;
         if (answers.length === 0) await this.nodes.ask({ ...patience, timeoutMs }, collect);
       });
-    const answer = answers.reduce((best, other) => (other.height > best.height ? other : best));
-    this.#height = Math.max(this.#height, answer.height);
-    return { answer, answers: answers.length };
+    const newest = answers.reduce((best, other) => (other.answer.height > best.answer.height ? other : best));
+    this.#height = Math.max(this.#height, newest.answer.height);
+    return { ...newest, answers: answers.length };
   }
 }

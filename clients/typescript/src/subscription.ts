@@ -48,11 +48,14 @@ export class Reader {
   /** After a rewind the next page must be final, or a node on the losing branch could deliver it again. */
   #rewound = false;
   readonly #allowances = new Map<string, number>();
+  /** The nodes whose last step ran out of time. */
+  readonly #overdue = new Set<string>();
 
   constructor(
     private readonly nodes: Nodes,
     private readonly from: number,
     private readonly level: Level,
+    private readonly allowanceMs = ALLOWANCE_MS,
   ) {
     this.#next = from;
     this.#reported = from;
@@ -88,20 +91,39 @@ export class Reader {
     this.#auditAt = 0;
   }
 
+  /**
+   * No other node is asked during a step. So a node gets more than the least time only if it proves that it has an entry
+   * to send, or if every node is slow, which points at this machine's line.
+   */
   async #pacedStep(peer: Peer): Promise<Update | undefined> {
-    const { least, most } = ALLOWANCE_MS;
-    const [began, allowance] = [performance.now(), this.#allowances.get(peer.url) ?? least];
-    return within(allowance, peer.signal, async (signal) => {
-      try {
-        const update = await this.#step(new Peer(peer.url, peer.verifier, signal));
-        const enough = Math.max(least, 4 * (performance.now() - began));
-        if (update) for (const [url, ms] of this.#allowances) this.#allowances.set(url, Math.min(ms, enough));
-        return update;
-      } catch (error) {
-        if (signal.aborted) this.#allowances.set(peer.url, Math.min(2 * allowance, most));
-        throw error;
-      }
-    });
+    const { least, most } = this.allowanceMs;
+    const [began, { url }] = [performance.now(), peer];
+    const allowance = this.#allowances.get(url) ?? least;
+    const isLineSlow = this.#overdue.size === this.nodes.count;
+    this.#overdue.delete(url);
+    const limited = <T>(ms: number, work: (peer: Peer) => Promise<T>) =>
+      within(ms, peer.signal, (signal) =>
+        work(new Peer(url, peer.verifier, signal)).catch((error: unknown) => {
+          if (signal.aborted) {
+            this.#overdue.add(url);
+            this.#allowances.set(url, Math.min(2 * ms, most));
+          }
+          throw error;
+        }),
+      );
+    const step = async (peer: Peer) => {
+      const update = await this.#step(peer);
+      const enough = Math.max(least, 4 * (performance.now() - began));
+      if (update) for (const [other, ms] of this.#allowances) this.#allowances.set(other, Math.min(ms, enough));
+      return update;
+    };
+    if (allowance > least && !isLineSlow) {
+      const unproved = await limited(least, async (peer) =>
+        (await peer.promiseAt(this.#next, "saved")) ? undefined : { update: await step(peer) },
+      );
+      if (unproved) return unproved.update;
+    }
+    return limited(allowance, step);
   }
 
   #rewind(lost: number): Update {

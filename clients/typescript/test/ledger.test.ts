@@ -10,8 +10,9 @@ import { vectorText } from "@tidewater/testing";
 import { tagged } from "#internal/crypto";
 import { Block } from "#internal/formats";
 import { preconfirmation } from "#internal/preconfirmation";
+import { slotAt } from "#internal/schedule";
 
-import { ledgerSignatures, type Methods, refuse, serve } from "./mock.js";
+import { ledgerSignatures, type Methods, refuse, serve, statusAt } from "./mock.js";
 
 interface Answer {
   block: { value: Block };
@@ -20,7 +21,7 @@ interface Answer {
 const genesis = vectorText("genesis");
 const ledger = JSON.parse(vectorText("ledger")) as {
   fates: { promise: Evidence; result: Answer }[];
-  valid: { query: { first: { account?: string } }; result: object }[];
+  valid: { query: { first: { account?: string } }; result: Answer }[];
   transaction: string;
 };
 const step = (fate: string) => ledger.fates.find(({ result }) => result.fate === fate) ?? assert.fail();
@@ -79,7 +80,18 @@ test("a fate comes from the newest block, says if that is stale, and never goes 
 test("a balance from an old block needs a second node", async (context) => {
   const { query, result } = ledger.valid.find(({ query }) => query.first.account) ?? assert.fail();
   const key = query.first.account ?? "";
-  const urls = await Promise.all([0, 1].map(() => serve(context, { tw_ledger: () => result })));
+  const tw_status = () => statusAt(slotAt(verifier.genesis, Date.now()));
+  const urls = await Promise.all([0, 1].map(() => serve(context, { tw_ledger: () => result, tw_status })));
   await assert.rejects(new Client(genesis, urls.slice(1)).balance(key), NoAnswerError);
   assert((await new Client(genesis, urls).balance(key)) > 0n);
+});
+
+test("a fast clock does not keep the balance from a client of one node", async (context) => {
+  const { query, result } = ledger.valid.find(({ query }) => query.first.account) ?? assert.fail();
+  const key = query.first.account ?? "";
+  const tw_status = () => statusAt(slotAt(verifier.genesis, result.block.value.time_ms));
+  const url = await serve(context, { tw_ledger: () => result, tw_status });
+  assert((await new Client(genesis, [url]).balance(key)) > 0n);
+  const down = await serve(context, { tw_ledger: () => refuse("ledger_unavailable", null) });
+  await assert.rejects(new Client(genesis, [url, down]).balance(key), NoAnswerError);
 });

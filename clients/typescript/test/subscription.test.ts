@@ -8,8 +8,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
-import { Client, type SubscribeOptions } from "@tidewater/client";
+import { Client, type SubscribeOptions, Verifier } from "@tidewater/client";
 import { seeded, until } from "@tidewater/testing";
+
+import { Nodes } from "#internal/nodes";
+import { Reader } from "#internal/subscription";
 
 import { Branch, genesis, type Methods, type Params, reads, refuse, serve } from "./mock.js";
 
@@ -332,4 +335,45 @@ test("silence in the middle of an answer ends it, and slowness does not", { conc
       assert.deepEqual([copy.log, copy.errors], ["a", []]);
     }),
   ]);
+});
+
+/** The time that each try gives a node which never finishes a page, until the tries are `enough`. */
+async function allowances(
+  context: TestContext,
+  slow: Methods,
+  others: Methods[],
+  enough = (given: number[]) => given.length === 3,
+): Promise<number[]> {
+  const endless = { ...slow, tw_read: () => new Promise(() => undefined) };
+  const urls = await Promise.all([endless, ...others].map((methods) => serve(context, methods)));
+  const [stop, given] = [new AbortController(), [] as number[]];
+  const onError = ({ failures }: { failures: ReadonlyMap<string, Error> }) => {
+    const ms = /in (\d+) ms/.exec(failures.get(urls[0] ?? "")?.message ?? "")?.[1];
+    if (ms && given.push(Number(ms)) && enough(given)) stop.abort();
+  };
+  const reader = new Reader(new Nodes(urls, new Verifier(genesis)), 0, "final", { least: 500, most: 4000 });
+  await reader.updates({ signal: stop.signal, onError }).next();
+  return given;
+}
+
+test("a node gets more time only for an entry that it proves, or if all nodes are slow", async (context) => {
+  const [quiet, full] = [reads(() => new Branch()), finalized("a")];
+  const trickling = { tw_promise: () => new Promise(() => undefined) };
+  const tries = await Promise.all([
+    allowances(context, trickling, [quiet, quiet]),
+    allowances(context, quiet, [quiet, quiet]),
+    allowances(context, trickling, []),
+    allowances(
+      context,
+      reads(() => full),
+      [quiet, quiet],
+      (given) => given.includes(1000) || given.length === 40,
+    ),
+  ]);
+  assert.deepEqual(tries.slice(0, 3), [
+    [500, 500, 500],
+    [500, 500, 500],
+    [500, 1000, 2000],
+  ]);
+  assert.equal(tries[3].at(-1), 1000);
 });
