@@ -21,13 +21,13 @@ No rule of validity changes, and `walk.rs` is untouched.
 
 The seal denies nothing, since no offence holds a slot below `covers_from` against it.
 
-**It lists its last 512 armed slots, in the same way.** Saying nothing is always safe, but it would stop a walk that has to pass all 512. So slots in which nothing can be saved are forgotten first:
+**It lists its last 512 armed slots, in the same way.** Saying nothing is always safe, but it would stop a walk that has to pass all 512. So slots in which nothing can be saved are left out first:
 
 - After 64 slots of stall, gateways send a `Testimony`: how far they have sealed, and the last slot that they witnessed. It leaves after a sync.
 - A slot is void if R of its witnesses have sealed it without a receipt. R + K − W ≥ 3 and R ≥ W − 4 then say that it has no saved fragment and none with five honest copies, and never will. The walk passes a slot on the same evidence.
 - A slot that is not void has a report, where the walk stops, or lacks witnesses, where it waits. So a walk never needs the 513th.
 - Leaving a slot out denies an arming vote. The seal raises `restarted_below` over it, so that convicts only if a saved promise was lost in that slot, which takes three lying witnesses.
-- One witness that is heard and may have a receipt keeps a slot. If it was away while the others forgot the slot, step 1 fails for its highest report. That is what the second report is for.
+- One witness that is heard and may have a receipt keeps a slot. Step 1 needs that. So the finding is made anew each second, and a slot is listed again when such a witness returns. It is forgotten for good only once all its witnesses have denied it.
 
 **A leader whose parent is in a slot that saved nothing signs only an empty opening** until that is saved.
 
@@ -36,6 +36,9 @@ Seals are made from the journal at each sending, so folders that are stuck come 
 
 ## What was considered and dropped
 
+- **The first version forgot a void slot for good, and had a lasting stop of its own.** We had seen that a witness which was away could have a report of it, and thought a second report enough.
+  An independent tester, a model, cut the three holders off for 8 s. The others forgot both reported slots, the walk went below what the holders' seals covered, and the chain stayed stopped after restarts.
+  `a_slot_is_listed_again_when_a_witness_that_was_away_has_a_receipt_in_it` was seen to fail on that version.
 - *A slot is void on R denials, whoever claims a receipt.* Holders would then have to deny their own receipts, and three lying witnesses could get honest holders slashed though those were heard.
 - *Arm only a leader that says that it can open.* That slows the growth, but lying leaders still add to it without end.
 - *Refuse to arm at a limit.* Only saving frees the limit, so that is the same stop.
@@ -44,6 +47,7 @@ Seals are made from the journal at each sending, so folders that are stuck come 
 ## What is left
 
 - A lying witness can claim a receipt, and so keep its slots from being void. After 512 attempts in a row that failed for another reason, the chain then waits until it stops lying.
+- While a witness is down, its void slots stay in each gateway's own record of votes, at 8 bytes each, though not in the seals.
 - The unsaved tail still grows by one opening for each takeover that reaches some witnesses. The walk obliges the next leader to build on it.
 - A witness whose seal no longer covers a signed-off slot counts as unheard for it. That can add a charge only if it was heard in the first takeover past that slot and the promise lost to its leader's rival fragment.
 
@@ -66,3 +70,4 @@ where the only follower got a proof 3 s late. No seal or saved fragment had a pa
 Two of 700 of `losses` failed on [another change](bug-e9-sign-off-and-forgotten-votes.md). These campaigns are small beside the 210,000 seeds of an earlier release.
 
 `scripts/mutants` has five new wrong variants of these rules. Each was patched in by hand, and the unit tests caught it.
+Of its 29 older variants only `checkpoint-after-seal` was run again, and was caught; the machine was too busy for the rest. Another 600 seeds of each mix passed before void slots could be listed again.

@@ -25,6 +25,10 @@ schedule's last slot, since one clock had been an hour ahead for that moment. It
 **What is left.** A gateway on an empty disk whose clock stays ahead names too high a slot, which costs time. The bound by the clock fails if the chain had [leapt ahead on wrong clocks](../docs/protocol.md#time) and no disk shows it. With just enough disks left,
 two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 
+[The fix of bug 48](bug-48-restarts-before-the-start-time.md) lets a chain run far ahead before the genesis time, and an independent tester, a model, got an honest gateway slashed that way. For a start before that time the bound is
+therefore the schedule's end (`before_the_genesis_time_only_the_schedule_bounds_forgotten_votes`, seen to fail without it). It stays open for a chain that is still over 17 slots ahead in its first six minutes after that time,
+and then loses a quorum's disks with the ledger not knowing how far it had come.
+
 **Cost.** After the loss of a quorum's disks, the next slot starts up to 32 s early and its leader keeps the log that long. A sign-off waits up to one block.
 
 ## Tests

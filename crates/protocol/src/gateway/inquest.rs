@@ -1,8 +1,11 @@
-//! Finds the armed slots in which nothing can have been saved, so that a gateway may forget them.
+//! Finds the armed slots in which nothing can have been saved, so that a gateway may leave them out of its seals.
 //!
 //! A chain that fails takeover after takeover arms a slot for each, and a seal lists them all. So in a long stall the
 //! gateways tell each other the last slot that they have witnessed. A slot is *void* once as many of its witnesses as a
 //! takeover needs have sealed it with no receipt. A takeover would pass it on just that word.
+//!
+//! A witness that is not heard may have a report of such a slot, and cover nothing below it. So a slot is void only for as long
+//! as no witness says otherwise, and is forgotten only once all have spoken.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +36,14 @@ pub struct Testimony {
     pub witnessed: Slot,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Finding {
+    Open,
+    /// By the witnesses that are heard just now.
+    Void,
+    VoidForGood,
+}
+
 #[derive(Default)]
 pub(super) struct Inquest {
     heard: BTreeMap<GatewayId, (Moment, Testimony)>,
@@ -53,22 +64,31 @@ impl Inquest {
         receipts: &BTreeMap<Slot, FragmentId>,
     ) {
         let (running, sealed) = (chain.running(), voter.votes.sealed);
-        if sealed.since(running) <= LONG_STALL_SLOTS || !self.speak.due(ctx.now, PRESENCE_EVERY) {
+        if sealed.since(running) <= LONG_STALL_SLOTS {
+            return voter.leave_out(|_| Finding::Open);
+        }
+        if !self.speak.due(ctx.now, PRESENCE_EVERY) {
             return;
         }
         let witnessed = receipts.keys().next_back().map_or(running, |last| running.max(*last));
         let testimony = Testimony { from: voter.votes.covers_from.max(running + 1), sealed, witnessed };
         ctx.after_sync(Deferred::Send(audience.to_vec(), Delivery::Gossip, Message::Testimony(testimony)));
         self.heard.retain(|_, (at, _)| ctx.since(*at) <= ALIVE_FOR);
-        voter.forget_armed(|slot| (witnessed + 1..sealed).contains(&slot) && self.is_void(ctx, slot));
+        voter.leave_out(
+            |slot| if (witnessed + 1..sealed).contains(&slot) { self.find(ctx, slot) } else { Finding::Open },
+        );
     }
 
     /// One witness that may have given a receipt is enough to keep a slot, since its seal can rely on the walk's stopping there.
-    fn is_void(&self, ctx: &Context, slot: Slot) -> bool {
-        ctx.duty(slot).is_some_and(|duty| {
-            let heard = || duty.witnesses.iter().filter_map(|id| self.heard.get(id)).map(|(_, said)| said);
-            heard().all(|said| said.witnessed < slot)
-                && heard().filter(|said| (said.from..said.sealed).contains(&slot)).count() >= duty.rule.seals
-        })
+    fn find(&self, ctx: &Context, slot: Slot) -> Finding {
+        let Some(duty) = ctx.duty(slot) else { return Finding::Open };
+        let heard = || duty.witnesses.iter().filter_map(|id| self.heard.get(id)).map(|(_, said)| said);
+        let is_void = heard().all(|said| said.witnessed < slot)
+            && heard().filter(|said| (said.from..said.sealed).contains(&slot)).count() >= duty.rule.seals;
+        match is_void {
+            false => Finding::Open,
+            true if heard().filter(|said| slot < said.sealed).count() == duty.witnesses.len() => Finding::VoidForGood,
+            true => Finding::Void,
+        }
     }
 }

@@ -101,7 +101,9 @@ impl Roster {
 
     /// It counts back from the present time, since the clock may have been wrong then.
     pub fn furthest_wish_at(&self, ctx: &Context, then: Moment) -> Slot {
-        furthest_wish(ctx.schedule.genesis(), self.clock_ms(ctx).saturating_sub(ctx.since(then) / MS))
+        let (genesis, unix_ms) = (ctx.schedule.genesis(), self.clock_ms(ctx).saturating_sub(ctx.since(then) / MS));
+        // Until the genesis time a chain may run any distance ahead of the clock.
+        if unix_ms < genesis.time_ms { ctx.schedule.end_slot() - 1 } else { furthest_wish(genesis, unix_ms) }
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {

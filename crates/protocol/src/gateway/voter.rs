@@ -1,7 +1,7 @@
 //! A gateway's binding votes: arming, sealing and checkpoints. Each leaves only after the journal is on disk.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -10,6 +10,7 @@ use tidewater_rules::{
     VoteKind, Votes,
 };
 
+use super::inquest::Finding;
 use crate::{
     Delivery, Event, Message, Moment, Span,
     chain::Chain,
@@ -24,9 +25,9 @@ const CHECKPOINT_SPREAD: Span = Span::from_ms(300);
 /// A checkpoint this early in a slot follows a takeover, and users of the adopted tail wait for it.
 const EARLY_SEQUENCES: u32 = 8;
 /// A seal reports this many slots at most, the last that the gateway has witnessed. No walk goes below a report of a seal
-/// that it uses, so the seal says nothing of earlier slots. The second serves if the others have found the first void.
+/// that it uses, so the seal says nothing of earlier slots.
 pub(super) const MAX_REPORTS: usize = 2;
-/// The same for the slots that it has armed. A walk could pass so many only if they were void, and those are forgotten.
+/// The same for the slots that it has armed. A walk could pass so many only if they were void, and those are left out.
 pub(super) const MAX_ARMED: usize = 512;
 
 /// The fragments of one slot on which its leader has asked for a checkpoint, newest first.
@@ -50,7 +51,9 @@ pub(super) struct Voter {
     pub votes: Votes,
     /// The first slot in which it is sure to have signed nothing before this start.
     pub fit_from: Slot,
-    /// It has forgotten void slots below this one. Its seals mark that like a restart, so that they prove no lie.
+    /// The armed slots that its seals leave out.
+    void: BTreeSet<Slot>,
+    /// It has left out void slots below this one. Its seals mark that like a restart, so that they prove no lie.
     forgot_below: Slot,
     /// What the journal was last given.
     stored: Votes,
@@ -73,6 +76,7 @@ impl Voter {
             stored: votes.clone(),
             votes,
             fit_from: horizon + 1,
+            void: BTreeSet::new(),
             forgot_below: Slot(0),
             arm_vote: None,
             agreed: Slot(0),
@@ -150,12 +154,18 @@ impl Voter {
         self.store(ctx);
     }
 
-    /// Forgets that it armed the slots that are void. It keeps the last, which its next arming vote must name.
-    pub fn forget_armed(&mut self, is_void: impl Fn(Slot) -> bool) {
+    /// Leaves the void slots out of its seals until the next call. It keeps the last, which its next arming vote must name.
+    pub fn leave_out(&mut self, find: impl Fn(Slot) -> Finding) {
         let last = self.votes.armed.last().copied();
-        for void in self.votes.armed.extract_if(.., |slot| Some(*slot) != last && is_void(*slot)) {
-            self.forgot_below = self.forgot_below.max(void + 1);
-        }
+        self.void.clear();
+        self.votes.armed.retain(|&slot| {
+            let finding = if Some(slot) == last { Finding::Open } else { find(slot) };
+            if finding != Finding::Open {
+                self.void.insert(slot);
+                self.forgot_below = self.forgot_below.max(slot + 1);
+            }
+            finding != Finding::VoidForGood
+        });
     }
 
     /// Sends its open votes to their leader, and repeats them. `receipts` is the last fragment that it has given a receipt
@@ -227,7 +237,9 @@ impl Voter {
             }
         }
         let spoken_of = floor.header.slot.max(covers_from)..slot;
-        let mut armed = Vec::from_iter(self.votes.armed.iter().copied().filter(|armed| spoken_of.contains(armed)));
+        let mut armed = Vec::from_iter(
+            self.votes.armed.iter().copied().filter(|armed| spoken_of.contains(armed) && !self.void.contains(armed)),
+        );
         if let Some(left_out) = armed.drain(..armed.len().saturating_sub(MAX_ARMED)).next_back() {
             covers_from = left_out + 1;
         }

@@ -168,3 +168,26 @@ fn a_gateway_keeps_its_votes_its_receipts_and_the_ids_of_the_log_under_a_new_id(
     assert_eq!(rig.next_seal().seal, Seal { signer: 8, restarted_below: Slot(4), ..before.seal.clone() });
     assert_eq!(rig.gateway.seen.index_of(&transactions[0].id(), Slot(9)), Some(0));
 }
+
+/// Its seal covers nothing below its reports, so the walk must stop there. No quorum may call such a slot unarmed.
+#[test]
+fn a_slot_is_listed_again_when_a_witness_that_was_away_has_a_receipt_in_it() {
+    let (slot, none) = (Slot(50), Testimony { from: Slot(1), sealed: Slot(100), witnessed: Slot(0) });
+    for (last_says, is_listed, is_remembered) in
+        [(Testimony { witnessed: slot, ..none }, true, true), (none, false, false)]
+    {
+        let mut rig = Rig::having_armed(24, Slot(100));
+        let witnesses = rig.base.ctx.duty(slot).unwrap().witnesses;
+        let mut listed = Vec::new();
+        for last_says in [None, Some(last_says)] {
+            rig.base.ctx.now += roster::PRESENCE_EVERY;
+            for (id, testimony) in witnesses.into_iter().zip([none; 9].into_iter().chain(last_says)) {
+                rig.hear(id, Message::Testimony(testimony));
+            }
+            let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
+            rig.gateway.inquest.poll(&mut rig.base, &[], voter, &BTreeMap::new());
+            listed.push(rig.next_seal().armed.contains(&slot));
+        }
+        assert_eq!((listed, rig.voter().0.votes.armed.contains(&slot)), (vec![false, is_listed], is_remembered));
+    }
+}

@@ -415,3 +415,13 @@ fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
         assert_eq!(told, Some(expected));
     }
 }
+
+/// Until the genesis time a chain may run any distance ahead of the clock.
+#[test]
+fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
+    let mut rig = Rig::rejoining();
+    let ctx = &mut rig.base.ctx;
+    ctx.schedule = Schedule::new(Genesis { time_ms: 3_600_000, ..ctx.schedule.genesis().clone() });
+    let stand_in = Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3));
+    assert_eq!(stand_in, ctx.schedule.end_slot() - 1);
+}
