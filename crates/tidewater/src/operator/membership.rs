@@ -172,9 +172,10 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             (action, effect)
         }
         Update { addresses: Addresses { address, api }, .. } => {
-            retry.place(&ledger, &key, Action::ChangeAddress { address: address.clone(), api }, &[]).await?;
+            let action = Action::ChangeAddress { address: address.clone(), api: api.clone() };
+            retry.place(&ledger, &key, action, &[]).await?;
             println!("Accepted. Gateways use the new address from the next block, and others from the next epoch.");
-            return moving::until_listed(&ledger, key.public(), &address).await;
+            return moving::until_listed(&ledger, key.public(), &address, &api).await;
         }
         Leave(_) => (Action::Leave, "Keep the node running until `gateway show` gives an unlock_height."),
         Rejoin(_) => (Action::Rejoin, "It is a candidate for the next epoch to be published."),

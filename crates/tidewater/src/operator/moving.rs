@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_ledger_client::Client;
-use tidewater_rules::PublicKey;
+use tidewater_rules::{Member, PublicKey};
 use tokio::time::{sleep, timeout};
 
 use super::membership::registered;
@@ -14,10 +14,11 @@ const POLL: Duration = Duration::from_millis(250);
 /// How long a block may be overdue.
 const GRACE: Duration = Duration::from_secs(15);
 
-/// Waits for the block that has the gateway at `address`. The order stands even if none comes.
-pub async fn until_listed(ledger: &Client, key: PublicKey, address: &str) -> Result<()> {
+/// Waits for the block that has the gateway at `address` and `api`. The order stands even if none comes.
+pub async fn until_listed(ledger: &Client, key: PublicKey, address: &str, api: &str) -> Result<()> {
+    let has_moved = |member: &Member| member.address == address && member.api == api;
     let listed = async {
-        while !matches!(registered(ledger, key).await, Ok(Some((entry, _))) if entry.member.address == address) {
+        while !matches!(registered(ledger, key).await, Ok(Some((entry, _))) if has_moved(&entry.member)) {
             sleep(POLL).await;
         }
     };

@@ -225,3 +225,18 @@ async fn the_retry_of_a_registration_is_not_refused_because_its_zone_or_name_rea
         fails(dir, &retry(3), "may have been carried out");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_of_the_api_alone_waits_for_its_block() {
+    let bank = Bank::open(1 << 30).await;
+    let (dir, config) = (bank.folder.path(), format!("--config {}", bank.spare.display()));
+    let (key, stake) = (keys::load(&Config::load(&bank.spare).unwrap().key).unwrap(), bank.ledger.genesis().stake);
+    succeeds(dir, &format!("transfer --genesis genesis.json --key payer.key --to {} --amount {stake}", key.public()));
+    let order = |verb, api| succeeds(dir, &format!("gateway {verb} {config} --address 127.0.0.1:1 --api {api}"));
+    order("register --zone new", "http://127.0.0.1:2");
+    for api in ["http://127.0.0.1:3", "http://127.0.0.1:4", "http://127.0.0.1:5"] {
+        assert!(order("update", api).contains("A block has it"));
+        let shown = succeeds(dir, &format!("gateway show {config}"));
+        assert!(shown.contains(api), "{shown}");
+    }
+}
