@@ -91,7 +91,9 @@ test("an expiry rests on two clocks that agree, or on one node as far as a signe
     (await new Client(genesis, await Promise.all(slots.map(at))).sign(user, "x")).expiry;
   assert.equal(await expiry(900_000, 5000, 5000), 5020);
   assert.equal(await expiry(5000), 5020);
-  assert((await expiry(900_000)) <= (Date.now() - time_ms) / 2000 + lookahead_slots + 20);
+  const cap = () => Math.floor((Date.now() - time_ms) / 2000) + lookahead_slots + 20;
+  const [least, capped] = [cap(), await expiry(900_000)];
+  assert(least <= capped && capped <= cap(), `${capped}`);
 });
 
 test("a running chain sets the expiry though every clock has leapt", async (context) => {

@@ -57,6 +57,13 @@ test("a claim ends as lost once most nodes have tried it and blocks show no stak
   }
 });
 
+test("a claim through a single node ends as lost too", async (context) => {
+  for (const retryAfterMs of [2000, null]) {
+    const client = new Client(genesis, [await serve(context, refusing(retryAfterMs))]);
+    assert.equal((await client.claim(held, { timeoutMs: 30_000 })).fate, "lost");
+  }
+});
+
 test("one node's refusal does not end a claim", async (context) => {
   const urls = await Promise.all([refusing(null), down].map((node) => serve(context, node)));
   await assert.rejects(new Client(genesis, urls).claim(held, { timeoutMs: 3000 }), NoAnswerError);

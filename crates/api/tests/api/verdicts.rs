@@ -42,6 +42,16 @@ async fn no_word_of_a_gateway_makes_a_refusal() {
 }
 
 #[tokio::test]
+async fn a_refusal_after_another_gateways_silence_leaves_the_outcome_unknown() {
+    let world = World::new();
+    let [ignoring, refusing] =
+        [Conduct::Ignoring, Conduct::Refusing(Refusal::ExpiryTooFar)].map(|c| Node::start(&world).acting(c));
+    let both = client(&[&ignoring, &refusing]).with_patience(SHORT).with_timeout(4 * SHORT);
+    let sent = both.submit(&world.transactions(1, 0)[0], Level::Saved).await;
+    assert!(matches!(sent, Err(Error::Unknown { .. })), "{sent:?}");
+}
+
+#[tokio::test]
 async fn a_promise_that_any_node_holds_ends_a_submission() {
     let world = World::new();
     let (_writer, empty, _folder) = open_store(&world.chain);
