@@ -42,6 +42,7 @@ use crate::{
         journal::{self, Journal},
         machine::{Alive, Machine, Views},
         network::Network,
+        patience::Patience,
         replay::Mismatch,
         stall::StallWatch,
     },
@@ -443,6 +444,7 @@ impl Shared {
             }
             *self.raft.lock() = Ok(raft.clone());
             let mut watch = StallWatch::default();
+            let mut patience = Patience::new(self.journal.image().vote);
             loop {
                 let metrics = raft.metrics().borrow_watched().clone();
                 metrics.running_state.map_err(io::Error::other)?;
@@ -456,7 +458,10 @@ impl Shared {
                     tracing::warn!("calls to or from most other replicas fail, so this one leaves the lead to others");
                 }
                 raft.runtime_config().heartbeat(!stalled && !yielding);
-                raft.runtime_config().elect(!stalled && !yielding);
+                // The metrics show a vote only after its sync, when Raft may already be standing again.
+                let vote = self.journal.image().vote;
+                let may_stand = patience.may_stand(vote, metrics.local_committed, Instant::now());
+                raft.runtime_config().elect(may_stand && !stalled && !yielding);
                 sleep(WATCH_EVERY).await;
             }
         };

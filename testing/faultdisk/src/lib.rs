@@ -31,7 +31,7 @@ const SECTOR_BYTES: usize = 512;
 
 #[derive(Default)]
 struct Switches {
-    slow: AtomicBool,
+    sync_time: Mutex<Duration>,
     hung: AtomicBool,
     full: AtomicBool,
     over_quota: AtomicBool,
@@ -69,9 +69,8 @@ impl Switches {
 
     fn begin_sync(&self) -> io::Result<()> {
         self.wait_while_hung();
-        if self.slow.load(SeqCst) {
-            std::thread::sleep(SLOW_SYNC);
-        }
+        let time = *self.sync_time.lock();
+        std::thread::sleep(time);
         self.change()
     }
 }
@@ -126,7 +125,12 @@ impl FaultDisk {
 
     /// Every sync takes 200 ms.
     pub fn set_slow(&self, on: bool) {
-        self.switches.slow.store(on, SeqCst);
+        self.set_sync_time(if on { SLOW_SYNC } else { Duration::ZERO });
+    }
+
+    /// Every sync takes this long.
+    pub fn set_sync_time(&self, time: Duration) {
+        *self.switches.sync_time.lock() = time;
     }
 
     /// Opening a file and syncing wait until this is turned off.

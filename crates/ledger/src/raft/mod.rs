@@ -5,6 +5,7 @@ pub mod image;
 pub mod journal;
 pub mod machine;
 pub mod network;
+pub mod patience;
 pub mod rejoin;
 pub mod replay;
 pub mod stall;

@@ -11,14 +11,14 @@ use openraft::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{ELECTION_TIMEOUT_MS, Snapshot, Types, Vote};
+use super::{ELECTION_TIMEOUT_MS, Snapshot, Types, Vote, patience};
 use crate::peer::{Message, Peers};
 
 // Raft sends a replica nothing more while a call to it is out, and leaves it to the network to end a call that is stuck.
 // The time that it suggests is a share of the heartbeat interval, which a far replica could never meet. So each call gets
 // at least the following.
 
-/// For heartbeats and votes. A later answer would come too late to prevent an election.
+/// For heartbeats and trial votes. A later answer would come too late to prevent an election.
 const LEAST_TIME: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
 /// For entries, which a slow disk has to sync.
 const LEAST_WRITE_TIME: Duration = Duration::from_secs(3);
@@ -45,8 +45,12 @@ impl Target {
         body: &[u8],
         option: &RPCOption,
     ) -> Result<T, Unreachable<Types>> {
-        let writes = matches!(&message, Message::Append(request) if !request.entries.is_empty());
-        let limit = option.soft_ttl().max(if writes { LEAST_WRITE_TIME } else { LEAST_TIME });
+        let limit = option.soft_ttl().max(match &message {
+            Message::Append(request) if !request.entries.is_empty() => LEAST_WRITE_TIME,
+            // It is asked for once, is answered after a sync, and counts for as long as the candidate waits.
+            Message::Vote { trial: false, .. } => patience::MOST,
+            _ => LEAST_TIME,
+        });
         let reply = self.peers.call_within(limit, self.replica, &message, body).await;
         reply.map(|(reply, _)| reply).map_err(|error| Unreachable::new(&error))
     }

@@ -1,6 +1,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod crowd;
+mod elections;
 mod faults;
 mod files;
 mod founding;

@@ -1,0 +1,64 @@
+//! Giving an election the time that the disks need.
+//!
+//! From a candidacy to the new leader's first commit, five or six syncs follow each other, on different replicas. Raft's election
+//! timeout is fixed, and if it is shorter each term is ended by the next. Nobody knows the others' disks, so a replica holds
+//! back its own candidacy after each change of its vote, twice as long for each term in a row that has committed nothing.
+
+use std::time::{Duration, Instant};
+
+use super::{LogId, Vote};
+
+/// About Raft's own timeout.
+const LEAST: Duration = Duration::from_secs(1);
+/// Bounds the wait after a long run of terms that have failed for other reasons.
+pub const MOST: Duration = Duration::from_secs(60);
+
+pub struct Patience {
+    vote: Option<Vote>,
+    /// When the vote last changed, and how long to wait from then. `None` once its leader has committed an entry.
+    wait: Option<(Instant, Duration)>,
+}
+
+impl Patience {
+    pub fn new(vote: Option<Vote>) -> Patience {
+        Patience { vote, wait: None }
+    }
+
+    /// Says whether the replica may stand for election. `vote` need not be synced yet.
+    pub fn may_stand(&mut self, vote: Option<Vote>, committed: Option<LogId>, now: Instant) -> bool {
+        let term = |vote: Option<Vote>| vote.map(|vote| vote.leader_id.term);
+        if vote != self.vote {
+            let factor = if term(vote) == term(self.vote) { 1 } else { 2 };
+            self.wait = Some((now, self.wait.map_or(LEAST, |(_, wait)| MOST.min(factor * wait))));
+            self.vote = vote;
+        }
+        if committed.zip(vote).is_some_and(|(entry, vote)| entry.leader_id == vote.leader_id) {
+            self.wait = None;
+        }
+        self.wait.is_none_or(|(since, wait)| since + wait <= now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many seconds pass from this vote until the replica may stand.
+    fn wait(patience: &mut Patience, vote: Vote, committed: Vote) -> Option<u64> {
+        let (start, committed) = (Instant::now(), Some(LogId::new(committed.leader_id, 1)));
+        (0..1_000).find(|&s| patience.may_stand(Some(vote), committed, start + Duration::from_secs(s)))
+    }
+
+    #[test]
+    fn the_wait_doubles_with_each_failed_term_and_ends_with_a_commit() {
+        let (old, new) = (Vote::new_committed(1, 0), Vote::new_committed(9, 2));
+        let patience = &mut Patience::new(Some(old));
+        assert_eq!(wait(patience, old, old), Some(0));
+        for (term, seconds) in (2..).zip([1, 2, 4, 8, 16, 32, 60, 60]) {
+            assert_eq!(wait(patience, Vote::new(term, 1), old), Some(seconds));
+            assert_eq!(wait(patience, Vote::new_committed(term, 1), old), Some(seconds));
+        }
+        assert_eq!(wait(patience, new, new), Some(0));
+        assert_eq!(wait(patience, Vote::new(10, 1), new), Some(1));
+    }
+}
