@@ -1,0 +1,35 @@
+# Replicas with slow disks never elected a leader
+
+**Found by** an independent test of the replicas' fixes, which a model ran; its find 3.
+
+**How it showed.** Syncs on the two followers took 1.2 s, and the ledger settled. After one pause of the leader for 1.5 s no block came, and the term rose from 2 to about 50
+in 75 s. The released programs get through that case, presumably because their leader does not fall silent when it has lost its majority. But they too stop if the leader
+is killed and one follower is slow, or if it is paused and all three take 0.7 s.
+
+**Cause.** Two fixed limits were shorter than a sync. A vote is answered after its sync, and the call for it ended after 0.5 s. And a candidate or voter stood again
+after 0.5 to 0.9 s, while five or six syncs follow each other up to a new leader's first commit.
+
+**Fix.** The call for a vote may take a minute, as long as the other end shows that it is alive. After each change of its vote a replica holds back its own candidacy: for 1 s,
+twice as long for each further term that commits nothing, and at most a minute. A commit in the current term ends the wait, so the first election after a working leader begins
+as early as before. The vote is read from the journal's memory, since Raft's metrics show it only after the sync. The wait is not taken from the replica's own sync time,
+since the slow disk may be another's.
+
+**Cost.** A second term begins after 1 s rather than 0.5 to 0.9 s. After many terms in a row that failed for any reason, the next may be up to a minute away. No format or message changes.
+
+**Open.** The wait is bounded, so syncs of tens of seconds can still prevent an election. The slowest that was run is 2.5 s. Other fixed limits were left as they are: 4 s to apply an entry
+before a disk counts as hung, and 5 s for a commit. With all disks that slow they may unseat a leader again and again, which was not tried.
+
+**Tests.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
+`the_wait_doubles_with_each_failed_term_and_ends_with_a_commit` checks the waits on a made-up clock.
+
+**Cases.** `no-ledger-leader-on-slow-disks` is right in one run of each variant, at a load of about 90 on 32 cores. The times are until the first promise after the fault had settled.
+The 2 s that a dead leader costs on sound disks were not timed by themselves.
+
+| Variant | Settled after |
+| --- | --- |
+| `--control` | 11 s |
+| As written | 21 s |
+| `MODE=all SYNC_MS=700` | 19 s |
+| `MODE=kill` | 15 s |
+| `MODE=kill SYNC_MS=2500` | 39 s |
+| `MODE=kill SYNC_MS=0` | 11 s |
