@@ -62,7 +62,7 @@ pub struct World {
 impl World {
     /// Blocks come every two slots, epochs last 16, and the lookahead is 8.
     pub fn new(gateways: u32) -> World {
-        World::of_version(4, gateways)
+        World::of_version(3, gateways)
     }
 
     pub fn of_version(version: u32, gateways: u32) -> World {
