@@ -92,10 +92,11 @@ class Process:
         self._child = launch(self.command, self.log)
         self._descriptor = os.pidfd_open(self._child.pid)
 
-    async def sign_off(self, slot: int) -> None:
+    async def sign_off(self, slot: int) -> bool:
+        """Whether the gateway has taken it."""
         config = self.command[self.command.index("--config") + 1]
         command = [self.command[0], "sign-off", "--config", config, "--slot", slot]
-        await asyncio.to_thread(launch(command, self.log).wait)
+        return await asyncio.to_thread(launch(command, self.log).wait) == 0
 
     async def back_up(self) -> None:
         self.signal(signal.SIGSTOP)

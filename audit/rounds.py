@@ -85,8 +85,13 @@ class Rounds:
             session.add(Broken(time.time(), "all", "no status names a slot to sign off", waits))
             slots = [self.observer.highest("slot")]
         signers = session.random.sample(session.gateways, quorum(len(session.gateways)))
+        # With a quorum's disks lost, a gateway asks its operator to try again after the next block.
+        give_up = time.time() + 2 * session.chain.genesis["block_ms"] / 1000
         for node in signers:
-            await self.processes[node.name].sign_off(max(slots))
+            while (
+                not await self.processes[node.name].sign_off(max(slots)) and time.time() < give_up
+            ):
+                await asyncio.sleep(1)
         session.add(SignedOff(stalled, time.time(), max(slots), [node.name for node in signers]))
         return await self._resumes()
 
