@@ -6,7 +6,7 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -34,6 +34,8 @@ struct Activity {
     /// When it last carried something, from `opened_at`.
     active_us: AtomicU64,
     displaced: Notify,
+    /// It holds nothing but submissions that await their answers.
+    is_spared: AtomicBool,
     /// The client for whom a proxy has last used it.
     forwarded: Mutex<Option<Arc<Quota>>>,
 }
@@ -94,10 +96,10 @@ impl Connections {
     fn cut_off_greediest(&self, resource: Resource, allowed: u64) {
         let places = &mut self.table.lock().unwrap().places;
         let mut clients: HashMap<*const Quota, (u64, Vec<Key>)> = HashMap::new();
-        for (key, place) in &*places {
+        for (key, place) in places.iter().filter(|(_, place)| !place.activity.is_spared.load(Relaxed)) {
             let forwarded = place.activity.forwarded.lock().unwrap();
             let quota = forwarded.as_deref().unwrap_or(place.lease.quota());
-            clients.entry(quota).or_insert((quota.share_of(resource), Vec::new())).1.push(*key);
+            clients.entry(quota).or_insert((quota.share_besides_submissions(resource), Vec::new())).1.push(*key);
         }
         let mut clients: Vec<_> = clients.into_values().collect();
         clients.sort_unstable_by_key(|(held, _)| Reverse(*held));
@@ -140,8 +142,8 @@ pub(crate) struct Connection {
 
 impl Connection {
     fn new(place: Option<(Arc<Mutex<Table>>, Key)>) -> Connection {
-        let (active_us, displaced, forwarded) = Default::default();
-        let activity = Activity { opened_at: Instant::now(), active_us, displaced, forwarded };
+        let (active_us, displaced, is_spared, forwarded) = Default::default();
+        let activity = Activity { opened_at: Instant::now(), active_us, displaced, is_spared, forwarded };
         Connection { activity: Arc::new(activity), place }
     }
 
@@ -153,6 +155,11 @@ impl Connection {
     /// Notes that it has carried something.
     pub fn touch(&self) {
         self.activity.active_us.store(self.activity.opened_at.elapsed().as_micros() as u64, Relaxed);
+    }
+
+    /// Keeps it open, or ends that, should its client be cut off for holding too much.
+    pub fn spare(&self, is_spared: bool) {
+        self.activity.is_spared.store(is_spared, Relaxed);
     }
 
     /// Notes whose request it carries, if that is not its own client's.

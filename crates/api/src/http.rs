@@ -116,9 +116,12 @@ async fn call(Extension(peer): Extension<Peer>, body: Body) -> Response {
             return failure(&peer, StatusCode::REQUEST_TIMEOUT, error);
         }
     };
+    peer.connection.spare(messages[0].only_submits());
     submit::start(&peer, &mut messages).await;
     let [message] = messages;
-    match message.answer(&peer).await {
+    let response = message.answer(&peer).await;
+    peer.connection.spare(false);
+    match response {
         Some(response) => ([JSON], Bytes::from_owner(response)).into_response(),
         None => StatusCode::NO_CONTENT.into_response(),
     }

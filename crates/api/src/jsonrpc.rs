@@ -114,10 +114,13 @@ impl Request {
         let mut lease = Lease::new(&peer.quota);
         let call = peer.quota.admit_request().and_then(|()| {
             let call = Call::parse(&envelope.method, envelope.params.map_or("{}", RawValue::get))?;
-            // A call of a batch is held until the last one ends.
-            let may_wait = call.waits() || in_batch && !matches!(call, Call::Submit(_));
-            let hold = if may_wait { Lease::hold_waiting } else { Lease::hold };
-            hold(&mut lease, CALL_BYTES + text.get().len())?;
+            let bytes = CALL_BYTES + text.get().len();
+            match &call {
+                Call::Submit(submit) => lease.hold_submission(bytes, submit.wait),
+                // A call of a batch is held until the last one ends.
+                _ if in_batch || call.waits() => lease.hold_waiting(bytes),
+                _ => lease.hold(bytes),
+            }?;
             peer.server.metrics.call(call.name());
             Ok(call)
         });
@@ -134,10 +137,10 @@ impl Request {
             Work::Call(call) if is_kept => Box::pin(call.run(peer)).await.and_then(Leased::kept),
             Work::Call(call) => Box::pin(call.run(peer)).await,
             // A promise is never withheld. If the buffers have no room for it, it takes that of its call.
-            Work::Waiting(waiting) => waiting.finish(peer).await.map(|bytes| Leased {
-                lease: peer.quota.lease(Resource::BufferBytes, bytes.len()).unwrap_or(self.lease),
-                bytes,
-            }),
+            Work::Waiting(waiting) => waiting
+                .finish(peer)
+                .await
+                .map(|bytes| Leased { lease: peer.quota.lease_promise(bytes.len()).unwrap_or(self.lease), bytes }),
             Work::Failed(error) => Err(error),
         };
         respond(peer, self.id.as_deref(), result)
@@ -167,6 +170,10 @@ impl Message {
             }
             Err(error) => single(Request::invalid(peer, error)),
         }
+    }
+
+    pub fn only_submits(&self) -> bool {
+        self.requests.iter().all(|request| matches!(request.work, Work::Call(Call::Submit(_))))
     }
 
     /// `None` if it held only notifications.

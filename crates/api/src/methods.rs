@@ -78,17 +78,19 @@ impl Call {
         matches!(self, Call::Read(at) | Call::Lengths(at) | Call::Promise(at) if at.timeout_ms > 0)
     }
 
-    fn may_ask_ledger(&self) -> bool {
-        use Call::{Block, Claim, Epoch, Fate, Ledger, Report, Schedule};
-        matches!(self, Schedule(_) | Epoch(_) | Block(_) | Ledger(_) | Fate(_) | Claim(_) | Report(_))
-    }
-
     /// The result as JSON.
     pub async fn run(self, peer: &Peer) -> Result<Leased, RpcError> {
         let ledger = peer.backend.ledger();
         let light = matches!(self, Call::Status(_) | Call::Lengths(_) | Call::Read(_));
         peer.quota.admit_read(if light { 0 } else { HEAVY_CALL_BYTES })?;
-        let _place = if self.may_ask_ledger() { peer.quota.ledger_calls.acquire().await.ok() } else { None };
+        let _place = match &self {
+            Call::Block(_) | Call::Ledger(_) | Call::Fate(_) | Call::Claim(_) => {
+                peer.quota.ledger_calls.acquire().await.ok()
+            }
+            Call::Epoch(EpochOf { slot }) => peer.place_for_epoch(*slot).await,
+            Call::Report(_) => peer.quota.reports.acquire().await.ok(),
+            _ => None,
+        };
         match self {
             Call::Lookup(Lookup { id }) => json(peer, peer.lookup(id).await?),
             Call::Outcome(asked) => json(peer, peer.outcome(asked).await?),

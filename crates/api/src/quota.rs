@@ -12,6 +12,7 @@ use std::{
 
 use tidewater_client::wire::{Cause, RpcError};
 use tidewater_protocol::Client;
+use tidewater_rules::Level;
 use tidewater_shares::Source;
 use tidewater_time::{Moment, RateLimiter};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -31,13 +32,23 @@ const MODEST_BYTES: u64 = 512 * 1024;
 /// A client that is not trusted, and holds over this part of one of the node's limits, is a heavy one.
 const HEAVY_PART: u64 = 256;
 
-/// Limits are shared out in sixteenths. These are how far each kind of use may fill one.
-const HOARDED: u64 = 8;
-const HEAVY: u64 = 10;
-const LARGE: u64 = 12;
-const WHOLE: u64 = 16;
+/// A reader holds a page or two. One that holds over this much gets no more for small answers than for large.
+const GREEDY_BYTES: u64 = 4 << 20;
+
+/// Limits are shared out in 32 parts. These are how far each kind of use may fill one.
+const HOARDED: u64 = 16;
+/// Large responses for a heavy client.
+const FURTHER_PAGES: u64 = 18;
+const HEAVY: u64 = 20;
+/// Small pages, promises, and a reader's small answers. It is under [`PRESSED`], so that they get nobody cut off.
+const UNPRESSED: u64 = 21;
+const LARGE: u64 = 24;
+/// Submissions that wait for a checkpoint or a block.
+const PATIENT: u64 = 28;
+const WHOLE: u64 = 32;
 /// Enough light clients can fill any limit. Past this, those that hold most are cut off until [`HEAVY`] is left.
-const PRESSED: u64 = 11;
+/// Both are parts of what submissions leave of the limit, since a submission that was admitted must get its answer.
+const PRESSED: u64 = 22;
 
 const MIN_REFUSALS_PER_S: u64 = 10_000;
 /// A request costs one of [`Quota::refusals`], and one more for this many bytes.
@@ -74,8 +85,14 @@ impl Resource {
     }
 }
 
+fn part_of(whole: u64, parts: u64) -> u64 {
+    whole - (u128::from(whole) * u128::from(WHOLE - parts) / u128::from(WHOLE)) as u64
+}
+
 struct Usage {
     used: [AtomicU64; 4],
+    /// How much of that is for submissions of clients that are not trusted.
+    submitted: [AtomicU64; 4],
     limits: [u64; 4],
     /// Told whenever a total is over [`PRESSED`].
     pressed: Notify,
@@ -83,21 +100,32 @@ struct Usage {
 
 impl Usage {
     fn new(limits: [u64; 4]) -> Usage {
-        Usage { used: Default::default(), limits, pressed: Notify::new() }
+        Usage { used: Default::default(), submitted: Default::default(), limits, pressed: Notify::new() }
     }
 
     fn used(&self, resource: Resource) -> u64 {
         self.used[resource as usize].load(Relaxed)
     }
 
-    fn part(&self, resource: Resource, sixteenths: u64) -> u64 {
-        let whole = self.limits[resource as usize];
-        whole - (u128::from(whole) * u128::from(WHOLE - sixteenths) / u128::from(WHOLE)) as u64
+    fn submitted(&self, resource: Resource) -> u64 {
+        self.submitted[resource as usize].load(Relaxed)
     }
 
-    /// Takes `amount` if that fills no more than `sixteenths` of the limit.
-    fn take(&self, resource: Resource, amount: u64, sixteenths: u64) -> bool {
-        let limit = self.part(resource, sixteenths);
+    fn used_besides_submissions(&self, resource: Resource) -> u64 {
+        self.used(resource).saturating_sub(self.submitted(resource))
+    }
+
+    fn part(&self, resource: Resource, parts: u64) -> u64 {
+        part_of(self.limits[resource as usize], parts)
+    }
+
+    fn part_besides_submissions(&self, resource: Resource, parts: u64) -> u64 {
+        part_of(self.limits[resource as usize] - self.submitted(resource).min(self.part(resource, PATIENT)), parts)
+    }
+
+    /// Takes `amount` if that fills no more than `parts` of the limit.
+    fn take(&self, resource: Resource, amount: u64, parts: u64) -> bool {
+        let limit = self.part(resource, parts);
         let within = |used: u64| used.checked_add(amount).filter(|sum| *sum <= limit);
         self.used[resource as usize].fetch_update(Relaxed, Relaxed, within).is_ok()
     }
@@ -169,6 +197,8 @@ pub(crate) struct Quota {
     /// Its places in the queue for the reading threads. With one each, clients take turns.
     reading: Semaphore,
     pub ledger_calls: Semaphore,
+    /// Most reports need no ledger, so they do not queue behind the calls that do.
+    pub reports: Semaphore,
     watchers: AtomicU64,
     all_watchers: Arc<AtomicU64>,
     trusted: bool,
@@ -182,11 +212,11 @@ pub(crate) fn new_client_number() -> u64 {
 }
 
 impl Quota {
-    fn take(&self, resource: Resource, amount: u64, own_sixteenths: u64, total_sixteenths: u64) -> bool {
-        if !self.own.take(resource, amount, own_sixteenths) {
+    fn take(&self, resource: Resource, amount: u64, own_parts: u64, total_parts: u64) -> bool {
+        if !self.own.take(resource, amount, own_parts) {
             return false;
         }
-        let taken = self.total.take(resource, amount, total_sixteenths);
+        let taken = self.total.take(resource, amount, total_parts);
         if !taken {
             self.own.give(resource, amount);
         } else if !self.trusted && self.total.used(resource) > self.total.part(resource, PRESSED) {
@@ -201,10 +231,45 @@ impl Quota {
             && self.share_of(resource) > self.total.limits[resource as usize] / HEAVY_PART
     }
 
-    /// Fails if a response of about `bytes` would find no room, so that it need not be made.
+    /// Whether it holds more of the buffers than small answers would.
+    pub fn holds_much(&self) -> bool {
+        self.own.used(Resource::BufferBytes) > MODEST_BYTES
+    }
+
+    /// How far one more thing of `amount` may fill the client's limit, and the node's.
+    fn ceilings(&self, resource: Resource, amount: u64) -> (u64, u64) {
+        let is_large = amount > LARGE_BYTES;
+        let own = if is_large { LARGE } else { WHOLE };
+        let is_greedy = || self.share_of(resource) > GREEDY_BYTES;
+        let total = match resource {
+            _ if !self.is_heavy(resource) => own,
+            Resource::BufferBytes if is_large || is_greedy() => FURTHER_PAGES,
+            Resource::BufferBytes => UNPRESSED,
+            _ => HEAVY,
+        };
+        (own, total)
+    }
+
+    /// Room for a page. Readers wait for it, so pages stop short of where anybody is cut off.
+    pub fn lease_page(self: &Arc<Quota>, bytes: usize) -> Result<Lease, RpcError> {
+        self.lease_unpressed(bytes, if bytes as u64 > MODEST_BYTES { HEAVY } else { UNPRESSED })
+    }
+
+    /// Room for a promise, which can do without.
+    pub fn lease_promise(self: &Arc<Quota>, bytes: usize) -> Option<Lease> {
+        self.lease_unpressed(bytes, UNPRESSED).ok()
+    }
+
+    fn lease_unpressed(self: &Arc<Quota>, bytes: usize, parts: u64) -> Result<Lease, RpcError> {
+        let (mut lease, resource) = (Lease::new(self), Resource::BufferBytes);
+        let taken = lease.grow_up_to(resource, bytes, if self.trusted { WHOLE } else { parts });
+        taken.then_some(lease).ok_or_else(|| resource.exhausted())
+    }
+
+    /// Fails if a page of about `bytes` would find no room, so that it need not be made.
     pub fn expect_room(self: &Arc<Quota>, bytes: u64) -> Result<(), RpcError> {
-        let [own, total] = [&self.own, &self.total].map(|usage| usage.part(Resource::BufferBytes, 4));
-        self.lease(Resource::BufferBytes, bytes.min(own).min(total) as usize).map(drop)
+        let [own, total] = [&self.own, &self.total].map(|usage| usage.part(Resource::BufferBytes, WHOLE / 4));
+        self.lease_page(bytes.min(own).min(total) as usize).map(drop)
     }
 
     /// Waits until the client has paid for what it has sent in vain. Nothing more of its is read until then.
@@ -234,6 +299,11 @@ impl Quota {
     /// What it holds, for comparing clients. The trusted are many users in one, and never count as greedy.
     pub fn share_of(&self, resource: Resource) -> u64 {
         if self.trusted { 0 } else { self.own.used(resource) }
+    }
+
+    /// What cutting it off is meant to free.
+    pub fn share_besides_submissions(&self, resource: Resource) -> u64 {
+        if self.trusted { 0 } else { self.own.used_besides_submissions(resource) }
     }
 
     /// Who it is to the node's fair queue. The trusted are many users in one, so each of their connections counts.
@@ -314,11 +384,13 @@ impl Drop for Watcher<'_> {
 pub(crate) struct Lease {
     quota: Arc<Quota>,
     held: [u64; 4],
+    /// How much of that counts as [`Usage::submitted`].
+    submitted: [u64; 4],
 }
 
 impl Lease {
     pub fn new(quota: &Arc<Quota>) -> Lease {
-        Lease { quota: quota.clone(), held: [0; 4] }
+        Lease { quota: quota.clone(), held: [0; 4], submitted: [0; 4] }
     }
 
     pub fn quota(&self) -> &Quota {
@@ -330,8 +402,12 @@ impl Lease {
     }
 
     pub fn grow(&mut self, resource: Resource, amount: usize) -> bool {
-        let own = if amount as u64 > LARGE_BYTES { LARGE } else { WHOLE };
-        self.grow_within(resource, amount, own, if self.quota.is_heavy(resource) { HEAVY } else { own })
+        self.grow_up_to(resource, amount, WHOLE)
+    }
+
+    fn grow_up_to(&mut self, resource: Resource, amount: usize, total_parts: u64) -> bool {
+        let (own, total) = self.quota.ceilings(resource, amount as u64);
+        self.grow_within(resource, amount, own, total.min(total_parts))
     }
 
     /// Grows by part of a [buffer](crate::buffer), which counts as large however it arrives.
@@ -345,8 +421,8 @@ impl Lease {
         self.grow_within(resource, bytes, LARGE, if is_modest { LARGE } else { HOARDED })
     }
 
-    fn grow_within(&mut self, resource: Resource, amount: usize, own_sixteenths: u64, total_sixteenths: u64) -> bool {
-        let taken = self.quota.take(resource, amount as u64, own_sixteenths, total_sixteenths);
+    fn grow_within(&mut self, resource: Resource, amount: usize, own_parts: u64, total_parts: u64) -> bool {
+        let taken = self.quota.take(resource, amount as u64, own_parts, total_parts);
         self.held[resource as usize] += if taken { amount as u64 } else { 0 };
         taken
     }
@@ -354,11 +430,20 @@ impl Lease {
     pub fn shrink(&mut self, resource: Resource, amount: usize) {
         self.held[resource as usize] -= amount as u64;
         self.quota.give(resource, amount as u64);
+        let ended = self.submitted[resource as usize].saturating_sub(self.held[resource as usize]);
+        if ended > 0 {
+            self.submitted[resource as usize] -= ended;
+            for usage in [&self.quota.own, &*self.quota.total] {
+                usage.submitted[resource as usize].fetch_sub(ended, Relaxed);
+            }
+        }
     }
 
     /// Takes over another lease of the same client.
     pub fn absorb(&mut self, mut other: Lease) {
-        self.held.iter_mut().zip(std::mem::take(&mut other.held)).for_each(|(held, more)| *held += more);
+        for (mine, theirs) in [(&mut self.held, &mut other.held), (&mut self.submitted, &mut other.submitted)] {
+            mine.iter_mut().zip(std::mem::take(theirs)).for_each(|(held, more)| *held += more);
+        }
     }
 
     /// Holds one more request of `bytes`, which the client's rate has paid for.
@@ -366,12 +451,27 @@ impl Lease {
         self.hold_with(bytes, Lease::grow)
     }
 
+    /// Like [`Lease::hold`], for a submission that is answered at `level`.
+    pub fn hold_submission(&mut self, bytes: usize, level: Level) -> Result<(), RpcError> {
+        let parts = if level >= Level::Final && !self.quota.trusted { PATIENT } else { WHOLE };
+        self.hold_with(bytes, |lease, resource, bytes| lease.grow_up_to(resource, bytes, parts))?;
+        if !self.quota.trusted {
+            for (resource, amount) in [(Resource::InFlight, 1), (Resource::InFlightBytes, bytes as u64)] {
+                self.submitted[resource as usize] += amount;
+                for usage in [&self.quota.own, &*self.quota.total] {
+                    usage.submitted[resource as usize].fetch_add(amount, Relaxed);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Like [`Lease::hold`], for a call that may wait for as long as the client likes.
     pub fn hold_waiting(&mut self, bytes: usize) -> Result<(), RpcError> {
         self.hold_with(bytes, Lease::grow_hoard)
     }
 
-    fn hold_with(&mut self, bytes: usize, grow: fn(&mut Lease, Resource, usize) -> bool) -> Result<(), RpcError> {
+    fn hold_with(&mut self, bytes: usize, grow: impl Fn(&mut Lease, Resource, usize) -> bool) -> Result<(), RpcError> {
         if !self.grow(Resource::InFlight, 1) {
             return Err(Resource::InFlight.exhausted());
         }
@@ -382,7 +482,7 @@ impl Lease {
         Ok(())
     }
 
-    /// Undoes [`Lease::hold`].
+    /// Undoes [`Lease::hold_submission`].
     pub fn release(&mut self, bytes: usize) {
         self.shrink(Resource::InFlight, 1);
         self.shrink(Resource::InFlightBytes, bytes);
@@ -392,7 +492,7 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         let held = Resource::ALL.into_iter().zip(self.held).filter(|(_, held)| *held > 0);
-        held.for_each(|(resource, held)| self.quota.give(resource, held));
+        held.for_each(|(resource, held)| self.shrink(resource, held as usize));
     }
 }
 
@@ -449,6 +549,7 @@ impl Quotas {
             shared_reads: Arc::new(Rate::new(None)),
             reading: Semaphore::new(Semaphore::MAX_PERMITS),
             ledger_calls: Semaphore::new(Semaphore::MAX_PERMITS),
+            reports: Semaphore::new(Semaphore::MAX_PERMITS),
             watchers: AtomicU64::new(0),
             all_watchers: Arc::default(),
             trusted: true,
@@ -471,12 +572,13 @@ impl Quotas {
     /// Waits until the clients that are not trusted hold too much of something. Gives that, and how much of it they may keep.
     pub async fn pressed(&self) -> (Resource, u64) {
         let is_pressed = |resource: &Resource| {
-            self.used(*resource).saturating_sub(self.trusted.own.used(*resource)) > self.total.part(*resource, PRESSED)
+            let held = self.total.used_besides_submissions(*resource).saturating_sub(self.trusted.own.used(*resource));
+            held > self.total.part_besides_submissions(*resource, PRESSED)
         };
         loop {
             let held = [Resource::InFlight, Resource::InFlightBytes, Resource::BufferBytes];
             if let Some(resource) = held.into_iter().find(is_pressed) {
-                return (resource, self.total.part(resource, HEAVY));
+                return (resource, self.total.part_besides_submissions(resource, HEAVY));
             }
             self.total.pressed.notified().await;
         }
@@ -530,6 +632,7 @@ impl Quotas {
             shared_reads: self.public_reads.clone(),
             reading: Semaphore::new(1),
             ledger_calls: Semaphore::new(LEDGER_CALLS),
+            reports: Semaphore::new(LEDGER_CALLS),
             watchers: AtomicU64::new(0),
             all_watchers: self.trusted.all_watchers.clone(),
             trusted: false,

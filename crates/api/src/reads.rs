@@ -40,15 +40,15 @@ impl Format {
     }
 }
 
-/// Counts a response against the client's read rate and buffer.
-fn charge(quota: &Arc<Quota>, response: Vec<u8>) -> Result<Leased, RpcError> {
+fn spend(quota: &Quota, response: &[u8]) {
     quota.spend_read(response.len().max(MIN_CHARGE_BYTES) as u64);
-    Leased::new(quota, response)
 }
 
 impl Peer {
+    /// Counts a response against the client's read rate and buffer.
     pub fn charge(&self, response: Vec<u8>) -> Result<Leased, RpcError> {
-        charge(&self.quota, response)
+        spend(&self.quota, &response);
+        Leased::new(&self.quota, response)
     }
 
     /// An optional page, encoded.
@@ -149,10 +149,17 @@ impl Peer {
         }
         let finish = move |quota: &Arc<Quota>, page: Page| {
             let headers = page.fragments.iter().map(|part| part.fragment.header).collect();
-            charge(quota, write(page)).map(|encoded| Some((encoded, headers)))
+            let bytes = write(page);
+            spend(quota, &bytes);
+            quota.lease_page(bytes.len()).map(|lease| Some((Leased { bytes, lease }, headers)))
+        };
+        // Those who follow the end of the log mostly get small pages, and need not wait with those who catch up.
+        let is_recent = index >= self.lengths().settled;
+        let room = move |quota: &Quota| {
+            if is_recent && !quota.holds_much() { MIN_CHARGE_BYTES as u64 } else { PAGE_ROOM_BYTES }
         };
         let quota = self.quota.clone();
-        let stored = self.blocking(move |backend| match quota.expect_room(PAGE_ROOM_BYTES) {
+        let stored = self.blocking(move |backend| match quota.expect_room(room(&quota)) {
             Ok(()) => stored_page(backend.log(), index, level, max_bytes).map(|page| finish(&quota, page)),
             Err(error) => Ok(Err(error)),
         });

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use tidewater_client::wire::{Cause, Conviction, KnownOffence, NextDuty, RpcError, SignOff, SlotDuty, Slots, Status};
 use tidewater_protocol::{Hindrance, furthest_wish};
 use tidewater_rules::{GatewayId, Schedule, SignedEpoch, Slot};
+use tokio::sync::SemaphorePermit;
 
-use crate::server::Server;
+use crate::{listener::Peer, server::Server};
 
 const MAX_SLOTS: u64 = 256;
 /// How far ahead the next duty is looked for: in any epoch, a member's turn to lead comes sooner.
@@ -101,11 +102,14 @@ impl Server {
         offences.into_values().filter_map(convict).collect()
     }
 
+    fn is_in_first_epoch(&self, slot: Slot) -> bool {
+        let schedule = self.backend.schedule();
+        slot.0 < schedule.genesis().lookahead_slots + schedule.genesis().epoch_slots
+    }
+
     /// `None` for the epoch of the genesis, which nobody signs, and for a slot that is not scheduled.
     pub async fn signed_epoch(&self, slot: Slot) -> Result<Option<Arc<SignedEpoch>>, RpcError> {
-        let schedule = self.backend.schedule();
-        let genesis = schedule.genesis();
-        if slot.0 < genesis.lookahead_slots + genesis.epoch_slots {
+        if self.is_in_first_epoch(slot) {
             return Ok(None);
         }
         match self.backend.signed_epoch(slot) {
@@ -121,20 +125,6 @@ impl Server {
             schedule.insert(signed.map_or_else(|| schedule.genesis().first_epoch(), |epoch| epoch.value.clone()));
         }
         Ok(schedule.epoch(slot).is_ok())
-    }
-
-    /// The duties from a slot on, as far as the schedule goes.
-    pub async fn duties(&self, Slots { slot, count }: Slots) -> Result<Vec<SlotDuty>, RpcError> {
-        let (first, count) = (slot.unwrap_or_else(|| self.backend.status().slot), count.unwrap_or(32));
-        if count > MAX_SLOTS {
-            return Err(RpcError::new(Cause::InvalidParams, format!("count must be at most {MAX_SLOTS}")));
-        }
-        let (mut schedule, mut duties) = (self.backend.schedule(), Vec::new());
-        for slot in first.until(first.saturating_add(count).min(schedule.end_slot())) {
-            self.learn_slot(&mut schedule, slot).await?;
-            duties.extend(SlotDuty::of(&schedule, slot));
-        }
-        Ok(duties)
     }
 
     pub fn sign_off(&self, command: SignOff) -> Result<bool, RpcError> {
@@ -164,5 +154,30 @@ impl Server {
         tracing::warn!(slot = command.slot.0, "the operator has signed a slot off");
         self.backend.sign_off(command.slot);
         Ok(true)
+    }
+}
+
+impl Peer {
+    /// One of the client's places at the ledger, if the epoch of `slot` has to be fetched from there.
+    pub async fn place_for_epoch(&self, slot: Slot) -> Option<SemaphorePermit<'_>> {
+        if self.is_in_first_epoch(slot) || self.backend.signed_epoch(slot).is_some() {
+            return None;
+        }
+        self.quota.ledger_calls.acquire().await.ok()
+    }
+
+    /// The duties from a slot on, as far as the schedule goes.
+    pub async fn duties(&self, Slots { slot, count }: Slots) -> Result<Vec<SlotDuty>, RpcError> {
+        let (first, count) = (slot.unwrap_or_else(|| self.backend.status().slot), count.unwrap_or(32));
+        if count > MAX_SLOTS {
+            return Err(RpcError::new(Cause::InvalidParams, format!("count must be at most {MAX_SLOTS}")));
+        }
+        let (mut schedule, mut duties) = (self.backend.schedule(), Vec::new());
+        for slot in first.until(first.saturating_add(count).min(schedule.end_slot())) {
+            let _place = if schedule.epoch(slot).is_err() { self.place_for_epoch(slot).await } else { None };
+            self.learn_slot(&mut schedule, slot).await?;
+            duties.extend(SlotDuty::of(&schedule, slot));
+        }
+        Ok(duties)
     }
 }

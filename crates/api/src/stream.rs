@@ -19,7 +19,7 @@ use tidewater_client::{
     wire::Cause,
 };
 use tidewater_protocol::Ticket;
-use tidewater_rules::{Backing, Hash, Promise, Refusal, Slot, Transaction};
+use tidewater_rules::{Backing, Hash, Level, Promise, Refusal, Slot, Transaction};
 use tokio::{
     io::{Interest, unix::AsyncFd},
     sync::Notify,
@@ -328,7 +328,8 @@ impl State {
     /// Gives the submission its number, or refuses it if the client has too much waiting.
     fn admit(&mut self, tag: u64, transaction: &Transaction) -> Option<u32> {
         let (length, number) = (transaction.bytes().len(), self.next);
-        self.lease.hold(length).inspect_err(|_| self.fail(tag, Cause::Refused(Refusal::Overloaded))).ok()?;
+        let held = self.lease.hold_submission(length, Level::Saved);
+        held.inspect_err(|_| self.fail(tag, Cause::Refused(Refusal::Overloaded))).ok()?;
         let expiry = transaction.fields().expiry();
         self.pending.insert(number, Pending { expiry, tag, id: transaction.id(), bytes: length as u32, sweeps: 0 });
         self.next = number.wrapping_add(1);

@@ -136,6 +136,120 @@ async fn when_many_addresses_fill_a_limit_those_that_hold_most_are_cut_off() {
 }
 
 #[tokio::test]
+async fn readers_that_fill_the_buffers_wait_their_turn_and_leave_room_for_small_pages() {
+    let world = World::new();
+    for _ in 0..16 {
+        world.save(&world.transactions(4, 120_000));
+    }
+    world.settle();
+    let limits = Limits { buffer_bytes: 16 * MIB as u64, public_read_bytes_per_s: 1 << 40, ..patient() };
+    let node = Node::with(&world, world.log.clone(), limits);
+    let subscribe = raw::frame(TEXT, call("tw_subscribe", json!([0, "saved"])).to_string().as_bytes());
+    let mut readers = Vec::new();
+    for host in 10..40 {
+        let mut socket = raw::websocket(&node, host).await;
+        socket.write_all(&subscribe).await.unwrap();
+        readers.push(socket);
+    }
+    soon(async { while ask(&node, 2, &call("tw_read", json!([0]))).await["error"].is_null() {} }).await;
+    world.save(&world.transactions(1, 8));
+    assert!(ask(&node, 2, &call("tw_read", json!([64]))).await["result"].is_object());
+    assert!(ask(&node, 10, &call("tw_status", json!([]))).await["result"].is_object());
+    let read_all = async |mut socket: TcpStream| {
+        let mut bytes = 0;
+        while bytes < 64 * 2 * 120_000 {
+            let (first_byte, payload) = raw::next_frame(&mut socket).await;
+            assert_eq!(first_byte, TEXT);
+            bytes += payload.len();
+        }
+    };
+    futures_util::future::join_all(readers.into_iter().map(read_all)).await;
+}
+
+#[tokio::test]
+async fn a_client_that_is_cut_off_for_its_buffers_still_gets_its_promise() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { buffer_bytes: 4 * MIB as u64, ..patient() });
+    let mut payment = submit(&world.transactions(1, 8)[0]);
+    payment["params"]["wait"] = "settled".into();
+    let paying = send(&node, 2, &payment).await;
+    let saved = ask(&node, 1, &call("tw_lengths", json!([0, "saved", 20_000]))).await;
+    assert_eq!(saved["result"]["saved"], 1);
+    let stall = async |host, bytes| {
+        let mut socket = raw::websocket(&node, host).await;
+        _ = socket.write_all(&raw::frame(TEXT, &vec![b' '; 500_000])[..bytes]).await;
+        socket
+    };
+    let (mut greediest, mut held) = (stall(2, 250_000).await, Vec::new());
+    for host in 10..110 {
+        held.push(stall(host, 50_000).await);
+    }
+    _ = soon(greediest.read(&mut [0])).await;
+    world.settle();
+    assert!(response(paying).await.contains("\"result\""));
+}
+
+#[tokio::test]
+async fn submissions_that_fill_a_limit_are_answered_or_refused_and_never_cut_off() {
+    let world = World::new();
+    let node = Node::with(&world, world.log.clone(), Limits { in_flight_bytes: 4 * MIB as u64, ..patient() });
+    let mut sockets = Vec::new();
+    // Each address stays under 1/256 of the limit until its last call.
+    for host in 2..=240 {
+        let mut batch: Vec<_> = world.transactions(5, 8).iter().map(submit).collect();
+        batch.iter_mut().for_each(|payment| payment["params"]["wait"] = "settled".into());
+        let mut socket = raw::websocket(&node, host).await;
+        for message in [json!(batch), call("tw_status", json!([]))] {
+            socket.write_all(&raw::frame(TEXT, message.to_string().as_bytes())).await.unwrap();
+        }
+        let mut answers = vec![raw::next_json(&mut socket).await];
+        answers.retain(Value::is_array);
+        sockets.push((socket, answers.pop()));
+    }
+    assert_small_requests_pass(&node, &world).await;
+    let mut promises = 0;
+    for (mut socket, early) in sockets {
+        let answers = async {
+            match early {
+                Some(answers) => answers,
+                None => raw::next_json(&mut socket).await,
+            }
+        };
+        let settle = async {
+            loop {
+                if world.log.lengths().settled < world.log.lengths().saved {
+                    world.settle();
+                }
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let answers = tokio::select! { answers = answers => answers, never = settle => never };
+        for answer in answers.as_array().unwrap() {
+            assert!(answer["result"].is_object() || answer["error"]["data"]["cause"] == "rate_limited", "{answer}");
+            promises += usize::from(answer["result"].is_object());
+        }
+    }
+    assert!(promises > 1_000, "{promises}");
+}
+
+#[tokio::test]
+async fn calls_that_need_no_ledger_pass_those_that_wait_for_it() {
+    let world = World::new();
+    world.leave_genesis_epoch();
+    let header = *world.save(&world.transactions(1, 8)).0.header();
+    let node = Node::start(&world);
+    let _outage = world.outage.write().await;
+    let _balances = send(&node, 2, &json!(vec![call("tw_ledger", json!({})); 8])).await;
+    await_calls(&node, 8).await;
+    for message in [call("tw_epoch", json!([8])), call("tw_schedule", json!({}))] {
+        assert!(!ask(&node, 2, &message).await["result"].is_null());
+    }
+    let evidence = tidewater_client::wire::Evidence::Header(header.into());
+    let answer = ask(&node, 2, &call("tw_report", json!({"evidence": evidence}))).await;
+    assert!(answer["error"].is_null(), "{answer}");
+}
+
+#[tokio::test]
 async fn the_calls_of_a_client_that_has_gone_end_and_those_of_one_that_only_listens_do_not() {
     let world = World::new();
     let node = Node::start(&world);

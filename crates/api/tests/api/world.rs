@@ -75,6 +75,8 @@ pub struct World {
     pub log: Log,
     /// How many pages have been read from it as a ledger.
     pub pages_read: Mutex<usize>,
+    /// The ledger answers no query while this is locked for writing.
+    pub outage: tokio::sync::RwLock<()>,
     writer: Writer,
     inner: Mutex<Inner>,
     _folder: TempDir,
@@ -92,7 +94,8 @@ impl World {
         let (unsettled, blocks, epochs) = Default::default();
         let inner =
             Inner { state, schedule, tip: Header::genesis(&chain), time_ms, nonce: 0, unsettled, blocks, epochs };
-        Arc::new(World { chain, log, pages_read: Mutex::default(), writer, inner: Mutex::new(inner), _folder })
+        let (pages_read, outage) = Default::default();
+        Arc::new(World { chain, log, pages_read, outage, writer, inner: Mutex::new(inner), _folder })
     }
 
     pub fn schedule(&self) -> Schedule {
@@ -236,6 +239,7 @@ impl Ledger for World {
     }
 
     async fn query(&self, query: Query) -> Result<LedgerState, RpcError> {
+        drop(self.outage.read().await);
         let inner = self.inner.lock().unwrap();
         let state = inner.blocks.last().cloned().zip(inner.state.answer(&query));
         state.map(|(block, answer)| LedgerState { block, answer }).ok_or(RpcError::new(Cause::NoBlockYet, "no block"))
