@@ -10,7 +10,7 @@ use anyhow::{Context, Error, Result, ensure};
 use tidewater_client::{keys, read_genesis};
 use tidewater_ledger::Replica;
 use tidewater_rules::{Genesis, PublicKey};
-use tidewater_store::{Disk, OsDisk, Owner, Store};
+use tidewater_store::{Disk, OsDisk, Owner, Store, claim_folder};
 
 use crate::{Config, Role, data_folder, read_text, write_atomically};
 
@@ -41,8 +41,28 @@ impl FirstBoot<'_> {
         Ok(FirstBoot { config, genesis, key, note, chains })
     }
 
+    /// Marks these nodes, once it has tried for all of them what marking needs.
+    pub fn mark_all(boots: Vec<FirstBoot>) -> Result<()> {
+        boots.iter().try_for_each(FirstBoot::rehearse)?;
+        boots.into_iter().try_for_each(FirstBoot::mark)
+    }
+
+    /// Leaves at most an empty data folder.
+    fn rehearse(&self) -> Result<()> {
+        let (dir, probe) = (&self.config.data_dir, self.note.with_added_extension("probe"));
+        let refusal = || format!("cannot initialise {}", dir.display());
+        ensure!(
+            self.config.role != Role::Ledger || self.genesis.ledger.iter().any(|replica| replica.key == self.key),
+            "{}: the key belongs to no ledger replica of the genesis file",
+            refusal()
+        );
+        claim_folder(&OsDisk, dir).with_context(refusal)?;
+        write_atomically(&probe, "\n")?;
+        Ok(OsDisk.remove(&probe)?)
+    }
+
     /// Prepares the data folder.
-    pub fn mark(self) -> Result<()> {
+    fn mark(self) -> Result<()> {
         let FirstBoot { config, genesis, key, note, chains } = self;
         let chain = genesis.chain();
         let prepared = match config.role {
@@ -59,4 +79,38 @@ impl FirstBoot<'_> {
 /// Marks a first boot without asking the ledger, which is safe only for a key that the caller has just made.
 pub fn init(config: &Config) -> Result<()> {
     FirstBoot::check(config)?.mark()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tidewater_rules::{Member, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn no_node_is_marked_if_a_later_one_cannot_be() {
+        let (dir, key) = (tempfile::tempdir().unwrap(), |n: u32| SecretKey::from_seed([n as u8; 32]).public());
+        let (name, address) = (|n| format!("n{n}"), |n| format!("127.0.0.1:{}", 7_000 + n));
+        let member =
+            |id| Member { id, name: name(id), key: key(id), zone: name(id), address: address(id), api: String::new() };
+        let ledger = vec![tidewater_rules::Replica { name: name(99), key: key(99), address: address(99) }];
+        let genesis = dir.path().join("genesis.json");
+        crate::write_json(&genesis, &Genesis::new("boot", 1_790_000_000_000, ledger, (0..8).map(member).collect()))
+            .unwrap();
+        let configs = [0, 1].map(|n| {
+            let (key, data_dir) = (dir.path().join(format!("{n}.key")), dir.path().join(name(n)));
+            keys::create_from_seed(&key, [n as u8; 32]).unwrap();
+            Config { role: Role::Gateway, genesis: genesis.clone(), key, data_dir, ..Config::default() }
+        });
+        let mark = || FirstBoot::mark_all(Vec::from_iter(configs.iter().map(|one| FirstBoot::check(one).unwrap())));
+
+        let lock = claim_folder(&OsDisk, &configs[1].data_dir).unwrap();
+        assert!(mark().is_err());
+        drop(lock);
+        mark().unwrap();
+        assert!(configs.iter().all(|config| FirstBoot::check(config).is_err()));
+        assert!(fs::exists(dir.path().join("1.key.chains")).unwrap());
+    }
 }

@@ -38,7 +38,7 @@ pub async fn mark(configs: &[Config]) -> Result<()> {
             );
         }
     }
-    boots.into_iter().try_for_each(FirstBoot::mark)
+    FirstBoot::mark_all(boots)
 }
 
 /// [`mark`], for nodes of a `cluster.json`.
