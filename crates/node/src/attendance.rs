@@ -60,6 +60,10 @@ pub async fn log_changes(shared: Arc<Shared>) {
             pause = LISTENING;
             continue;
         }
+        if shared.log.is_outrun() {
+            pause = LISTENING;
+            continue;
+        }
         pause = CHECK_EVERY;
         let status = shared.status();
         for line in told.update(&peers(&shared, &status), status.waiting_for.as_deref()) {

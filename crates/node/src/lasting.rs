@@ -31,30 +31,39 @@ impl Lasting {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, mpsc};
+    use std::{
+        path::Path,
+        sync::{Arc, mpsc},
+        thread,
+        time::Duration,
+    };
 
+    use tidewater_faultdisk::FaultDisk;
     use tidewater_net::{Entropy, UdpSocket};
-    use tidewater_protocol::{Client, Event, Machine, Moment, Now, Output, Span, Status};
+    use tidewater_protocol::{Client, Event, Hindrance, Machine, Moment, Now, Output, Span, Status};
     use tidewater_rules::{
-        ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Refusal, Replica, Schedule, SecretKey, SignedEpoch,
-        Transaction,
+        ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Record, Refusal, Replica, Schedule, SecretKey,
+        SignedEpoch, Transaction,
     };
     use tidewater_runtime::Runtime;
     use tidewater_settle::Update;
-    use tidewater_store::{Options, OsDisk, Owner, Store};
+    use tidewater_store::{Disk, Options, OsDisk, Owner, Store};
 
     use super::*;
-    use crate::{Audience, Config, Parts, Unconnected};
+    use crate::{Audience, Config, Core, Parts, Unconnected};
 
-    /// Tells of the inputs that it gets, with the slot that it started from.
-    struct Listener(Slot, mpsc::Sender<(Slot, String)>);
+    /// Tells of the inputs that it gets, with the slot that it started from. After a drain it stores its records.
+    struct Listener(Slot, mpsc::Sender<(Slot, String)>, Vec<Record>, Vec<Output>);
 
     impl Machine for Listener {
         fn handle(&mut self, _: Now, input: Input) {
             _ = self.1.send((self.0, format!("{input:?}")));
+            if matches!(input, Input::Drain) {
+                self.3.extend(self.2.drain(..).map(Output::Store));
+            }
         }
         fn poll(&mut self, _: Now) -> Vec<Output> {
-            Vec::new()
+            std::mem::take(&mut self.3)
         }
         fn deadline(&self) -> Moment {
             Moment::NEVER
@@ -92,17 +101,26 @@ mod tests {
         fn epoch(&self, _: Arc<SignedEpoch>) {}
     }
 
-    #[test]
-    fn a_skip_ahead_forgets_no_drain_sign_off_or_stalled_disk() {
+    /// A core around a [`Listener`] that has this many records.
+    fn start(
+        dir: &Path,
+        options: Options,
+        disk: Arc<dyn Disk>,
+        records: u64,
+    ) -> (Core, mpsc::Receiver<(Slot, String)>) {
         let (key, text) = (|n: u32| SecretKey::from_seed([n as u8; 32]), String::new);
         let member =
             |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
         let schedule = Schedule::new(Genesis::new("skip", 0, ledger, (0..8).map(member).collect()));
-        let (dir, owner) = (tempfile::tempdir().unwrap(), Owner { chain: *schedule.chain(), key: key(0).public() });
-        let (writer, log, recovered) = Store::open(dir.path(), &owner, Options::default(), Arc::new(OsDisk)).unwrap();
-        let mut checkpoint = Certificate::genesis(schedule.chain());
-        checkpoint.header.header.slot = Slot(100);
+        let owner = Owner { chain: *schedule.chain(), key: key(0).public() };
+        let (writer, log, recovered) = Store::open(dir, &owner, options, disk).unwrap();
+        let receipt = |slot| {
+            let mut id = Certificate::genesis(schedule.chain()).header.header.id();
+            id.position.slot = Slot(slot);
+            Record::Witnessed(id)
+        };
+        let records = Vec::from_iter((1..=records).map(receipt));
         let (tell, told) = mpsc::channel();
         let parts = Parts {
             key: key(0),
@@ -117,7 +135,12 @@ mod tests {
             recent_ids: Default::default(),
             audience: Box::new(Nobody),
             machine: Box::new(move |node, _, _| {
-                Box::new(Listener(node.status(Now { at: Moment::START, unix_ms: 0 }).slot, tell.clone()))
+                Box::new(Listener(
+                    node.status(Now { at: Moment::START, unix_ms: 0 }).slot,
+                    tell.clone(),
+                    records.clone(),
+                    Vec::new(),
+                ))
             }),
             relayed: Box::new(Some),
             decode_bundle: Box::new(|_| None),
@@ -125,7 +148,40 @@ mod tests {
         };
         let socket = UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let core = Unconnected::new(&Config::default(), parts).unwrap().connect(Arc::new(socket)).unwrap();
+        (core, told)
+    }
 
+    #[test]
+    fn a_node_that_waits_for_its_disk_holds_up_no_caller_and_says_why() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+        let options = Options { max_unsynced_bytes: 10_000, patience: Duration::from_secs(3600), ..Options::default() };
+        let (core, told) = start(dir.path(), options, disk.clone(), 100);
+        disk.set_hung(true);
+        let (caller, (answer, answered)) = (core.clone(), mpsc::channel());
+        thread::spawn(move || {
+            caller.drain();
+            while !caller.shared.log.is_outrun() {
+                thread::sleep(Duration::from_millis(1));
+            }
+            caller.shared.give(Input::Backlog(12_345));
+            caller.metrics();
+            _ = answer.send(caller.status());
+        });
+        let status = answered.recv_timeout(Duration::from_secs(30));
+        let was_taken_early = told.try_iter().any(|(_, input)| input == "Backlog(12345)");
+        disk.set_hung(false);
+        assert_eq!(status.expect("a caller waits for the disk").hindrance, Some(Hindrance::DiskStuck));
+        assert!(!was_taken_early, "the protocol went on past the limit");
+        assert!(told.iter().any(|(_, input)| input == "Backlog(12345)"));
+        core.stop();
+    }
+
+    #[test]
+    fn a_skip_ahead_forgets_no_drain_sign_off_or_stalled_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let (core, told) = start(dir.path(), Options::default(), Arc::new(OsDisk), 0);
+        let mut checkpoint = Certificate::genesis(core.shared.schedule().chain());
+        checkpoint.header.header.slot = Slot(100);
         [Input::Drain, Input::SignOff(Slot(7)), Input::DiskStalled(true)].into_iter().for_each(|i| core.shared.give(i));
         core.hear_ledger(Update::StartFrom(Arc::new(checkpoint)));
         core.shared.give(Input::Backlog(12_345));

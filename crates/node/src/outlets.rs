@@ -8,7 +8,7 @@ use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
 
-use crate::claiming::AnswerQueue;
+use crate::{claiming::AnswerQueue, pump::Brake};
 
 /// The journal's appending end, as in [`Writer`].
 pub trait Journal: Send {
@@ -22,6 +22,21 @@ pub trait Journal: Send {
 pub trait StoredLog: Send + Sync {
     fn backlog_bytes(&self) -> u64;
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError>;
+    fn is_outrun(&self) -> bool {
+        false
+    }
+    fn wait_for_disk(&self) {}
+}
+
+impl Brake for Arc<dyn StoredLog> {
+    fn is_on(&self) -> bool {
+        self.is_outrun()
+    }
+
+    fn wait(&self) {
+        tracing::warn!("the disk is slower than the log; the node waits for it, since max_unsynced_bytes is reached");
+        self.wait_for_disk();
+    }
 }
 
 /// The node's clients, as in [`Answers`], and its link to the ledger.
@@ -42,7 +57,7 @@ impl Journal for Writer {
     }
 
     fn append(&self, record: Record) {
-        Writer::append(self, record);
+        Writer::append_at_once(self, record);
     }
 
     fn sync(&self, number: u64) {
@@ -61,6 +76,14 @@ impl StoredLog for Log {
 
     fn read_after(&self, after: Position, max_bytes: usize) -> Result<Segment, ReadError> {
         Log::read_after(self, after, max_bytes)
+    }
+
+    fn is_outrun(&self) -> bool {
+        Log::is_outrun(self)
+    }
+
+    fn wait_for_disk(&self) {
+        Log::wait_for_disk(self);
     }
 }
 

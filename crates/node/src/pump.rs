@@ -30,6 +30,12 @@ pub trait Turns: Send + 'static {
     fn turn(&mut self, inputs: Vec<Self::Input>) -> u64;
 }
 
+/// Holds up the turns. Only the pump's own thread waits for it, and under no lock.
+pub trait Brake: Send + Sync {
+    fn is_on(&self) -> bool;
+    fn wait(&self);
+}
+
 /// Batches of inputs, each with its size.
 struct Strangers<I> {
     batches: VecDeque<(Vec<I>, usize)>,
@@ -72,6 +78,7 @@ pub struct Pump<T: Turns> {
     machine: Mutex<Option<T>>,
     /// Wakes the pump's own thread.
     timer: OnceLock<Arc<dyn Alarm>>,
+    brake: OnceLock<Box<dyn Brake>>,
     runtime: Runtime,
 }
 
@@ -80,7 +87,16 @@ impl<T: Turns> Pump<T> {
     pub fn new(runtime: Runtime) -> Arc<Pump<T>> {
         let strangers = Strangers { batches: VecDeque::new(), count: 0, bytes: 0 };
         let waiting = Mutex::new(Waiting { inputs: Vec::new(), strangers, bytes: 0, taken: true, alarm: None });
-        Arc::new(Pump { waiting, machine: Mutex::new(None), timer: OnceLock::new(), runtime })
+        Arc::new(Pump { waiting, machine: Mutex::new(None), timer: OnceLock::new(), brake: OnceLock::new(), runtime })
+    }
+
+    /// Only the first call counts.
+    pub fn set_brake(&self, brake: impl Brake + 'static) {
+        self.brake.get_or_init(|| Box::new(brake));
+    }
+
+    fn applied_brake(&self) -> Option<&dyn Brake> {
+        self.brake.get().map(Box::as_ref).filter(|brake| brake.is_on())
     }
 
     pub fn start(self: &Arc<Self>, name: &str, machine: T) -> io::Result<()> {
@@ -152,7 +168,7 @@ impl<T: Turns> Pump<T> {
             if waiting.taken || waiting.is_empty() {
                 return;
             }
-            if T::URGENT && pump.runtime.in_background() {
+            if (T::URGENT && pump.runtime.in_background()) || pump.applied_brake().is_some() {
                 return pump.leave(&mut waiting, 0);
             }
             if let Some(due) = pump.turn(waiting) {
@@ -196,6 +212,10 @@ impl<T: Turns> Pump<T> {
                     return Next::WhenWoken;
                 }
             }
+        }
+        if let Some(brake) = self.applied_brake() {
+            waiting.taken = true;
+            MutexGuard::unlocked(&mut waiting, || brake.wait());
         }
         *due = self.turn(waiting);
         if due.is_some() { Next::Now } else { Next::Never }

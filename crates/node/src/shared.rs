@@ -9,7 +9,7 @@ use anyhow::Error;
 use parking_lot::{Mutex, RwLock};
 use tidewater_names::Names;
 use tidewater_net::Network;
-use tidewater_protocol::{Input, Message, Moment, Status, check};
+use tidewater_protocol::{Hindrance, Input, Message, Moment, Status, check};
 use tidewater_rules::{PublicKey, Schedule};
 use tidewater_runtime::Runtime;
 use tokio::sync::mpsc;
@@ -36,7 +36,7 @@ pub struct Shared {
     pub network: OnceLock<Arc<Network>>,
     pub protocol: Arc<Pump<Driver>>,
     pub relay: Arc<Pump<Relayer>>,
-    pub log: Box<dyn StoredLog>,
+    pub log: Arc<dyn StoredLog>,
     pub metrics: Metrics,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
@@ -57,9 +57,14 @@ impl Shared {
         self.network.wait()
     }
 
-    /// Not ready while the protocol has not started.
+    /// Not ready while the protocol has not started, or waits for the disk.
     pub fn status(&self) -> Status {
-        self.protocol.inspect(|driver| driver.machine().status(self.clocks.now())).unwrap_or_default()
+        let status = self.protocol.inspect(|driver| driver.machine().status(self.clocks.now())).unwrap_or_default();
+        if self.log.is_outrun() {
+            // The protocol hears nobody meanwhile, so it would blame its peers.
+            return Status { ready: false, hindrance: Some(Hindrance::DiskStuck), waiting_for: None, ..status };
+        }
+        status
     }
 
     /// Stops the node. The first cause is the one reported.

@@ -95,13 +95,14 @@ impl Unconnected {
             network: OnceLock::new(),
             protocol: Pump::new(runtime),
             relay: Pump::new(runtime),
-            log: parts.log,
+            log: parts.log.into(),
             metrics: Metrics::new(),
             read_delay: Default::default(),
             assembling_since: Default::default(),
             unrelayed_bytes: Default::default(),
             failures: parts.failures,
         });
+        shared.protocol.set_brake(shared.log.clone());
         let listener = shared.clone();
         parts.journal.on_notice(Box::new(move |notice| hear_store(&listener, notice)));
 

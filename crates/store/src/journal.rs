@@ -172,6 +172,19 @@ impl Journal {
         state.unsynced_bytes > self.options.max_unsynced_bytes
     }
 
+    /// Whether the records have outrun a disk that works.
+    pub fn is_outrun(&self, state: &State) -> bool {
+        self.is_full(state) && state.health.is_working() && !state.closing
+    }
+
+    pub fn wait_for_disk(&self) {
+        let state = &mut self.state.lock();
+        while self.is_outrun(state) && may_wait() {
+            self.wake_writer.notify_one();
+            self.wake_appender.wait(state);
+        }
+    }
+
     pub fn append(&self, item: Item) {
         if let Err(reason) = self.try_append(item) {
             self.fail(reason);
@@ -186,10 +199,6 @@ impl Journal {
         }
         // A block always has room: it comes on threads that must not wait, and only after the records that it settles.
         let lacks_room = |state: &State| matches!(item, Item::Record(_)) && self.is_full(state);
-        while lacks_room(state) && state.health.is_working() && may_wait() {
-            self.wake_writer.notify_one();
-            self.wake_appender.wait(state);
-        }
         let state = &mut **state;
         if state.closing || state.health.fatal.is_some() {
             return Ok(());

@@ -124,6 +124,12 @@ impl Writer {
 
     /// Past [`Options::max_unsynced_bytes`] it waits for the disk, unless that fails or hangs.
     pub fn append(&self, record: Record) {
+        self.journal.wait_for_disk();
+        self.append_at_once(record);
+    }
+
+    /// For a caller that holds a lock. It has to keep to the limit itself, with [`Log::wait_for_disk`].
+    pub fn append_at_once(&self, record: Record) {
         self.journal.append(Item::Record(record));
     }
 

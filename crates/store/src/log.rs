@@ -43,6 +43,16 @@ impl Log {
         self.journal.state.lock().view.lengths()
     }
 
+    /// Whether more than [`crate::Options::max_unsynced_bytes`] wait for a disk that works.
+    pub fn is_outrun(&self) -> bool {
+        self.journal.is_outrun(&self.journal.state.lock())
+    }
+
+    /// Returns once [`Log::is_outrun`] is false.
+    pub fn wait_for_disk(&self) {
+        self.journal.wait_for_disk();
+    }
+
     pub fn watch(&self) -> watch::Receiver<Lengths> {
         self.journal.lengths.subscribe()
     }
