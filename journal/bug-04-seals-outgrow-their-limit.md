@@ -71,3 +71,5 @@ Two of 700 of `losses` failed on [another change](bug-e9-sign-off-and-forgotten-
 
 `scripts/mutants` has five new wrong variants of these rules. Each was patched in by hand, and the unit tests caught it.
 Of its 29 older variants only `checkpoint-after-seal` was run again, and was caught; the machine was too busy for the rest. Another 600 seeds of each mix passed before void slots could be listed again.
+
+`cases/chain-stops-for-good-after-failed-takeovers-and-a-short-cut` resumes 1.1 s after its fault, and its control is right. 200 seeds of each mix passed on that code.

@@ -22,7 +22,10 @@ A chain that has lost every disk thereby resumes from its settled log.
 cannot be had was dropped unbuilt, since it would start the next slot 32 s early after far smaller losses. The first version read the clock once, at the start. Two of 700 seeds of `losses` then named the
 schedule's last slot, since one clock had been an hour ahead for that moment. It counts back from the present time instead, and those seeds are a test.
 
-**What is left.** A gateway on an empty disk whose clock stays ahead names too high a slot, which costs time. The bound by the clock fails if the chain had [leapt ahead on wrong clocks](../docs/protocol.md#time) and no disk shows it. With just enough disks left,
+Another independent tester, a model, then had the emptied gateways come back on clocks 100 s slow, which lowered the bound and got an honest leader slashed. So in that state a sign-off is also refused while the
+gateway's clock differs from the ledger's, and the bound cannot fall after a sign-off. `with_too_few_disks_left_a_sign_off_needs_a_right_clock` and `a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon` were seen to fail before.
+
+**What is left.** If the ledger's time is as slow as the gateways' clocks, the bound is too low. The bound by the clock fails if the chain had [leapt ahead on wrong clocks](../docs/protocol.md#time) and no disk shows it. With just enough disks left,
 two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 
 [The fix of bug 48](bug-48-restarts-before-the-start-time.md) lets a chain run far ahead before the genesis time, and an independent tester, a model, got an honest gateway slashed that way. For a start before that time the bound is
@@ -42,3 +45,4 @@ and then loses a quorum's disks with the ledger not knowing how far it had come.
   Its case needed the statuses to name too low a slot, so it cannot set up. Its replacement, `cases/empty-disks-slashed-after-a-sign-off-of-the-named-slot`, types that slot. It fails on the release and passes here.
 - **One test was wrong, and was changed.** `a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks` signed off the running slot and the next, whatever the statuses named.
   In one seed that is not enough once the horizon respects the survivors' wishes. It now signs off the slot that the statuses name, as the manual says. Its faults, seeds and limits are the same.
+- `cases/empty-disks-on-slow-clocks-slashed-after-a-sign-off` (the sign-off is refused) and `cases/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` (nobody is slashed) are right, and so are their controls.

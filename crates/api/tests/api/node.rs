@@ -109,6 +109,12 @@ impl Backend for StandIn {
         Status { ready, hears_too_few_disks, id: Some(0), slot: self.world.tip().slot, ..Status::default() }
     }
 
+    fn clock_warning(&self) -> Option<String> {
+        matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(_))
+            .then(|| *self.clock_ms.lock().unwrap())?
+            .map(|_| "its clock is off".into())
+    }
+
     fn has_caught_up_with_ledger(&self) -> bool {
         matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(true))
     }

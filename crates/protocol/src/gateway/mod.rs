@@ -252,7 +252,7 @@ impl Gateway {
             (Input::Drain, _) => self.draining_since = self.draining_since.or(Some(base.ctx.now)),
             (Input::SignOff(slot), Standing::Voting(voter)) => voter.sign_off(&mut base.ctx, slot.saturating_add(1)),
             (Input::SignOff(slot), Standing::Rejoining { rejoin, signed_off_below, .. }) => {
-                rejoin.sign_off(&base.ctx, base.chain.running());
+                rejoin.sign_off(&base.ctx, &self.roster, base.chain.running());
                 *signed_off_below = slot.saturating_add(1).max(*signed_off_below);
             }
             (Input::Message(_) | Input::Settled(_) | Input::Synced(_) | Input::Schedule(_), _) => {}

@@ -48,6 +48,8 @@ pub(super) struct Rejoin {
     started_at: Moment,
     /// The last slot that the ledger had published at some time since, if that is known.
     last_published: Slot,
+    /// The bound as of a sign-off, when the clock agreed with the ledger's.
+    at_least: Slot,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     enough_since: Option<Moment>,
@@ -60,6 +62,7 @@ impl Rejoin {
             nonce,
             started_at: ctx.now,
             last_published: Slot::MAX,
+            at_least: Slot(0),
             answers: BTreeMap::new(),
             enough_since: None,
             ask: Every::default(),
@@ -88,13 +91,14 @@ impl Rejoin {
 
     /// No gateway can have wished for a later slot before this one started.
     pub fn furthest(&self, ctx: &Context, roster: &Roster) -> Slot {
-        roster.furthest_wish_at(ctx, self.started_at).min(self.last_published)
+        roster.furthest_wish_at(ctx, self.started_at).min(self.last_published).max(self.at_least)
     }
 
     /// With too few disks left, a sign-off comes only once the ledger has been read, so no vote lies beyond the schedule.
-    pub fn sign_off(&mut self, ctx: &Context, running: Slot) {
+    pub fn sign_off(&mut self, ctx: &Context, roster: &Roster, running: Slot) {
         if !is_remembered(ctx, running, |id| self.has_answer(id)) {
             self.last_published = self.last_published.min(ctx.schedule.end_slot() - 1);
+            self.at_least = self.furthest(ctx, roster);
         }
     }
 

@@ -425,3 +425,15 @@ fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
     let stand_in = Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3));
     assert_eq!(stand_in, ctx.schedule.end_slot() - 1);
 }
+
+/// The sign-off was taken on a clock that agreed with the ledger's.
+#[test]
+fn a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon() {
+    let mut rig = Rig::rejoining();
+    let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
+    ctx.unix_ms = 100_000;
+    let mut rejoin = Rejoin::new(ctx, 7);
+    rejoin.sign_off(ctx, roster, Slot(0));
+    ctx.unix_ms = 1_000;
+    assert_eq!(rejoin.stand_in(ctx, roster, Slot(0), Slot(3)), Slot(67));
+}
