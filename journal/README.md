@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their figures, the choice, and what went wrong on the way.
+Each entry records one [bug](#bugs) or one design decision: the problem, the options with their figures, the choice, and what went wrong on the way.
 An entry describes the code of its day. For today's behaviour, read [the manual](../README.md#manual).
 
 The last column names the later entry that has superseded all or part of one. Entries older than
@@ -116,3 +116,136 @@ The last column names the later entry that has superseded all or part of one. En
 | [many-machines](many-machines.md) | What did runs on up to 997 machines show? | Figures for 64 gateways: [floor-and-blame](floor-and-blame.md) |
 | [interfaces](interfaces.md) | How do the ways to submit and read compare? | |
 | [soak](soak.md) | Does anything grow or slow down in a quarter of an hour? | |
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, the fix, what the fix cost, and which test shows it. [The README](../README.md#known-issues) lists those still open.
+
+### Shown on 0.2.0 by independent tests
+
+- 1: [A replica that lacked its batches was ready](bug-01-ready-without-its-batches.md)
+- 2: [Nodes followed a second ledger](bug-02-nodes-follow-a-second-ledger.md)
+- 2: [Replicas on empty folders founded a second ledger](bug-02-second-ledger-on-empty-folders.md)
+- 3: [A backlog never settled on a slow or lossy line](bug-03-backlog-never-settles.md)
+- 4: [Seals outgrow their limit, and the chain stops for good](bug-04-seals-outgrow-their-limit.md)
+- 5: [A gateway that registers again keeps its old id](bug-05-old-id-after-registering-again.md)
+- 6: [A minority without the ledger stops the chain](bug-06-minority-without-the-ledger.md)
+- 7: [Members of small zones witnessed nearly every slot](bug-07-small-zones-witness-every-slot.md)
+- 8: [A node never got past a batch of over 32,768 fragments](bug-08-large-batch-never-read.md)
+- 9: [A Raft leader that could call out and not be called stopped settlement](bug-09-leader-that-takes-no-calls.md)
+- 10: [A connected majority of four or five replicas elected no leader](bug-10-no-leader-beside-a-majority.md)
+- 11: [Clients circled between two replicas that were cut off](bug-11-clients-circle-between-two-replicas.md)
+- 12: [A stale replica stayed ready, and stranded the gateways that asked it](bug-12-stale-replica-stays-ready.md)
+- 13: [Equal transfers at once all printed "Paid", and only some were made](bug-13-equal-transfers-paid-once.md)
+- 14: [A transfer that failed had paid, and its retry paid again](bug-14-retry-pays-again.md)
+- 15: [A transfer was called refused though it paid](bug-15-paid-transfer-refused.md)
+- 16: [`send` said "refused" for a payment in the final log](bug-16-refused-but-ordered.md)
+- 17: [`send` failed with no warning for a payment that was then ordered again](bug-17-broken-promise-called-failed.md)
+- 18: [One node made the Rust subscription join two histories](bug-18-two-histories-joined.md)
+- 19: [The Rust subscription kept lost entries after a reconnect](bug-19-lost-entries-kept.md)
+- 20: [One node made the TypeScript subscription rewind below `final`](bug-20-rewind-below-final.md)
+- 21: [The live page showed a forged sender and payload as settled](bug-21-live-page-forged-payment.md)
+- 22: [A slashed gateway went on leading](bug-22-slashed-gateway-leads.md)
+- 23: [A liar cut its victim's pay to a hundredth by claiming first](bug-23-saved-promise-paid-as-signed.md)
+- 24: [A proof was lost if all nodes restarted while the ledger was down](bug-24-proof-lost-in-restarts.md)
+- 25: [One cut-off node made `lookup` call a settled payment pending, and `log` leave it out](bug-25-lookup-stops-at-first-node.md)
+- 26: [TypeScript's `claim` said `lost` on one node's word](bug-26-lost-on-one-nodes-word.md)
+- 27: [A recent bad index is not rebuilt](bug-27-recent-bad-index.md)
+- 28: [After a sign-off, a sender was told that its honest leader lied](bug-28-honest-leader-blamed.md)
+- 29: [A node that skipped ahead announced a rewind though nothing was replaced](bug-29-needless-rewind.md)
+- 30: [`verify` accepted unlisted fields that were null](bug-30-unlisted-null-fields.md)
+- 31: [A stranger's burst of requests froze a gateway](bug-31-fetch-burst-freezes-gateways.md)
+- 32: [Eight stalled requests kept all proofs out of the ledger](bug-32-stalled-requests-block-proofs.md)
+- 33: [A batch of reads held pages that no limit counted](bug-33-batch-of-reads-fills-memory.md)
+- 34: [Waiting calls closed a gateway's JSON-RPC to all](bug-34-waiting-calls-shut-out-everyone.md)
+- 35: [Kept answers left no room for promises](bug-35-held-answers-leave-everyone-unknown.md)
+- 36: [Silent connections cut a replica off](bug-36-silent-connections-cut-off-replicas.md)
+- 37: [Refused and invalid calls were free](bug-37-refused-calls-delay-others.md)
+- 38: [Nothing is saved for 31 s after a pause ends](bug-38-stale-presences-after-a-pause.md)
+- 39: [A start time in the past takes memory in proportion](bug-39-memory-after-a-leap.md)
+- 40: [With a minority down, every node is unready and then refuses](bug-40-unready-under-a-sound-leader.md)
+- 41: [A gateway with a full disk is ready](bug-41-ready-with-a-full-disk.md)
+- 42: [On a hung disk a node drops records, and is ready over a frozen log](bug-42-frozen-log-on-a-hung-disk.md)
+- 43: [A node stopped following the ledger when its disk hung](bug-43-following-stops-on-a-hung-disk.md)
+- 44: [Catching up outruns a healthy disk](bug-44-catching-up-outruns-the-disk.md)
+- 45: [A full disk is never pruned once the node skips ahead](bug-45-full-disk-never-pruned.md)
+- 46: [One unreadable sector fails every start](bug-46-unreadable-sector.md)
+- 47: [Memory and disk grow while the chain waits](bug-47-growth-while-the-chain-waits.md)
+- 48: [Restarts before the genesis time stop saving](bug-48-restarts-before-the-start-time.md)
+- 49: [Without the ledger, an outage near the schedule's end is not recovered from](bug-49-outage-near-the-schedules-end.md)
+- 50: [A follower's search for parents ran out for good](bug-50-search-runs-out.md)
+- 51: [Followers never dialled their seed again](bug-51-seed-never-dialled-again.md)
+- 52: [The TypeScript subscription hung when a node stalled in mid-answer](bug-52-stall-in-mid-answer.md)
+- 53: [On a slow line a subscription never advanced](bug-53-slow-line.md)
+- 54: [A settled subscription stayed on a node that had lost the ledger](bug-54-subscription-stays-on-stale-node.md)
+- 55: [`claim` never returned for a promise that was lost without a lie](bug-55-claim-never-returns.md)
+- 56: [`log` died at the default read limit](bug-56-log-dies-at-read-limit.md)
+- 57: [A user's slow clock stopped `send`](bug-57-slow-clock-stops-send.md)
+- 58: [After a suspension, `send` was refused for 31 s](bug-58-send-refused-after-suspension.md)
+- 59: [A gateway and a replica ran on each other's folder](bug-59-each-others-folder.md)
+- 60: [`cluster run --init` skipped the guard of `init`](bug-60-cluster-run-init.md)
+- 61: [`genesis` accepted founders that cannot run](bug-61-founders-that-cannot-run.md)
+- 62: [SIGTERM to `cluster run` cost a takeover](bug-62-sigterm-to-cluster-run.md)
+- 63: [A new `cluster run` started the old program](bug-63-the-earlier-program.md)
+
+### Suspected by a design review
+
+- R1: [Replay could overwrite a signed block](bug-r1-replay-overwrites-signed-blocks.md)
+- R2: [Repeats were known by 96 bits of an id](bug-r2-truncated-ids.md)
+- R3: [Three stakes could sit among every slot's witnesses](bug-r3-three-liars-in-every-slot.md)
+- R4: [Six lying leaders in a row fill the seals](bug-r4-lying-leaders-fill-the-seals.md)
+- R5: [After anyone's claim for a signed promise, no client sent the saved one](bug-r5-saved-claim-never-sent.md)
+- R6: [Two lost journals and a lagging third made the ledger sign heights again](bug-r6-heights-signed-again.md)
+- R7: [A piece was counted on a replica that had been wiped since](bug-r7-piece-counted-on-a-wiped-replica.md)
+- R8: [Skipping ahead forgets a drain, a sign-off and the peer sample](bug-r8-a-skip-forgets-orders.md)
+- R8: [Following the ledger could pass over a block](bug-r8-blocks-left-unrecorded.md)
+- R9: [A restarted gateway with a slow clock rejects its horizon](bug-r9-slow-clock-rejects-its-horizon.md)
+- R10: [Finality pauses in an early slot](bug-r10-finality-pauses-in-an-early-slot.md)
+- R11: [A disk full of backlog never prunes, and a start needs room](bug-r11-no-room-to-make-room.md)
+- R12: [Pages and promises against the size limits](bug-r12-sizes-against-limits.md)
+- R13: [Held entries need the ledger, and the disk holds more than `retain_bytes`](bug-r13-retention.md)
+- R14: [An interrupted `send` left no id](bug-r14-interrupted-send.md)
+- R14: [`log` without `--follow` could mix branches, and the stream's handshake had no timeout](bug-r14-log-mixes-branches.md)
+- R15: [TypeScript called a transaction invalid on a gateway's word](bug-r15-invalid-after-false-refusal.md)
+- R16: [Strangers shared the relay's queue, a replica's places and Raft's log](bug-r16-strangers-share-the-relay-and-the-ledger.md)
+- R17: [Small faults of the API, each seen once](bug-r17-stalled-heads-and-lost-refusals.md)
+
+### Known as limits of 0.2.0
+
+- E2: [A node without the schedule gets no proofs](bug-e2-no-schedule-no-proofs.md)
+- E9: [A sign-off makes gateways contradict their forgotten votes](bug-e9-sign-off-and-forgotten-votes.md)
+- E14: [A promise that was lost without a lie was never paid on an idle chain](bug-e14-no-pay-on-an-idle-chain.md)
+- E19: [A file whose folder could not be synced counted as held](bug-e19-unsynced-file-counted.md)
+- E26: [Entries that a failed disk never took do not delay an election](bug-e26-entries-only-in-memory.md)
+- E28: [A replica took a reader's word for its key](bug-e28-unpaced-readers-and-waiting-health-checks.md)
+- E29: [The calls of a client that had gone ran on](bug-e29-departed-clients-and-held-buffers.md)
+- E31: [One address could keep new followers from a node](bug-e31-one-address-takes-all-handshakes.md)
+- E33: [A balance, a fate or an expiry came from one stale or lying node](bug-e33-old-evidence.md)
+- E34: [Honest gateways refused repeats of saved transactions](bug-e34-repeat-refused.md)
+
+### Found later, some of them in the fixes
+
+- [Moving gateways in turn stopped the chain](bug-gateways-that-move-in-turn.md)
+- [Key files open to their group, and limits of zero](bug-key-files-and-zero-limits.md)
+- [TypeScript's `balance` always threw with a fast clock and one node](bug-new-balance-with-a-fast-clock.md)
+- [`tidewater claim` gave up if its only node restarted](bug-new-claim-ends-at-a-restart.md)
+- [A node whose final log is contradicted does not stop](bug-new-contradicted-final-log.md)
+- [A gateway that heard nobody asked to rejoin](bug-new-deaf-gateway-rejoins.md)
+- [A distant gateway without users declines every turn](bug-new-distant-gateway-declines.md)
+- [`log --follow` exited on one node's bad signature](bug-new-follow-exits-on-a-bad-signature.md)
+- [A replica forwarded along a way that lost the answers](bug-new-forwarded-answers-lost.md)
+- [A gateway did not get through its claims in the first window](bug-new-gateway-claims-too-slowly.md)
+- [While gateways join, the quorum alert is silent](bug-new-joiners-hide-a-bare-quorum.md)
+- [A victim's own claim did not convict the leader that had lied to it](bug-new-late-claim-convicts-nobody.md)
+- [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
+- [Links that got longer were taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
+- [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
+- [The TypeScript client signed by a reading of the slot that was up to 30 s old](bug-new-old-reading-of-the-slot.md)
+- [After a long wait, nobody answered for a lost promise](bug-new-proofs-after-a-long-wait.md)
+- [The retry of a registration was called refused, though the stake was taken](bug-new-registration-refused-by-its-retry.md)
+- [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bug-new-repeat-not-ordered-again.md)
+- [`send` said "cannot reach" for a payment that was saved](bug-new-saved-payment-called-unreachable.md)
+- [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
+- [One trickling node held a TypeScript subscription for minutes](bug-new-trickling-node-holds-a-subscription.md)
+- [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)
+- [Three faults in claiming](bug-review-claims.md)
