@@ -25,9 +25,14 @@ An independent test of that fix, which a model ran, watched the chain after the 
 dead were still live, and the leaver went within 10 s. The first case had stopped looking at the first saved transaction, and so had I.
 
 Now a wait puts every gateway in doubt, and one that is in doubt does not count as live until a later batch has its signature. The first batch after a wait can hold the dead's last votes, and its summary does not date them. So the doubt is renewed
-at each block whose predecessor's tip is over a block and 3 slots old. I first meant to clear `seen`. But that is in the signed state, which would then change for no reason that a reader can see. The doubt is at the end of the snapshot.
+at each block that comes over a block and 3 slots after the last with a batch, or whose batches span more than that. I first meant to clear `seen`. But that is in the signed state, which would then change for no reason that a reader can see. The doubt is at the end of the snapshot.
 
 A chain that has never settled has no old batch to mistrust, and takes its founders for live as before. Doubting them delayed the first joiners of a late start by an epoch, which a test caught.
+
+## The second fix froze a healthy set
+
+It took an old tip for a wait, though I had rejected that very test above. The next independent test, which a model ran, set the replicas' clocks 12 s ahead: every block had a batch, and nobody could join or leave.
+A wait is now measured by one clock alone, or by the log alone.
 
 ## What stays
 
@@ -36,11 +41,12 @@ that left just before the others died: the published set has no quorum, and the 
 
 ## Cost
 
-Nobody joins, leaves or is dropped while nothing settles. While settlement lags by over a block and 3 slots, the set only loses its slashed, absent and dead leaving members. The rule belongs to the appended `Seal` of [the small zones](bug-07-small-zones-witness-every-slot.md).
+Nobody joins, leaves or is dropped while nothing settles. While batches come over a block and 3 slots apart, the set only loses its slashed, absent and dead leaving members. The rule belongs to the appended `Seal` of [the small zones](bug-07-small-zones-witness-every-slot.md).
 
 ## Tests
 
-`the_set_stays_as_it_is_while_the_chain_waits_and_changes_once_it_runs`, seen to fail with the old seal, and `no_leaver_goes_on_the_signatures_from_before_a_wait`, seen to fail with the first fix alone. `evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it` relied on a liar being dropped from a chain
+`the_set_stays_as_it_is_while_the_chain_waits_and_changes_once_it_runs`, seen to fail with the old seal, and `no_leaver_goes_on_the_signatures_from_before_a_wait`, seen to fail with the first fix alone.
+`gateways_join_while_the_log_trails_the_ledgers_clock_steadily` was seen to fail with the second. `evidence_lasts_a_day_of_blocks_and_a_record_outlasts_it` relied on a liar being dropped from a chain
 that stood still. It runs the chain for 16 slots more, and asserts the same.
 
 `one-leaver-makes-a-waiting-chain-unrecoverable` and `unreachable-gateway-rejoins-a-waiting-chain-and-blocks-it` are right, with and without `--control`.

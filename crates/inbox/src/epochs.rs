@@ -12,7 +12,7 @@ const EVIDENCE_SLOTS: u64 = 1_800;
 const BACKLOG_SHARE: u64 = 16;
 const MAX_DOUBLINGS: u64 = 32;
 /// A leader posts after its slot, so the inbox of a running chain is this near to the clock.
-const USUAL_LAG_SLOTS: u64 = 3;
+pub(crate) const USUAL_LAG_SLOTS: u64 = 3;
 /// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart with seven witnesses, and
 /// one in fifty with ten.
 const SEED_TRIES: usize = 64;
@@ -27,13 +27,6 @@ pub(crate) enum Sealer {
 }
 
 impl Sealer {
-    /// Whether a block's batches can have signatures from well before it. The block before it settled up to `settled`.
-    pub fn is_after_a_wait(self, genesis: &Genesis, settled: Slot, now: Slot) -> bool {
-        self == Sealer::Current
-            && settled > Slot(0)
-            && now.since(settled) > USUAL_LAG_SLOTS + genesis.block_ms.div_ceil(SLOT_MS)
-    }
-
     fn next_set(self, genesis: &Genesis, registry: &Registry, last: &Epoch, log_moves: bool) -> Vec<GatewayId> {
         match self {
             Sealer::Current if log_moves => sets::next(genesis, registry, last.end_slot),

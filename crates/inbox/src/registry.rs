@@ -1,12 +1,15 @@
 //! The gateways that have staked, and what the settled log shows of their presence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, Schedule, Slot};
+use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, SLOT_MS, Schedule, Slot};
 
-use crate::{BatchSummary, Rejection, rejection::ensure};
+use crate::{BatchSummary, Rejection, epochs::USUAL_LAG_SLOTS, rejection::ensure};
 
 /// The most registrations: a full set, and room for those that are joining or leaving.
 const MAX_REGISTERED: usize = 4 * MAX_GATEWAYS;
@@ -82,9 +85,17 @@ impl Gateway {
 pub(crate) struct Registry {
     pub gateways: BTreeMap<GatewayId, Gateway>,
     next_id: u64,
-    /// Those that have signed nothing since the log last stood still. A snapshot has them at its end.
+    /// A snapshot has it at its end.
     #[borsh(skip)]
-    pub doubted: BTreeSet<GatewayId>,
+    pub doubt: Doubt,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Doubt {
+    /// Those that have signed nothing since the log last stood still.
+    pub gateways: BTreeSet<GatewayId>,
+    /// The clock's slot at the last block that had a batch.
+    moved_at: Option<Slot>,
 }
 
 impl Registry {
@@ -95,11 +106,18 @@ impl Registry {
             (member.id, Gateway { first_slot: Some(Slot(0)), end_slot, seen: true, ..gateway })
         };
         let next_id = genesis.gateways.last().map_or(0, |member| u64::from(member.id) + 1);
-        Registry { gateways: genesis.gateways.iter().map(founder).collect(), next_id, doubted: BTreeSet::new() }
+        Registry { gateways: genesis.gateways.iter().map(founder).collect(), next_id, doubt: Doubt::default() }
     }
 
-    pub fn doubt_all(&mut self) {
-        self.doubted = self.gateways.keys().copied().collect();
+    /// Takes a block whose batches, if it has any, continue the log over the slots `settled`. After a wait, and across the
+    /// gap that one leaves in the log, batches can have the last signatures of gateways that have died since.
+    pub fn note_progress(&mut self, genesis: &Genesis, settled: Option<RangeInclusive<Slot>>, now: Slot) {
+        let usual = USUAL_LAG_SLOTS + genesis.block_ms.div_ceil(SLOT_MS);
+        let has_gap = settled.as_ref().is_some_and(|slots| slots.end().since(*slots.start()) > usual);
+        if self.doubt.moved_at.is_some_and(|at| has_gap || now.since(at) > usual) {
+            self.doubt.gateways = self.gateways.keys().copied().collect();
+        }
+        self.doubt.moved_at = settled.map(|_| now).or(self.doubt.moved_at);
     }
 
     pub fn by_key(&self, key: &PublicKey) -> Option<&Gateway> {
@@ -167,7 +185,7 @@ impl Registry {
             }
             last = slot;
         }
-        self.doubted.retain(|id| !batch.signers.contains(id));
+        self.doubt.gateways.retain(|id| !batch.signers.contains(id));
         let absent_slots = 2 * schedule.genesis().lookahead_slots;
         for gateway in self.gateways.values_mut() {
             if batch.signers.contains(&gateway.member.id) {

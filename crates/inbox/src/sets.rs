@@ -49,7 +49,8 @@ pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot) -> 
 /// to be live still make one, with one to spare. Those in `waiting` do not change its size.
 pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &BTreeSet<GatewayId>) -> Set<'a> {
     let (members, outside) = registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
-    let mut set = Set { members, added: Vec::new(), released: Vec::new(), first_slot, doubted: &registry.doubted };
+    let mut set =
+        Set { members, added: Vec::new(), released: Vec::new(), first_slot, doubted: &registry.doubt.gateways };
     while let Some(at) = set.least_useful().filter(|_| set.members.len() > MIN_GATEWAYS) {
         set.members.remove(at);
     }

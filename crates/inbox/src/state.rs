@@ -202,9 +202,13 @@ impl State {
 
     fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
-        let settled_before = self.block().map_or(Slot(0), |block| block.tip.position.slot);
-        if sealer.is_after_a_wait(self.genesis(), settled_before, now) {
-            self.registry.doubt_all();
+        if sealer == Sealer::Current {
+            let settled = self.block().map_or(Slot(0), |block| block.tip.position.slot);
+            self.registry.note_progress(
+                self.schedule.genesis(),
+                (!self.inbox.unsealed.is_empty()).then_some(settled..=tip.slot),
+                now,
+            );
         }
         let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, &self.inbox, entropy, sealer);
         let genesis = self.schedule.genesis();
@@ -353,7 +357,7 @@ impl BorshSerialize for State {
         (VERSION, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
         (&self.penalties.v2, self.horizon).serialize(writer)?;
-        (&self.penalties.advances, &self.verdicts, &self.registry.doubted).serialize(writer)
+        (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)
     }
 }
 
@@ -371,7 +375,7 @@ impl BorshDeserialize for State {
             (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
         }
         if version > 2 {
-            (state.penalties.advances, state.verdicts, state.registry.doubted) =
+            (state.penalties.advances, state.verdicts, state.registry.doubt) =
                 BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)

@@ -112,6 +112,22 @@ fn no_leaver_goes_on_the_signatures_from_before_a_wait() {
 }
 
 #[test]
+fn gateways_join_while_the_log_trails_the_ledgers_clock_steadily() {
+    let mut world = World::new(10);
+    join(&mut world, 10);
+    world.now += 8;
+    for _ in 0..80 {
+        world.idle(1);
+        world.now = world.now - 8;
+        world.extend(&[]);
+        world.now += 8;
+        let newest = world.log[world.log.len() - 1].clone();
+        world.post(&[newest]).unwrap();
+    }
+    assert!(newest_set(&world).contains(&10));
+}
+
+#[test]
 fn the_seed_depends_on_the_ledgers_entropy_and_on_nothing_that_gateways_do() {
     let seed = |busy: bool, entropy: u8| {
         let mut world = World::new(8);
