@@ -227,6 +227,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 
 - [Moving gateways in turn stopped the chain](bug-gateways-that-move-in-turn.md)
 - [Key files open to their group, and limits of zero](bug-key-files-and-zero-limits.md)
+- [Submissions that were admitted and ordered got no answer](bug-new-admitted-submissions-cut-off.md)
 - [TypeScript's `balance` always threw with a fast clock and one node](bug-new-balance-with-a-fast-clock.md)
 - [`tidewater claim` gave up if its only node restarted](bug-new-claim-ends-at-a-restart.md)
 - [A node whose final log is contradicted does not stop](bug-new-contradicted-final-log.md)
@@ -235,6 +236,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [`log --follow` exited on one node's bad signature](bug-new-follow-exits-on-a-bad-signature.md)
 - [A replica forwarded along a way that lost the answers](bug-new-forwarded-answers-lost.md)
 - [A gateway did not get through its claims in the first window](bug-new-gateway-claims-too-slowly.md)
+- [`cluster run --init` marks half a host](bug-new-init-marks-half-a-host.md)
 - [While gateways join, the quorum alert is silent](bug-new-joiners-hide-a-bare-quorum.md)
 - [A victim's own claim did not convict the leader that had lied to it](bug-new-late-claim-convicts-nobody.md)
 - [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
@@ -242,10 +244,13 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
 - [The TypeScript client signed by a reading of the slot that was up to 30 s old](bug-new-old-reading-of-the-slot.md)
 - [After a long wait, nobody answered for a lost promise](bug-new-proofs-after-a-long-wait.md)
+- [Readers that caught up were cut off, with their payments](bug-new-readers-cut-off.md)
 - [The retry of a registration was called refused, though the stake was taken](bug-new-registration-refused-by-its-retry.md)
 - [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bug-new-repeat-not-ordered-again.md)
 - [`send` said "cannot reach" for a payment that was saved](bug-new-saved-payment-called-unreachable.md)
+- [In a ledger outage `send` waited behind balance calls](bug-new-send-waits-behind-balance-calls.md)
 - [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
+- [A disk that is slower than the log freezes the API](bug-new-slow-disk-freezes-the-api.md)
 - [One trickling node held a TypeScript subscription for minutes](bug-new-trickling-node-holds-a-subscription.md)
 - [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)
 - [Three faults in claiming](bug-review-claims.md)
