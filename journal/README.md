@@ -240,7 +240,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [While gateways join, the quorum alert is silent](bug-new-joiners-hide-a-bare-quorum.md)
 - [A victim's own claim did not convict the leader that had lied to it](bug-new-late-claim-convicts-nobody.md)
 - [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
-- [Links that got longer were taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
+- [Links that get longer are taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
 - [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
 - [The TypeScript client signed by a reading of the slot that was up to 30 s old](bug-new-old-reading-of-the-slot.md)
 - [After a long wait, nobody answered for a lost promise](bug-new-proofs-after-a-long-wait.md)

@@ -7,9 +7,6 @@
 //! queue: one prompt link clears it, so no slow or lying peer can make it look full. Most links must also report about
 //! the same delay, which peers that are all short of processor time do not. What arrives meanwhile is the line's
 //! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
-//!
-//! Links that get longer look the same at first. But a queue drains once the rate is cut, or else grows or drops. So a delay that
-//! stays level while all arrives is taken for distance, and the cuts are undone.
 
 use crate::{MS, Micros, SECOND};
 
@@ -44,13 +41,6 @@ const AFTERMATH: Micros = 1_500 * MS;
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
 const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
-/// A delay is level if its least in this time is within this much of its least in the time before.
-const LEVEL_WINDOW: Micros = 300 * MS;
-const LEVEL_WITHIN: Micros = 2 * MS;
-/// Reports come in lumps, so this share counts as all that was sent.
-const ALL_ARRIVES: f64 = 0.9;
-/// Each link takes its new length from its first report within this time.
-const NEW_LENGTHS_WITHIN: Micros = 2 * SECOND;
 const FLOOR_SHARE: f64 = 0.7;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
@@ -123,51 +113,7 @@ impl Period {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Window {
-    started_at: Micros,
-    least_queueing: Micros,
-    watched_bytes: usize,
-    carried_bytes: usize,
-}
-
-impl Window {
-    fn new(now: Micros) -> Self {
-        Self { started_at: now, least_queueing: Micros::MAX, watched_bytes: 0, carried_bytes: 0 }
-    }
-}
-
-/// The time since the rate was cut for a delay that has not gone.
-struct Spell {
-    measured_before: Option<Measurement>,
-    bytes_per_s_before: f64,
-    earlier: Option<Window>,
-    window: Window,
-}
-
-impl Spell {
-    /// Takes in a period, and says whether the delay has proved to be no queue of this node's.
-    fn is_distance(&mut self, now: Micros, period: &Period) -> bool {
-        let window = &mut self.window;
-        window.least_queueing = window.least_queueing.min(period.least_queueing.unwrap_or(Micros::MAX));
-        window.watched_bytes += period.watched_bytes;
-        window.carried_bytes += period.carried_bytes;
-        if now < window.started_at + LEVEL_WINDOW {
-            return false;
-        }
-        let later = std::mem::replace(window, Window::new(now));
-        self.earlier.replace(later).is_some_and(|earlier| {
-            let (sent, carried) =
-                (earlier.watched_bytes + later.watched_bytes, earlier.carried_bytes + later.carried_bytes);
-            (QUEUED..Micros::MAX).contains(&later.least_queueing)
-                && later.least_queueing.abs_diff(earlier.least_queueing) <= LEVEL_WITHIN
-                && carried as f64 >= ALL_ARRIVES * sent as f64
-        })
-    }
-}
-
 /// What was learnt when the line ran full.
-#[derive(Clone, Copy)]
 struct Measurement {
     bytes_per_s: f64,
     /// It falls below this only if the line falls behind. A queue that others keep up, such as TCP, would else take all.
@@ -192,9 +138,6 @@ pub struct Budget {
     sent_bytes_per_s: f64,
     /// The rate at which the line carried bytes in the period before, if it was full then.
     full_bytes_per_s: Option<f64>,
-    spell: Option<Spell>,
-    /// When a delay last proved to be distance.
-    lengthened_at: Option<Micros>,
 }
 
 impl Budget {
@@ -210,8 +153,6 @@ impl Budget {
             period: Period::default(),
             sent_bytes_per_s: 0.0,
             full_bytes_per_s: None,
-            spell: None,
-            lengthened_at: None,
         }
     }
 
@@ -232,11 +173,6 @@ impl Budget {
     /// Whether the line has been full so lately that quiet links may still report its drops.
     pub fn was_full(&self, now: Micros) -> bool {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
-    }
-
-    /// Whether a link that last reported at `reported_at` is to take the delay that it reports now for its length.
-    pub fn have_links_lengthened(&self, reported_at: Micros, now: Micros) -> bool {
-        self.lengthened_at.is_some_and(|at| reported_at <= at && now < at + NEW_LENGTHS_WITHIN)
     }
 
     /// Whether plain datagrams that have `waited` may leave now, in the lowest tier. They are charged when they do.
@@ -298,11 +234,6 @@ impl Budget {
     }
 
     fn judge(&mut self, now: Micros, period: &Period) {
-        if let Some(spell) = self.spell.take_if(|spell| spell.is_distance(now, period)) {
-            (self.measured, self.bytes_per_s) = (spell.measured_before, spell.bytes_per_s_before);
-            (self.full_bytes_per_s, self.lengthened_at) = (None, Some(now));
-            return;
-        }
         let seconds = (now - period.started_at) as f64 / SECOND as f64;
         let all_per_watched = period.sent_bytes.max(1) as f64 / period.watched_bytes.max(1) as f64;
         let carried = period.carried_bytes as f64 * all_per_watched / seconds;
@@ -313,7 +244,7 @@ impl Budget {
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
         if queueing < QUEUED {
-            (self.full_bytes_per_s, self.spell) = (None, None);
+            self.full_bytes_per_s = None;
             if !is_used_up {
                 self.raises = 0;
             } else if queueing < QUEUE_BEGINS {
@@ -336,13 +267,6 @@ impl Budget {
     }
 
     fn tighten(&mut self, now: Micros, queueing: Micros, carried_bytes_per_s: f64, falls_behind: bool) {
-        let (measured_before, bytes_per_s_before) = (self.measured, self.bytes_per_s);
-        self.spell.get_or_insert(Spell {
-            measured_before,
-            bytes_per_s_before,
-            earlier: None,
-            window: Window::new(now),
-        });
         let kept = self.measured.as_ref().filter(|_| !falls_behind).map(|old| old.floor_bytes_per_s);
         let floor_bytes_per_s = kept.unwrap_or((FLOOR_SHARE * carried_bytes_per_s).max(LEAST_BYTES_PER_S));
         let bytes_per_s = carried_bytes_per_s.max(floor_bytes_per_s);

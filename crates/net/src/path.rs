@@ -63,8 +63,6 @@ pub struct Path {
     windows: [(usize, Micros); 2],
     /// The standing queue on the way to the peer, by its last report.
     queueing: Micros,
-    /// The part of the reported delay that has proved to be distance. The peer leaves it out by itself within half a minute.
-    added_length: Micros,
     reported_at: Micros,
     /// How much of the redundancy that the loss calls for is sent, and when that may next be halved.
     redundancy_share: f32,
@@ -90,7 +88,6 @@ impl Path {
             share_at: 0,
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
-            added_length: 0,
             reported_at: 0,
             redundancy_share: 1.0,
             halve_at: 0,
@@ -118,14 +115,7 @@ impl Path {
     ///
     /// The queue may be on the peer's line, which many senders share, so each halves its redundancy and regains it slowly.
     /// A peer without priority is often just short of processor time, and lives on `Gossip`, so it keeps its redundancy.
-    pub fn on_queueing(&mut self, now: Micros, shared: &Shared, delay: Micros, arrived_bytes: usize) {
-        let is_longer = self.priority && {
-            let mut budget = shared.budget.lock();
-            budget.period(now);
-            budget.have_links_lengthened(self.reported_at, now)
-        };
-        self.added_length = if is_longer { delay } else { self.added_length.min(delay) };
-        let queueing = delay - self.added_length;
+    pub fn on_queueing(&mut self, now: Micros, shared: &Shared, queueing: Micros, arrived_bytes: usize) {
         self.queueing = queueing;
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
         if !self.priority {
