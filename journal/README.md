@@ -232,6 +232,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [`tidewater claim` gave up if its only node restarted](bug-new-claim-ends-at-a-restart.md)
 - [A node whose final log is contradicted does not stop](bug-new-contradicted-final-log.md)
 - [A gateway that heard nobody asked to rejoin](bug-new-deaf-gateway-rejoins.md)
+- [Disks that are lost before the genesis time stop saving until a minute after it](bug-new-disks-lost-before-the-start-time.md)
 - [A distant gateway without users declines every turn](bug-new-distant-gateway-declines.md)
 - [`log --follow` exited on one node's bad signature](bug-new-follow-exits-on-a-bad-signature.md)
 - [A replica forwarded along a way that lost the answers](bug-new-forwarded-answers-lost.md)
@@ -250,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [`send` said "cannot reach" for a payment that was saved](bug-new-saved-payment-called-unreachable.md)
 - [In a ledger outage `send` waited behind balance calls](bug-new-send-waits-behind-balance-calls.md)
 - [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
+- [A sign-off of lost disks is refused when only the ledger's clock is off](bug-new-sign-off-waits-for-the-ledgers-clock.md)
 - [A disk that is slower than the log freezes the API](bug-new-slow-disk-freezes-the-api.md)
 - [One trickling node held a TypeScript subscription for minutes](bug-new-trickling-node-holds-a-subscription.md)
 - [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)

@@ -36,6 +36,9 @@ A wait is now measured by one clock alone, or by the log alone.
 
 ## What stays
 
+**Open:** the third fix doubts nobody until one of its own blocks has had a batch. So a leaver is still let go if the chain was upgraded during its wait, or has never settled. An independent test, which a model ran,
+showed both (`leaver-let-go-after-an-upgrade-during-a-wait`). Not tried yet: doubt everybody until that first block, and find another way to let a late chain's first joiners in.
+
 A change that is published before the ledger can know of the fault still stands. That is so for up to 3 slots or one block after the last batch, or longer if the chain ran ahead of the clock. It is the same as a gateway
 that left just before the others died: the published set has no quorum, and the chain waits for one of the dead.
 
