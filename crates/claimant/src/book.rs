@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{ArmVote, Header, Position, Slot, encode};
+use tidewater_rules::{ArmVote, FragmentId, Header, Position, Slot, Transaction, encode};
 
 use crate::{
     Given,
@@ -17,8 +17,8 @@ struct Held {
     passed_over: bool,
 }
 
-/// When it is full the oldest records go, those of signed promises first. A liar can sign any number of those, and
-/// they never push a saved one out.
+/// When it is full an eighth of it is [evicted](Book::take_evicted): the oldest records, those of signed promises first. A
+/// liar can sign any number of those, and they never push a saved one out.
 pub struct Book {
     saved: BTreeMap<Key, Held>,
     signed: BTreeMap<Key, Held>,
@@ -26,7 +26,7 @@ pub struct Book {
     arms: BTreeMap<Slot, Vec<ArmVote>>,
     bytes: usize,
     max_bytes: usize,
-    evicted: u64,
+    evicted: Vec<Arc<Given>>,
     /// The slot in which the ledger's settled log ends.
     settled_slot: Slot,
 }
@@ -34,29 +34,44 @@ pub struct Book {
 impl Book {
     pub fn new(max_bytes: usize) -> Book {
         let (saved, signed, arms) = Default::default();
-        Book { saved, signed, arms, bytes: 0, max_bytes, evicted: 0, settled_slot: Slot(0) }
+        Book { saved, signed, arms, bytes: 0, max_bytes, evicted: Vec::new(), settled_slot: Slot(0) }
     }
 
     fn shelf(&mut self, given: &Given) -> &mut BTreeMap<Key, Held> {
         if given.is_saved() { &mut self.saved } else { &mut self.signed }
     }
 
-    /// Returns whether the record is new and has found room.
+    /// Returns whether the record is new.
     pub fn hold(&mut self, given: Arc<Given>) -> bool {
-        let key = given.key();
+        let (key, bytes, is_saved) = (given.key(), given.size(), given.is_saved());
         if self.shelf(&given).contains_key(&key) {
             return false;
         }
-        let bytes = given.size();
         self.bytes += bytes;
-        self.shelf(&given).insert(key.clone(), Held { given: given.clone(), bytes, passed_over: false });
-        while self.bytes > self.max_bytes
-            && let Some((_, oldest)) = self.signed.pop_first().or_else(|| self.saved.pop_first())
+        self.shelf(&given).insert(key, Held { given: given.clone(), bytes, passed_over: false });
+        let is_full = self.bytes > self.max_bytes;
+        while is_full
+            && self.bytes > self.max_bytes / 8 * 7
+            && let Some((_, oldest)) = self.signed.pop_first().or_else(|| is_saved.then(|| self.saved.pop_first())?)
         {
             self.bytes -= oldest.bytes;
-            self.evicted += 1;
+            self.evicted.push(oldest.given);
         }
-        self.shelf(&given).contains_key(&key)
+        true
+    }
+
+    /// Whether evicted records of this kind can come back.
+    pub fn has_room(&self, for_saved: bool) -> bool {
+        let used = if for_saved { self.saved.values().map(|held| held.bytes).sum() } else { self.bytes };
+        used <= self.max_bytes / 2
+    }
+
+    /// Each promised transaction with its fragment and index, in the order of the log.
+    pub fn transactions(&self) -> Vec<(FragmentId, u64, Transaction)> {
+        let held = self.saved.values().chain(self.signed.values());
+        let mut all: Vec<_> = held.flat_map(|held| held.given.transactions()).collect();
+        all.sort_by_key(|(fragment, index, _)| (*fragment, *index));
+        all
     }
 
     /// Takes the votes of a saved opening.
@@ -81,18 +96,20 @@ impl Book {
         self.stored_arms(slot).into_iter().chain(records).flatten().collect()
     }
 
-    /// Takes in the file of a slot, as far as it is whole.
-    pub fn restore(&mut self, slot: Slot, file: &[u8]) {
+    /// Takes in the file of a slot, as far as it is whole. Gives the records that are new.
+    pub fn restore(&mut self, slot: Slot, file: &[u8]) -> Vec<Arc<Given>> {
+        let mut new = Vec::new();
         for record in file::decode_all(slot, file) {
             match record {
-                Stored::Given(given) => _ = self.hold(given),
+                Stored::Given(given) => new.extend(self.hold(given.clone()).then_some(given)),
                 Stored::Arms(votes) => self.hold_arms(votes),
             }
         }
+        new
     }
 
-    /// How many records have gone for want of room since the last call.
-    pub fn take_evicted(&mut self) -> u64 {
+    /// The records that have gone for want of room since the last call.
+    pub fn take_evicted(&mut self) -> Vec<Arc<Given>> {
         std::mem::take(&mut self.evicted)
     }
 

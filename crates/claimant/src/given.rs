@@ -80,6 +80,16 @@ impl Given {
         tree.filter(|tree| tree.root() == self.header.entries_root)
     }
 
+    pub(crate) fn transactions(&self) -> impl Iterator<Item = (FragmentId, u64, Transaction)> {
+        let fragment = self.header.id();
+        // No hash covers the stored bytes but the transaction's own id.
+        self.promises().filter_map(move |(promise, bytes)| {
+            let transaction =
+                Transaction::parse(bytes.to_vec().into()).ok().filter(|found| found.id() == promise.id)?;
+            Some((fragment, promise.index, transaction))
+        })
+    }
+
     /// Each promise, with its transaction.
     pub(crate) fn promises(&self) -> impl Iterator<Item = (Promise, &[u8])> {
         let tree = self.tree();

@@ -1,8 +1,8 @@
-//! The two threads with which a gateway claims for its users' lost promises. One keeps the promises, and one talks to
-//! the ledger. The protocol's thread only queues what it has answered, and wakes nobody.
+//! The threads with which a gateway claims for its users' lost promises. One keeps the promises, one sees that no answer
+//! waits for a disk that hangs, and one talks to the ledger.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::VecDeque,
     io,
     sync::Arc,
     thread,
@@ -10,20 +10,17 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_claimant::{Book, Claimant, Given, Ledger, Unavailable};
+use tidewater_claimant::{Book, Claimant, Ledger, Unavailable};
 use tidewater_inbox::{Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error, Page};
-use tidewater_protocol::Promised;
-use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Level, Position, Promise, SignedBlock, Slot};
+use tidewater_protocol::{Input, Placed};
+use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Position, Promise, SignedBlock, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 use tokio::runtime::Runtime;
 
-use crate::{Core, promises::Promises, shared::Shared};
+use crate::{Core, answering::AnswerQueue, promises::Promises, shared::Shared};
 
-const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A promise outlives the process once this long has passed.
-const RECORD_EVERY: Duration = Duration::from_millis(20);
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// How often the claiming thread looks for a new block or a new suspect.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -31,71 +28,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A loss is judged by the pages of its own position, of its slot's closing, of the next opening and of its winners.
 const CACHED_PAGES: usize = 4;
 
-/// What the protocol has answered, on its way to the book.
-#[derive(Default)]
-pub struct AnswerQueue(Mutex<Queued>);
-
-#[derive(Default)]
-struct Queued {
-    promised: Vec<Promised>,
-    /// The indexes at which repeated submissions were found. Those got the promises that the log has there.
-    found: BTreeSet<u64>,
-    arms: Vec<Vec<ArmVote>>,
-    bytes: usize,
-    dropped: u64,
-}
-
-impl Queued {
-    fn admit(&mut self, bytes: usize) -> bool {
-        let has_room = self.bytes < MAX_QUEUED_BYTES;
-        self.bytes += bytes;
-        self.dropped += u64::from(!has_room);
-        has_room
-    }
-}
-
-impl AnswerQueue {
-    pub fn promised(&self, promised: Promised) {
-        let bytes: usize = promised.transactions.iter().map(|(_, transaction)| transaction.bytes().len()).sum();
-        let mut queued = self.0.lock();
-        if queued.admit(bytes + size_of::<Promised>()) {
-            queued.promised.push(promised);
-        }
-    }
-
-    pub fn arms(&self, votes: Vec<ArmVote>) {
-        let mut queued = self.0.lock();
-        if queued.admit(size_of_val(&votes[..])) {
-            queued.arms.push(votes);
-        }
-    }
-
-    pub fn found(&self, index: u64) {
-        let mut queued = self.0.lock();
-        if queued.admit(size_of_val(&index)) {
-            queued.found.insert(index);
-        }
-    }
-}
-
-/// The promises that the log has for those of `indexes` that are not final yet.
-fn from_log(log: &Log, mut indexes: BTreeSet<u64>) -> Vec<Given> {
-    let mut records = Vec::new();
-    indexes.retain(|index| *index >= log.checkpoint().header.end_index());
-    while let Some(first) = indexes.first().copied() {
-        let Ok(fragment) = log.fragment_at(first) else { break };
-        let header = *fragment.header();
-        let entries = (0..).zip(fragment.entries().transactions());
-        let promised = entries.filter(|(offset, _)| indexes.contains(&(header.first_index + u64::from(*offset))));
-        if let Ok(backing) = log.backing(&header, Level::Saved) {
-            records.extend(Given::new(header, backing, fragment.tree(), &Vec::from_iter(promised)));
-        }
-        indexes = indexes.split_off(&header.end_index());
-    }
-    records
-}
-
-/// What the two threads need.
+/// What the threads need.
 pub struct Claiming {
     pub core: Core,
     pub log: Log,
@@ -113,6 +46,16 @@ impl Claiming {
         let book = promises.book.clone();
         let remote =
             Remote { shared: core.shared.clone(), book: book.clone(), runtime, client, pages: VecDeque::new() };
+        let earlier = book.lock().transactions().into_iter();
+        let earlier = earlier.map(|(fragment, index, transaction)| Placed { transaction, fragment, index });
+        core.shared.give(Input::Resume(earlier.collect()));
+        let watched = answered.clone();
+        thread::Builder::new().name("answers".into()).spawn(move || {
+            loop {
+                thread::sleep(REVIEW_EVERY);
+                watched.release_overdue(Instant::now());
+            }
+        })?;
         thread::Builder::new().name("promises".into()).spawn(move || keep(&core.shared, &log, &answered, promises))?;
         thread::Builder::new().name("claims".into()).spawn(move || claim(remote, &book, &settler))?;
         Ok(())
@@ -123,14 +66,7 @@ fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promis
     let mut reviewed_at = Instant::now();
     let mut warned = false;
     loop {
-        thread::sleep(RECORD_EVERY);
-        let queued = std::mem::take(&mut *answered.0.lock());
-        queued.arms.into_iter().for_each(|votes| promises.book.lock().hold_arms(votes));
-        let records = queued.promised.into_iter().filter_map(|promised| {
-            Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)
-        });
-        let mut stored = promises.hold(records.chain(from_log(log, queued.found)));
-        let dropped = queued.dropped + promises.book.lock().take_evicted();
+        let (mut stored, dropped) = answered.store(log, &mut promises, REVIEW_EVERY);
         (0..dropped).for_each(|_| shared.metrics.overflowed("promises"));
         if reviewed_at.elapsed() >= REVIEW_EVERY {
             reviewed_at = Instant::now();

@@ -4,6 +4,7 @@
 //! `docs/architecture.md` shows its threads and queues.
 
 mod address_book;
+mod answering;
 mod attendance;
 mod backend;
 mod blame;

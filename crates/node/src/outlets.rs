@@ -8,7 +8,7 @@ use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
 
-use crate::{claiming::AnswerQueue, pump::Brake};
+use crate::{answering::AnswerQueue, pump::Brake};
 
 /// The journal's appending end, as in [`Writer`].
 pub trait Journal: Send {
@@ -96,13 +96,8 @@ pub(crate) struct ApiAndLedger {
 impl Audience for ApiAndLedger {
     fn deliver(&self, answer: Output) {
         match answer {
-            Output::Promised(promised) => self.answered.promised(promised),
-            Output::Arms(votes) => self.answered.arms(votes),
-            Output::Found { index, .. } => {
-                self.answers.deliver(answer);
-                self.answered.found(index);
-            }
-            _ => self.answers.deliver(answer),
+            Output::Refused { .. } => self.answers.deliver(answer),
+            _ => self.answered.push(answer),
         }
     }
 

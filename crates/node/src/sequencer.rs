@@ -20,9 +20,10 @@ use tokio::{
 use crate::{
     Config, Core, Environment, Parts, Role, Unconnected,
     address_book::AddressBook,
+    answering::AnswerQueue,
     attendance,
     backend::{NodeBackend, note_first_height},
-    claiming::{AnswerQueue, Claiming},
+    claiming::Claiming,
     clock_watch, data_folder,
     outlets::ApiAndLedger,
     process::{Signals, Stop, bind_api, cannot_listen},
@@ -47,11 +48,11 @@ pub async fn run(
     mut signals: Signals,
 ) -> Result<()> {
     let (failures, mut failed) = mpsc::channel(1);
-    let core = start(&config, genesis, key, environment, failures)?;
+    let (core, answered) = start(&config, genesis, key, environment, failures)?;
     let life = async {
         if signals.next().await == Stop::AfterHandover && config.role == Role::Gateway {
             tokio::select! {
-                () = hand_over(&core, Duration::from_millis(config.gateway.drain_timeout_ms)) => {}
+                () = hand_over(&core, &answered, Duration::from_millis(config.gateway.drain_timeout_ms)) => {}
                 _ = signals.next() => {}
             }
         }
@@ -66,12 +67,12 @@ pub async fn run(
     outcome
 }
 
-async fn hand_over(core: &Core, patience: Duration) {
+async fn hand_over(core: &Core, answered: &AnswerQueue, patience: Duration) {
     tracing::info!("handing over before stopping");
     core.drain();
     let done = async {
         sleep(DRAIN_POLL).await;
-        while !core.status().safe_to_stop {
+        while !core.status().safe_to_stop || !answered.is_empty() {
             sleep(DRAIN_POLL).await;
         }
     };
@@ -87,7 +88,7 @@ fn start(
     key: SecretKey,
     environment: Environment,
     failures: mpsc::Sender<Error>,
-) -> Result<Core> {
+) -> Result<(Core, Arc<AnswerQueue>)> {
     let Environment { socket, network: on_network, disk, clock, ledger_gate, machine, relayed } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
     let options = Options { check_replay: gateway, ..config.storage.clone() };
@@ -110,7 +111,8 @@ fn start(
     let settler = tidewater_settle::Config { key: key.clone(), gateway, dir, disk, clock: clock.clone(), settings };
     let settler = Settler::open(settler, ledger.clone());
     let answers = Answers::default();
-    let answered = Arc::new(AnswerQueue::default());
+    let clients = answers.clone();
+    let answered = Arc::new(AnswerQueue::new(move |answer| clients.deliver(answer)));
     let changed_addresses = names.changes();
     let parts = Parts {
         key,
@@ -146,6 +148,7 @@ fn start(
     tokio::spawn(follow_ledger(core.clone(), updated, changed_addresses));
     tokio::spawn(address_book.keep());
     if let Some((promises, client)) = claiming {
+        let answered = answered.clone();
         Claiming { core: core.clone(), log: log.clone(), settler: settler.clone(), answered, promises, client }
             .start()?;
     }
@@ -171,7 +174,7 @@ fn start(
     });
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);
     tracing::info!(peers = %listen, api = %config.api.listen, saved, "listening");
-    Ok(core)
+    Ok((core, answered))
 }
 
 /// Acts on what the ledger has to say, one update at a time, and on changed addresses.

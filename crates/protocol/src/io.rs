@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_rules::{
-    ArmVote, Backing, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey, Segment,
-    SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
+    ArmVote, Backing, FragmentId, GatewayId, Offence, Position, PublicKey, Record, Refusal, Schedule, SecretKey,
+    Segment, SignedEpoch, SignedHeader, Slot, Transaction, merkle::Tree,
 };
 
 use crate::{Checked, Message, Moment, Span};
@@ -33,6 +33,14 @@ pub struct Submission {
     pub ticket: Ticket,
     pub client: Client,
     pub transaction: Transaction,
+}
+
+/// A transaction, and where it was promised.
+#[derive(Clone, Debug)]
+pub struct Placed {
+    pub transaction: Transaction,
+    pub fragment: FragmentId,
+    pub index: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +80,8 @@ pub enum Input {
     Schedule(Schedule),
     /// Before any other input, a gateway must be given the ids of the last `VALIDITY_SLOTS + 1` slots up to its checkpoint.
     Replay(Box<crate::RecentIds>),
+    /// What an earlier process of this gateway has promised, in the order of the log. It is ordered again if it loses.
+    Resume(Vec<Placed>),
     /// How many bytes of the log are saved but not settled.
     Backlog(u64),
     /// About how late the node reads what arrives, for want of a core. It fetches that much later.
@@ -203,7 +213,7 @@ pub enum Output {
         ticket: Ticket,
         refusal: Refusal,
     },
-    /// Follows each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
+    /// Comes before each [`Output::Saved`] and [`Output::Signed`], so that the gateway can claim if those promises lose.
     Promised(Promised),
     /// The votes of an opening that is saved. A claim needs them if a takeover hides that whole slot.
     Arms(Vec<ArmVote>),

@@ -60,7 +60,7 @@ fn a_flood_of_signed_promises_stays_within_the_book_and_pushes_out_no_saved_one(
     assert!(book.hold(Arc::new(given(Slot(7), 1, true))) && !book.hold(Arc::new(given(Slot(7), 1, true))));
     (1..500).for_each(|sequence| _ = book.hold(Arc::new(given(Slot(8), sequence, false))));
     let kept = held(&book, Slot(8));
-    assert!((1..40).contains(&kept.len()) && kept.len() as u64 + book.take_evicted() == 499);
+    assert!((1..40).contains(&kept.len()) && kept.len() + book.take_evicted().len() == 499);
     assert_eq!((held(&book, Slot(7)), kept.last()), (vec![given(Slot(7), 1, true)], Some(&given(Slot(8), 499, false))));
 }
 
@@ -94,4 +94,36 @@ fn arming_votes_are_stored_with_their_slots_promises_whichever_come_first_and_go
     let mut book = promises.book.lock();
     book.review(Position { slot: Slot(8), sequence: 0 }, |header| header.slot == Slot(6));
     assert_eq!([6, 7].map(|slot| book.arms(Slot(slot)).is_some()), [false, true]);
+}
+
+#[test]
+fn records_that_overflow_the_book_outlive_a_power_cut_and_come_back_when_it_has_room() {
+    let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+    disk.set_volatile(true);
+    let mut promises = Promises::with_room(disk.clone(), dir.path(), 20_000);
+    let all =
+        Vec::from_iter((1..=90).map(|sequence| given(Slot(7 + u64::from(sequence) / 40), sequence, sequence % 3 > 0)));
+    all.chunks(9).for_each(|records| promises.hold(records.to_vec()).and_then(|()| promises.tidy()).unwrap());
+    disk.cut_power(1).unwrap();
+    let (mut promises, mut claimed) = (Promises::with_room(Arc::new(OsDisk), dir.path(), 20_000), Vec::new());
+    promises.book.lock().note_settled(Slot(10));
+    for _ in 0..all.len() {
+        let suspects = promises.book.lock().suspects();
+        assert!(suspects.len() < 40);
+        suspects.iter().for_each(|given| promises.book.lock().release(given));
+        claimed.extend(suspects.into_iter().map(Arc::unwrap_or_clone));
+        promises.tidy().unwrap();
+    }
+    assert_eq!(all.iter().filter(|given| !claimed.contains(given)).count(), 0);
+    assert_eq!(fs::read_dir(dir.path().join("promises")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_new_process_has_the_promised_transactions_in_the_order_of_the_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Promises::open(Arc::new(OsDisk), dir.path());
+    open().hold([given(Slot(7), 2, true), given(Slot(7), 1, false)]).unwrap();
+    let found = open().book.lock().transactions();
+    let found = found.iter().map(|(fragment, index, sent)| (fragment.position.sequence, *index, sent.fields().nonce()));
+    assert_eq!(Vec::from_iter(found), [(1, 1, 1), (1, 3, 3), (2, 1, 1), (2, 3, 3)]);
 }

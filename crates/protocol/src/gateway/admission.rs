@@ -7,7 +7,7 @@ use super::{
     clients::{Service, Usage, Windows},
 };
 use crate::{
-    Client, Output, Span, Submission,
+    Client, Output, Placed, Span, Submission,
     node::{BEHIND, Base},
 };
 
@@ -15,6 +15,8 @@ use crate::{
 const STALLED: Span = Span::from_ms(80);
 /// The last of this many parts of the backlog's limit is kept for small senders.
 const BACKLOG_PARTS: u64 = 8;
+/// Those that an earlier process has answered.
+const FORMER_CLIENTS: Client = Client::Trusted(u64::MAX);
 
 /// What is the same for all submissions of one moment.
 struct Conditions {
@@ -94,6 +96,17 @@ impl Gateway {
             self.outbox.keep_saved(&base.ctx, client, transaction, holder, index);
         }
         base.ctx.outputs.push(Output::Found { ticket, index });
+    }
+
+    /// See [`crate::Input::Resume`].
+    pub(super) fn resume(&mut self, base: &mut Base, promised: Vec<Placed>) {
+        self.follow_chain(base);
+        for Placed { transaction, fragment, index } in promised {
+            if transaction.fields().expiry() >= base.chain.root().position.slot {
+                self.outbox.keep_saved(&base.ctx, FORMER_CLIENTS, transaction, fragment, index);
+            }
+        }
+        self.outbox.recover_each(&base.ctx, &base.chain, &self.seen);
     }
 
     /// What is in flight cannot be refused. If it came with an appeal, the submission takes that one's room.

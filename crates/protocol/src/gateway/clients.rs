@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque, hash_map::Entry};
 use foldhash::HashMap;
 use tidewater_rules::{MAX_PAYLOAD_BYTES, PublicKey, Transaction};
 
+use super::allowance::{ADDRESS_BYTES_PER_S, Allowances};
 use crate::{Client, Moment, Span, Submission, context::MS};
 
 const MAX_WAITING: usize = 100_000;
@@ -19,9 +20,7 @@ pub(super) const MAX_SOJOURN: Span = Span::from_ms(1_000);
 /// A sender with fewer than this waiting is small. It gets twice the room, since a client may be a proxy for many.
 const SMALL: usize = 16;
 
-/// What one address may send. A gateway's line carries each byte eleven times, so this is under half of a gigabit, and
-/// builds no queue there. Its window is that rate for a trip, and for `LEAST_TRIP` at least.
-const ADDRESS_BYTES_PER_S: u64 = 5_200_000;
+/// An address's window is its rate for a trip, and for this long at least.
 const LEAST_TRIP: Span = Span::from_ms(25);
 
 /// How many bytes may be in flight.
@@ -137,9 +136,23 @@ pub(super) struct Clients {
     in_flight_bytes: usize,
     /// The part of that which other gateways have appealed.
     adopted_bytes: usize,
+    allowances: Allowances,
 }
 
 impl Clients {
+    /// Gives their turns back to the addresses that have waited for their rate.
+    pub fn follow_time(&mut self, now: Moment) {
+        for client in self.allowances.advance(now) {
+            if let Some(account) = self.accounts.get(&client).filter(|account| !account.held.is_empty()) {
+                self.turns.insert((account.turn, client));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Moment {
+        self.allowances.deadline()
+    }
+
     /// How many transactions are held or in flight.
     pub fn waiting(&self) -> usize {
         self.waiting.total.count
@@ -197,7 +210,7 @@ impl Clients {
 
     /// The last transaction may overhang, or the largest ones would use only half of the window.
     fn has_own_room(&self, client: Client, windows: Windows) -> bool {
-        self.in_flight_of(client) < windows.of(client)
+        self.in_flight_of(client) < windows.of(client) && self.allowances.allows(client)
     }
 
     fn fits_common_window(&self, client: Client, bytes: usize, windows: Windows) -> bool {
@@ -216,9 +229,11 @@ impl Clients {
 
     /// Holds a submission, or gives it back if it may be sent at once.
     pub fn hold_unless_covered(&mut self, now: Moment, submission: Submission, windows: Windows) -> Option<Submission> {
+        self.follow_time(now);
         let client = submission.client;
         let is_first = self.accounts.get(&client).is_none_or(|account| account.held.is_empty());
         if is_first && self.covers(client, &submission.transaction, windows) {
+            self.allowances.spend(client, submission.transaction.bytes().len());
             return Some(submission);
         }
         let account = self.accounts.entry(client).or_default();
@@ -252,6 +267,7 @@ impl Clients {
             account.turn = self.turn + bytes as u64;
             self.holding -= usize::from(account.held.is_empty());
             self.end_wait(client, &submission.transaction, 0);
+            self.allowances.spend(client, bytes);
             return Some(submission);
         }
     }

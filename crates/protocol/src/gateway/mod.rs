@@ -2,6 +2,7 @@
 
 mod admission;
 mod ahead;
+mod allowance;
 pub mod attendance;
 mod candidate;
 mod carriage;
@@ -241,6 +242,7 @@ impl Gateway {
         match (input, &mut self.standing) {
             (Input::Submit(submissions), _) => self.admit(base, submissions),
             (Input::Replay(ids), _) => self.seen = ids.0,
+            (Input::Resume(promised), _) => self.resume(base, promised),
             (Input::WantSigned(wanted), _) => self.outbox.wants_signed = wanted,
             (Input::Backlog(bytes), _) => self.backlog_bytes = bytes,
             (Input::Line { bytes_per_s, limit_bytes_per_s }, _) => {

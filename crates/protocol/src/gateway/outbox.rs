@@ -35,8 +35,10 @@ use crate::{
     context::{Context, MS},
 };
 
-/// Submissions of one transaction that may wait at once.
-const MAX_TICKETS: usize = 64;
+/// So many repeats of each transaction always keep their tickets.
+const SURE_REPEATS: usize = 64;
+/// The further ones of all transactions. Half of it is more than a node lets wait, so the older half has mostly given up.
+const MAX_FURTHER_REPEATS: usize = 1 << 20;
 /// A longer trip counts as this in the average, so that one stall does not linger there.
 const MAX_TRIP: Span = Span::from_ms(500);
 const TERMS: Terms = Terms {
@@ -73,6 +75,10 @@ impl Item {
     }
 }
 
+fn has_lost(id: &FragmentId, chain: &Chain, seen: &Seen) -> bool {
+    id.position <= chain.held_id.position && !seen.includes(id)
+}
+
 /// The submissions that one fragment answers, each with its offset there.
 #[derive(Default)]
 struct Answered {
@@ -94,11 +100,12 @@ impl Answered {
         if tickets.is_empty() {
             return;
         }
-        ctx.outputs.push(match &backing {
-            Backing::None => Output::Signed { tickets, header, tree: tree.clone() },
-            _ => Output::Saved { tickets, header, backing: backing.clone(), tree: tree.clone() },
+        let promised = Promised { header, backing: backing.clone(), tree: tree.clone(), transactions };
+        ctx.outputs.push(Output::Promised(promised));
+        ctx.outputs.push(match backing {
+            Backing::None => Output::Signed { tickets, header, tree },
+            _ => Output::Saved { tickets, header, backing, tree },
         });
-        ctx.outputs.push(Output::Promised(Promised { header, backing, tree, transactions }));
     }
 }
 
@@ -118,6 +125,8 @@ pub(super) struct Outbox {
     waiting: HashMap<Hash, u64>,
     /// The fragment and index of each item that a collector or a repeat has shown to be saved, until the final log has passed it.
     placed: HashMap<Hash, (FragmentId, u64)>,
+    /// How many tickets the waiting items have beyond [`SURE_REPEATS`] each.
+    further_repeats: usize,
     /// For each slot that is not all final, the last fragment that holds a saved item.
     saved_in: BTreeMap<Slot, FragmentId>,
     pub clients: Clients,
@@ -147,6 +156,7 @@ impl Outbox {
             newest_saved: 0,
             waiting: HashMap::default(),
             placed: HashMap::default(),
+            further_repeats: 0,
             saved_in: BTreeMap::new(),
             clients: Clients::default(),
             credit: Credit::new(TERMS),
@@ -189,7 +199,7 @@ impl Outbox {
     }
 
     pub fn deadline(&self) -> Moment {
-        self.next_flush.unwrap_or(Moment::NEVER)
+        self.next_flush.unwrap_or(Moment::NEVER).min(self.clients.deadline())
     }
 
     /// Each piece is a message to the leader, and perhaps to each witness. Waiting a share of the whole trip lets a busy
@@ -217,8 +227,7 @@ impl Outbox {
         self.placed.get(id).map(|(_, index)| *index)
     }
 
-    /// Adds a ticket to a transaction that is waiting already. A refusal would be untrue, so one past the limit gets
-    /// no answer.
+    /// Adds a ticket to a transaction that is waiting already.
     pub fn join(&mut self, ticket: Ticket, id: &Hash) -> bool {
         let Some(offset) = self.waiting.get(id).copied() else { return false };
         if self.item(offset).is_adopted() {
@@ -226,12 +235,27 @@ impl Outbox {
             self.resolve(id, State::Done).for_each(drop);
             return false;
         }
-        if let State::Waiting { repeats, .. } = &mut self.item(offset).state
-            && repeats.len() < MAX_TICKETS
-        {
+        if let State::Waiting { repeats, .. } = &mut self.item(offset).state {
             repeats.push(ticket);
+            self.further_repeats += usize::from(repeats.len() > SURE_REPEATS);
+        }
+        if self.further_repeats > MAX_FURTHER_REPEATS {
+            self.forget_older_repeats();
         }
         true
+    }
+
+    /// They get no answer, since a refusal would be untrue.
+    fn forget_older_repeats(&mut self) {
+        for offset in self.waiting.values() {
+            if let State::Waiting { repeats, .. } = &mut self.queue[(offset - self.front) as usize].state
+                && repeats.len() > SURE_REPEATS
+            {
+                let older = (repeats.len() - SURE_REPEATS).div_ceil(2);
+                repeats.drain(SURE_REPEATS..SURE_REPEATS + older);
+                self.further_repeats -= older;
+            }
+        }
     }
 
     fn credit_bytes(&self, ctx: &Context) -> usize {
@@ -252,6 +276,7 @@ impl Outbox {
     }
 
     pub fn release_held(&mut self, ctx: &Context) -> Option<Submission> {
+        self.clients.follow_time(ctx.now);
         self.clients.release(self.open_credit(ctx))
     }
 
@@ -310,6 +335,7 @@ impl Outbox {
             let item = &mut self.queue[(offset - self.front) as usize];
             self.clients.resolved(item.client, &item.transaction);
             if let State::Waiting { ticket, repeats } = std::mem::replace(&mut item.state, state) {
+                self.further_repeats -= repeats.len().saturating_sub(SURE_REPEATS);
                 tickets = (ticket, repeats);
             }
             self.skip_what_no_leader_needs();
@@ -388,10 +414,14 @@ impl Outbox {
 
     /// Makes what was saved in a fragment that lost wait again, in its old place. `seen` must include the log.
     pub fn recover(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
-        let has_lost = |id: &FragmentId| id.position <= chain.held_id.position && !seen.includes(id);
-        if !self.saved_in.values().any(has_lost) {
-            return;
+        if self.saved_in.values().any(|id| has_lost(id, chain, seen)) {
+            self.recover_each(ctx, chain, seen);
         }
+    }
+
+    /// The same, also if the items of one slot lie on several branches.
+    pub fn recover_each(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
+        let has_lost = |id: &FragmentId| has_lost(id, chain, seen);
         self.saved_in.clear();
         self.placed.retain(|_, (fragment, _)| !has_lost(fragment));
         self.start_streams_again();

@@ -287,3 +287,25 @@ fn what_a_gateway_has_forwarded_for_an_appeal_is_not_refused() {
     assert!(screened.is_empty() && answer.is_none(), "{answer:?}");
     assert!(rig.gateway.outbox.holds(&transaction.id()));
 }
+
+#[test]
+fn an_address_gets_its_rate_however_short_the_trip_is() {
+    for (trip_ms, payload_bytes) in [(1, 400), (5, 400), (10, 128 << 10)] {
+        let (mut clients, windows) = (Clients::default(), Windows::new(2 << 20, Span::from_ms(trip_ms)));
+        let hog = submission(Client::Address(0), 1, payload_bytes);
+        let bytes = hog.transaction.bytes().len();
+        let mut in_flight = (0..16_000_000 / bytes).filter(|_| submit(&mut clients, &hog, windows)).count();
+        let mut saved = 0;
+        for trip in 1..=2_000 / trip_ms {
+            saved += in_flight * bytes;
+            (0..in_flight).for_each(|_| clients.resolved(hog.client, &hog.transaction));
+            clients.follow_time(Moment::from_ms(trip * trip_ms));
+            in_flight = 0;
+            while let Some(next) = clients.release(windows) {
+                clients.sent(next.client, &next.transaction);
+                in_flight += 1;
+            }
+        }
+        assert!((10_000_000..11_200_000).contains(&saved), "{saved} bytes in 2 s at a trip of {trip_ms} ms");
+    }
+}

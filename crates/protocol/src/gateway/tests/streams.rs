@@ -110,3 +110,41 @@ fn a_stream_that_its_leader_takes_for_further_on_starts_again() {
     let pieces = shares.iter().flat_map(|share| &share.pieces);
     assert_eq!(pieces.flat_map(|piece| piece.1.entries.transactions()).collect::<Vec<_>>(), all);
 }
+
+#[test]
+fn every_copy_of_a_waiting_transaction_is_answered_and_a_flood_of_them_keeps_the_newest() {
+    for (copies, least) in [(1_000, 1_000), (3 << 19, 1 << 19)] {
+        let mut rig = Rig::voting();
+        let (genesis, all) = (rig.base.chain.held.header.header, rig.transactions(1, 0));
+        let copy = |ticket| Submission { ticket, client: CLIENT, transaction: all[0].clone() };
+        rig.gateway.admit(&mut rig.base, (0..copies).map(copy).collect());
+        open(&mut rig, Slot(1), &genesis, &all);
+        let saved = |output| if let Output::Saved { tickets, .. } = output { Some(tickets) } else { None };
+        let answered: Vec<_> = rig.base.ctx.outputs.drain(..).filter_map(saved).flatten().map(|(n, _)| n).collect();
+        assert!(answered.ends_with(&Vec::from_iter(copies - least..copies)), "{} of {copies}", answered.len());
+        assert!(answered[0] == 0 && answered.len() <= (1 << 20) + 65);
+    }
+}
+
+#[test]
+fn what_an_earlier_process_promised_goes_to_the_next_leader_if_it_loses_before_or_after_the_restart() {
+    for (kept, loses_first) in [(0, false), (0, true), (1, false), (1, true), (2, false), (2, true)] {
+        let (mut gateway, mut leader) = (Rig::voting(), Rig::voting());
+        let (genesis, all) = (gateway.base.chain.held.header.header, gateway.transactions(2, 0));
+        let fragment = open(&mut Rig::voting(), Slot(1), &genesis, &all).id();
+        let placed = |(index, transaction)| crate::Placed { transaction, fragment, index };
+        let resume = |rig: &mut Rig| {
+            rig.gateway.handle(&mut rig.base, Input::Resume((0..).zip(all.clone()).map(placed).collect()));
+        };
+        if !loses_first {
+            resume(&mut gateway);
+        }
+        let winner = open(&mut leader, Slot(1), &genesis, &all[..kept]);
+        open(&mut gateway, Slot(1), &genesis, &all[..kept]);
+        open(&mut gateway, Slot(2), &winner, &[]);
+        if loses_first {
+            resume(&mut gateway);
+        }
+        assert_eq!(taken(&mut gateway, &mut leader), all[kept..]);
+    }
+}
