@@ -22,9 +22,18 @@ Having the gateway fill the index with a transaction of its own was dropped: a l
 
 Two variants of a proof, in Borsh and JSON. A witness can be charged or slashed though the same transaction later happens to take the same index. Its saved fragment was lost all the same.
 
+## A slot that was hidden whole
+
+The proof against those who hid it needs the arming votes in its opening, and a gateway that answered on a collector's word may never have got that. Each signer of the promise has.
+So a gateway that finds no culprit for a saved promise hands one claim of that slot to the signers' APIs after each block, until a stake is open. `tw_claim` there finds and reports the proof, and the gateway then claims for the rest.
+Holding answers back until the opening has come would have stopped a gateway that is behind from answering at all.
+
+`a_saved_promise_for_which_the_gateway_finds_no_culprit_goes_to_its_signers_in_each_round` shows the handing on, and I saw it fail without. The tests in `losses.rs` show what `tw_claim` does with it.
+The two were not run together on real processes. It costs up to seven calls for each such slot and block, for a day at most.
+
 ## What is left
 
-If a whole slot was hidden, only a node that held its opening can prove that.
+A witness has the votes of a dropped opening only in memory. If the gateway never had them and every signer has restarted since the checkpoint that passed the slot over, nobody can prove who hid it.
 
 ## Tests
 

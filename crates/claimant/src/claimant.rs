@@ -29,6 +29,8 @@ pub trait Ledger {
     /// The votes that armed a slot which the log has passed over, if the gateway has them.
     fn dropped_arms(&mut self, slot: Slot) -> Vec<ArmVote>;
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable>;
+    /// Hands a claim to the gateways with these APIs, which look for proofs of their own. Only a block shows the result.
+    fn pass_on(&mut self, _claim: &Claim, _apis: Vec<String>) {}
 }
 
 struct Case {
@@ -44,11 +46,13 @@ pub struct Claimant {
     reporter: PublicKey,
     schedule: Schedule,
     cases: BTreeMap<Key, Case>,
+    /// A claim of each slot whose saved promises find no payer, perhaps for want of the votes in its opening.
+    hidden: BTreeMap<Slot, Claim>,
 }
 
 impl Claimant {
     pub fn new(schedule: Schedule, reporter: PublicKey) -> Claimant {
-        Claimant { reporter, schedule, cases: BTreeMap::new() }
+        Claimant { reporter, schedule, cases: BTreeMap::new(), hidden: BTreeMap::new() }
     }
 
     /// Does what the latest block allows for each suspect in turn, and calls `release` with those that need no more.
@@ -60,6 +64,7 @@ impl Claimant {
     ) -> Result<(), Unavailable> {
         let known = |given: &Arc<Given>| self.cases.remove_entry(&given.key());
         self.cases = suspects.iter().filter_map(known).collect();
+        self.hidden.retain(|slot, _| suspects.iter().any(|given| given.slot() == *slot && given.is_saved()));
         let Some(oldest) = suspects.iter().map(|given| given.slot()).min() else { return Ok(()) };
         self.schedule.forget_before(oldest);
         let (block, penalties) = ledger.penalties()?;
@@ -77,7 +82,22 @@ impl Claimant {
                 Err(error) => outcome = ledger.penalties().map(|_| Err(error))?,
             }
         }
+        self.ask_witnesses(ledger, &penalties);
         outcome
+    }
+
+    /// Each signer of a saved promise has held its slot's opening, which a gateway that answered on a collector's word may lack.
+    fn ask_witnesses(&self, ledger: &mut impl Ledger, penalties: &Page) {
+        for (slot, claim) in &self.hidden {
+            let backing = &claim.promise.backing;
+            let payer = penalties.payer_for(&self.schedule, *slot, backing);
+            if let Backing::Certificate { certificate, .. } = backing
+                && payer.is_ok_and(|payer| payer.is_none_or(|payer| payer.window.is_none()))
+            {
+                let signers = certificate.votes().filter_map(|vote| self.schedule.member(vote.signer));
+                ledger.pass_on(claim, signers.map(|member| member.api.clone()).collect());
+            }
+        }
     }
 
     /// Returns whether each of the promises has been kept, claimed for, or refused for good.
@@ -101,6 +121,9 @@ impl Claimant {
             let proofs = self.proofs(ledger, first, block)?;
             has_payer |= self.report(ledger, proofs, penalties, window == Some(Window::First))?;
             self.cases.entry(given.key()).and_modify(|case| case.searched = true);
+            if !has_payer && given.is_saved() {
+                self.hidden.entry(given.slot()).or_insert_with(|| first.clone());
+            }
         }
         if has_payer { hand_in(ledger, claims) } else { Ok(false) }
     }

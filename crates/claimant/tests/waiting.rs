@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_claimant::{Claimant, Given, Ledger, Unavailable};
-use tidewater_inbox::{DAY_MS, Outcome, Page, Rejection, Request};
+use tidewater_inbox::{Claim, DAY_MS, Outcome, Page, Rejection, Request};
 use tidewater_rules::*;
 
 fn key(n: u32) -> SecretKey {
@@ -17,16 +17,24 @@ struct Idle {
     slot: Slot,
     /// The fragments that follow this slot cannot be read.
     unreadable: Option<Slot>,
+    /// The slot of each claim that was passed on, and to whom.
+    passed_on: Vec<(Slot, Vec<String>)>,
 }
 
 impl Idle {
     fn new() -> Idle {
         let text = String::new;
-        let member =
-            |id| Member { id, name: text(), key: key(id).public(), zone: text(), address: text(), api: text() };
+        let member = |id: GatewayId| Member {
+            id,
+            name: text(),
+            key: key(id).public(),
+            zone: text(),
+            address: text(),
+            api: id.to_string(),
+        };
         let ledger = vec![Replica { name: text(), key: key(99).public(), address: text() }];
         let schedule = Schedule::new(Genesis::new("test", 0, ledger, (0..8).map(member).collect()));
-        Idle { schedule, height: 1, slot: Slot(9), unreadable: None }
+        Idle { schedule, height: 1, slot: Slot(9), unreadable: None, passed_on: Vec::new() }
     }
 
     fn opening(&self, slot: Slot, transactions: &[Transaction]) -> Fragment {
@@ -80,6 +88,10 @@ impl Ledger for Idle {
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
         panic!("nobody is to blame, yet it submits {request:?}")
     }
+
+    fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
+        self.passed_on.push((claim.promise.fragment.slot, apis));
+    }
 }
 
 #[test]
@@ -97,4 +109,19 @@ fn a_promise_is_kept_for_a_day_of_blocks_however_many_slots_pass_and_holds_up_no
     assert_eq!(released(&mut ledger), (false, Vec::new()));
     ledger.height += 1;
     assert_eq!(released(&mut ledger), (false, vec![Slot(3)]));
+}
+
+#[test]
+fn a_saved_promise_for_which_the_gateway_finds_no_culprit_goes_to_its_signers_in_each_round() {
+    let mut ledger = Idle::new();
+    let mut saved = Arc::unwrap_or_clone(ledger.promise_in(Slot(3)));
+    let signatures = [1, 2, 4, 5, 7].map(|id| (id, Signature([0; 64]))).to_vec();
+    let certificate = Arc::new(Certificate { kind: VoteKind::Receipt, header: saved.header, signatures });
+    saved.backing = Backing::Certificate { links: Vec::new(), certificate };
+    let suspects = [Arc::new(saved), ledger.promise_in(Slot(1))];
+    let mut claimant = Claimant::new(ledger.schedule.clone(), key(0).public());
+    for left in [&suspects[..], &suspects[..], &suspects[1..]] {
+        claimant.round(&mut ledger, left, |_| panic!("nobody has paid")).unwrap();
+    }
+    assert_eq!(ledger.passed_on, vec![(Slot(3), ["1", "2", "4", "5", "7"].map(String::from).to_vec()); 2]);
 }

@@ -11,13 +11,17 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewater_claimant::{Book, Claimant, Ledger, Unavailable};
-use tidewater_inbox::{Outcome, Query, Rejection, Request};
+use tidewater_client::{
+    Rpc,
+    wire::{ClaimFor, Hex},
+};
+use tidewater_inbox::{Claim, Outcome, Query, Rejection, Request};
 use tidewater_ledger_client::{Client, Cursor, Error, Page};
 use tidewater_protocol::{Input, Placed};
 use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Position, Promise, SignedBlock, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
-use tokio::runtime::Runtime;
+use tokio::{runtime::Runtime, task::JoinSet};
 
 use crate::{Core, answering::AnswerQueue, promises::Promises, shared::Shared};
 
@@ -173,6 +177,17 @@ impl Ledger for Remote {
         stored
             .or_else(|| self.shared.protocol.inspect(|driver| driver.machine().dropped_arms(slot)))
             .unwrap_or_default()
+    }
+
+    fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
+        let asked = ClaimFor { promise: claim.promise.clone(), transaction: Hex(claim.transaction.clone().into()) };
+        let (asked, _context) = (Arc::new(asked), self.runtime.enter());
+        let calls = apis.iter().filter_map(|api| Rpc::new(api).ok()).map(|witness| {
+            let asked = asked.clone();
+            async move { witness.call::<bool>("tw_claim", &*asked).await }
+        });
+        let answers = self.runtime.block_on(JoinSet::from_iter(calls).join_all());
+        tracing::debug!(slot = claim.promise.fragment.slot.0, ?answers, "passed a claim on to its witnesses");
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
