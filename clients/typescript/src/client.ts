@@ -21,8 +21,9 @@ import { Nodes, type Patience } from "./nodes.js";
 import { Inquiry, type Outcome } from "./outcome.js";
 import type { Peer } from "./peer.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
+import { Present } from "./present.js";
 import { type AsOf, Recency } from "./recency.js";
-import { slotAt } from "./schedule.js";
+import { standing } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { sleep, within } from "./time.js";
 import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
@@ -52,12 +53,17 @@ function patience({ timeoutMs = TIMEOUT_MS.call, signal }: CallOptions): Patienc
   return { timeoutMs, hedgeMs: HEDGE_MS, signal };
 }
 
-/** A client of one chain. Everything that it returns, except `status` and `stages`, is verified from the genesis file. */
+function isLong({ backing }: Evidence): boolean {
+  return backing !== "none" && "certificate" in backing && backing.certificate.links.length > MAX_SENT_LINKS;
+}
+
+/** A client of one chain. All that it returns, except `status`, `stages` and a null `lookup`, is verified from the genesis file. */
 export class Client {
   readonly verifier: Verifier;
   readonly #nodes: Nodes;
   readonly #clock: Clock;
   readonly #recency: Recency;
+  readonly #present: Present;
 
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
   constructor(genesis: string, nodes?: readonly string[]) {
@@ -67,6 +73,7 @@ export class Client {
     this.#nodes = new Nodes(nodes ?? [...gateways.slice(turn), ...gateways.slice(0, turn)], this.verifier);
     this.#clock = new Clock(this.#nodes, this.verifier);
     this.#recency = new Recency(this.#nodes, this.verifier.genesis.block_ms);
+    this.#present = new Present(this.#nodes, this.#clock, this.verifier);
   }
 
   /** Signs a transaction that expires in about 40 s. Text is sent as UTF-8. */
@@ -167,15 +174,19 @@ export class Client {
     return verifyPreconfirmation(this.verifier, json);
   }
 
-  /** A promise for a transaction, or null if no node that answers has it in its window. Only `outcome` proves absence. */
+  /**
+   * A promise for a transaction that no node proves lost, or null if no node that answers has one in its window. Only
+   * `outcome` proves absence.
+   */
   async lookup(id: string, options: CallOptions = {}): Promise<Preconfirmation | null> {
     const params = { id: bytes32.read(plainHex(id)) };
-    return this.#find(options, async (peer) => {
+    const found = await this.#find(options, async (peer) => {
       const evidence = await peer.call("tw_lookup", params, option(Evidence));
       if (!evidence) return null;
       check(evidence.id === params.id, "the promise is for another transaction");
       return peer.verify((verifier) => preconfirmation(verifier, evidence));
     });
+    return found && standing(this.#nodes.fork(), patience(options), found);
   }
 
   /** When a transaction reached each stage, by the word of the gateway that took it. Empty if no node remembers it. */
@@ -213,9 +224,7 @@ export class Client {
   /** What became of a promise, as of the block at `height`. */
   async fate(promised: Preconfirmation, options: CallOptions = {}): Promise<Fate & AsOf> {
     const promise = this.verify(promised).evidence;
-    const { backing } = promise;
-    const isLong = backing !== "none" && "certificate" in backing && backing.certificate.links.length > MAX_SENT_LINKS;
-    const asked = { promise: isLong ? { ...promise, backing: "none" as const } : promise };
+    const asked = { promise: isLong(promise) ? { ...promise, backing: "none" as const } : promise };
     const { answer } = await this.#recency.ask(patience(options), async (peer) => {
       const judgement = await peer.call("tw_fate", asked, Judgement);
       return [judgement.block.value, await peer.verify((verifier) => deriveFate(verifier, promise, judgement))];
@@ -233,7 +242,8 @@ export class Client {
     const { evidence: promise, transaction } = this.verify(promised);
     check(transaction, "a claim needs the preconfirmation's transaction");
     const pauseMs = Math.min(this.verifier.genesis.block_ms / 4, 2000);
-    const handIn = (peer: Peer) => peer.call("tw_claim", { promise, transaction }, bool);
+    const handIn = (peer: Peer) =>
+      peer.call("tw_claim", { promise, transaction }, bool, isLong(promise) ? "claim" : "");
     let failures = new Map([[this.#nodes.first, new Error("no block shows how the claim ends")]]);
     const noteFailures = (error: unknown) => {
       if (!(error instanceof NoAnswerError)) throw error;
@@ -280,14 +290,15 @@ export class Client {
     });
   }
 
-  /** A public key's balance on the base ledger, where compensation is paid. A stale block needs a second opinion. */
+  /**
+   * A public key's balance on the base ledger, where compensation is paid. A stale block needs a second node, or else the
+   * chain's proof that this machine's clock is fast.
+   */
   async balance(publicKey: string, options: CallOptions = {}): Promise<bigint> {
     const account = plainHex(publicKey);
-    const { answer, answers, staleAtMs } = await this.#query({ first: { account }, last: { account } }, options);
-    // With no other node to ask, only the node's clock can show that this machine's is fast.
-    const isClockFast = async () =>
-      this.#nodes.count === 1 && (await this.status(options)).clock_slot <= slotAt(this.verifier.genesis, staleAtMs);
-    if (answer.stale && answers < 2 && !(await isClockFast())) {
+    const { answer, answers, block } = await this.#query({ first: { account }, last: { account } }, options);
+    const isRecent = async () => this.#nodes.count === 1 && (await this.#present.isNear(block, patience(options)));
+    if (answer.stale && answers < 2 && !(await isRecent())) {
       const old = new Error(`only one node answers, from block ${answer.height}, which is old by this machine's clock`);
       throw new NoAnswerError(new Map([[this.#nodes.first, old]]));
     }

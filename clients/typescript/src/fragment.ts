@@ -44,6 +44,11 @@ export function isLater(one: Header, other: Header): boolean {
   return one.slot > other.slot || (one.slot === other.slot && one.sequence > other.sequence);
 }
 
+/** Whether a final log that ends at `checkpoint` can never have `fragment`, since it is past it and shorter. */
+export function outruns(checkpoint: Header, fragment: Header): boolean {
+  return !isLater(fragment, checkpoint) && endOf(checkpoint) < endOf(fragment);
+}
+
 export function isChain(headers: readonly Header[]): boolean {
   return headers.every((header, place) => {
     const parent = headers[place - 1];

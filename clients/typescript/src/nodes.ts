@@ -41,6 +41,10 @@ export class Nodes {
     return this.#urls[0] ?? "";
   }
 
+  get others(): string[] {
+    return this.#urls.slice(1);
+  }
+
   /** One attempt on the first node alone, for work that must not run twice at a time. */
   async askFirst<T>(outer: AbortSignal, attempt: (peer: Peer) => Promise<T>): Promise<T> {
     const url = this.first;
@@ -63,6 +67,10 @@ export class Nodes {
         }),
       );
     });
+  }
+
+  promote(url: string) {
+    this.#urls = [url, ...this.#urls.filter((other) => other !== url)];
   }
 
   /** Moves a node to the back of the line. */

@@ -38,10 +38,15 @@ export class Peer {
   ) {}
 
   /** The result has the right shape, and is not verified. */
-  call<T>(method: string, params: Record<string, unknown>, result: Codec<T>): Promise<T> {
+  call<T>(method: string, params: Record<string, unknown>, result: Codec<T>, path = ""): Promise<T> {
     return within(Infinity, this.signal, async (signal) => {
       const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-      const head = fetch(this.url, { method: "POST", body, signal, redirect: "error" });
+      const head = fetch(path ? this.url.replace(/\/*$/, `/${path}`) : this.url, {
+        method: "POST",
+        body,
+        signal,
+        redirect: "error",
+      });
       const answer = await promptly(head, SILENCE_MS + Number(params.timeout_ms ?? 0), signal);
       const response = parseJson(await readText(answer, signal));
       check(isObject(response) && ("error" in response || "result" in response), "the response is not JSON-RPC");

@@ -4,7 +4,7 @@ import type { Nodes, Patience } from "./nodes.js";
 import type { Peer } from "./peer.js";
 
 /** The latest block is at most one block time old. This is room for its signing, and for the clocks. */
-const LATENESS_MS = 5000;
+export const LATENESS_MS = 5000;
 
 export interface AsOf {
   height: number;
@@ -21,18 +21,19 @@ export class Recency {
     private readonly blockMs: number,
   ) {}
 
-  /** The first answer whose block is not stale, or else the newest of all, with how many nodes gave one and when it turns stale. */
+  /** The first answer whose block is not stale, or else the newest of all, with how many nodes gave one and its block. */
   async ask<T>(
     patience: Patience,
     attempt: (peer: Peer) => Promise<[Block, T]>,
-  ): Promise<{ answer: T & AsOf; answers: number; staleAtMs: number }> {
-    const [seen, began, answers] = [this.#height, performance.now(), [] as { answer: T & AsOf; staleAtMs: number }[]];
+  ): Promise<{ answer: T & AsOf; answers: number; block: Block }> {
+    const [seen, began, answers] = [this.#height, performance.now(), [] as { answer: T & AsOf; block: Block }[]];
     const collect = async (peer: Peer) => {
-      const [{ height, time_ms }, value] = await attempt(peer);
+      const [block, value] = await attempt(peer);
+      const { height, time_ms } = block;
       check(height >= seen, "it shows an older block than one seen before");
       const staleAtMs = time_ms + this.blockMs + LATENESS_MS;
       const answer = { ...value, height, stale: Date.now() > staleAtMs };
-      answers.push({ answer, staleAtMs });
+      answers.push({ answer, block });
       return answer;
     };
     await this.nodes

@@ -4,6 +4,7 @@ import { Lengths, type Level, Page } from "./formats.js";
 import { levelOf, reaches } from "./fragment.js";
 import type { Nodes } from "./nodes.js";
 import { Peer } from "./peer.js";
+import { type Lead, Rivals } from "./rivals.js";
 import { sleep, within } from "./time.js";
 import { Trail } from "./trail.js";
 import type { Entry } from "./verifier.js";
@@ -50,6 +51,9 @@ export class Reader {
   readonly #allowances = new Map<string, number>();
   /** The nodes whose last step ran out of time. */
   readonly #overdue = new Set<string>();
+  readonly #rivals: Rivals;
+  /** The node that has overtaken the one in use. */
+  #lead?: Lead;
 
   constructor(
     private readonly nodes: Nodes,
@@ -59,6 +63,7 @@ export class Reader {
   ) {
     this.#next = from;
     this.#reported = from;
+    this.#rivals = new Rivals(nodes);
   }
 
   async *updates({ signal = new AbortController().signal, onError }: SubscribeOptions): AsyncGenerator<Update, void> {
@@ -67,7 +72,7 @@ export class Reader {
       const url = this.nodes.first;
       const began = performance.now();
       const update = await this.nodes
-        .askFirst(signal, (peer) => this.#pacedStep(peer))
+        .askFirst(signal, (peer) => this.#racedStep(peer))
         .catch((error: unknown) => {
           if (!signal.aborted) onError?.(error as NoAnswerError);
         });
@@ -81,6 +86,7 @@ export class Reader {
       }
       // A node with nothing new may be withholding it, so the next one gets a turn.
       this.#leave(url);
+      if (this.#lead) this.nodes.promote(this.#lead.url);
       await sleep(Math.max(0, began + RETRY_MS - performance.now()), signal).catch(() => undefined);
     }
   }
@@ -91,11 +97,32 @@ export class Reader {
     this.#auditAt = 0;
   }
 
+  /** A step that ends early if another node proves more. */
+  async #racedStep(peer: Peer): Promise<Update | undefined> {
+    const [began, overtaken, ahead] = [performance.now(), new AbortController(), this.#lead?.page];
+    this.#lead = undefined;
+    const wanted = () => ({ index: this.#next, level: this.#level, open: this.#trail.firstOpen });
+    peer.signal.addEventListener("abort", () => overtaken.abort(peer.signal.reason));
+    let lead: Lead | undefined;
+    void this.#rivals.race(peer.verifier, wanted, peer.signal).then(
+      (first) => ((lead = first), overtaken.abort(new Error("another node was faster"))),
+      () => undefined,
+    );
+    try {
+      const update = await this.#pacedStep(new Peer(peer.url, peer.verifier, overtaken.signal), ahead);
+      if (update) this.#rivals.delivered(performance.now() - began);
+      return update;
+    } catch (error) {
+      this.#lead = lead;
+      throw error;
+    }
+  }
+
   /**
-   * No other node is asked during a step. So a node gets more than the least time only if it proves that it has an entry
-   * to send, or if every node is slow, which points at this machine's line.
+   * A node gets more than the least time only if it proves that it has an entry to send, or if every node is slow, which
+   * points at this machine's line.
    */
-  async #pacedStep(peer: Peer): Promise<Update | undefined> {
+  async #pacedStep(peer: Peer, ahead?: Page): Promise<Update | undefined> {
     const { least, most } = this.allowanceMs;
     const [began, { url }] = [performance.now(), peer];
     const allowance = this.#allowances.get(url) ?? least;
@@ -104,7 +131,7 @@ export class Reader {
     const limited = <T>(ms: number, work: (peer: Peer) => Promise<T>) =>
       within(ms, peer.signal, (signal) =>
         work(new Peer(url, peer.verifier, signal)).catch((error: unknown) => {
-          if (signal.aborted) {
+          if (signal.aborted && !peer.signal.aborted) {
             this.#overdue.add(url);
             this.#allowances.set(url, Math.min(2 * ms, most));
           }
@@ -112,7 +139,7 @@ export class Reader {
         }),
       );
     const step = async (peer: Peer) => {
-      const update = await this.#step(peer);
+      const update = await this.#step(peer, ahead);
       const enough = Math.max(least, 4 * (performance.now() - began));
       if (update) for (const [other, ms] of this.#allowances) this.#allowances.set(other, Math.min(ms, enough));
       return update;
@@ -132,7 +159,8 @@ export class Reader {
     return { kind: "rewind", index: this.#next };
   }
 
-  async #step(peer: Peer): Promise<Update | undefined> {
+  /** `ahead` is the node's next page, if it has sent that already. */
+  async #step(peer: Peer, ahead?: Page): Promise<Update | undefined> {
     if (this.#trail.length > 0 && performance.now() >= this.#auditAt) {
       const { saved, final } = await peer.call("tw_lengths", {}, Lengths);
       let lost = await this.#trail.audit(peer, final);
@@ -142,8 +170,8 @@ export class Reader {
     }
     if (this.#trail.length >= MAX_TRAIL) return undefined;
 
-    const [index, level] = [this.#next, this.#rewound ? "final" : this.level] as const;
-    const page = await peer.call("tw_read", { index, level, timeout_ms: POLL_MS }, option(Page));
+    const [index, level] = [this.#next, this.#level];
+    const page = ahead ?? (await peer.call("tw_read", { index, level, timeout_ms: POLL_MS }, option(Page)));
     if (!page) return this.#final > this.#reported ? this.#report([]) : undefined;
     const entries = await peer.verify((verifier) => verifier.page(page, index, level));
     const headers = page.fragments.map(({ fragment }) => fragment.header);
@@ -162,6 +190,10 @@ export class Reader {
     this.#next += entries.length;
     this.#rewound = false;
     return this.#report(entries);
+  }
+
+  get #level(): Level {
+    return this.#rewound ? "final" : this.level;
   }
 
   get #final(): number {

@@ -1,6 +1,6 @@
 import { check } from "./errors.js";
 import { type Header, Progress } from "./formats.js";
-import { endOf, follows, headerHash, isLater } from "./fragment.js";
+import { endOf, follows, headerHash, isLater, outruns } from "./fragment.js";
 import type { Peer } from "./peer.js";
 
 /** How many fragments one audit asks about, which bounds the delay that it adds. */
@@ -68,8 +68,7 @@ export class Trail {
     const first = this.#steps[0]?.header;
     if (!first) return undefined;
     const { checkpoint } = await peer.call("tw_outcome", { id: NO_ID }, Progress);
-    const { header } = checkpoint.header;
-    if (isLater(first, header) || endOf(header) >= endOf(first)) return undefined;
+    if (!outruns(checkpoint.header.header, first)) return undefined;
     await peer.verify((verifier) => verifier.checkpoint(checkpoint));
     return this.#takeBack(peer, 0);
   }

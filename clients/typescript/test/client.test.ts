@@ -137,12 +137,37 @@ test("a wait throws if another transaction takes the position, and not if the fr
 test("a lookup gives null only if no node has the transaction", async (context) => {
   const branch = new Branch("a");
   const [lacks, holds] = await Promise.all(
-    [null, branch.promise(0, "saved")].map((found) => serve(context, { tw_lookup: () => found })),
+    [null, branch.promise(0, "saved")].map((found) =>
+      serve(context, { ...reads(() => branch), tw_lookup: () => found }),
+    ),
   );
   const client = new Client(genesis, [lacks ?? "", holds ?? ""]);
   assert.equal((await client.lookup(transaction("a").id))?.index, 0);
   assert.equal((await client.lookup(`0x${transaction("a").id.toUpperCase()}`))?.index, 0);
   assert.equal(await client.lookup(transaction("b").id), null);
+});
+
+test("a lookup does not give the lost promise of a node that is cut off", async (context) => {
+  const { id } = transaction("b");
+  const holding = (branch: Branch, index: number) => {
+    const promise = branch.promise(index, index < branch.final ? "final" : "saved");
+    const tw_outcome = () => ({ promise, checkpoint: branch.finalCheckpoint() });
+    return serve(context, { ...reads(() => branch), tw_lookup: () => promise, tw_outcome });
+  };
+  const branch = (letters: string, final: number) => Object.assign(new Branch(letters), { final });
+  const stale = await holding(branch("ab", 1), 1);
+  const sound = [
+    holding(branch("a|X", 2), -1),
+    holding(branch("a|.", 1), -1),
+    holding(branch("a|Xb", 2), 2),
+    holding(branch("ab", 2), -1),
+    holding(branch("a", 1), -1),
+  ];
+  const found = await Promise.all(sound.map(async (url) => new Client(genesis, [stale, await url]).lookup(id)));
+  assert.deepEqual(
+    found.map((promise) => promise && [promise.index, promise.level]),
+    [null, null, [2, "saved"], [1, "final"], [1, "saved"]],
+  );
 });
 
 test("a claim goes on until the ledger proves the payment", async (context) => {
@@ -168,7 +193,7 @@ test("a claim goes on until the ledger proves the payment", async (context) => {
   assert.deepEqual([fate.amount, claims], [BigInt(step("paid").result.amount), 2]);
 });
 
-test("the fate of a promise with very many links is asked for without them", async (context) => {
+test("the fate of a promise with very many links is asked for without them, and its claim has its own path", async (context) => {
   const [branch, links] = [new Branch("a"), [] as Header[]];
   for (let count = 0; count < 1001; count++) {
     branch.append();
@@ -187,4 +212,14 @@ test("the fate of a promise with very many links is asked for without them", asy
   const held = preconfirmation(client.verifier, { ...(branch.promise(0, "saved") ?? assert.fail()), backing });
   await assert.rejects(client.fate(held));
   assert.equal(sent[0], "none");
+
+  const [stop, paths] = [new AbortController(), [] as string[]];
+  context.mock.method(client, "fate", () => Promise.resolve({ fate: "claimable" }));
+  context.mock.method(
+    globalThis,
+    "fetch",
+    (path: string) => (paths.push(path), stop.abort(), Promise.reject(new Error())),
+  );
+  await assert.rejects(client.claim(preconfirmation(client.verifier, held.evidence, transaction("a")), stop));
+  assert.deepEqual(paths, [`${url}/claim`]);
 });

@@ -12,7 +12,7 @@ import { Block } from "#internal/formats";
 import { preconfirmation } from "#internal/preconfirmation";
 import { slotAt } from "#internal/schedule";
 
-import { ledgerSignatures, type Methods, refuse, serve, statusAt } from "./mock.js";
+import { Branch, genesis as mockGenesis, ledgerSignatures, type Methods, refuse, serve, statusAt } from "./mock.js";
 
 interface Answer {
   block: { value: Block };
@@ -88,17 +88,38 @@ test("a balance from an old block needs a second node", async (context) => {
   const { query, result } = ledger.valid.find(({ query }) => query.first.account) ?? assert.fail();
   const key = query.first.account ?? "";
   const tw_status = () => statusAt(slotAt(verifier.genesis, Date.now()));
-  const urls = await Promise.all([0, 1].map(() => serve(context, { tw_ledger: () => result, tw_status })));
+  const methods = { tw_ledger: () => result, tw_status, tw_submit: () => refuse("not_a_gateway", null) };
+  const urls = await Promise.all([0, 1].map(() => serve(context, methods)));
   await assert.rejects(new Client(genesis, urls.slice(1)).balance(key), NoAnswerError);
   assert((await new Client(genesis, urls).balance(key)) > 0n);
 });
 
-test("a fast clock does not keep the balance from a client of one node", async (context) => {
+test("a client of one node tells its own fast clock from a node that replays the past", async (context) => {
   const { query, result } = ledger.valid.find(({ query }) => query.first.account) ?? assert.fail();
-  const key = query.first.account ?? "";
-  const tw_status = () => statusAt(slotAt(verifier.genesis, result.block.value.time_ms));
-  const url = await serve(context, { tw_ledger: () => result, tw_status });
-  assert((await new Client(genesis, [url]).balance(key)) > 0n);
-  const down = await serve(context, { tw_ledger: () => refuse("ledger_unavailable", null) });
-  await assert.rejects(new Client(genesis, [url, down]).balance(key), NoAnswerError);
+  const [key, { genesis, chain }] = [query.first.account ?? "", new Client(mockGenesis).verifier];
+  const { tip } = result.block.value;
+  const value = {
+    ...result.block.value,
+    time_ms: genesis.time_ms,
+    tip: { ...tip, position: { slot: 1, sequence: 0 } },
+  };
+  const block = { value, signatures: ledgerSignatures("block", chain, tagged("block", Block, value)) };
+  context.mock.method(Date, "now", () => genesis.time_ms + 80_000);
+  /** It shows that block and a clock to match, and has transactions saved in `slot`. */
+  const node = (slot?: number) =>
+    serve(context, {
+      tw_ledger: () => ({ ...result, block }),
+      tw_status: () => statusAt(1),
+      tw_submit: ({ transaction }) => {
+        const branch = new Branch();
+        branch.append(parseTransaction(hexToBytes(transaction)), slot ?? refuse("not_a_gateway", null));
+        return branch.promise(0, "saved");
+      },
+    });
+  const balance = async (...urls: Promise<string>[]) => new Client(mockGenesis, await Promise.all(urls)).balance(key);
+  assert((await balance(node(1))) > 0n);
+  await assert.rejects(balance(node(20)), NoAnswerError);
+  await assert.rejects(balance(node()), NoAnswerError);
+  const down = serve(context, { tw_ledger: () => refuse("ledger_unavailable", null) });
+  await assert.rejects(balance(node(1), down), NoAnswerError);
 });

@@ -377,3 +377,25 @@ test("a node gets more time only for an entry that it proves, or if all nodes ar
   ]);
   assert.equal(tries[3].at(-1), 1000);
 });
+
+test("a node that trickles is overtaken, however much time it has left", async (context) => {
+  const [branch, forEver] = [new Branch("a"), { least: 1e9, most: 1e9 }];
+  const honest = reads(() => branch);
+  const trickling = createServer((_, response) => {
+    const timer = setInterval(() => response.write(" "), 100);
+    response.on("close", () => clearInterval(timer));
+  });
+  await once(trickling.listen(0, "127.0.0.1"), "listening");
+  context.after(() => trickling.close().closeAllConnections());
+  const urls = [`http://127.0.0.1:${(trickling.address() as AddressInfo).port}`, await serve(context, honest)];
+  const nodes = new Nodes(urls, new Verifier(genesis));
+  const updates = new Reader(nodes, 0, "saved", forEver).updates({ signal: AbortSignal.timeout(60_000) });
+  const next = async () => {
+    nodes.promote(urls[0] ?? "");
+    const { value } = await updates.next();
+    return value?.kind === "entries" && [value.entries.length, value.final];
+  };
+  assert.deepEqual(await next(), [1, 0]);
+  branch.final = 1;
+  assert.deepEqual(await next(), [0, 1]);
+});

@@ -15,7 +15,12 @@ export class Refusal extends Error {}
 export async function call(method, params = {}) {
   const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
   const headers = { "content-type": "application/json" };
-  const response = await fetch("./", { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const response = await fetch(method === "tw_claim" ? "claim" : "./", {
+    method: "POST",
+    headers,
+    body,
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
   /** @type {unknown} */
   const json = await response.json();
   const { result, error } =

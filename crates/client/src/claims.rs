@@ -86,7 +86,7 @@ impl Client {
     /// The same, with that block.
     pub async fn fate_as_of(&self, promise: &Promise) -> Result<(Block, Fate), Error> {
         self.checked(|verifier| verifier.promise(promise)).await?;
-        let is_long = matches!(&promise.backing, Backing::Certificate { links, .. } if links.len() > MAX_SENT_LINKS);
+        let is_long = is_long(promise);
         let backing = if is_long { Backing::None } else { promise.backing.clone() };
         let asked = &FateOf { promise: Promise { backing, path: promise.path.clone(), ..*promise } };
         self.newest(|node| async move {
@@ -184,5 +184,9 @@ impl Client {
 }
 
 async fn hand_in(node: Rpc, claim: &ClaimFor) -> Result<bool, Error> {
-    node.call_within("tw_claim", claim, LEDGER_TIME).await
+    node.call_at(if is_long(&claim.promise) { "claim" } else { "" }, "tw_claim", claim, LEDGER_TIME).await
+}
+
+fn is_long(promise: &Promise) -> bool {
+    matches!(&promise.backing, Backing::Certificate { links, .. } if links.len() > MAX_SENT_LINKS)
 }

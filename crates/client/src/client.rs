@@ -172,10 +172,11 @@ impl Client {
         if same { Ok(status) } else { Err(Error::WrongChain { url: node.url(), chain: status.chain }) }
     }
 
-    /// A promise for a transaction, from the first node that has one. `None` is only the nodes' word that they hold none:
-    /// to learn whether the transaction went through, call [`Client::outcome`].
+    /// A promise for a transaction that no node proves lost. `None` is only the nodes' word that they hold none: to learn
+    /// whether the transaction went through, call [`Client::outcome`].
     pub async fn lookup(&self, id: Hash) -> Result<Option<Promise>, Error> {
-        self.find(|node| self.lookup_at(node, id)).await
+        let Some(found) = self.find(|node| self.lookup_at(node, id)).await? else { return Ok(None) };
+        Ok(self.standing(found).await)
     }
 
     pub(crate) async fn lookup_at(&self, node: Rpc, id: Hash) -> Result<Option<Promise>, Error> {

@@ -71,7 +71,16 @@ impl Client {
             }
             stages = other.ok().map(|other| other.stages).filter(|other| other.len() > stages.len()).unwrap_or(stages);
         }
-        best.map(|best| if stages.len() > best.stages.len() { Progress { stages, ..best } } else { best })
+        drop(answers);
+        let mut best =
+            best.map(|best| if stages.len() > best.stages.len() { Progress { stages, ..best } } else { best })?;
+        if let Finding::Ordered { promise } = &best.finding {
+            let why = format!("its promise of index {} has lost, and it may be ordered again", promise.index);
+            let standing = self.standing(Promise::clone(promise)).await;
+            best.finding =
+                standing.map_or(Finding::Unknown { why }, |promise| Finding::Ordered { promise: promise.into() });
+        }
+        Ok(best)
     }
 
     pub(crate) async fn progress_at(&self, node: &Rpc, asked: OutcomeOf) -> Result<Progress, Error> {

@@ -79,7 +79,17 @@ impl Rpc {
         params: impl Serialize,
         limit: Duration,
     ) -> Result<T, Error> {
-        let request = Request::post(format!("{}/", self.address)).header(CONTENT_TYPE, "application/json");
+        self.call_at("", method, params, limit).await
+    }
+
+    pub(crate) async fn call_at<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        method: &str,
+        params: impl Serialize,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        let request = Request::post(format!("{}/{path}", self.address)).header(CONTENT_TYPE, "application/json");
         let request = request.body(encode_call(method, params)?.into());
         let exchange = async {
             let response = self.send(request).await?;

@@ -18,6 +18,7 @@ use tokio_tungstenite::{
 use crate::{
     Client, Error, Rpc, Update,
     address::Socket,
+    rivals::{Rivals, Wanted},
     rpc::{CALL_TIME, MAX_RESPONSE_BYTES, encode_call},
     trail::{Fit, Trail},
     wire::{Notice, Notification, Page, RpcError, Subscribe},
@@ -46,8 +47,6 @@ struct Connection {
     stale_notices: u32,
     /// Whether it has given a page. From then on, an honest node says if it changes its branch.
     has_delivered: bool,
-    /// Received and not yet delivered.
-    page: Option<Page>,
 }
 
 /// Where a subscription stands: its next index, and its first fragment that is not known to be final.
@@ -81,6 +80,9 @@ struct Reader {
     /// The nodes, the one in use first.
     nodes: Vec<(usize, Rpc)>,
     connection: Option<Connection>,
+    /// Received from the node in use, and not yet delivered.
+    page: Option<Page>,
+    rivals: Rivals,
     /// Nodes that have failed since the last sign of life.
     failures: usize,
     connect_at: Instant,
@@ -102,6 +104,8 @@ impl Reader {
             level,
             trail: Trail::new(from),
             connection: None,
+            page: None,
+            rivals: Rivals::new(),
             failures: 0,
             connect_at: now,
             audit_at: now,
@@ -119,7 +123,7 @@ impl Reader {
             }
             self.seek_second_opinion();
             let (place, node) = self.nodes[0].clone();
-            if let Err(error) = self.step(&node).await {
+            if let Err(error) = self.raced_step(place, &node).await {
                 self.client.leave(place);
                 self.turn_by(1);
                 self.failures += 1;
@@ -131,10 +135,32 @@ impl Reader {
         }
     }
 
+    /// A step that ends early if another node proves more.
+    async fn raced_step(&mut self, place: usize, node: &Rpc) -> Result<(), Error> {
+        let open = self.trail.first_open().map(|open| open.first_index);
+        let (began, wanted) = (Instant::now(), Wanted { index: self.trail.next(), level: self.level, open });
+        let race = self.rivals.race(self.client.clone(), place, wanted);
+        tokio::select! {
+            biased;
+            stepped = self.step(node) => return stepped.inspect(|()| self.rivals.kept_up(began.elapsed())),
+            lead = race => {
+                self.rivals.overtaken(&lead);
+                self.turn_by(self.nodes.iter().position(|(place, _)| *place == lead.place).unwrap_or(0));
+                self.page = lead.page.filter(|_| self.trail.next() == wanted.index);
+            }
+        }
+        Ok(())
+    }
+
+    fn disconnect(&mut self) {
+        (self.connection, self.page) = (None, None);
+    }
+
     /// Moves to a later node, which is audited at once, since the last one may have hidden the final log.
     fn turn_by(&mut self, nodes: usize) {
         self.nodes.rotate_left(nodes);
-        (self.connection, self.audit_at) = (None, Instant::now());
+        self.disconnect();
+        self.audit_at = Instant::now();
     }
 
     /// A node that says that all is quiet may be cut off, or lie. Another gets its turn if it can prove that.
@@ -167,23 +193,23 @@ impl Reader {
                 other => other,
             };
         }
+        if self.page.is_some() {
+            return self.take_page(node).await;
+        }
         let Some(connection) = &mut self.connection else {
             sleep_until(self.connect_at).await;
             let subscribe = Subscribe { index: self.trail.next(), level: self.level };
             let socket =
                 timeout(CALL_TIME, connect(node, subscribe)).await.map_err(|error| node.no_answer(error))??;
-            self.connection = Some(Connection { socket, stale_notices: 0, has_delivered: false, page: None });
+            self.connection = Some(Connection { socket, stale_notices: 0, has_delivered: false });
             return Ok(());
         };
-        if connection.page.is_some() {
-            return self.take_page(node).await;
-        }
         let message = node.allowance.spend(connection.socket.next()).await.ok_or_else(|| node.too_slow())?;
         let message = message.ok_or_else(|| node.no_answer("it has closed the connection"))?;
         let Message::Text(text) = message.map_err(|error| node.no_answer(error))? else { return Ok(()) };
         let incoming: Incoming = serde_json::from_str(&text).map_err(|error| node.no_answer(error))?;
         match incoming.params.map(|notification| notification.result).or(incoming.error.map(Notice::Error)) {
-            Some(Notice::Page(page)) => connection.page = Some(page),
+            Some(Notice::Page(page)) => self.page = Some(page),
             Some(Notice::Rewind(_)) => return self.part(node),
             Some(Notice::Idle { ready: true, .. }) => (connection.stale_notices, self.failures) = (0, 0),
             Some(Notice::Idle { ready: false, .. }) => connection.stale_notices += 1,
@@ -201,7 +227,7 @@ impl Reader {
             && self.client.is_outrun(node, first).await?
         {
             self.trail.rewind();
-            self.connection = None;
+            self.disconnect();
         }
         Ok(())
     }
@@ -210,13 +236,14 @@ impl Reader {
         let next = self.trail.next();
         while self.client.audit(node, &mut self.trail, final_length).await? {}
         if self.trail.next() != next {
-            self.connection = None;
+            self.disconnect();
         }
         Ok(())
     }
 
     async fn take_page(&mut self, node: &Rpc) -> Result<(), Error> {
-        let Some(Connection { page: Some(page), has_delivered, .. }) = &self.connection else { return Ok(()) };
+        let Some(page) = &self.page else { return Ok(()) };
+        let has_delivered = self.connection.as_ref().is_some_and(|connection| connection.has_delivered);
         page.answers(self.trail.next(), self.level)?;
         self.client.verify(page).await?;
         let is_final = page.level() >= Level::Final;
@@ -239,9 +266,9 @@ impl Reader {
         }
         self.trail.extend(page);
         if let Some(connection) = &mut self.connection {
-            (connection.page, connection.stale_notices, connection.has_delivered) = (None, 0, true);
+            (connection.stale_notices, connection.has_delivered) = (0, true);
         }
-        (self.failures, self.apart_since) = (0, None);
+        (self.page, self.failures, self.apart_since) = (None, 0, None);
         Ok(())
     }
 

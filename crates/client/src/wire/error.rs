@@ -1,7 +1,7 @@
 //! The errors that a node answers with.
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::Refusal;
+use tidewater_rules::{Refusal, SLOT_MS};
 
 /// Why a call failed. In JSON it is one `snake_case` word, for a refusal too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ impl Cause {
 
     fn retry_after_ms(self) -> Option<u64> {
         match self {
+            // It comes into range as the slots pass, which says nothing of the gateway's load.
+            Cause::Refused(Refusal::ExpiryTooFar) => Some(SLOT_MS),
             Cause::Refused(refusal) => refusal.retry_after_ms(),
             Cause::Unknown => Some(0),
             Cause::RateLimited => Some(250),

@@ -1,0 +1,56 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
+
+import type { Clock } from "./clock.js";
+import { Key } from "./crypto.js";
+import { check } from "./errors.js";
+import { type Block, Evidence } from "./formats.js";
+import { reaches } from "./fragment.js";
+import type { Nodes, Patience } from "./nodes.js";
+import { preconfirmation } from "./preconfirmation.js";
+import { LATENESS_MS } from "./recency.js";
+import { SLOT_MS, slotAt } from "./schedule.js";
+import { signTransaction } from "./transaction.js";
+import type { Verifier } from "./verifier.js";
+
+/** How long one proof serves. */
+const FRESH_MS = 60_000;
+
+/**
+ * Tells a fast clock here from a node that replays the past, whose answers are alike. No node can have a new transaction
+ * saved in a slot that is over, so an empty one from a new key shows where the chain is.
+ */
+export class Present {
+  #proved?: { slot: number; at: number };
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly clock: Clock,
+    private readonly verifier: Verifier,
+  ) {}
+
+  /** Whether the running slot shows that no later block is due. False if no node proves a running slot. */
+  async isNear(block: Block, patience: Patience): Promise<boolean> {
+    const { genesis } = this.verifier;
+    const lateMs = genesis.block_ms + LATENESS_MS;
+    // A chain can run ahead of the ledger's time, and then only the block's own tip is a measure.
+    const last = Math.max(slotAt(genesis, block.time_ms + lateMs), block.tip.position.slot + lateMs / SLOT_MS);
+    const age = Date.now() - (this.#proved?.at ?? -Infinity);
+    if (this.#proved && age >= 0 && age < FRESH_MS && this.#proved.slot + age / SLOT_MS <= last) return true;
+    const at = Date.now();
+    const slot = await this.#runningSlot(patience).catch(() => undefined);
+    patience.signal?.throwIfAborted();
+    this.#proved = slot === undefined ? undefined : { slot, at };
+    return slot !== undefined && slot <= last;
+  }
+
+  async #runningSlot(patience: Patience): Promise<number> {
+    const expiry = await this.clock.expiry(patience);
+    const probe = signTransaction(this.verifier.chain, Key.generate(), 0n, expiry, new Uint8Array());
+    return this.nodes.ask(patience, async (peer) => {
+      const evidence = await peer.call("tw_submit", { transaction: bytesToHex(probe.bytes) }, Evidence);
+      const { level, slot } = await peer.verify((verifier) => preconfirmation(verifier, evidence, probe));
+      check(reaches(level, "saved"), "the promise's level is too low");
+      return slot;
+    });
+  }
+}
