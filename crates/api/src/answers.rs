@@ -13,12 +13,12 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
-use tidewater_client::wire::LostTurn;
+use tidewater_client::wire::{Conviction, LostTurn};
 use tidewater_protocol::{Event, Output, Ticket};
-use tidewater_rules::{Backing, Hash, MAX_GATEWAYS, Offence, Promise, Refusal, SignedHeader, merkle::Tree};
+use tidewater_rules::{Backing, Hash, MAX_GATEWAYS, Offence, Promise, Refusal, Schedule, SignedHeader, merkle::Tree};
 use tokio::sync::mpsc;
 
-use crate::{recent::Recent, stream::Stream};
+use crate::{recent::Recent, status::name, stream::Stream};
 
 /// Longer than any refusal tells a client to wait.
 const PRESSURE_MICROS: u64 = 3_000_000;
@@ -91,8 +91,8 @@ pub(crate) struct History {
     pub events: VecDeque<(u64, Event)>,
     /// The last one, which outlasts the events.
     pub lost_turn: Option<LostTurn>,
-    /// By their time in Unix microseconds.
-    pub offences: BTreeMap<u64, Arc<Offence>>,
+    /// By their time in Unix microseconds, each with its offender's name. They outlast the epochs that these come from.
+    pub offences: BTreeMap<u64, (Conviction, String)>,
 }
 
 /// The handle through which a node's runtime answers the API. Its methods never block, and clones share everything.
@@ -172,10 +172,11 @@ impl Answers {
     }
 
     /// Keeps a proof for the status and for `tw_offences`.
-    pub fn offence(&self, offence: Arc<Offence>) {
+    pub fn offence(&self, offence: Arc<Offence>, schedule: &Schedule) {
+        let Ok(offender) = offence.offender(schedule) else { return };
         let offences = &mut self.history.lock().unwrap().offences;
         let after_last = offences.last_key_value().map_or(0, |(time, _)| time + 1);
-        offences.insert(unix_us().max(after_last), offence);
+        offences.insert(unix_us().max(after_last), (Conviction { offender, offence }, name(schedule, offender)));
         if offences.len() > MAX_GATEWAYS {
             offences.pop_first();
         }

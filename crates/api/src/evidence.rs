@@ -64,7 +64,7 @@ impl Peer {
         };
         self.verify(header).await?;
         self.backend.report_header(header);
-        match self.blocking(move |backend| contradiction(backend.log(), &header)).await {
+        match self.read_store(move |log| contradiction(log, &header)).await {
             Some(stored) => self.convict(Arc::new(Offence::ConflictingHeaders(stored, header))).await,
             None => Ok(None),
         }

@@ -7,7 +7,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     middleware::map_response,
     response::{IntoResponse, Response},
-    routing::get,
+    routing::{get, post},
 };
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt};
@@ -21,7 +21,7 @@ use tungstenite::handshake::server::create_response_with_body;
 use crate::{
     buffer::Unfinished,
     jsonrpc::{self, Message},
-    limits::MAX_REQUEST_BYTES,
+    limits::{MAX_CLAIM_BYTES, MAX_REQUEST_BYTES},
     listener::{Peer, detach},
     page,
     quota::{Lease, Resource},
@@ -35,6 +35,7 @@ pub(crate) const JSON: (header::HeaderName, &str) = (header::CONTENT_TYPE, "appl
 pub(crate) fn router() -> Router {
     monitoring()
         .route("/", get(root).post(call).options(preflight))
+        .route("/claim", post(claim).options(preflight))
         .route("/page/{file}", get(page::file))
         .route("/stream", get(open_stream))
         .route("/log", get(read_log))
@@ -86,17 +87,17 @@ async fn root(Extension(peer): Extension<Peer>, request: Request) -> Response {
 }
 
 /// Reads a body, which counts against its client as it arrives.
-async fn read_body(peer: &Peer, body: Body) -> Result<Unfinished, (StatusCode, RpcError)> {
+async fn read_body(peer: &Peer, body: Body, max_bytes: usize) -> Result<Unfinished, (StatusCode, RpcError)> {
     let too_large = || {
-        let error = RpcError::new(Cause::InvalidRequest, "the request is cut short or larger than 1 MiB");
-        (StatusCode::PAYLOAD_TOO_LARGE, error)
+        let why = format!("the request is cut short or larger than {} MiB", max_bytes >> 20);
+        (StatusCode::PAYLOAD_TOO_LARGE, RpcError::new(Cause::InvalidRequest, why))
     };
-    if body.size_hint().lower() > MAX_REQUEST_BYTES as u64 {
+    if body.size_hint().lower() > max_bytes as u64 {
         return Err(too_large());
     }
     let (mut chunks, mut whole) = (body.into_data_stream(), Unfinished::new(&peer.quota));
     while let Some(chunk) = chunks.next().await {
-        let chunk = chunk.ok().filter(|chunk| whole.bytes.len() + chunk.len() <= MAX_REQUEST_BYTES);
+        let chunk = chunk.ok().filter(|chunk| whole.bytes.len() + chunk.len() <= max_bytes);
         if !whole.extend(&chunk.ok_or_else(too_large)?) {
             return Err((StatusCode::TOO_MANY_REQUESTS, Resource::BufferBytes.exhausted()));
         }
@@ -105,10 +106,19 @@ async fn read_body(peer: &Peer, body: Body) -> Result<Unfinished, (StatusCode, R
 }
 
 async fn call(Extension(peer): Extension<Peer>, body: Body) -> Response {
-    let mut messages = match tokio::time::timeout(peer.server.stall, read_body(&peer, body)).await {
+    answer(peer, body, MAX_REQUEST_BYTES, Message::parse).await
+}
+
+/// A final promise has a link for each fragment up to its checkpoint, so a claim may be larger than any other request.
+async fn claim(Extension(peer): Extension<Peer>, body: Body) -> Response {
+    answer(peer, body, MAX_CLAIM_BYTES, Message::parse_claim).await
+}
+
+async fn answer(peer: Peer, body: Body, max_bytes: usize, parse: fn(&Peer, &[u8]) -> Message) -> Response {
+    let mut messages = match tokio::time::timeout(peer.server.stall, read_body(&peer, body, max_bytes)).await {
         Ok(Ok(mut body)) => {
             peer.quota.await_hearing().await;
-            [Message::parse(&peer, &body.finish())]
+            [parse(&peer, &body.finish())]
         }
         Ok(Err((status, error))) => return failure(&peer, status, error),
         Err(_) => {

@@ -172,6 +172,16 @@ impl Message {
         }
     }
 
+    /// Takes one `tw_claim`, and nothing else.
+    pub fn parse_claim(peer: &Peer, bytes: &[u8]) -> Message {
+        if serde_json::from_slice::<Envelope>(bytes).is_ok_and(|call| call.method == "tw_claim") && !is_batch(bytes) {
+            return Message::parse(peer, bytes);
+        }
+        peer.quota.spend_parsing(bytes.len());
+        let error = invalid(Cause::InvalidRequest, "this path takes one call of tw_claim");
+        Message { requests: vec![Request::invalid(peer, error)], batch: false }
+    }
+
     pub fn only_submits(&self) -> bool {
         self.requests.iter().all(|request| matches!(request.work, Work::Call(Call::Submit(_))))
     }

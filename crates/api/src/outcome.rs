@@ -54,10 +54,9 @@ impl Peer {
     async fn search(&self, id: Hash) -> Result<Search, RpcError> {
         let recent = self.answers.recent.clone();
         let (checkpoint, found, answered) = self
-            .blocking(move |backend| {
+            .read_store(move |log| {
                 // In this order, an answer that becomes final meanwhile, and so is forgotten, is found in the log.
                 let answered = recent.answers().find(id);
-                let log = backend.log();
                 let checkpoint = log.checkpoint();
                 let found = match log.find(&id) {
                     Ok(Some(index)) => Ok(index),
@@ -85,7 +84,7 @@ impl Peer {
         match self.await_promise(At { index, level: level.unwrap_or(Level::Saved), timeout_ms: 0 }).await {
             // Only the ledger can back an entry whose block is partly pruned, but the node still has a checkpoint.
             failure @ (Ok(None) | Err(_)) if level == Some(Level::Settled) => {
-                let held = self.blocking(move |backend| backend.log().promise(index, Level::Final)).await;
+                let held = self.read_store(move |log| log.promise(index, Level::Final)).await;
                 held.map(Some).or(failure)
             }
             promise => promise,

@@ -159,8 +159,8 @@ impl Peer {
             if is_recent && !quota.holds_much() { MIN_CHARGE_BYTES as u64 } else { PAGE_ROOM_BYTES }
         };
         let quota = self.quota.clone();
-        let stored = self.blocking(move |backend| match quota.expect_room(room(&quota)) {
-            Ok(()) => stored_page(backend.log(), index, level, max_bytes).map(|page| finish(&quota, page)),
+        let stored = self.read_store(move |log| match quota.expect_room(room(&quota)) {
+            Ok(()) => stored_page(log, index, level, max_bytes).map(|page| finish(&quota, page)),
             Err(error) => Ok(Err(error)),
         });
         let from_ledger = async {
@@ -186,7 +186,7 @@ impl Peer {
         if self.await_lengths(at).await?.at(at.level) <= at.index {
             return Ok(None);
         }
-        match self.blocking(move |backend| backend.log().promise(at.index, at.level.max(Level::Saved))).await {
+        match self.read_store(move |log| log.promise(at.index, at.level.max(Level::Saved))).await {
             Ok(promise) => Ok(Some(promise)),
             Err(ReadError::NotYet) => Ok(None),
             Err(ReadError::NotHeld) => self.ledger_promise(at.index).await,

@@ -3,7 +3,8 @@
 use std::{io, num::NonZero, sync::Arc, thread, time::Duration};
 
 use tidewater_rules::{ChainId, Refusal, Transaction};
-use tokio::sync::Semaphore;
+use tidewater_store::Log;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
     Answers, Backend, Identity, Limits, connections::Connections, gather::Gatherer, listener::Peer, metrics::Metrics,
@@ -13,6 +14,8 @@ use crate::{
 /// Reads that may be on the disk or at the ledger at once. Each can hold a few MiB. Those on the disk also get no more
 /// than a quarter of the cores.
 const READERS: usize = 8;
+/// A read that takes longer waits for the disk, and needs no core.
+const DISK_TIME: Duration = Duration::from_millis(250);
 /// The most threads that check large arrivals of transactions: over a million signatures a second.
 pub(crate) const MAX_CHECKERS: usize = 8;
 
@@ -27,6 +30,8 @@ pub(crate) struct Server {
     pub metrics: Metrics,
     pub stall: Duration,
     ledger_readers: Semaphore,
+    /// Each also needs one of `readers`, until it has waited too long for the disk.
+    disk_readers: Arc<Semaphore>,
     readers: Arc<Semaphore>,
     checkers: Arc<Semaphore>,
 }
@@ -34,6 +39,7 @@ pub(crate) struct Server {
 impl Server {
     pub fn new(identity: Identity, limits: Limits, backend: Arc<dyn Backend>, answers: Answers) -> io::Result<Server> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let readers = (cores / 4).clamp(1, READERS);
         if identity.gateway {
             let (recent, log) = (answers.recent.clone(), backend.log().clone());
             tokio::spawn(async move { recent.follow(&log).await });
@@ -50,7 +56,8 @@ impl Server {
             quotas: Quotas::new(limits),
             metrics: Metrics::default(),
             ledger_readers: Semaphore::new(READERS),
-            readers: Arc::new(Semaphore::new((cores / 4).clamp(1, READERS))),
+            disk_readers: Arc::new(Semaphore::new(readers)),
+            readers: Arc::new(Semaphore::new(readers)),
             checkers: Arc::new(Semaphore::new(cores.min(MAX_CHECKERS))),
         })
     }
@@ -67,7 +74,21 @@ impl Server {
 }
 
 impl Peer {
-    /// Runs work that may touch the disk or take a while, in the client's turn, off the threads that answer submissions.
+    /// Reads the log. What memory cannot serve is read again in a queue of its own, which alone waits for a disk that hangs.
+    pub async fn read_store<T: Send + 'static>(&self, read: impl Fn(&Log) -> T + Send + 'static) -> T {
+        let (found, read) = self.blocking(move |backend| (backend.log().in_memory(&read), read)).await;
+        if let Some(found) = found {
+            return found;
+        }
+        let _turn = self.quota.disk_turn().await;
+        let place = self.disk_readers.clone().acquire_owned().await;
+        let (core, log) = (self.readers.clone().acquire_owned().await, self.backend.log().clone());
+        let (done, ended) = oneshot::channel::<()>();
+        tokio::spawn(async move { drop((tokio::time::timeout(DISK_TIME, ended).await, core)) });
+        run_aside(move || (read(&log), place, done).0).await
+    }
+
+    /// Runs work that may take a while, in the client's turn, off the threads that answer submissions.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(&dyn Backend) -> T + Send + 'static) -> T {
         let _turn = self.quota.turn().await;
         self.blocking_in_turn(work).await
@@ -91,7 +112,11 @@ impl Peer {
 
 async fn run_limited<T: Send + 'static>(limit: &Arc<Semaphore>, work: impl FnOnce() -> T + Send + 'static) -> T {
     let permit = limit.clone().acquire_owned().await;
-    match tokio::task::spawn_blocking(move || (work(), permit).0).await {
+    run_aside(move || (work(), permit).0).await
+}
+
+async fn run_aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop this task too.

@@ -14,7 +14,7 @@ const MAX_SLOTS: u64 = 256;
 const DUTY_HORIZON: u64 = 1024;
 const SIGN_OFF_AGE_MS: u64 = 60_000;
 
-fn name(schedule: &Schedule, id: GatewayId) -> String {
+pub(crate) fn name(schedule: &Schedule, id: GatewayId) -> String {
     schedule.member(id).map_or_else(|| id.to_string(), |member| member.name.clone())
 }
 
@@ -39,10 +39,8 @@ impl Server {
             event["unix_ms"] = unix_ms.into();
             event
         });
-        let offences = offences.into_iter().filter_map(|(unix_us, offence)| {
-            let offender = offence.offender(&schedule).ok()?;
-            Some(KnownOffence { offender, name: name(&schedule, offender), unix_us })
-        });
+        let offences =
+            offences.into_iter().map(|(unix_us, (held, name))| KnownOffence { offender: held.offender, name, unix_us });
         let lengths = self.lengths();
         let peers = self.backend.peers(&node);
         Status {
@@ -95,11 +93,7 @@ impl Server {
     }
 
     pub fn convictions(&self) -> Vec<Conviction> {
-        let (schedule, offences) = (self.backend.schedule(), self.answers.history.lock().unwrap().offences.clone());
-        let convict = |offence: Arc<tidewater_rules::Offence>| {
-            Some(Conviction { offender: offence.offender(&schedule).ok()?, offence })
-        };
-        offences.into_values().filter_map(convict).collect()
+        self.answers.history.lock().unwrap().offences.values().map(|(held, _)| held.clone()).collect()
     }
 
     fn is_in_first_epoch(&self, slot: Slot) -> bool {

@@ -117,7 +117,7 @@ impl Audience for ApiAndLedger {
     }
 
     fn offence(&self, offence: Arc<Offence>) {
-        self.answers.offence(offence.clone());
+        self.answers.offence(offence.clone(), &self.settler.schedule());
         self.settler.report(offence);
     }
 

@@ -1,6 +1,12 @@
 //! One reader's access to rows and items, wherever they are: in memory, in an index or in a segment.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use tidewater_rules::{Certificate, Fragment, Header, Record, Recovered, Segment, VALIDITY_SLOTS};
 
@@ -47,6 +53,8 @@ pub struct Cursor {
     pub saved: Point,
     pub finalized: Point,
     pub settled: Point,
+    /// If there is one, the cursor sets it and fails rather than read from the disk.
+    pub missed: Option<Arc<AtomicBool>>,
     index: Option<Index>,
     /// The last page read, and the number of its first row.
     page: (u64, Vec<Row>),
@@ -69,6 +77,7 @@ impl Cursor {
             saved: view.saved,
             finalized: view.finalized,
             settled: view.settled,
+            missed: None,
             index: None,
             page: (0, Vec::new()),
             reader: Reader::default(),
@@ -80,7 +89,14 @@ impl Cursor {
         self.journal.state.lock().view.generation == self.generation
     }
 
+    pub fn may_wait(&self) -> Result<(), Fault> {
+        let Some(missed) = &self.missed else { return Ok(()) };
+        missed.store(true, Relaxed);
+        Err(Fault::NotYet)
+    }
+
     pub fn index(&mut self, span: &Arc<Span>) -> Result<&Index, Fault> {
+        self.may_wait()?;
         if self.index.as_ref().is_none_or(|index| index.span.segment != span.segment) {
             let name = self.journal.state.lock().segments.get(&span.segment).copied().ok_or(Fault::Missing)?;
             self.index = Index::open(&self.journal.folder, name, span.clone())?;
@@ -158,6 +174,7 @@ impl Cursor {
             }
             *state.segments.get(&address.segment).ok_or(Fault::Missing)?
         };
+        self.may_wait()?;
         let frame = readable(self.reader.frame(&self.journal.folder, name, address.offset))?;
         if let Some(item) = frame.and_then(|frame| frame.item()) {
             return Ok(item);

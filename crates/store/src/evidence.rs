@@ -1,6 +1,6 @@
 //! Promises, and the ledger blocks that back the settled ones.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tidewater_rules::{Backing, Header, Level, Promise, SignedBlock, merkle::Tree};
 
@@ -14,6 +14,8 @@ use crate::{
 
 const MAX_WAITING_BLOCKS: usize = 4096;
 const CACHED_TREES: usize = 2;
+/// Building a tree takes longer only if it waits for the disk.
+const TREE_TIME: Duration = Duration::from_millis(20);
 
 impl Log {
     /// Evidence for an entry at `level` or better, with as few links as the log allows.
@@ -134,7 +136,10 @@ fn block_backing(cursor: &mut Cursor, number: u64) -> Result<Backing, Fault> {
     let first = row.end.checked_sub(row.count.into()).ok_or(Fault::Missing)?;
     let journal = cursor.journal.clone();
     // Held while a tree is built, because a new block wakes all who wait for it at once.
-    let mut trees = journal.block_trees.lock();
+    let mut trees = match journal.block_trees.try_lock_for(TREE_TIME) {
+        Some(trees) => trees,
+        None => cursor.may_wait().map(|()| journal.block_trees.lock())?,
+    };
     let tree = match trees.iter().find(|(height, _)| *height == block.value.height) {
         Some((_, tree)) => tree.clone(),
         None => {

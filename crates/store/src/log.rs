@@ -1,6 +1,12 @@
 //! The readers' view of the log.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use tidewater_rules::{Certificate, Fragment, Hash, Header, Level, Position, Segment, Slot};
 use tokio::sync::watch;
@@ -21,17 +27,27 @@ const CHECKPOINT_BYTES: u64 = 2_500;
 #[derive(Clone)]
 pub struct Log {
     pub(crate) journal: Arc<Journal>,
+    /// See [`Cursor::missed`].
+    missed: Option<Arc<AtomicBool>>,
 }
 
 impl Log {
     pub(crate) fn new(journal: Arc<Journal>) -> Log {
-        Log { journal }
+        Log { journal, missed: None }
+    }
+
+    /// Runs `read` on a log that never waits for the disk. `None` if it has asked for anything that is only there.
+    pub fn in_memory<T>(&self, read: impl FnOnce(&Log) -> T) -> Option<T> {
+        let missed = Arc::new(AtomicBool::new(false));
+        let outcome = read(&Log { journal: self.journal.clone(), missed: Some(missed.clone()) });
+        (!missed.load(Relaxed)).then_some(outcome)
     }
 
     /// Runs a read again if the chain was replaced under it.
     pub(crate) fn reading<T>(&self, read: impl Fn(&mut Cursor) -> Result<T, Fault>) -> Result<T, ReadError> {
         loop {
             let mut cursor = Cursor::new(&self.journal);
+            cursor.missed = self.missed.clone();
             let outcome = read(&mut cursor);
             if cursor.is_current() {
                 return Ok(outcome?);

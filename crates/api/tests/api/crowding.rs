@@ -24,14 +24,14 @@ use crate::{
 
 const MIB: usize = 1 << 20;
 
-async fn buffer_bytes(node: &Node) -> usize {
+async fn gauge(node: &Node, name: &str) -> usize {
     let metrics = http(node, "GET /metrics", b"").await;
-    metrics.lines().find_map(|line| line.strip_prefix("tidewater_api_buffer_bytes ")).unwrap().parse().unwrap()
+    metrics.lines().find_map(|line| line.strip_prefix(&format!("tidewater_api_{name} "))).unwrap().parse().unwrap()
 }
 
-async fn await_buffer_bytes(node: &Node, at_least: usize) {
+pub async fn await_gauge(node: &Node, name: &str, at_least: usize) {
     soon(async {
-        while buffer_bytes(node).await < at_least {
+        while gauge(node, name).await < at_least {
             sleep(Duration::from_millis(20)).await;
         }
     })
@@ -62,7 +62,7 @@ async fn unfinished_websocket_messages_are_counted_and_leave_room_for_others() {
     for count in 1..=4 {
         held.push(raw::websocket(&node, 2).await);
         held[count - 1].write_all(unfinished).await.unwrap();
-        await_buffer_bytes(&node, count * MIB).await;
+        await_gauge(&node, "buffer_bytes", count * MIB).await;
     }
     let mut refused = raw::websocket(&node, 2).await;
     refused.write_all(unfinished).await.unwrap();
@@ -108,8 +108,8 @@ async fn a_body_counts_for_what_has_arrived_and_not_for_what_it_claims() {
     let mut socket = raw::connect(&node, 2).await;
     let head = format!("POST / HTTP/1.1\r\nHost: test\r\nContent-Length: {MIB}\r\n\r\n");
     socket.write_all(&[head.as_bytes(), &[b' '; 50_000]].concat()).await.unwrap();
-    await_buffer_bytes(&node, 50_000).await;
-    assert!(buffer_bytes(&node).await <= 100_000);
+    await_gauge(&node, "buffer_bytes", 50_000).await;
+    assert!(gauge(&node, "buffer_bytes").await <= 100_000);
 }
 
 #[tokio::test]
@@ -123,7 +123,7 @@ async fn unread_refusals_and_errors_are_counted() {
             false => (raw::stream(&node, 1).await, raw::submission(0, &[]).repeat(10_000)),
         };
         let deaf = tokio::spawn(async move { while socket.write_all(&requests).await.is_ok() {} });
-        await_buffer_bytes(&node, 100_000).await;
+        await_gauge(&node, "buffer_bytes", 100_000).await;
         deaf.abort();
         await_metrics(&node, &["buffer_bytes 0"]).await;
     }

@@ -5,14 +5,15 @@ use std::{io::ErrorKind, sync::Arc, time::Duration};
 use serde_json::{Value, json};
 use tidewater_api::Limits;
 use tidewater_client::{
-    Client, Error, Fate, Preconfirmation, stream, unix_ms,
+    Client, Error, Fate, Preconfirmation, Update, stream, unix_ms,
     wire::{Finding, Hex, Submit},
 };
 use tidewater_inbox::{Action, Request};
 use tidewater_rules::{Backing, Genesis, Level, Promise, Refusal, SLOT_MS, Slot, Transaction};
-use tokio::{net::TcpListener, time::timeout};
+use tokio::{io::AsyncWriteExt, net::TcpListener, time::timeout};
 
 use crate::{
+    calls::http,
     node::{Conduct, Node, client},
     world::{World, gateway_key, genesis, open_store, user},
 };
@@ -151,4 +152,47 @@ async fn a_stream_gives_up_on_a_node_that_never_answers_its_handshake() {
     let url = format!("http://{}", silent.local_addr().unwrap());
     let opened = timeout(Duration::from_secs(60), stream::connect(&url, false)).await.expect("it waits for ever");
     assert_eq!(opened.err().map(|error| error.kind()), Some(ErrorKind::TimedOut));
+}
+
+#[tokio::test]
+async fn a_lookup_does_not_give_the_lost_promise_of_a_node_that_is_cut_off() {
+    // The winner takes its index, leaves it vacant, or orders it again.
+    for (others, is_ordered_again) in [(1, false), (0, false), (1, true)] {
+        let [behind, world] = [World::new(), World::new()];
+        let [_, sent] =
+            [&behind, &world].map(|world| (world.save(&world.transactions(1, 0)), world.transactions(1, 0)).1);
+        behind.save(&sent);
+        world.save_in(Slot(2), &world.transactions(others, 0));
+        world.finalize();
+        if is_ordered_again {
+            world.save(&sent);
+        }
+        let (cut_off, sound) = (Node::start(&behind), Node::start(&world));
+        let (id, both) = (sent[0].id(), client(&[&cut_off, &sound]));
+        assert_eq!(client(&[&cut_off]).lookup(id).await.unwrap().unwrap().index, 1);
+        assert_eq!(both.lookup(id).await.unwrap().map(|promise| promise.index), is_ordered_again.then_some(2));
+        assert_eq!(matches!(both.progress(id).await.unwrap().finding, Finding::Ordered { .. }), is_ordered_again);
+    }
+}
+
+#[tokio::test]
+async fn a_subscription_overtakes_a_node_that_trickles_before_it_gives_up_on_it() {
+    let world = World::new();
+    world.save(&world.transactions(1, 0));
+    let (listener, sound) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Node::start(&world));
+    let trickling = format!("http://{}", listener.local_addr().unwrap());
+    let client = Client::new(genesis(), [&trickling, &sound.url]).unwrap();
+    let trickle = async {
+        let mut socket = tokio_tungstenite::accept_async(listener.accept().await.unwrap().0).await.unwrap();
+        socket.get_mut().write_all(&[0x81, 126, 0xff, 0xff]).await.unwrap();
+        while socket.get_mut().write_all(b" ").await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        std::future::pending().await
+    };
+    let mut subscription = client.subscribe(0, Level::Saved);
+    let update = tokio::select! { update = subscription.next() => update, () = trickle => unreachable!() };
+    assert!(matches!(update, Ok(Update::Entries(entries)) if entries.len() == 1));
+    let metrics = http(&sound, "GET /metrics", b"").await;
+    assert!(!metrics.contains("tw_subscribe"), "the page came only after it had left the other node");
 }

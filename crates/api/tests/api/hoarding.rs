@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     calls::submit,
-    crowding::patient,
+    crowding::{await_gauge, patient},
     damage::call,
     limits::await_metrics,
     node::Node,
@@ -102,6 +102,7 @@ async fn waiting_calls_leave_room_for_small_requests() {
         held.push(send(&node, host, &json!(vec![waiting(); 1_000])).await);
     }
     await_calls(&node, 6_000).await;
+    await_gauge(&node, "in_flight_bytes", 4 * MIB - 4096).await;
     assert_small_requests_pass(&node, &world).await;
 }
 
@@ -115,7 +116,12 @@ async fn answers_that_a_batch_keeps_leave_room_for_promises() {
     for _ in 0..60 {
         held.push(send(&node, 1, &batch).await);
     }
-    await_calls(&node, 6_000).await;
+    await_metrics(&node, &["in_flight 6000"]).await;
+    await_gauge(&node, "buffer_bytes", MIB / 2 - 4096).await;
+    // The node is full: it keeps no more answers for that client.
+    let brief = call("tw_lengths", json!([1u64 << 40, "final", 1]));
+    let answers = ask(&node, 1, &json!([vec![call("tw_status", json!([])); 20], vec![brief]].concat())).await;
+    assert!(answers[19]["error"]["message"].as_str().is_some_and(|why| why.ends_with("buffer_bytes")), "{answers}");
     assert_small_requests_pass(&node, &world).await;
 }
 

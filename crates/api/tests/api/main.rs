@@ -12,6 +12,7 @@ mod limits;
 mod losses;
 mod node;
 mod outcomes;
+mod proofs;
 mod raw;
 mod reading;
 mod streaming;

@@ -142,7 +142,7 @@ impl Backend for StandIn {
 
     fn report_offence(&self, offence: Arc<Offence>) {
         if self.world.apply(Request::Report { offence: offence.clone(), reporter: gateway_key(0).public() }).is_ok() {
-            self.answers.offence(offence);
+            self.answers.offence(offence, &self.world.schedule());
         }
     }
 

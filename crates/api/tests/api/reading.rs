@@ -2,19 +2,22 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use tidewater_api::Limits;
 use tidewater_client::{Client, Subscription, Update};
-use tidewater_rules::{Hash, Level, Record, Slot, Transaction, VoteKind};
-
+use tidewater_faultdisk::FaultDisk;
+use tidewater_rules::{Hash, Level, Promise, Record, Slot, Transaction, VoteKind};
+use tidewater_store::{Options, Owner, Store, Writer};
 use tokio::time::timeout;
 
 use crate::{
     calls::Socket,
     damage::call,
+    limits::await_metrics,
     node::{Node, client},
-    world::{World, open_store},
+    world::{World, gateway_key, open_store},
 };
 
 async fn read_all(client: &Client, mut from: u64, level: Level) -> Vec<Hash> {
@@ -265,4 +268,33 @@ async fn a_node_on_the_losing_branch_cannot_rewind_a_subscriber() {
     drop(doomed);
     world.save(&world.transactions(3, 0));
     assert!(catch_up(&mut subscription, 0, &mut seen, &world).await.is_empty());
+}
+
+#[tokio::test]
+async fn what_memory_holds_is_served_while_reads_of_old_entries_hang_on_the_disk() {
+    let (world, disk, folder) = (World::new(), FaultDisk::new(), tempfile::tempdir().unwrap());
+    let owner = Owner { chain: world.chain, key: gateway_key(0).public() };
+    let open = || Store::open(folder.path(), &owner, Options::default(), disk.clone()).unwrap();
+    let save_one = |writer: &Writer| {
+        let (fragment, receipts) = world.save(&world.transactions(1, 0));
+        [Record::Fragment(fragment), Record::Certificate(receipts)]
+            .into_iter()
+            .for_each(|record| writer.append(record));
+    };
+    save_one(&open().0);
+    let (writer, log, _) = open();
+    save_one(&writer);
+    let node = Node::with(&world, log, Limits { trusted: Vec::new(), ..Limits::default() });
+    let rpc = node.rpc();
+    let promise = |index: u64| rpc.call_within::<Promise>("tw_promise", json!([index]), Duration::from_secs(60));
+    disk.set_hung(true);
+    let mut old = Box::pin(join_all((0..16).map(|_| promise(0))));
+    let newest = async {
+        await_metrics(&node, &["in_flight 16"]).await;
+        (promise(1).await.is_ok(), rpc.read(1, Level::Saved).await.is_ok_and(|page| page.is_some()))
+    };
+    let served = tokio::select! { served = newest => Some(served), _ = &mut old => None };
+    disk.set_hung(false);
+    assert_eq!(served, Some((true, true)));
+    assert!(old.await.iter().all(Result::is_ok));
 }

@@ -165,3 +165,12 @@ async fn a_wait_whose_position_is_taken_blames_nobody() {
         tokio::join!(rpc.call_within::<Promise>("tw_submit", submit, AMPLE), takeover).0.unwrap_err().to_string();
     assert!(said.contains("taken its position") && !said.contains("leader"), "{said}");
 }
+
+#[tokio::test]
+async fn an_expiry_that_is_too_far_ahead_is_worth_another_try() {
+    let world = World::new();
+    let node = Node::start(&world).acting(Conduct::Refusing(Refusal::ExpiryTooFar));
+    let call = crate::calls::submit(&world.transactions(1, 0)[0]).to_string();
+    let answer = crate::calls::http(&node, "POST /", call.as_bytes()).await;
+    assert!(answer.contains(r#"{"cause":"expiry_too_far","retry_after_ms":2000}"#), "{answer}");
+}

@@ -1,0 +1,96 @@
+use std::net::IpAddr;
+
+use tidewater_rules::Level;
+
+use super::*;
+use crate::Limits;
+
+#[test]
+fn one_client_cannot_use_up_another_and_leases_come_back() {
+    let quotas = Quotas::new(Limits { connections: 3, client_connections: 2, ..Limits::default() });
+    let connect = |address: &str| quotas.of(address.parse().unwrap()).lease(Resource::Connections, 1);
+    let first = [connect("2001:db8::1").unwrap(), connect("2001:db8::2").unwrap()];
+    assert!(connect("2001:db8::3").is_err(), "one /64 is one client");
+    let second = connect("192.0.2.1").unwrap();
+    assert!(connect("::ffff:127.0.0.1").is_err(), "the totals bind trusted clients too");
+    drop((first, second));
+    assert_eq!(quotas.used(Resource::Connections), 0);
+    assert_eq!([(); 3].map(|()| connect("::ffff:127.0.0.1")).iter().flatten().count(), 3);
+}
+
+#[test]
+fn watchers_pause_for_longer_the_more_there_are_and_most_for_their_own_clients() {
+    let quotas = Quotas::new(Limits::default());
+    let [greedy, modest] = ["192.0.2.1", "192.0.2.2"].map(|address| quotas.of(address.parse().unwrap()));
+    let (many, one) = ((0..999).map(|_| greedy.watch(1)).collect::<Vec<_>>(), modest.watch(1));
+    assert_eq!([&many[0], &one].map(|watcher| watcher.pause_time().as_millis()), [249, 50]);
+    drop(many);
+    assert_eq!(one.pause_time().as_millis(), 0);
+}
+
+#[tokio::test]
+async fn clients_read_one_at_a_time_and_within_the_public_rate() {
+    use futures_util::FutureExt;
+    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });
+    let [first, second, own] = ["192.0.2.1", "192.0.2.2", "::1"].map(|address| quotas.of(address.parse().unwrap()));
+    let may_read = || [&first, &second, &own].map(|quota| quota.turn().now_or_never().is_some());
+    let turns = (first.turn().await, own.turn().await);
+    assert_eq!(may_read(), [false, true, true]);
+    drop(turns);
+    first.spend_read(1_000_000);
+    assert_eq!(may_read(), [false, false, true]);
+}
+
+#[test]
+fn only_trusted_proxies_are_believed_about_their_clients() {
+    let quotas = Quotas::new(Limits::default());
+    let of = |address: &str| quotas.of(address.parse().unwrap());
+    let cases: [(&str, &[&str], &str); 7] = [
+        ("127.0.0.1", &[], "127.0.0.1"),
+        ("127.0.0.1", &["unknown"], "127.0.0.1"),
+        ("127.0.0.1", &["192.0.2.9, 127.0.0.1, 192.0.2.1"], "192.0.2.1"),
+        ("127.0.0.1", &["192.0.2.9", "192.0.2.1:5000", "::1"], "192.0.2.1"),
+        ("::1", &["2001:db8::1"], "2001:db8::2"),
+        ("::1", &["[2001:db9::2]"], "2001:db9::2"),
+        ("192.0.2.1", &["127.0.0.1"], "192.0.2.1"),
+    ];
+    for (caller, values, client) in cases {
+        assert!(Arc::ptr_eq(&quotas.behind(&of(caller), values.iter().copied()), &of(client)), "{values:?}");
+    }
+}
+
+#[test]
+fn bulk_leaves_room_for_small_things() {
+    let quota = Quotas::new(Limits { buffer_bytes: 4 << 20, ..Limits::default() }).of([127, 0, 0, 1].into());
+    let bulk = [(); 4].map(|()| quota.lease(Resource::BufferBytes, 1 << 20));
+    assert_eq!(bulk.iter().flatten().count(), 3);
+    assert!(quota.lease(Resource::BufferBytes, 2_000).is_ok());
+}
+
+#[test]
+fn a_client_in_debt_is_remembered_and_idle_ones_are_not() {
+    let quotas = Quotas::new(Limits { client_read_bytes_per_s: 10, ..Limits::default() });
+    let debtor: IpAddr = "192.0.2.1".parse().unwrap();
+    quotas.of(debtor).reads.spend(10_000);
+    (0..10_000u32).for_each(|n| drop(quotas.of(IpAddr::from((10 << 24 | n).to_be_bytes()))));
+    assert!(quotas.table.lock().unwrap().by_address.len() < 2_000);
+    let error = quotas.of(debtor).reads.admit(1, "rate").unwrap_err();
+    assert!(error.data.retry_after_ms > Some(900_000));
+}
+
+#[test]
+fn submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call() {
+    let quotas = Quotas::new(Limits::default());
+    let lease = |host: u32| Lease::new(&quotas.of(IpAddr::from((10 << 24 | host).to_be_bytes())));
+    let fill = |host| {
+        let mut lease = lease(host);
+        (0..100).for_each(|_| _ = lease.hold_submission(3_500, Level::Settled));
+        lease
+    };
+    let _crowd = Vec::from_iter((0..600).map(fill));
+    assert!(quotas.used(Resource::InFlightBytes) > 112 << 20);
+    assert!(lease(0).hold_submission(3_500, Level::Settled).is_err());
+    lease(1_000).hold_submission(3_500, Level::Settled).unwrap();
+    lease(1_000).hold_submission(265_000, Level::Saved).unwrap();
+    lease(1_000).hold_waiting(3_500).unwrap();
+}

@@ -1,0 +1,64 @@
+//! Proofs and claims that outlast their epoch, or outgrow a request.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewater_inbox::Fate;
+use tidewater_rules::{Backing, Promise, Slot, VoteKind};
+
+use crate::{
+    calls::http,
+    damage::call,
+    node::{Node, client},
+    world::World,
+};
+
+#[tokio::test]
+async fn a_proof_is_listed_after_the_node_has_forgotten_its_epoch() {
+    let (world, sent) = (World::new(), World::new().transactions(2, 0));
+    let fragment = *world.fragment(&world.tip(), Slot(1), &sent[..1]).header();
+    world.save(&sent[1..]);
+    let node = Node::start(&world);
+    let client = client(&[&node]);
+    let promise = Promise { id: sent[0].id(), index: 0, fragment, path: Vec::new(), backing: Backing::None };
+    let offender = client.report(&promise).await.unwrap().unwrap().offender;
+    world.leave_genesis_epoch();
+    assert_eq!(Vec::from_iter(client.offences().await.unwrap().iter().map(|held| held.offender)), [offender]);
+    let names = Vec::from_iter(client.status().await.unwrap().offences.into_iter().map(|held| held.name));
+    assert_eq!(names, [format!("gateway-{offender}")]);
+}
+
+#[tokio::test]
+async fn a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved() {
+    let (world, sent) = (World::new(), World::new().transactions(2, 0));
+    let fragment = *world.fragment(&world.tip(), Slot(1), &sent[..1]).header();
+    let next = |parent: &_| Some(*world.fragment(std::ops::Deref::deref(parent), Slot(1), &[]).header());
+    let mut later = Vec::from_iter(std::iter::successors(Some(fragment), next).skip(1).take(5_000));
+    let certificate = world.certify(VoteKind::Checkpoint, &later.pop().unwrap());
+    let backing = Backing::Certificate { links: later.iter().map(|link| link.header).collect(), certificate };
+    let promise = Promise { id: sent[0].id(), index: 0, fragment, path: Vec::new(), backing };
+    assert!(serde_json::to_vec(&promise).unwrap().len() > 1 << 20);
+    world.save(&sent[1..]);
+    world.save_in(Slot(2), &[]);
+    world.settle();
+
+    let node = Node::start(&world);
+    let client = client(&[&node]);
+    let blocks = async {
+        while world.claims() == 0 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        world.settle();
+        world.save_in(Slot(5), &[]);
+        (0..3).for_each(|_| drop(world.settle()));
+        std::future::pending().await
+    };
+    tokio::select! { claimed = client.claim(&promise, &sent[0]) => assert!(claimed.is_ok(), "{claimed:?}"), () = blocks => {} }
+    let saved_rate = world.schedule().genesis().stake / 100;
+    let fate = client.fate(&promise).await.unwrap();
+    assert!(matches!(fate, Fate::Paid { amount, .. } if amount == saved_rate), "{fate:?}");
+
+    let other = http(&node, "POST /claim", call("tw_status", json!([])).to_string().as_bytes()).await;
+    let other: Value = serde_json::from_str(other.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert_eq!(other["error"]["data"]["cause"], "invalid_request");
+}
