@@ -25,3 +25,5 @@ A promise with many signatures can be a few KiB larger than the share that it ke
 refused before the buffers were full. With batches under 8 KiB it was seen to fail there.
 
 The case passes with and without `--control`, and with 27 addresses of 42 connections: 24 of 24 got a promise each time.
+
+That form no longer proved that the node was full. It now waits until the buffers stand at their half, and sees one more kept answer refused, before it sends the small requests. I saw it fail with kept answers counted like any other.

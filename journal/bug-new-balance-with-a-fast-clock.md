@@ -17,3 +17,5 @@ that from a fast clock of its own: both give the same answers. `query` says `sta
 block needs a second node" also tell the true time, and its assertions are unchanged.
 
 **Case.** `cases/balance-throws-with-one-fast-clock` passes, with and without `--control`, in one run of each.
+
+**Later.** That cost was a wrong answer, and the client could tell after all: [it has a transaction saved](bug-e33-old-evidence.md), and no longer asks for the node's clock.

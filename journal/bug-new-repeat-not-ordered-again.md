@@ -10,7 +10,7 @@ lost that fragment. B had its other lost transaction ordered again, and this one
 **Fix.** If the fragment is not final, the transaction joins the outbox as saved in it. Repeats cost their sender nothing, so the outbox keeps one copy
 for them all.
 
-**What stays.** The finder read that a restarted gateway does not resend the lost transactions that it has promised. I did not try that or change it.
+The finder also read that [a restarted gateway does not resend](bug-new-restart-forgets-lost-transactions.md) the lost transactions that it has promised.
 
 **Cost.** A repeat's bytes are held until its fragment is final.
 

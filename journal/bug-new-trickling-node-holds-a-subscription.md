@@ -11,8 +11,12 @@ whether or not there was a page to send, and no other node is asked during a tur
 
 **An idea that I dropped.** Resetting the time whenever another node answers "nothing new" would let one withholding node starve a reader on a slow line.
 
-**What stays.** A trickling node still delays an entry by up to 15 s (12.7 s in the case), and by longer if it proves an entry that no other node has
-delivered. By reading, the Rust client's time for a trickling node also grows while all its other nodes are down; I did not test or change that.
+**The last 15 s.** A trickling node still delayed an entry by up to 15 s (12.7 s in the case), in Rust too, since neither client asked anybody else during a step. Both now race:
+after 1.5 s (2 s in Rust) they ask one more node each second, and take the page of whichever delivers first, or move to one that proves a fragment final.
+Leaving the slow node on another's proof alone would never finish a page on a slow line, and so would dropping the winner's page and fetching it again.
+Two pages at once halve a slow line, so the head start grows to one and a half times a step that a rival could not beat, up to 15 s.
+
+The tests are "a node that trickles is overtaken, however much time it has left" and `api::a_subscription_overtakes_a_node_that_trickles_before_it_gives_up_on_it`. I saw both fail without the race.
 
 **Cost.** One more call in a turn that follows a slow one. On a line too slow for one promise in 15 s, the time grows only if every node times out.
 
