@@ -7,8 +7,14 @@
 //! queue: one prompt link clears it, so no slow or lying peer can make it look full. Most links must also report about
 //! the same delay, which peers that are all short of processor time do not. What arrives meanwhile is the line's
 //! rate, whatever was offered. The rate is raised again for as long as it is used up and no queue shows.
+//! Links that get longer look the same at first, and [`Distance`] takes back the cuts that they cause.
 
-use crate::{MS, Micros, SECOND};
+use tidewater_rules::PublicKey;
+
+use crate::{
+    MS, Micros, SECOND,
+    distance::{Distance, Fate, Lengthening},
+};
 
 /// A link with a standing queue of this much counts as queued. No tier but the first builds as much.
 pub const QUEUED: Micros = 8 * MS;
@@ -41,6 +47,8 @@ const AFTERMATH: Micros = 1_500 * MS;
 /// The limit that the protocol is told doubles in this time while the line is not full. Windows that fit a narrow line
 /// might else never find that it has widened.
 const LIMIT_DOUBLES_IN: Micros = 4 * SECOND;
+/// When a cut is lifted, the rate grows by this factor in a period until what it held up has left. One burst could fill any line.
+const EASING: f64 = 1.35;
 const FLOOR_SHARE: f64 = 0.7;
 const LEAST_BYTES_PER_S: f64 = 125_000.0;
 /// Up to this share of the line, the relay and catch-up pass redundancy. Without them the log would never become final.
@@ -82,7 +90,10 @@ impl Tier {
 
 /// What one report says of the line.
 pub struct Evidence {
+    pub peer: PublicKey,
     pub queueing: Micros,
+    pub round_trip: Micros,
+    pub fate: Fate,
     /// The bytes that have left the line for this link since its last report, with those that were lost later.
     pub carried_bytes: usize,
     /// The link has not reported before in this period.
@@ -95,6 +106,7 @@ struct Period {
     /// The standing queue that each link reported first.
     queues: Vec<Micros>,
     least_queueing: Option<Micros>,
+    least_round_trip: Option<Micros>,
     carried_bytes: usize,
     /// All that was sent, and the part of it that went to links that report.
     sent_bytes: usize,
@@ -114,6 +126,7 @@ impl Period {
 }
 
 /// What was learnt when the line ran full.
+#[derive(Clone, Copy)]
 struct Measurement {
     bytes_per_s: f64,
     /// It falls below this only if the line falls behind. A queue that others keep up, such as TCP, would else take all.
@@ -127,6 +140,8 @@ pub struct Budget {
     measured: Option<Measurement>,
     /// The rate at which the budget is spent.
     bytes_per_s: f64,
+    /// The rate to which it is on its way back.
+    easing_to: Option<f64>,
     /// How many periods in a row have raised it.
     raises: u32,
     /// In fractions of microseconds, since a fast line takes less than one for a datagram.
@@ -138,6 +153,7 @@ pub struct Budget {
     sent_bytes_per_s: f64,
     /// The rate at which the line carried bytes in the period before, if it was full then.
     full_bytes_per_s: Option<f64>,
+    distance: Distance<(Option<Measurement>, f64)>,
 }
 
 impl Budget {
@@ -147,18 +163,21 @@ impl Budget {
             stated_bytes_per_s,
             measured: None,
             bytes_per_s: stated_bytes_per_s.unwrap_or(ASSUMED_BYTES_PER_S),
+            easing_to: None,
             raises: 0,
             idle_at: 0.0,
             owed_at: 0.0,
             period: Period::default(),
             sent_bytes_per_s: 0.0,
             full_bytes_per_s: None,
+            distance: Distance::new(),
         }
     }
 
     /// The line's rate, if it was stated or the line has often been full.
     pub fn line_bytes_per_s(&self) -> Option<u64> {
-        let sure = self.measured.as_ref().filter(|measured| measured.full_periods >= PERIODS_TO_BE_SURE);
+        let measured = self.distance.uncut_if_in_doubt().map_or(self.measured, |(measured, _)| measured);
+        let sure = measured.filter(|measured| measured.full_periods >= PERIODS_TO_BE_SURE);
         let rates = sure.map(|measured| measured.bytes_per_s).into_iter().chain(self.stated_bytes_per_s);
         rates.map(|rate| rate as u64).min()
     }
@@ -173,6 +192,10 @@ impl Budget {
     /// Whether the line has been full so lately that quiet links may still report its drops.
     pub fn was_full(&self, now: Micros) -> bool {
         self.measured.as_ref().is_some_and(|measured| now < measured.at + AFTERMATH)
+    }
+
+    pub fn lengthening(&self) -> Option<Lengthening> {
+        self.distance.lengthening()
     }
 
     /// Whether plain datagrams that have `waited` may leave now, in the lowest tier. They are charged when they do.
@@ -192,7 +215,8 @@ impl Budget {
         let is_low = matches!(tier, Tier::Relay | Tier::CatchUp);
         let mut granted = count;
         // A rate that is only assumed is no reason to hold up the voting path.
-        if tier != Tier::Urgent || self.measured.is_some() || self.stated_bytes_per_s.is_some() {
+        let is_assumed = self.measured.is_none() && self.stated_bytes_per_s.is_none() && self.easing_to.is_none();
+        if tier != Tier::Urgent || !is_assumed {
             let is_owed = is_low && waited >= ASSURED_AFTER && self.owed_at <= now as f64;
             let allowed = tier.allowed_backlog(waited) + if is_owed { ASSURED_BONUS } else { 0 };
             let room = allowed as f64 - (self.idle_at - now as f64).max(0.0);
@@ -231,15 +255,27 @@ impl Budget {
         period.queues.extend(evidence.is_first.then_some(evidence.queueing));
         period.carried_bytes += evidence.carried_bytes;
         period.least_queueing = Some(period.least_queueing.unwrap_or(Micros::MAX).min(evidence.queueing));
+        period.least_round_trip = Some(period.least_round_trip.unwrap_or(Micros::MAX).min(evidence.round_trip));
+        self.distance.hear(evidence.peer, evidence.fate);
     }
 
     fn judge(&mut self, now: Micros, period: &Period) {
+        if let Some((delay, round_trip)) = period.least_queueing.zip(period.least_round_trip)
+            && let Some((measured, bytes_per_s)) = self.distance.judge(now, delay, round_trip)
+        {
+            return self.go_back(now, measured, bytes_per_s);
+        }
         let seconds = (now - period.started_at) as f64 / SECOND as f64;
         let all_per_watched = period.sent_bytes.max(1) as f64 / period.watched_bytes.max(1) as f64;
         let carried = period.carried_bytes as f64 * all_per_watched / seconds;
+        let sent = period.sent_bytes as f64 / seconds;
+        if let Some(target) = self.easing_to.filter(|_| !self.distance.is_dropping()) {
+            let is_held_up = sent >= USED_UP * self.bytes_per_s;
+            self.bytes_per_s = if is_held_up { target.min(EASING * self.bytes_per_s) } else { target };
+            self.easing_to.take_if(|_| self.bytes_per_s >= target);
+        }
         // A node without watched links, such as a follower, has no way to find its line full.
         let Some(queueing) = period.least_queueing.or((period.watched_bytes == 0).then_some(0)) else { return };
-        let sent = period.sent_bytes as f64 / seconds;
         let sent_before = std::mem::replace(&mut self.sent_bytes_per_s, sent);
         // What one period has sent shows only in the next one's reports.
         let is_used_up = sent.min(sent_before) >= USED_UP * self.bytes_per_s;
@@ -261,8 +297,21 @@ impl Budget {
                 sent.min(sent_before) > FALLING_BEHIND * carried || sent.max(sent_before) > FLOODED * carried;
             // A line that idles between bursts has queues too, but carries far less than it could.
             if is_used_up || falls_behind || period.common_queue() >= Some(LONG_QUEUE) {
+                let uncut = (self.measured, self.easing_to.take().unwrap_or(self.bytes_per_s));
                 self.tighten(now, queueing, carried, falls_behind);
+                self.distance.on_cut(now, uncut, (self.measured, self.bytes_per_s));
             }
+        }
+    }
+
+    /// Lifts a cut, or puts one back as if it were new.
+    fn go_back(&mut self, now: Micros, measured: Option<Measurement>, bytes_per_s: f64) {
+        (self.measured, self.full_bytes_per_s) = (measured, None);
+        if self.distance.lengthening().is_some() {
+            self.easing_to = Some(bytes_per_s);
+        } else {
+            (self.bytes_per_s, self.easing_to) = (bytes_per_s, None);
+            self.measured.iter_mut().for_each(|measured| measured.at = now);
         }
     }
 

@@ -12,6 +12,7 @@ mod arrivals;
 mod assembly;
 mod budget;
 mod config;
+mod distance;
 mod driver;
 mod endpoint;
 mod gate;

@@ -2,9 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidewater_rules::PublicKey;
+
 use crate::{
     Class, Config, MS, Micros, SECOND,
     budget::{Evidence, QUEUED},
+    distance::{Fate, Lengthening},
     endpoint::Shared,
     inbound::report_delay,
     limits::Bucket,
@@ -63,6 +66,9 @@ pub struct Path {
     windows: [(usize, Micros); 2],
     /// The standing queue on the way to the peer, by its last report.
     queueing: Micros,
+    /// The part of the reported delay that is taken for distance, and the budget's verdict that this follows.
+    added_length: Micros,
+    lengthening: Option<Lengthening>,
     reported_at: Micros,
     /// How much of the redundancy that the loss calls for is sent, and when that may next be halved.
     redundancy_share: f32,
@@ -88,6 +94,8 @@ impl Path {
             share_at: 0,
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
+            added_length: 0,
+            lengthening: None,
             reported_at: 0,
             redundancy_share: 1.0,
             halve_at: 0,
@@ -111,30 +119,40 @@ impl Path {
         }
     }
 
-    /// Takes a report's word on the standing queue, and on the bytes that have arrived since the last one.
+    /// Takes a report's word on the standing queue, and on the bytes that it covers since the last one.
     ///
     /// The queue may be on the peer's line, which many senders share, so each halves its redundancy and regains it slowly.
     /// A peer without priority is often just short of processor time, and lives on `Gossip`, so it keeps its redundancy.
-    pub fn on_queueing(&mut self, now: Micros, shared: &Shared, queueing: Micros, arrived_bytes: usize) {
-        self.queueing = queueing;
+    pub fn on_queueing(&mut self, now: Micros, shared: &Shared, peer: PublicKey, delay: Micros, fate: Fate) {
+        self.queueing = delay;
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.reported_at, now));
         if !self.priority {
             return;
         }
+        let carried_bytes = (fate.arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
+        let mut budget = shared.budget.lock();
+        let period = Some(budget.period(now));
+        let queueing = self.less_distance(delay, elapsed, budget.lengthening());
+        let is_first = std::mem::replace(&mut self.heard_in, period) != period;
+        budget.hear(Evidence { peer, queueing, round_trip: self.round_trip, fate, carried_bytes, is_first });
+        self.queueing = queueing;
         if queueing < QUEUED {
             self.redundancy_share = (self.redundancy_share + elapsed as f32 / SHARE_RECOVERY as f32).min(1.0);
         } else if now >= self.halve_at {
             self.redundancy_share /= 2.0;
             self.halve_at = now + self.timeout(Class::Urgent);
         }
-        let carried_bytes = (arrived_bytes as f32 / (1.0 - self.loss(now, shared).rate.min(0.5))) as usize;
-        let mut budget = shared.budget.lock();
-        let period = Some(budget.period(now));
-        budget.hear(Evidence {
-            queueing,
-            carried_bytes,
-            is_first: std::mem::replace(&mut self.heard_in, period) != period,
-        });
+    }
+
+    /// The link's new length is the least delay that it has reported since the verdict, and the growth that this allows.
+    fn less_distance(&mut self, delay: Micros, elapsed: Micros, lengthening: Option<Lengthening>) -> Micros {
+        let is_new = std::mem::replace(&mut self.lengthening, lengthening) != lengthening;
+        self.added_length = match lengthening {
+            None => 0,
+            Some(_) if is_new => delay,
+            Some(verdict) => delay.min(self.added_length + (verdict.growth * elapsed as f64) as Micros),
+        };
+        delay - self.added_length
     }
 
     fn jitter(&self) -> Micros {

@@ -8,6 +8,7 @@ use aws_lc_rs::aead::{Aad, Nonce};
 
 use crate::{
     Class, MS, Micros, NEVER, SECOND,
+    distance::Fate,
     endpoint::Shared,
     handshake::Keys,
     inbound::Inbound,
@@ -105,13 +106,15 @@ pub struct Session {
     next_number: u32,
     outbound: [Outbound; 4],
     transmissions: Transmissions,
-    departures: VecDeque<Departure>,
+    /// Each with the bytes that had been sent before it.
+    departures: VecDeque<(Departure, u32)>,
     /// Since the peer last reported new counts.
     sends: u32,
     datagrams: u32,
-    /// With UDP and IP headers, less what the peer has reported.
-    unconfirmed_bytes: usize,
+    /// With UDP and IP headers: all that was sent, and what of it has arrived or gone missing by the peer's reports.
+    sent_bytes: u32,
     reported_bytes: u32,
+    missing_bytes: u32,
     reported_counts: LossCounts,
     unanswered_since: Micros,
     ask_at: Micros,
@@ -138,8 +141,9 @@ impl Session {
             departures: VecDeque::new(),
             sends: 0,
             datagrams: 0,
-            unconfirmed_bytes: 0,
+            sent_bytes: 0,
             reported_bytes: 0,
+            missing_bytes: 0,
             reported_counts: LossCounts::default(),
             unanswered_since: NEVER,
             ask_at: now,
@@ -261,7 +265,7 @@ impl Session {
                     body.resize(body.len() + padding, 0);
                 });
             });
-            self.unconfirmed_bytes += line_bytes;
+            self.sent_bytes = self.sent_bytes.wrapping_add(line_bytes as u32);
             shared.budget.lock().settle(now, line_bytes, packed.granted_bytes, step.path.priority);
             shared.counters.redundant_bytes.add(packed.redundant_bytes);
             step.out.exempt_from_ration(packed.long_gossip_bytes);
@@ -289,7 +293,7 @@ impl Session {
         if self.departures.len() == MAX_DEPARTURES {
             self.departures.pop_front();
         }
-        self.departures.push_back(self.departure(step.now));
+        self.departures.push_back((self.departure(step.now), self.sent_bytes));
     }
 
     fn expect_report(&mut self, now: Micros, within: Micros) {
@@ -366,11 +370,12 @@ impl Session {
             return;
         }
         let now = step.now;
-        let arrived = self.departures.partition_point(|departure| departure.number < report.seen);
+        let arrived = self.departures.partition_point(|(departure, _)| departure.number < report.seen);
         let newest = self.departures.drain(..arrived).next_back();
         self.measure(step, report, newest);
         // A block is lost once it is late, or one that left well after it has arrived.
-        let overtaken_at = newest.zip(step.path.reordering()).map_or(0, |(newest, by)| newest.at.saturating_sub(by));
+        let overtaken_at =
+            newest.zip(step.path.reordering()).map_or(0, |((newest, _), by)| newest.at.saturating_sub(by));
         let overdue =
             Departure { at: now.saturating_sub(step.path.loss_delay()).max(overtaken_at), number: report.seen };
         let mut probe_at = NEVER;
@@ -399,14 +404,12 @@ impl Session {
     }
 
     /// Takes the round trip, the queueing and the loss from a report, and from the `newest` send that it covers.
-    fn measure(&mut self, step: &mut Step, report: &Report, newest: Option<Departure>) {
-        if let Some(newest) = newest {
+    fn measure(&mut self, step: &mut Step, report: &Report, newest: Option<(Departure, u32)>) {
+        if let Some((newest, bytes_before)) = newest {
             step.path.on_round_trip(step.now, step.now.saturating_sub(newest.at + Micros::from(report.held)));
-            let arrived_bytes = self.unconfirmed_bytes.min(report.bytes.wrapping_sub(self.reported_bytes) as usize);
-            self.unconfirmed_bytes -= arrived_bytes;
-            self.reported_bytes = report.bytes;
+            let fate = self.fate(report, bytes_before);
             if Micros::from(report.held) <= STALE_AFTER {
-                step.path.on_queueing(step.now, step.shared, report.queueing.into(), arrived_bytes);
+                step.path.on_queueing(step.now, step.shared, self.keys.peer, report.queueing.into(), fate);
             }
         }
         let (old, new) = (self.reported_counts, report.counts);
@@ -425,6 +428,16 @@ impl Session {
             step.path.on_counts(step.shared, tally);
             self.reported_counts = new;
         }
+    }
+
+    /// What a report adds to the earlier ones. The `due_bytes` have left before the newest send that it covers.
+    fn fate(&mut self, report: &Report, due_bytes: u32) -> Fate {
+        let excess = |more: u32, less: u32| more.wrapping_sub(less).cast_signed().max(0).cast_unsigned();
+        let arrived = excess(report.bytes, self.reported_bytes).min(self.sent_bytes.wrapping_sub(self.reported_bytes));
+        self.reported_bytes = self.reported_bytes.wrapping_add(arrived);
+        let missing = excess(due_bytes, self.reported_bytes.wrapping_add(self.missing_bytes));
+        self.missing_bytes = self.missing_bytes.wrapping_add(missing);
+        Fate { arrived_bytes: arrived as usize, missing_bytes: missing as usize }
     }
 
     fn repair(&mut self, step: &mut Step, lane: usize, hole: (u32, u8)) {

@@ -18,7 +18,7 @@ impl Session {
         let sealed_bytes = contents.len() + datagrams * PLAIN_OVERHEAD_BYTES;
         let line_bytes = sealed_bytes + datagrams * UDP_IP_HEADER_BYTES;
         step.shared.counters.payload_bytes_sent.add(contents.len());
-        self.unconfirmed_bytes += line_bytes;
+        self.sent_bytes = self.sent_bytes.wrapping_add(line_bytes as u32);
         step.shared.budget.lock().settle(now, line_bytes, 0, step.path.priority);
         step.out.exempt_from_ration(sealed_bytes);
     }

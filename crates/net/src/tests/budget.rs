@@ -4,7 +4,7 @@ use super::{Line, ONE_WAY, World, config};
 use crate::{Class, Config, MS, Micros};
 
 /// Node 0 has a line of so many MB a second, with a queue of 50 ms, and seven peers.
-fn behind_a_line(bytes_per_micro: u64, first: Config) -> World {
+pub fn behind_a_line(bytes_per_micro: u64, first: Config) -> World {
     let mut world = World::new([first].into_iter().chain((1..8).map(config)));
     for peer in 1..8 {
         world.introduce(0, peer, true);
@@ -15,12 +15,12 @@ fn behind_a_line(bytes_per_micro: u64, first: Config) -> World {
     world
 }
 
-fn found_rate(world: &World) -> Option<u64> {
+pub fn found_rate(world: &World) -> Option<u64> {
     world.nodes[0].endpoint.shared.budget.lock().line_bytes_per_s()
 }
 
 /// Every 5 ms each peer is sent a vote, and `more` happens. Returns the votes' delays in order of size.
-fn vote(world: &mut World, span: Micros, mut more: impl FnMut(&mut World, u64)) -> Vec<Micros> {
+pub fn vote(world: &mut World, span: Micros, mut more: impl FnMut(&mut World, u64)) -> Vec<Micros> {
     for round in 0..span / (5 * MS) {
         (1..8).for_each(|peer| world.send_stamped(0, peer, Class::Urgent, 500));
         more(world, round);
@@ -151,9 +151,7 @@ fn bursts_on_a_line_that_mostly_idles_are_not_taken_for_its_rate() {
     }
 }
 
-/// A known issue: they are.
 #[test]
-#[should_panic(expected = "after a step of")]
 fn links_that_get_longer_are_not_taken_for_a_full_line_and_hide_none() {
     for (step, jitter, loss) in [(40 * MS, 0, 0.0), (150 * MS, 0, 0.0), (60 * MS, 4 * MS, 0.0), (60 * MS, MS, 0.1)] {
         let mut world = behind_a_line(5, config(0));

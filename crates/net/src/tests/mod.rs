@@ -2,6 +2,7 @@
 
 mod budget;
 mod delivery;
+mod distance;
 mod followers;
 mod formats;
 mod guards;
