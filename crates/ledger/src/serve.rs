@@ -33,8 +33,10 @@ use crate::{
 const HELLO: Lengths = Lengths { head: 256, body: 128 };
 /// How long a connection has to say who it is.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a client has to send one request, or to take one response.
+/// How long a client has to send one request, or to take more of a response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// For all of a response it has that, and the time that a line of this rate needs.
+const SLOWEST_BYTES_PER_S: u64 = 12_000;
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A client, as far as it is known.
@@ -185,7 +187,8 @@ impl Shared {
                 Failure::Unavailable(why) => Reply::plain(Response::Unavailable { leader: self.leader_to_try(), why }),
             });
             *is_sending = true;
-            timeout(TRANSFER_TIMEOUT, link.send(&reply.head, &reply.body)).await??;
+            let way = Duration::from_secs((reply.head.len() + reply.body.len()) as u64 / SLOWEST_BYTES_PER_S);
+            timeout(TRANSFER_TIMEOUT + way, link.send(&reply.head, &reply.body)).await??;
             *is_sending = false;
         }
     }

@@ -238,6 +238,10 @@ impl Endpoint {
         self.by_key(key).is_some_and(|slot| slot.lock().peer.is_backed_up(now, class))
     }
 
+    pub fn is_arriving(&self, now: Micros, key: &PublicKey) -> bool {
+        self.by_key(key).is_some_and(|slot| slot.lock().peer.is_arriving(now))
+    }
+
     /// Sends messages to one peer, in as few datagrams as they fit.
     pub fn send(&self, now: Micros, to: &PublicKey, messages: &[&Arc<Outgoing>], out: &mut Output) {
         let send = |entry: &mut Entry, out: &mut Output| entry.peer.send(now, &self.shared, messages, out);

@@ -14,6 +14,9 @@ use crate::{
 const MAX_ASSEMBLY_BYTES: usize = 24 << 20;
 /// Longer than a sender keeps repairing a block.
 const ASSEMBLY_IDLE: Micros = 4 * SECOND;
+/// See [`Network::is_arriving`](crate::Network::is_arriving). On a slow line, repairs come up to this far apart.
+const LONG_BYTES: usize = 128 << 10;
+const ARRIVING_WITHIN: Micros = SECOND;
 
 /// The longest that a receiver waits for a datagram to carry its report on a block.
 pub fn report_delay(class: Class) -> Micros {
@@ -84,6 +87,12 @@ impl Inbound {
         let (assembly, _) = entry.remove();
         self.account.give(assembly.charged);
         (0, Some(assembly.into_message().into()))
+    }
+
+    /// Whether a long message is incomplete, and has had a shard lately.
+    pub fn is_arriving(&self, now: Micros) -> bool {
+        let is_long = |assembly: &Assembly| assembly.shape.message_bytes > LONG_BYTES;
+        self.assemblies.values().any(|(assembly, touched)| is_long(assembly) && now < touched + ARRIVING_WITHIN)
     }
 
     pub fn has_holes(&self) -> bool {

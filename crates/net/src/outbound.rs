@@ -3,15 +3,18 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use crate::{
-    Micros, SECOND,
+    Class, Micros, SECOND,
     code::MAX_SHARDS,
     message::{Outgoing, SMALL_BYTES},
     plan::Plan,
     wire::{MAX_HOLES, Progress, ShardHeader, WHOLE_BLOCK, WINDOW_BLOCKS},
 };
 
+/// For `Bulk` both count from the last progress, since a page of the log may be on a slow line for far longer.
 const MAX_REPAIRS: u8 = 10;
 const GIVE_UP_AFTER: Micros = 3 * SECOND;
+/// So a peer that reads slowly on purpose holds a block for no longer than this.
+const LONGEST_STAY: Micros = 10 * SECOND;
 /// Blocks that are never repaired are not kept, and may be overtaken by this many later ones.
 const UNKEPT_REORDER_BLOCKS: u16 = 256;
 
@@ -54,6 +57,8 @@ struct Pending {
     first_at: Micros,
     last: Departure,
     repairs: u8,
+    /// The fewest shards that it has been reported to need.
+    need: u8,
 }
 
 #[derive(Default)]
@@ -62,6 +67,8 @@ pub struct Outbound {
     base: u32,
     pending: VecDeque<Option<Pending>>,
     bytes: usize,
+    /// When a `Bulk` block was last reported to have come nearer to completion.
+    advanced_at: Micros,
 }
 
 impl Outbound {
@@ -117,7 +124,14 @@ impl Outbound {
             self.base += 1;
         } else {
             self.bytes += block.bytes();
-            let pending = Pending { block, next_index: shards, first_at: departure.at, last: departure, repairs: 0 };
+            let pending = Pending {
+                block,
+                next_index: shards,
+                first_at: departure.at,
+                last: departure,
+                repairs: 0,
+                need: WHOLE_BLOCK,
+            };
             self.pending.push_back(Some(pending));
         }
         burst
@@ -138,7 +152,13 @@ impl Outbound {
 
     /// Forgets the blocks that have arrived, and returns their size. Adds to `lost` each other block that left before
     /// `overdue` in both time and number, with the shards that it needs.
-    pub fn on_progress(&mut self, progress: &Progress, overdue: Departure, lost: &mut Vec<(u32, u8)>) -> usize {
+    pub fn on_progress(
+        &mut self,
+        now: Micros,
+        progress: &Progress,
+        overdue: Departure,
+        lost: &mut Vec<(u32, u8)>,
+    ) -> usize {
         let before = self.bytes;
         let mut holes = progress.holes.iter().peekable();
         for (sequence, slot) in (self.base..).zip(&mut self.pending) {
@@ -151,6 +171,9 @@ impl Outbound {
                 _ if progress.holes.len() == MAX_HOLES || pending.first_at > overdue.at => break,
                 _ => WHOLE_BLOCK,
             };
+            if need < pending.need && pending.block.message.class == Class::Bulk {
+                (pending.need, pending.repairs, self.advanced_at) = (need, 0, now);
+            }
             if need == 0 {
                 self.bytes -= pending.block.bytes();
                 *slot = None;
@@ -205,7 +228,9 @@ impl Outbound {
     pub fn abandon(&mut self, now: Micros, all: bool) -> usize {
         let mut count = 0;
         while let Some(Some(oldest)) = self.pending.front_mut() {
-            if !all && now < oldest.first_at + GIVE_UP_AFTER {
+            let give_up_at =
+                (oldest.first_at.max(self.advanced_at) + GIVE_UP_AFTER).min(oldest.first_at + LONGEST_STAY);
+            if !all && now < give_up_at {
                 break;
             }
             self.bytes -= oldest.block.bytes();

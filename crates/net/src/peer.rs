@@ -116,6 +116,10 @@ impl Peer {
         !self.queues[class as usize].is_empty() || self.current(now).is_some_and(is_late)
     }
 
+    pub fn is_arriving(&self, now: Micros) -> bool {
+        self.sessions.iter().any(|session| session.is_arriving(now))
+    }
+
     pub fn send(&mut self, now: Micros, shared: &Shared, messages: &[&Arc<Outgoing>], out: &mut Output) {
         for message in messages {
             self.accept(now, shared, message, out);

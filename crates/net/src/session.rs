@@ -195,6 +195,10 @@ impl Session {
         self.outbound[class as usize].is_late(time)
     }
 
+    pub fn is_arriving(&self, now: Micros) -> bool {
+        self.inbound[Class::Bulk as usize].is_arriving(now)
+    }
+
     /// Whether the budget holds up a block of this class.
     pub fn is_waiting(&self, class: Class) -> bool {
         self.transmissions.is_waiting(class)
@@ -382,7 +386,7 @@ impl Session {
         (self.probes, self.ask_at) = (0, now + step.ask_every());
         for class in Class::REPAIRED {
             let (mut lost, lane) = (Vec::new(), class as usize);
-            let acknowledged = self.outbound[lane].on_progress(&report.progress[lane], overdue, &mut lost);
+            let acknowledged = self.outbound[lane].on_progress(now, &report.progress[lane], overdue, &mut lost);
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());

@@ -1,5 +1,7 @@
 //! Drives the protocol: gives it inputs, and carries out what it asks for.
 
+mod fetching;
+
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -11,6 +13,7 @@ use tidewater_protocol::{Config, Delivery, Event, Input, Loss, Machine, Message,
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
+use self::fetching::Fetching;
 use crate::{
     dealing::Dealer,
     environment::WrapMachine,
@@ -70,6 +73,7 @@ pub struct Driver {
     /// Coding a bundle takes too long for a turn of the protocol.
     publisher: Arc<Lane<Job>>,
     dealer: Dealer,
+    fetching: Fetching,
     backlog_at: u64,
 }
 
@@ -89,6 +93,7 @@ impl Driver {
         let dealer = Dealer::new(&shared);
         Ok(Driver {
             dealer,
+            fetching: Fetching::new(),
             shared,
             machine,
             builder,
@@ -110,6 +115,11 @@ impl Driver {
             Command::Input(Input::Synced(number)) if number < self.sync_base => {}
             Command::Input(Input::Synced(number)) => self.machine.handle(now, Input::Synced(number - self.sync_base)),
             Command::Input(input) => {
+                if let Input::Message(checked) = &input
+                    && let Message::Log(answer) = checked.message()
+                {
+                    self.fetching.answered(now.at, &checked.sender(), answer.fragments.is_empty());
+                }
                 self.lasting.note(&input);
                 self.machine.handle(now, input);
             }
@@ -135,11 +145,17 @@ impl Driver {
     }
 
     /// Hands a turn's messages over together, so that those for one peer share datagrams. Returns the other outputs.
-    fn send_messages(&self, outputs: Vec<Output>) -> Vec<Output> {
+    fn send_messages(&mut self, outputs: Vec<Output>) -> Vec<Output> {
         let (network, mut others) = (self.shared.network(), Vec::new());
         network.send_all(outputs.into_iter().filter_map(|output| match output {
             Output::Send { mut to, delivery, message } if delivery != Delivery::Dealt => {
-                to.retain(|peer| delivery != Delivery::Repeat || !network.is_backed_up(peer, Class::Urgent));
+                let is_repeat = delivery == Delivery::Repeat;
+                if matches!(message, Message::Fetch { .. }) {
+                    let now = self.shared.clocks.now().at;
+                    to.retain(|peer| self.fetching.admits(now, *peer, is_repeat, |asked| network.is_arriving(asked)));
+                } else if is_repeat {
+                    to.retain(|peer| !network.is_backed_up(peer, Class::Urgent));
+                }
                 Some((to, wire::class(delivery), wire::encode(&message)))
             }
             other => {

@@ -241,6 +241,7 @@ impl Repair {
                 _ => ctx.pick(&want.sources),
             };
             let Some(source) = source else { continue };
+            let delivery = if tip.is_none() && !self.asked.is_empty() { Delivery::Repeat } else { Delivery::Urgent };
             if tip.is_none() {
                 want.next_at += if far { backoff.max(PAGE_WAIT) } else { backoff } + 2 * self.read_delay;
                 self.ask_at = want.next_at;
@@ -258,7 +259,7 @@ impl Repair {
             // leader can sign a fragment for a slot to come, and nobody has anything after that.
             self.resume = resume.filter(|resume| ctx.me.is_none() && *resume < best);
             let after = resume.unwrap_or(held).max(chain.root().position);
-            ctx.send_keys(vec![source], Delivery::Urgent, Message::Fetch { after, tip });
+            ctx.send_keys(vec![source], delivery, Message::Fetch { after, tip });
         }
     }
 

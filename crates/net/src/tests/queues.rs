@@ -1,6 +1,6 @@
 //! Full queues, and what only looks like one.
 
-use super::{Line, ONE_WAY, SPREAD, World};
+use super::{Line, ONE_WAY, SPREAD, World, config};
 use crate::{Class, MS, Micros};
 
 /// A leader whose line has a queue of 50 ms, after two seconds of its stream.
@@ -136,4 +136,20 @@ fn jitter_seldom_makes_a_link_look_backed_up() {
     };
     let [_, backed_up] = [250, 500].map(|count| (0..count).filter(&mut send).count());
     assert!(backed_up < 50, "{backed_up} times of 500");
+}
+
+/// One link cannot show that a line is full, so the budget does not help.
+#[test]
+fn a_page_crosses_a_line_on_which_it_takes_many_seconds() {
+    for (priority, bytes) in [(false, 600_000), (true, 2_000_000)] {
+        let mut world = World::new([config(0), config(1)]);
+        world.introduce(0, 1, priority);
+        world.introduce(1, 0, priority);
+        world.run(500 * MS);
+        // Its queue holds 20 KB, and a report, which takes a fifth of a second, brings that much more.
+        (world.line, world.delay) = (Some(Line { bytes_per_micro: 1, queue: 20 * MS, free_at: 0 }), 100 * MS);
+        world.send_stamped(0, 1, Class::Bulk, bytes);
+        world.run(bytes as Micros * 25);
+        assert_eq!(world.latencies(1).len(), 1, "{bytes}");
+    }
 }
