@@ -1,6 +1,4 @@
-# Links that get longer are taken for a full line
-
-This bug is open. Its fix was undone.
+# Links that got longer were taken for a full line
 
 **Found by** an independent test of the core in this round, its find 2, which a model ran.
 
@@ -12,34 +10,46 @@ Every link took 40 ms more, with no limit on any line. For 30 s most transaction
 
 A receiver calls all delay above the least of the last 15 to 30 s a queue. The sender took that for its own full line and cut its rate. The delay did not answer, so it cut again.
 
-## The fix that was tried
+## The first fix, which was undone
 
-A queue drains once the rate is cut, or else grows or drops. So if the least delay is level over two windows of 300 ms after a cut, and nine tenths of what was sent has arrived, the sender
-restores its rate and forgets the measurement. Each link then subtracts the delay that it reports, until its reports fall below that.
+If the least delay was level within 2 ms over two windows of 300 ms after a cut, and nine tenths had arrived, the sender restored its rate, and each link subtracted the delay that it reported.
 
-Moving the base at the receiver would have mended its count of losses too. But a receiver cannot know that the rate was cut, a full queue that drops is level as well, and
-the sender would have kept its false measurement for a minute.
+An independent test of that fix, which a model ran, found two faults. A queue that other traffic keeps full is level too, and once it was subtracted nothing showed it again. The gateway flooded its line: waits of 8 to 17 s against
+2.5 to 4.1 s, and up to 91,000 dropped packets against under 350 (`cases/gateway-floods-a-shared-line-that-it-takes-for-distance`). And a delay that grows gradually, or varies by 10 ms, is never level
+(`cases/links-that-get-longer-unsteadily-stop-saving`).
 
-## Its cost
+Moving the base at the receiver would mend its count of losses too. But a receiver cannot know that the rate was cut.
 
-- For about a second the cut stands. In the case the slowest transaction took 1.6 s, and all eight gateways logged that their line was too slow before they recovered.
+## Fix
+
+`crates/net/src/distance.rs` makes two experiments. The cut is the first: the node's own queue drains by half, or by 35 ms, within a window. A delay that does not, and grows by under a tenth of the time, is taken for distance.
+
+Lifting the cut is the second. The sender counts exactly what goes missing, from the bytes that it had sent before the newest send that a report covers. If that share exceeds the one under the cut for 200 ms,
+the cut is back, and the next trial comes after 2, 8 and 32 s. So it is if more delay comes at once and a new cut does not drain it. The two worst links are left out, so no two peers can fail a trial.
+Loss that comes with the new route is the same at both rates, and fails none.
+
+The protocol hears of a line's rate only once the first experiment is over, so a gateway does not decline to lead meanwhile.
+
+## Wrong guesses
+
+- I expected a gradual growth to cost only a short cut every few seconds. A cut narrows the credit to 4 KB, which takes many long trips to open, and the case still failed for 10 s of 25.
+  So links may go on growing at twice the pace that they had under the cut.
+- Lifting a cut at once sent all that it had held up in one burst. On a line of 5 MB/s that dropped, and failed the trial. The rate returns by a third in each 50 ms.
+- A line that really fills during a trial drops before its queue is reported, which put back the false cut. Hence the 200 ms.
+
+## Cost
+
+- The cut stands for about a second. In the step's case the slowest transaction took 1.8 s.
+- A trial on a shared line overruns it for most of a second. That case dropped 933 packets, and its users waited for up to 3.1 s.
+- A gateway whose line really is thin says so up to 0.6 s later.
 - Receivers count no loss on a lengthened link for up to 30 s, so redundancy does not rise for loss that begins then.
-- A level queue that other traffic keeps up is taken for distance after 0.6 s, where that took 15 to 30 s.
+- A delay that happens to go away just after a cut still passes for a queue that has drained.
 
-## Its test
+No format changes.
 
-`links_that_get_longer_are_not_taken_for_a_full_line_and_hide_none` in `crates/net` was seen to fail on the old budget. Its first form asked that a line which then fills is measured within a fifth.
-That failed: after a step the figure wanders between 3.5 and 5.2 MB/s for 5. At 150 ms it is no better when the links have long been that length, though at 40 ms it is then steady. The test asks for 3 to 6 at some time.
+## Tests
 
-The case passed with and without `--control`. `simulate scenarios/narrow-lines.toml` saved everything on seeds 21 and 22, with a p99 of 547 and 702 ms, against 573 and 598 ms before.
+In `crates/net`, `links_that_get_longer_are_not_taken_for_a_full_line_and_hide_none` is unchanged and passes. It and the two tests of gradual, unsteady and lossy links in `tests/distance.rs` were seen to fail on the old budget.
+In `a_queue_that_other_traffic_keeps_full_is_not_taken_for_distance_for_long` the node is given 53 MB. It sends 11 to 13, against 3 to 5 with no fix and 56 with the first one. The ceiling is 16.
 
-## Why it was undone
-
-An independent test of the fix, which a model ran, showed that the last cost above is a bug. On a line that other traffic keeps nearly full, a gateway undid its cuts and flooded the line:
-waits of 8 to 17 s against 2.5 to 4.1 s, up to 91,000 dropped packets against under 350, and needless takeovers (`cases/gateway-floods-a-shared-line-that-it-takes-for-distance`, 3 runs of 3).
-That lasts as long as the other traffic, while the old bug ends by itself.
-
-The fix was also incomplete. A delay that grows gradually, or varies by 10 ms, is never level (`cases/links-that-get-longer-unsteadily-stop-saving`).
-
-The tester's idea is not tried: a delay that has not fallen while everything arrives, after the rate has been cut to a fraction, is no queue of this node's. It would have to pass all three cases.
-The test stays, and is expected to fail.
+The three cases above and `distant-gateway-without-users-never-leads` passed, the unsteady one in all of its three modes, at load averages of about 35 to 100. So did the lab's tests in virtual time.
