@@ -47,9 +47,22 @@ The table is from a model of both draws in Python, with 6,000 slots a row. "Runs
 - **My first Rust disagreed with the audit.** The manual counts the leader among the nearby leaders, and the Rust did not. That never mattered, since the leader is skipped, until the order of the zones came to decide a tie. The vectors caught it.
 - **My first test of the leavers passed without the fix.** Too few left.
 
+## Older chains
+
+They keep their draw, but the ledger chooses what it draws from: the zone names in each epoch. `crates/inbox/src/zones.rs` tries the set against the loss of each zone, and of its busiest few gateways, where that leaves a quorum.
+If under one slot in eight would run, it tries eight ways of splitting zones into parts (`east/1`, `east/2`), and publishes the best. Parts of one make the draw ignore zones, which leaves any quorum some slots. It does that while the chain waits too,
+so a chain that has stopped this way goes on with the first such epoch, if enough witnesses are left to take its last slot over.
+
+The first idea was to publish small zones under one name. By hand, that does nothing for 4, 6, 1, 1: with 4, 6, 2 the seats are 4, 4, 2, and the zone of four still has all of its members in every slot.
+Judging genesis 1 by its own draw split the even zones 2, 2, 3, 3, since ten gateways have only ten duties there. It is judged by the draw of genesis 2.
+
+The cost is one trial draw an epoch on such a chain, and nine where zones are split. A zone in parts can have more seats than a slot can spare, so its loss can cost more than one takeover, or [a wait](../docs/promises.md).
+The test is `an_older_chain_publishes_its_zones_so_that_a_quorum_has_slots_to_run_whichever_is_lost`, over every layout of 8 to 16 gateways in up to five zones. It was seen to fail with the seal before.
+
 ## What stays
 
-- **A chain of genesis 1 to 3 keeps its draw.** If its founders' zones are uneven, or become so as gateways leave, the stop can still happen. One idea is not tried: the ledger could publish small zones under one name.
+- **The first epoch of an older chain follows from its genesis file alone.** Another draw for it would give one slot two sets of witnesses, and promises already given would fail to verify. A loss within it stops saving until it ends, 364 s after the
+  genesis by default. `older-chain-stops-when-an-uneven-zone-is-lost` loses the zone in the chain's first seconds and waits for a minute, so it still shows that. `older-chain-goes-on-when-an-uneven-zone-is-lost` loses it later, and is right.
 - **Two large zones and a few small ones conflict.** An honest small zone cannot be told from a few stakes that name one. With 8, 8, 2, 2 the four hold three seats of every slot, so that the loss of a large zone costs only
   a takeover. With 30, 30, 2, 2 they do not, and a large zone has five seats in half the slots: if it dies in one of those, the chain waits for its return or a sign-off.
 

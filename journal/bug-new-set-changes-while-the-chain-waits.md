@@ -34,17 +34,29 @@ A chain that has never settled has no old batch to mistrust, and takes its found
 It took an old tip for a wait, though I had rejected that very test above. The next independent test, which a model ran, set the replicas' clocks 12 s ahead: every block had a batch, and nobody could join or leave.
 A wait is now measured by one clock alone, or by the log alone.
 
+## The third fix trusted a ledger that had seen no batch
+
+It doubted nobody until one of its own blocks had had a batch. So a leaver was still let go if the chain was upgraded during its wait, or had never settled. An independent test, which a model ran,
+showed both (`leaver-let-go-after-an-upgrade-during-a-wait`). And on a running chain the dead stayed live until each had missed a turn, so an order given just after their death still counted them.
+
+The fourth fix is in `crates/inbox/src/doubt.rs`, under a new, appended `Seal`.
+
+- **One rule says whether the log moves and who is in doubt.** A ledger that knows of no batch counts its wait from the genesis.
+- **Signatures have dates.** An opening dates its leader's. Any other gets the first slot of its batch, which can only be too early. So the very first batches of a late chain show who is at work, and its joiners need not wait.
+- **A change needs a quorum of the new set that has signed since it was asked for.** That holds for joiners, for leavers, and for a leaver that has missed a turn, which may be alive and needed.
+
+Dropped on paper: doubting everybody up to the first block with a batch, which delays a late chain's joiners by an epoch; and doubting everybody at each order, with which one gateway could freeze the set by ordering again and again.
+At first I dated openings by their batch too. The late chain's test then passed on genesis 3 and failed on genesis 4, whose leaders come in another order.
+
 ## What stays
 
-**Open:** the third fix doubts nobody until one of its own blocks has had a batch. So a leaver is still let go if the chain was upgraded during its wait, or has never settled. An independent test, which a model ran,
-showed both (`leaver-let-go-after-an-upgrade-during-a-wait`). Not tried yet: doubt everybody until that first block, and find another way to let a late chain's first joiners in.
-
-A change that is published before the ledger can know of the fault still stands. That is so for up to 3 slots or one block after the last batch, or longer if the chain ran ahead of the clock. It is the same as a gateway
-that left just before the others died: the published set has no quorum, and the chain waits for one of the dead.
+Gateways that die **after** a change was ordered count against the new set. A set of 10 bears three deaths, and once one has left it bears two. No rule can prevent that. An epoch is published five minutes ahead and never changes, and up to that
+block the ledger sees the same in a run where three die a second later as in one where nobody does. It would have to refuse every change that lowers the margin, which is nearly every leave. The chain then waits for one of the dead.
 
 ## Cost
 
-Nobody joins, leaves or is dropped while nothing settles. While batches come over a block and 3 slots apart, the set only loses its slashed, absent and dead leaving members. The rule belongs to the appended `Seal` of [the small zones](bug-07-small-zones-witness-every-slot.md).
+Nobody joins, leaves or is dropped while nothing settles. While batches come over a block and 3 slots apart, the set only loses its slashed and absent members.
+An order in the last block or two before an epoch waits for the next. A large set grows more slowly, since a certificate shows only the fastest quorum. The ledger's snapshot has version 4, and replicas of earlier programs do not take part with these.
 
 ## Tests
 
@@ -53,3 +65,9 @@ Nobody joins, leaves or is dropped while nothing settles. While batches come ove
 that stood still. It runs the chain for 16 slots more, and asserts the same.
 
 `one-leaver-makes-a-waiting-chain-unrecoverable` and `unreachable-gateway-rejoins-a-waiting-chain-and-blocks-it` are right, with and without `--control`.
+
+The fourth fix has `no_change_counts_the_dead_of_a_wait_that_began_before_an_upgrade_or_before_any_batch`, `no_change_counts_those_that_died_just_before_it_was_asked_for` and
+`a_leaver_that_has_missed_a_turn_stays_while_the_quorum_needs_it`, all seen to fail with the seal before it. `leavers_stay_while_the_rest_would_have_too_few_slots_to_run` relied on 24 joiners entering in one epoch. It gives them two, asserts that all are in, and then asserts the same.
+
+With it, `leaver-let-go-after-an-upgrade-during-a-wait`, `leaver-let-go-right-after-a-sign-off-stops-the-chain`, `leaver-let-go-in-a-wait-when-the-ledgers-clock-is-behind` and
+`nobody-joins-or-leaves-while-the-ledgers-clock-is-ahead` are right, in one run each at a load of about 150 on 32 cores.

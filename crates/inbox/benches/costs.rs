@@ -62,3 +62,5 @@ fn claims() {
     timed("apply 250,000 claims", || world.state.apply(Command::Claims(many), now).unwrap());
     timed("seal a block over them", || world.state.apply(Command::Seal { entropy: Hash::ZERO }, now + 4_000).unwrap());
 }
+
+const GENESIS_VERSION: u32 = 4;

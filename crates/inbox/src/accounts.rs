@@ -21,9 +21,22 @@ pub struct Account {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Accounts {
     by_key: BTreeMap<PublicKey, Account>,
-    /// Orders carried out, by anyone. An account opens with this nonce, which is above any that its key used before,
-    /// so that empty accounts can be forgotten.
+    /// Rises with each nonce that anyone uses, and with each block. An account opens with this nonce, which is above any
+    /// that its key had before, so that empty accounts can be forgotten.
     orders: u64,
+    /// Kept from the first [`crate::Command::Seal`] on, so that they do not depend on where a replay began. A snapshot has
+    /// them at its end.
+    #[borsh(skip)]
+    pub floors: Option<BTreeMap<PublicKey, Floors>>,
+}
+
+/// What keeps a refused order from running once no verdict does. Both bound [`crate::OrderId::since`].
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Floors {
+    /// An id below this is from before the account opened.
+    pub opened: u64,
+    /// An id below this may have had a refusal that was dropped.
+    pub forgotten: u64,
 }
 
 impl Accounts {
@@ -39,7 +52,16 @@ impl Accounts {
         self.get(key).map_or(0, |account| account.balance)
     }
 
+    /// For a key without an account, those that every later account of it will have at least.
+    pub fn floors(&self, key: &PublicKey) -> Floors {
+        let unopened = Floors { opened: if self.get(key).is_none() { self.orders } else { 0 }, forgotten: 0 };
+        self.floors.as_ref().map(|floors| floors.get(key).copied().unwrap_or(unopened)).unwrap_or_default()
+    }
+
     fn open(&mut self, key: PublicKey) -> &mut Account {
+        if let Some(floors) = self.floors.as_mut().filter(|_| !self.by_key.contains_key(&key)) {
+            floors.insert(key, Floors { opened: self.orders, forgotten: 0 });
+        }
         self.by_key.entry(key).or_insert(Account { key, balance: 0, nonce: self.orders, last_order: Hash::ZERO })
     }
 
@@ -80,6 +102,23 @@ impl Accounts {
         self.orders += 1;
         let account = self.open(order.signer);
         (account.nonce, account.last_order) = (order.nonce + 1, hash);
+    }
+
+    /// Takes the place of a refusal under `nonce` that is no longer kept. If that nonce is still unused, it is used up.
+    pub fn note_dropped_refusal(&mut self, key: PublicKey, nonce: u64) {
+        let Some((floors, account)) = self.floors.as_mut().zip(self.by_key.get_mut(&key)) else { return };
+        let floors = floors.entry(key).or_default();
+        floors.forgotten = floors.forgotten.max(nonce + 1);
+        if account.nonce == nonce {
+            account.nonce += 1;
+            self.orders += 1;
+        }
+    }
+
+    /// Follows [`Accounts::forget_empty`].
+    pub fn note_block(&mut self) {
+        self.orders += 1;
+        self.floors.get_or_insert_default().retain(|key, _| self.by_key.contains_key(key));
     }
 
     pub fn forget_empty(&mut self, keep: impl Fn(&PublicKey) -> bool) {

@@ -37,13 +37,18 @@ pub enum Command {
         offence: Arc<Offence>,
         reporter: PublicKey,
     },
-    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
-    Seal {
+    /// [`Command::Seal`] as programs between 0.2.0 and 0.3.0 have stored it. They changed the set on signatures of any age,
+    /// published every zone under its own name, and let an order run that had been refused for want of an account.
+    SealWithoutDates {
         entropy: Hash,
     },
     /// The verdict of the check on each claim of a request.
     Claims(Vec<Result<Loss, Rejection>>),
     NamedOrder(NamedOrder),
+    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
+    Seal {
+        entropy: Hash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

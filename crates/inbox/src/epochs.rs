@@ -2,17 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{Draw, Epoch, GatewayId, Genesis, Hash, MAX_EARLY_SLOTS, SLOT_MS, Schedule, Slot};
+use tidewater_rules::{Draw, Epoch, GatewayId, Genesis, Hash, MAX_EARLY_SLOTS, Member, SLOT_MS, Schedule, Slot};
 
-use crate::{Standing, batch::Inbox, registry::Registry, sets};
+use crate::{Standing, doubt::Progress, registry::Registry, sets, zones};
 
 /// Epochs are kept for at least this long after they have settled, so that proofs about them can be checked: an hour.
 const EVIDENCE_SLOTS: u64 = 1_800;
 /// While nothing settles, epochs double in length after this many, so that they do not pile up.
 const BACKLOG_SHARE: u64 = 16;
 const MAX_DOUBLINGS: u64 = 32;
-/// A leader posts after its slot, so the inbox of a running chain is this near to the clock.
-pub(crate) const USUAL_LAG_SLOTS: u64 = 3;
 /// Among 64 gateways, one seed in ten keeps the duties on both sides of an epoch's start apart with seven witnesses, and
 /// one in fifty with ten.
 const SEED_TRIES: usize = 64;
@@ -23,17 +21,32 @@ const SEED_TRIES_PER_MEMBER: usize = 8;
 pub(crate) enum Sealer {
     FirstRelease,
     WithoutTrialDraw,
+    WithoutDates,
     Current,
 }
 
 impl Sealer {
+    /// Says whether the log moves.
+    fn note_block(self, schedule: &Schedule, registry: &mut Registry, block: &Progress) -> bool {
+        let (genesis, Registry { doubt, gateways, .. }) = (schedule.genesis(), registry);
+        match self {
+            Sealer::Current => doubt.note_block(genesis, gateways, schedule.end_slot(), block),
+            Sealer::WithoutDates => doubt.note_block_without_dates(genesis, gateways, block),
+            Sealer::FirstRelease | Sealer::WithoutTrialDraw => true,
+        }
+    }
+
     fn next_set(self, genesis: &Genesis, registry: &Registry, last: &Epoch, log_moves: bool) -> Vec<GatewayId> {
         match self {
-            Sealer::Current if log_moves => sets::next(genesis, registry, last.end_slot),
             // Who is live is known only from batches. Any member may be one that the waiting chain's quorum needs.
-            Sealer::Current => ids_of(last),
+            _ if !log_moves => ids_of(last),
+            Sealer::Current | Sealer::WithoutDates => sets::next(genesis, registry, last.end_slot, self),
             _ => sets::by_quorum(registry, last.end_slot, &BTreeSet::new()).ids(),
         }
+    }
+
+    pub fn as_published(self, genesis: &Genesis, members: Vec<Member>) -> Vec<Member> {
+        if self == Sealer::Current { zones::balanced(genesis, members) } else { members }
     }
 
     fn epoch_slots(self, schedule: &Schedule, now: Slot, settled: Slot) -> u64 {
@@ -49,18 +62,17 @@ impl Sealer {
     }
 }
 
-/// Publishes epochs until the schedule reaches the lookahead from slot `now`.
+/// Publishes epochs until the schedule reaches the lookahead from the time of `block`.
 pub(crate) fn extend(
     schedule: &mut Schedule,
     registry: &mut Registry,
-    now: Slot,
-    inbox: &Inbox,
+    block: &Progress,
     entropy: Hash,
     sealer: Sealer,
 ) -> Vec<Epoch> {
     let (usual, lookahead) = (schedule.genesis().epoch_slots, schedule.genesis().lookahead_slots);
-    let settled = inbox.tip.slot;
-    let log_moves = !inbox.unsealed.is_empty() || now.since(settled) <= USUAL_LAG_SLOTS;
+    let (now, settled) = (block.now, *block.slots.end());
+    let log_moves = sealer.note_block(schedule, registry, block);
     let mut published = Vec::new();
     while schedule.end_slot() <= now + lookahead || is_dead_end(schedule, registry, now) {
         let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");
@@ -79,6 +91,7 @@ pub(crate) fn extend(
             gateway.end_slot = end_slot;
             members.push(gateway.member.clone());
         }
+        let members = sealer.as_published(schedule.genesis(), members);
         // No gateway supplies any of this, and the set was fixed before the entropy was drawn.
         let seed = Hash::tagged("seed", &(last.seed, entropy));
         let mut epoch = Epoch { number, first_slot, end_slot, seed, members };

@@ -9,6 +9,7 @@ mod batch;
 mod charge;
 mod claim;
 mod command;
+mod doubt;
 mod epochs;
 mod horizon;
 mod orders;
@@ -22,6 +23,8 @@ mod request;
 mod sets;
 mod slashing;
 mod state;
+mod trial;
+mod zones;
 
 pub use accounts::Account;
 pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, MAX_BATCH_BYTES, Posting, check_batch};

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_rules::{GatewayId, Hash, PublicKey};
 
 use crate::{
-    Account, Order, Rejection,
+    Order, Rejection,
+    accounts::Accounts,
     rejection::{ensure, valid},
 };
 
@@ -28,6 +29,8 @@ pub struct OrderId {
 impl OrderId {
     /// The text of [`Rejection::Invalid`] for an id whose verdict is on another action. It does not say which verdict.
     pub const TAKEN: &str = "that id belongs to another order";
+    /// The same for an id with a nonce that its account has yet to reach. That is no verdict either.
+    pub const EARLY: &str = "the id is not one of this account's";
 }
 
 impl fmt::Display for OrderId {
@@ -86,8 +89,9 @@ pub(crate) struct Verdicts {
 
 impl Verdicts {
     /// The order's earlier verdict, or `None` if it is to run now. An error leaves it undecided.
-    pub fn of(&self, named: &NamedOrder, account: Option<&Account>) -> Result<Option<Verdict>, Rejection> {
+    pub fn of(&self, named: &NamedOrder, accounts: &Accounts) -> Result<Option<Verdict>, Rejection> {
         let NamedOrder { id, order } = named;
+        let (account, floors) = (accounts.get(&order.signer), accounts.floors(&order.signer));
         let own = || self.oldest_first.iter().filter(|record| record.signer == order.signer);
         if let Some(record) = own().find(|record| record.id == *id) {
             valid(record.action == named.action_hash(), OrderId::TAKEN)?;
@@ -97,18 +101,22 @@ impl Verdicts {
         let is_remembered = id.since >= self.forgotten_below
             || account.is_some_and(|account| account.nonce <= id.since)
             || own().any(|record| record.nonce <= id.since);
-        ensure(is_remembered, Rejection::Forgotten)?;
+        ensure(is_remembered && id.since >= floors.forgotten, Rejection::Forgotten)?;
+        // This verdict takes no room, so a key without money cannot push out the others'.
+        if id.since < floors.opened {
+            return Ok(Some(Err(Rejection::NoAccount)));
+        }
         let expected = account.ok_or(Rejection::NoAccount)?.nonce;
-        valid(id.since <= expected, "the id is not one of this account's")?;
+        valid(id.since <= expected, OrderId::EARLY)?;
         ensure(order.nonce == expected, Rejection::WrongNonce { expected }).map(|()| None)
     }
 
-    pub fn keep(&mut self, named: &NamedOrder, verdict: Verdict) {
+    pub fn keep(&mut self, named: &NamedOrder, verdict: Verdict, accounts: &mut Accounts) {
         let (Order { signer, nonce, .. }, records) = (named.order.clone(), &mut self.oldest_first);
-        if records.len() == MAX_VERDICTS
-            && let Some(Record { nonce, verdict: Ok(_), .. }) = records.pop_front()
-        {
-            self.forgotten_below = self.forgotten_below.max(nonce + 1);
+        match (records.len() == MAX_VERDICTS).then(|| records.pop_front()).flatten() {
+            Some(Record { nonce, verdict: Ok(_), .. }) => self.forgotten_below = self.forgotten_below.max(nonce + 1),
+            Some(Record { signer, nonce, .. }) => accounts.note_dropped_refusal(signer, nonce),
+            None => {}
         }
         records.push_back(Record { signer, id: named.id, nonce, action: named.action_hash(), verdict });
     }

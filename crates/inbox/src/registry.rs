@@ -1,15 +1,12 @@
 //! The gateways that have staked, and what the settled log shows of their presence.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, SLOT_MS, Schedule, Slot};
+use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, Schedule, Slot};
 
-use crate::{BatchSummary, Rejection, epochs::USUAL_LAG_SLOTS, rejection::ensure};
+use crate::{BatchSummary, Rejection, doubt::Doubt, rejection::ensure};
 
 /// The most registrations: a full set, and room for those that are joining or leaving.
 const MAX_REGISTERED: usize = 4 * MAX_GATEWAYS;
@@ -90,14 +87,6 @@ pub(crate) struct Registry {
     pub doubt: Doubt,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Doubt {
-    /// Those that have signed nothing since the log last stood still.
-    pub gateways: BTreeSet<GatewayId>,
-    /// The clock's slot at the last block that had a batch.
-    moved_at: Option<Slot>,
-}
-
 impl Registry {
     pub fn new(genesis: &Genesis) -> Registry {
         let end_slot = genesis.first_epoch().end_slot;
@@ -107,17 +96,6 @@ impl Registry {
         };
         let next_id = genesis.gateways.last().map_or(0, |member| u64::from(member.id) + 1);
         Registry { gateways: genesis.gateways.iter().map(founder).collect(), next_id, doubt: Doubt::default() }
-    }
-
-    /// Takes a block whose batches, if it has any, continue the log over the slots `settled`. After a wait, and across the
-    /// gap that one leaves in the log, batches can have the last signatures of gateways that have died since.
-    pub fn note_progress(&mut self, genesis: &Genesis, settled: Option<RangeInclusive<Slot>>, now: Slot) {
-        let usual = USUAL_LAG_SLOTS + genesis.block_ms.div_ceil(SLOT_MS);
-        let has_gap = settled.as_ref().is_some_and(|slots| slots.end().since(*slots.start()) > usual);
-        if self.doubt.moved_at.is_some_and(|at| has_gap || now.since(at) > usual) {
-            self.doubt.gateways = self.gateways.keys().copied().collect();
-        }
-        self.doubt.moved_at = settled.map(|_| now).or(self.doubt.moved_at);
     }
 
     pub fn by_key(&self, key: &PublicKey) -> Option<&Gateway> {
@@ -175,6 +153,7 @@ impl Registry {
     /// certificate shows only the fastest signers, so silence alone is not enough either: a gateway that is merely slow
     /// still leads its slots.
     pub fn observe(&mut self, schedule: &Schedule, mut last: Slot, batch: &BatchSummary) {
+        self.doubt.note_batch(schedule, last, batch);
         for &slot in &batch.opened[batch.opened.partition_point(|slot| *slot <= last)..] {
             let skipped = if slot - last <= MAX_SKIPPED_SLOTS { (last + 1).until(slot) } else { slot.until(slot) };
             for duty in skipped.filter_map(|skipped| schedule.duty(skipped).ok()) {
@@ -185,7 +164,6 @@ impl Registry {
             }
             last = slot;
         }
-        self.doubt.gateways.retain(|id| !batch.signers.contains(id));
         let absent_slots = 2 * schedule.genesis().lookahead_slots;
         for gateway in self.gateways.values_mut() {
             if batch.signers.contains(&gateway.member.id) {

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{Draw, Duty, Epoch, GatewayId, Genesis, Hash, MAX_GATEWAYS, MIN_GATEWAYS, Slot, quorum};
+use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, MIN_GATEWAYS, Member, Slot, quorum};
 
-use crate::{Gateway, Standing, registry::Registry};
+use crate::{Gateway, Standing, doubt::Doubt, epochs::Sealer, registry::Registry, trial::Trial};
 
-/// A trial draw has at least this many slots, and gives every member the same number of turns.
-const TRIAL_SLOTS: usize = 128;
 /// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
 const RUNNABLE_SHARE: usize = 3;
 
@@ -18,11 +16,13 @@ pub(crate) struct Set<'a> {
     added: Vec<GatewayId>,
     released: Vec<GatewayId>,
     first_slot: Slot,
-    doubted: &'a BTreeSet<GatewayId>,
+    doubt: &'a Doubt,
+    /// When the latest of its changes was asked for.
+    asked_at: Option<Slot>,
 }
 
 /// The set that follows the one that ends at `first_slot`, with only the changes that a trial draw shows to be safe.
-pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot) -> Vec<GatewayId> {
+pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot, sealer: Sealer) -> Vec<GatewayId> {
     let mut waiting = BTreeSet::new();
     loop {
         let set = by_quorum(registry, first_slot, &waiting);
@@ -31,11 +31,10 @@ pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot) -> 
         if changes.is_empty() {
             return set.ids();
         }
-        let duties = set.trial(genesis);
-        let everywhere = set.newcomers_everywhere(genesis, &duties);
+        let everywhere = set.newcomers_everywhere(genesis);
         if !everywhere.is_empty() {
             waiting.extend(everywhere);
-        } else if set.runs_often(&duties) {
+        } else if set.runs_often(&Trial::of(genesis, sealer.as_published(genesis, set.in_order()))) {
             return set.ids();
         } else {
             // Each trial costs a draw, so the last quarter waits at once, with all who queue behind it.
@@ -49,69 +48,89 @@ pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot) -> 
 /// to be live still make one, with one to spare. Those in `waiting` do not change its size.
 pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &BTreeSet<GatewayId>) -> Set<'a> {
     let (members, outside) = registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
-    let mut set =
-        Set { members, added: Vec::new(), released: Vec::new(), first_slot, doubted: &registry.doubt.gateways };
-    while let Some(at) = set.least_useful().filter(|_| set.members.len() > MIN_GATEWAYS) {
-        set.members.remove(at);
+    let (added, released) = Default::default();
+    let mut set = Set { members, added, released, first_slot, doubt: &registry.doubt, asked_at: None };
+    while let Some(at) = set.least_useful(None).filter(|_| set.members.len() > MIN_GATEWAYS) {
+        set.change(Some(at), None);
     }
     for joiner in outside.into_iter().filter(|gateway| gateway.standing == Standing::Active) {
         let has_room = set.members.len() < MAX_GATEWAYS && set.live().count() > quorum(set.members.len() + 1);
-        if let Some(at) = set.least_useful() {
-            set.members[at] = joiner;
-        } else if has_room && !waiting.contains(&joiner.member.id) {
-            set.members.push(joiner);
+        if let Some(at) = set.least_useful(Some(joiner)) {
+            set.change(Some(at), Some(joiner));
+        } else if has_room && !waiting.contains(&joiner.member.id) && set.bears(None, Some(joiner)) {
+            set.change(None, Some(joiner));
             set.added.push(joiner.member.id);
         }
     }
     while set.members.len() > MIN_GATEWAYS && set.live().count() > quorum(set.members.len() - 1) + 1 {
-        let may_go =
-            |gateway: &&Gateway| gateway.standing == Standing::Leaving && !waiting.contains(&gateway.member.id);
-        let Some(at) = set.members.iter().position(may_go) else { break };
-        set.released.push(set.members.remove(at).member.id);
+        let may_go = |gateway: &Gateway| gateway.standing == Standing::Leaving && !waiting.contains(&gateway.member.id);
+        let Some(at) = set.first_to_go(may_go, None) else { break };
+        set.released.push(set.members[at].member.id);
+        set.change(Some(at), None);
     }
     set
 }
 
-impl Set<'_> {
+impl<'a> Set<'a> {
     pub fn ids(&self) -> Vec<GatewayId> {
         self.members.iter().map(|gateway| gateway.member.id).collect()
     }
 
     fn live(&self) -> impl Iterator<Item = GatewayId> {
         let is_live = |gateway: &&&Gateway| gateway.end_slot == self.first_slot && gateway.is_live();
-        self.members.iter().filter(is_live).map(|gateway| gateway.member.id).filter(|id| !self.doubted.contains(id))
+        self.members.iter().filter(is_live).map(|gateway| gateway.member.id).filter(|id| !self.doubt.covers(*id))
     }
 
-    fn least_useful(&self) -> Option<usize> {
-        let with =
-            |standing| self.members.iter().position(|gateway| gateway.standing == standing && !gateway.is_live());
-        with(Standing::Slashed).or(with(Standing::Absent)).or(with(Standing::Leaving))
+    fn least_useful(&self, joiner: Option<&Gateway>) -> Option<usize> {
+        let with = |standing| self.first_to_go(|gateway| gateway.standing == standing && !gateway.is_live(), joiner);
+        [Standing::Slashed, Standing::Absent, Standing::Leaving].into_iter().find_map(with)
     }
 
-    /// The seed is fixed, so that a newcomer gains nothing by being tried again in each epoch.
-    fn trial(&self, genesis: &Genesis) -> Vec<Duty> {
+    fn first_to_go(&self, may_go: impl Fn(&Gateway) -> bool, joiner: Option<&Gateway>) -> Option<usize> {
+        (0..self.members.len()).find(|&at| may_go(self.members[at]) && self.bears(Some(at), joiner))
+    }
+
+    /// When a change was asked for in which the member at `going` goes, `joiner` enters, or both. Nobody asks for a slashed
+    /// or absent member to go, and whoever takes its place makes nothing worse.
+    fn date_of(&self, going: Option<usize>, joiner: Option<&Gateway>) -> Option<Slot> {
+        self.doubt.asked_at(going.map(|at| self.members[at]).or(joiner)?.member.id)
+    }
+
+    /// Whether the changed set has a quorum that has signed since this change, and each before it, was asked for.
+    fn bears(&self, going: Option<usize>, joiner: Option<&Gateway>) -> bool {
+        let Some(since) = self.date_of(going, joiner).map(|at| at.max(self.asked_at.unwrap_or(at))) else {
+            return true;
+        };
+        let staying = self.members.iter().enumerate().filter(|(at, _)| Some(*at) != going).map(|(_, gateway)| gateway);
+        let size = staying.clone().count() + usize::from(joiner.is_some());
+        staying.filter(|gateway| self.doubt.has_signed_after(gateway.member.id, since)).count() >= quorum(size)
+    }
+
+    fn change(&mut self, going: Option<usize>, joiner: Option<&'a Gateway>) {
+        self.asked_at = self.asked_at.max(self.date_of(going, joiner));
+        let end = self.members.len();
+        self.members.splice(going.map_or(end..end, |at| at..at + 1), joiner);
+    }
+
+    fn in_order(&self) -> Vec<Member> {
         let mut members: Vec<_> = self.members.iter().map(|gateway| gateway.member.clone()).collect();
         members.sort_by_key(|member| member.id);
-        let end_slot = Slot(TRIAL_SLOTS.next_multiple_of(members.len()) as u64);
-        let draw = Draw::new(genesis, Epoch { number: 0, first_slot: Slot(0), end_slot, seed: Hash::ZERO, members });
-        Slot(0).until(end_slot).map(|slot| *draw.duty(slot)).collect()
+        members
     }
 
     /// Before version 4, the draw seats the members of a small zone in nearly every slot.
-    fn newcomers_everywhere(&self, genesis: &Genesis, duties: &[Duty]) -> Vec<GatewayId> {
+    fn newcomers_everywhere(&self, genesis: &Genesis) -> Vec<GatewayId> {
+        if genesis.version >= 4 {
+            return Vec::new();
+        }
+        let trial = Trial::of(genesis, self.in_order());
         // In a small set, every member has a duty in most slots.
-        let is_small = 4 * (duties[0].rule.witnesses + 1) > 3 * self.members.len();
-        let is_everywhere =
-            |id: &GatewayId| 10 * duties.iter().filter(|duty| duty.involves(*id)).count() > 9 * duties.len();
-        self.added.iter().copied().filter(|id| genesis.version < 4 && !is_small && is_everywhere(id)).collect()
+        let is_small = 4 * (trial.rule().witnesses + 1) > 3 * self.members.len();
+        self.added.iter().copied().filter(|id| !is_small && 10 * trial.duties_of(*id) > 9 * trial.slots()).collect()
     }
 
-    fn runs_often(&self, duties: &[Duty]) -> bool {
+    fn runs_often(&self, trial: &Trial) -> bool {
         let live: BTreeSet<_> = self.live().collect();
-        let can_run = |duty: &&Duty| {
-            let witnesses = duty.witnesses.iter().filter(|id| live.contains(id));
-            live.contains(&duty.leader) && witnesses.count() >= duty.rule.receipts
-        };
-        RUNNABLE_SHARE * duties.iter().filter(can_run).count() >= duties.len()
+        RUNNABLE_SHARE * trial.runs(|id| live.contains(&id)) >= trial.slots()
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     Outcome, Posting, Query, Rejection, Sealed, Slashing, Standing, Totals,
     accounts::Accounts,
     batch::Inbox,
+    doubt::Progress,
     epochs::{self, Sealer},
     horizon::Horizon,
     orders::{Verdict, Verdicts},
@@ -23,8 +24,8 @@ use crate::{
     rejection::ensure,
 };
 
-/// The version of a snapshot. Version 1 ends before the charges, and 2 before the advances.
-const VERSION: u8 = 3;
+/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 3 before the dates.
+const VERSION: u8 = 4;
 /// The least balance that a transfer may leave is one part in this many of the stake.
 const DUST_PARTS: u64 = 10_000;
 
@@ -74,6 +75,7 @@ impl State {
     pub fn apply(&mut self, command: Command, time_ms: u64) -> Result<Outcome, Rejection> {
         match command {
             Command::Seal { entropy } => self.seal_if_due(entropy, time_ms, Sealer::Current),
+            Command::SealWithoutDates { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutDates),
             Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
             Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Sealer::FirstRelease),
             Command::Batch(batch) => self.post(&batch, time_ms),
@@ -146,7 +148,7 @@ impl State {
 
     /// What comes of a named order without running it. `None` if it has to run.
     pub fn screen_order(&self, named: &NamedOrder) -> Result<Option<Outcome>, Rejection> {
-        Ok(self.verdicts.of(named, self.accounts.get(&named.order.signer))?.map(outcome_of))
+        Ok(self.verdicts.of(named, &self.accounts)?.map(outcome_of))
     }
 
     fn named_order(&mut self, named: &NamedOrder) -> Result<Outcome, Rejection> {
@@ -158,7 +160,7 @@ impl State {
             self.accounts.note_done(order, named.hash());
             self.registered_by(order)
         });
-        self.verdicts.keep(named, verdict.clone());
+        self.verdicts.keep(named, verdict.clone(), &mut self.accounts);
         Ok(outcome_of(verdict))
     }
 
@@ -202,15 +204,9 @@ impl State {
 
     fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
-        if sealer == Sealer::Current {
-            let settled = self.block().map_or(Slot(0), |block| block.tip.position.slot);
-            self.registry.note_progress(
-                self.schedule.genesis(),
-                (!self.inbox.unsealed.is_empty()).then_some(settled..=tip.slot),
-                now,
-            );
-        }
-        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, now, &self.inbox, entropy, sealer);
+        let slots = self.block().map_or(Slot(0), |block| block.tip.position.slot)..=tip.slot;
+        let progress = Progress { now, slots, has_batch: !self.inbox.unsealed.is_empty() };
+        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, &progress, entropy, sealer);
         let genesis = self.schedule.genesis();
         self.registry.start_unlocking(genesis, tip.slot, height);
         let sealing = Sealing { genesis, height, settled: tip.slot };
@@ -218,6 +214,9 @@ impl State {
         self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
         self.horizon.advance(sealing);
         self.forget_old(height);
+        if sealer == Sealer::Current {
+            self.accounts.note_block();
+        }
 
         let (view, fragments) = (View::new(self.items()), std::mem::take(&mut self.inbox.unsealed));
         let block = Block {
@@ -357,7 +356,8 @@ impl BorshSerialize for State {
         (VERSION, self.genesis(), self.schedule.epochs().collect::<Vec<_>>()).serialize(writer)?;
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
         (&self.penalties.v2, self.horizon).serialize(writer)?;
-        (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)
+        (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
+        (&self.registry.doubt.dates, &self.accounts.floors).serialize(writer)
     }
 }
 
@@ -377,6 +377,9 @@ impl BorshDeserialize for State {
         if version > 2 {
             (state.penalties.advances, state.verdicts, state.registry.doubt) =
                 BorshDeserialize::deserialize_reader(reader)?;
+        }
+        if version > 3 {
+            (state.registry.doubt.dates, state.accounts.floors) = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }

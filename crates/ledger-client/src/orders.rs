@@ -29,7 +29,13 @@ impl Client {
             match self.submit(&Request::named_order(self.shared.base.chain(), key, id, nonce, action.clone())).await {
                 // The ledger looks for the id before it looks at the nonce, so another order has used that.
                 Err(Error::Rejected(Rejection::WrongNonce { expected })) => nonce = expected,
-                Err(Error::Rejected(old @ Rejection::Forgotten)) => return Err(Error::Unavailable(old.to_string())),
+                // These are no verdicts: the order has run or not, or may yet.
+                Err(Error::Rejected(open @ (Rejection::Forgotten | Rejection::NoAccount))) => {
+                    return Err(Error::Unavailable(open.to_string()));
+                }
+                Err(Error::Rejected(Rejection::Invalid(why))) if why == OrderId::EARLY => {
+                    return Err(Error::Unavailable(why));
+                }
                 Ok(Outcome::Refused(rejection)) => return Err(rejection.into()),
                 other => return other,
             }

@@ -38,7 +38,7 @@ pub fn peers(shared: &Shared, status: &Status) -> Vec<PeerStatus> {
         Some(PeerStatus {
             id: member.id,
             name: member.name.clone(),
-            zone: member.zone.clone(),
+            zone: member.whole_zone().into(),
             state,
             missing: attendee.missing,
             silent_ms: attendee.silent_for.ms(),

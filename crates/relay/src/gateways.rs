@@ -69,7 +69,7 @@ impl Gateways {
         self.feeders = std::array::from_fn(|stripe| {
             all.iter().filter(|(_, id)| self.feeds(**id, stripe as Stripe)).map(|(key, _)| *key).collect()
         });
-        let zone = |(key, id): (&PublicKey, &GatewayId)| Some((*key, schedule.member(*id)?.zone.clone()));
+        let zone = |(key, id): (&PublicKey, &GatewayId)| Some((*key, schedule.member(*id)?.whole_zone().into()));
         self.zones.set_gateways(all.iter().filter_map(zone).collect());
         self.feeding.retain(|key, _| self.keys.contains(key));
     }

@@ -35,6 +35,18 @@ pub struct Member {
     pub api: String,
 }
 
+impl Member {
+    /// The same member, as the ledger publishes it when it splits its zone for the draw.
+    pub fn in_zone_part(&self, part: usize) -> Member {
+        Member { zone: format!("{}/{part}", self.zone), ..self.clone() }
+    }
+
+    /// The zone that it registered in, whichever part of that it is published under.
+    pub fn whole_zone(&self) -> &str {
+        self.zone.split_once('/').map_or(&self.zone, |(whole, _)| whole)
+    }
+}
+
 /// A run of slots with one gateway set. Each epoch starts where the one before it ends.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Epoch {

@@ -193,7 +193,8 @@ impl World {
             let summary = check_batch(&inner.schedule, &posting, &batch).unwrap();
             inner.state.apply(Command::Batch(summary), inner.time_ms).unwrap();
         }
-        let seal = Command::Seal { entropy: Hash::of(&inner.time_ms.to_le_bytes()) };
+        // The vectors pin the epochs of this seal, which leaves the large zone whole.
+        let seal = Command::SealWithoutDates { entropy: Hash::of(&inner.time_ms.to_le_bytes()) };
         let Outcome::Sealed(sealed) = inner.state.apply(seal, inner.time_ms).unwrap() else { panic!("no block") };
         for epoch in sealed.epochs {
             inner.schedule.insert(epoch.clone());

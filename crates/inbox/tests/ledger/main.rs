@@ -12,3 +12,5 @@ mod queries;
 mod slashing;
 mod world;
 mod zones;
+
+const GENESIS_VERSION: u32 = 4;

@@ -111,6 +111,89 @@ fn no_leaver_goes_on_the_signatures_from_before_a_wait() {
     }
 }
 
+fn every_set_has_a_quorum_up(world: &World) -> bool {
+    let up = |epoch: &Epoch| epoch.members.iter().filter(|member| !world.down.contains(&member.id)).count();
+    published(world).iter().all(|epoch| up(epoch) >= epoch.quorum())
+}
+
+/// Gateway 9 asks to leave, or a gateway 10 that never starts asks to enter.
+fn ask(world: &mut World, leaves: bool) {
+    if leaves {
+        world.order(9, Action::Leave).unwrap();
+    } else {
+        join(world, 10);
+        world.down.insert(10);
+    }
+}
+
+#[test]
+fn no_change_counts_the_dead_of_a_wait_that_began_before_an_upgrade_or_before_any_batch() {
+    for (wait, leaves, ran) in (36..52).flat_map(|wait| [(wait, true, 0), (wait, true, 10), (wait, false, 10)]) {
+        let mut world = World::new(10);
+        world.seal = |entropy| Command::SealWithoutTrialDraw { entropy };
+        world.run(ran);
+        world.idle(1);
+        let unposted = world.extend(&[]);
+        world.idle(8);
+        world.restart();
+        world.seal = |entropy| Command::Seal { entropy };
+        ask(&mut world, leaves);
+        world.idle(wait);
+        world.post(&[unposted]).unwrap();
+        world.down.extend(0..3);
+        world.run(40);
+        assert!(every_set_has_a_quorum_up(&world), "{wait} {leaves} {ran}");
+    }
+}
+
+#[test]
+fn no_change_counts_those_that_died_just_before_it_was_asked_for() {
+    for (ran, leaves) in (16..48).flat_map(|ran| [(ran, true), (ran, false)]) {
+        let mut world = World::new(10);
+        world.run(ran);
+        world.down.extend(0..3);
+        ask(&mut world, leaves);
+        world.idle(1);
+        world.restart();
+        world.run(40);
+        assert!(every_set_has_a_quorum_up(&world), "{ran} {leaves}");
+    }
+}
+
+#[test]
+fn a_leaver_that_has_missed_a_turn_stays_while_the_quorum_needs_it() {
+    let mut world = World::new(10);
+    world.down.insert(9);
+    while world.state.gateway_of(&public(9)).unwrap().missed_turns == 0 || world.now.0 % 16 != 15 {
+        world.run(1);
+    }
+    world.down = (0..3).collect();
+    ask(&mut world, true);
+    world.run(40);
+    assert!(every_set_has_a_quorum_up(&world));
+}
+
+/// Up to their stop, the ledger sees just what it sees of newcomers that go on working.
+#[test]
+#[should_panic(expected = "a published set has no quorum")]
+fn a_majority_that_shows_life_and_then_stops_leaves_a_quorum() {
+    let mut world = World::new(8);
+    (8..20).for_each(|n| join(&mut world, n));
+    world.run(200);
+    world.down.extend(8..20);
+    assert!(every_set_has_a_quorum_up(&world), "a published set has no quorum");
+}
+
+#[test]
+fn a_stored_seal_without_dates_lets_go_whom_it_let_go_then() {
+    let mut world = World::new(10);
+    world.seal = |entropy| borsh::from_slice(&[&[7][..], &entropy.0].concat()).unwrap();
+    world.run(15);
+    ask(&mut world, true);
+    world.run(1);
+    assert_eq!(newest_set(&world).len(), 9);
+}
+
 #[test]
 fn gateways_join_while_the_log_trails_the_ledgers_clock_steadily() {
     let mut world = World::new(10);

@@ -75,16 +75,57 @@ fn a_late_copy_of_a_refused_order_is_refused_too() {
 }
 
 #[test]
-fn a_dropped_verdict_never_lets_its_order_run_again_and_holds_up_no_new_one() {
-    let mut world = funded(5 * STAKE);
-    let old = OrderId { since: nonce(&world, PAYER), random: 1 };
-    assert_eq!(send(&mut world, old, old.since, pay(PAYEE, STAKE)), DONE);
-    for random in 0..MAX_VERDICTS as u64 + 100 {
-        let since = nonce(&world, TREASURY);
+fn an_order_that_was_refused_for_want_of_an_account_stays_refused_once_there_is_one() {
+    let mut world = funded(STAKE);
+    world.order(PAYER, pay(TREASURY, STAKE)).unwrap();
+    let emptied = OrderId { since: nonce(&world, PAYER), random: 1 };
+    let without_id = world.sign_order(PAYER, pay(PAYEE, STAKE));
+    world.idle(2);
+    let first = send(&mut world, emptied, emptied.since, pay(PAYEE, STAKE));
+    world.order(TREASURY, pay(PAYER, STAKE)).unwrap();
+    world.idle(2);
+    world.restart();
+    let since = nonce(&world, PAYER);
+    let copies = [emptied.since, since].map(|nonce| send(&mut world, emptied, nonce, pay(PAYEE, STAKE)));
+    assert!(world.request(without_id).is_err());
+    assert_eq!(world.state.balance(&public(PAYEE)), 0);
+    assert!(copies.iter().chain([&first]).all(|answer| *answer == Ok(Outcome::Refused(Rejection::NoAccount))));
+    assert_eq!(send(&mut world, OrderId { since, random: 2 }, since, pay(PAYEE, STAKE)), DONE);
+}
+
+fn add_verdicts(world: &mut World, count: usize) {
+    for random in 0..count as u64 {
+        let since = nonce(world, TREASURY);
         let order = Order { signer: public(TREASURY), nonce: since, action: pay(TREASURY, 1) };
         let named = Command::NamedOrder(NamedOrder { id: OrderId { since, random }, order });
         assert_eq!(world.state.apply(named, 0), DONE);
     }
+}
+
+#[test]
+fn a_refused_order_does_not_run_once_its_verdict_is_dropped() {
+    let mut world = funded(STAKE);
+    world.idle(2);
+    let id = OrderId { since: nonce(&world, PAYER), random: 1 };
+    for id in [id, OrderId { random: 2, ..id }] {
+        assert!(matches!(send(&mut world, id, id.since, pay(PAYEE, 2 * STAKE)), Ok(Outcome::Refused(_))));
+    }
+    world.order(TREASURY, pay(PAYER, STAKE)).unwrap();
+    add_verdicts(&mut world, MAX_VERDICTS - 1);
+    world.restart();
+    let since = nonce(&world, PAYER);
+    for nonce in [id.since, since] {
+        assert_eq!(send(&mut world, id, nonce, pay(PAYEE, 2 * STAKE)), Err(Rejection::Forgotten));
+    }
+    assert_eq!(send(&mut world, OrderId { since, random: 3 }, since, pay(PAYEE, 2 * STAKE)), DONE);
+}
+
+#[test]
+fn a_dropped_verdict_never_lets_its_order_run_again_and_holds_up_no_new_one() {
+    let mut world = funded(5 * STAKE);
+    let old = OrderId { since: nonce(&world, PAYER), random: 1 };
+    assert_eq!(send(&mut world, old, old.since, pay(PAYEE, STAKE)), DONE);
+    add_verdicts(&mut world, MAX_VERDICTS + 100);
     let since = nonce(&world, PAYER);
     for nonce in [old.since, since] {
         assert_eq!(send(&mut world, old, nonce, pay(PAYEE, STAKE)), Err(Rejection::Forgotten));

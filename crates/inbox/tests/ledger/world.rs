@@ -57,12 +57,14 @@ pub struct World {
     pub blocks: Vec<Sealed>,
     /// Gateways that sign nothing.
     pub down: BTreeSet<GatewayId>,
+    /// The command by which [`World::idle`] ends a block.
+    pub seal: fn(Hash) -> Command,
 }
 
 impl World {
     /// Blocks come every two slots, epochs last 16, and the lookahead is 8.
     pub fn new(gateways: u32) -> World {
-        World::of_version(3, gateways)
+        World::of_version(crate::GENESIS_VERSION, gateways)
     }
 
     pub fn of_version(version: u32, gateways: u32) -> World {
@@ -73,7 +75,8 @@ impl World {
         genesis.balances = vec![(public(TREASURY), 100 * STAKE)];
         genesis.validate().unwrap();
         let (log, blocks, down) = Default::default();
-        World { chain: genesis.chain(), state: State::new(genesis), now: Slot(0), log, blocks, down }
+        let seal = |entropy| Command::Seal { entropy };
+        World { chain: genesis.chain(), state: State::new(genesis), now: Slot(0), log, blocks, down, seal }
     }
 
     pub fn schedule(&self) -> &Schedule {
@@ -176,9 +179,7 @@ impl World {
     pub fn idle(&mut self, slots: u64) {
         for _ in 0..slots {
             self.now += 1;
-            if let Ok(Outcome::Sealed(sealed)) =
-                self.apply(Command::Seal { entropy: Hash::of(&self.now.0.to_le_bytes()) })
-            {
+            if let Ok(Outcome::Sealed(sealed)) = self.apply((self.seal)(Hash::of(&self.now.0.to_le_bytes()))) {
                 self.blocks.push(*sealed);
             }
         }

@@ -71,6 +71,47 @@ fn whichever_zone_is_lost_a_quorum_has_slots_to_run() {
     }
 }
 
+/// The chain waits meanwhile, as it does if the loss comes before the first epoch is published.
+fn with_a_published_epoch(version: u32, sizes: &[usize]) -> World {
+    let mut world = founded(version, sizes);
+    world.idle_until(8);
+    assert_eq!(world.schedule().epochs().count(), 2);
+    world
+}
+
+#[test]
+fn an_older_chain_publishes_its_zones_so_that_a_quorum_has_slots_to_run_whichever_is_lost() {
+    let large = [vec![30, 30, 2, 2], vec![21, 21, 21, 1], vec![15, 15, 1, 1, 1, 1]];
+    for sizes in (8..=16).flat_map(|gateways| layouts(gateways, 5, gateways)).chain(large) {
+        for version in [2, 3] {
+            let (gateways, duties) =
+                (sizes.iter().sum::<usize>(), duties(&with_a_published_epoch(version, &sizes), 128));
+            let smallest = (0..gateways as u32).rev().take(duties[0].rule.spare() + 1).collect();
+            let losses = (0..sizes.len()).map(|zone| ids_of(&sizes, zone)).chain([smallest]);
+            for lost in losses.filter(|lost| gateways - lost.len() >= quorum(gateways)) {
+                assert!(share(&duties, |duty| runs_without(&lost, duty)) > 0.05, "{lost:?} of {sizes:?}, {version}");
+            }
+        }
+    }
+}
+
+#[test]
+fn only_zones_that_need_it_are_published_in_parts() {
+    let zones = |version, sizes: &[usize]| {
+        let world = with_a_published_epoch(version, sizes);
+        let members = &world.schedule().epochs().next_back().unwrap().members;
+        let registered = world.state.gateways().map(|gateway| &*gateway.member.zone);
+        assert!(members.iter().map(|member| member.whole_zone()).eq(registered));
+        Vec::from_iter(BTreeSet::from_iter(members.iter().map(|member| member.zone.clone())))
+    };
+    assert!(zones(3, &[4, 6, 1, 1]).contains(&"z1/2".into()));
+    assert_eq!(zones(4, &[4, 6, 1, 1]).len(), 4);
+    for (version, gateways) in (1..=3).flat_map(|version| (8..=24).chain([64]).map(move |n| (version, n))) {
+        let even = Vec::from_iter((0..4).map(|zone| (gateways + zone) / 4));
+        assert_eq!(zones(version, &even).len(), 4, "{version} {even:?}");
+    }
+}
+
 #[test]
 fn a_zone_whose_loss_leaves_a_quorum_has_only_spare_seats_where_the_others_can_fill_the_rest() {
     let even = (8..=40).chain([64, 256]).map(|gateways| (0..4).map(|zone| (gateways + zone) / 4).collect());
@@ -153,7 +194,10 @@ fn newcomers_that_have_shown_no_life_leave_the_others_slots_to_run() {
 #[test]
 fn leavers_stay_while_the_rest_would_have_too_few_slots_to_run() {
     let mut world = founded(4, &[16; 4]);
-    let silent = admit_silent(&mut world, &["z0", "z1", "z2", "z3"].repeat(6));
+    admit_silent(&mut world, &["z0", "z1", "z2", "z3"].repeat(6));
+    world.run(16);
+    let silent = world.down.clone();
+    assert_eq!(newest_set(&world).len(), 64 + 24);
     (0..64).for_each(|n| drop(world.order(n, Action::Leave).unwrap()));
     world.run(16);
     assert!(newest_set(&world).len() < 64 + silent.len());
