@@ -1,6 +1,6 @@
 //! The cases in which the chain may stop or lose a saved fragment, told from what really happened.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use tidewater_protocol::Message;
 use tidewater_rules::{Basis, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, Slot};
@@ -31,6 +31,12 @@ impl Handoffs {
     }
 }
 
+/// The most that a host's wall clock can have been ahead by so far, apart from its skew.
+fn jumped_ahead_ms(host: &Host) -> u64 {
+    let ahead_s = |action: Action| if let Action::ClockJump(seconds @ 0..) = action { seconds as u64 } else { 0 };
+    1_000 * host.troubles.iter().map(|(action, _)| ahead_s(*action)).sum::<u64>()
+}
+
 impl World<'_> {
     /// A gateway says that it votes from slot `from` on, and with `blank` that it has no record of earlier slots.
     pub fn note_rejoin(&mut self, index: usize, from: Slot, blank: bool) {
@@ -46,10 +52,14 @@ impl World<'_> {
         }
     }
 
-    /// Only wrong clocks may start a slot earlier than the limit, which counts from the slot that is about to be due.
+    /// The limit counts from the slot that is about to be due. Wrong clocks add as much as a third of the gateways have
+    /// been ahead by, since so many are the median of a quorum.
     pub fn judge_earliness(&mut self) {
-        let early = self.oracle.highest_saved.slot.since(self.ledger.schedule.genesis().slot_at(self.unix_ms()));
-        if early > MAX_EARLY_SLOTS + 1 && !self.plan.faults.iter().any(|f| matches!(f.action, Action::ClockJump(_))) {
+        let mut leads_ms: Vec<u64> = self.hosts[..self.plan.gateways].iter().map(jumped_ahead_ms).collect();
+        leads_ms.sort_unstable_by_key(|lead_ms| Reverse(*lead_ms));
+        let believed_ms = self.unix_ms() + leads_ms[self.plan.gateways / 3];
+        let early = self.oracle.highest_saved.slot.since(self.ledger.schedule.genesis().slot_at(believed_ms));
+        if early > MAX_EARLY_SLOTS + 1 {
             self.oracle.violation(format!("the chain is {early} slots ahead of the clock"));
         }
     }
@@ -113,7 +123,7 @@ impl World<'_> {
         let now = schedule.genesis().slot_at(self.unix_ms());
         let next = (now.max(self.oracle.highest_saved.slot) + 1).until(now + MAX_EARLY_SLOTS).find(can_run);
         let speaks = |host: &Host, slot| is_sound(host) && host.can_speak_for(slot);
-        self.ledger.outages == 0 && next.is_some_and(|next| self.can_take_over(next, speaks))
+        next.is_some_and(|next| self.can_take_over(next, speaks))
     }
 
     /// The fragment with which the log left `slot` behind.
@@ -139,14 +149,16 @@ impl World<'_> {
         self.ledger.schedule.duty(id.position.slot).is_ok_and(|duty| self.justice.suspects.contains(&duty.leader))
     }
 
-    /// Whether a saved fragment may lose to another at its position. Its leader must have lied, and one of its witnesses
-    /// or of the leaders that followed must have lied or had a fault.
+    /// Whether a saved fragment may lose to another at its position. Its leader must have lied. And either too few of
+    /// its holders to save it stayed sound, or one of the leaders that followed lied or had a fault.
     pub fn rival_could_win(&self, id: &FragmentId, holders: &Holders) -> bool {
         let (schedule, slot) = (&self.ledger.schedule, id.position.slot);
         let (Ok(duty), Some(next)) = (schedule.duty(slot), self.opening_after(slot)) else { return false };
-        let leaders = (slot + 1).through(next.header().slot).filter_map(|slot| Some(schedule.duty(slot).ok()?.leader));
+        let mut leaders =
+            (slot + 1).through(next.header().slot).filter_map(|slot| Some(schedule.duty(slot).ok()?.leader));
         let is_sound = |id| self.hosts[self.host_of(id)].is_sound_in(holders.first_at..self.witnessed_at(&next.id()));
-        self.leader_is_suspect(id) && !duty.witnesses.into_iter().chain(leaders).all(is_sound)
+        let sound_holders = holders.signers.iter().filter(|id| is_sound(**id)).count();
+        self.leader_is_suspect(id) && (sound_holders < duty.rule.receipts || !leaders.all(is_sound))
     }
 
     /// Counts the kinds of takeover in the log that a campaign must not go without.

@@ -14,8 +14,8 @@ use crate::{
 };
 
 pub enum Answer {
-    /// The index, and the slot of the fragment if the answer named it.
-    Saved(u64, Option<Slot>),
+    /// At this index.
+    Saved(u64),
     Refused(Refusal),
 }
 
@@ -36,6 +36,8 @@ pub struct Oracle {
     /// By ticket.
     pub submissions: Vec<Submission>,
     pub receipts: Receipts,
+    /// Every fragment that a node has stored.
+    pub fragments: HashMap<Hash, Arc<Fragment>>,
     /// The longest final log that any node has had.
     final_log: Vec<Hash>,
     /// When each of its fragments became final.
@@ -125,6 +127,19 @@ impl Oracle {
         }
     }
 
+    /// The index and id of each entry of the `lost` fragments, and of their unsettled ancestors, which were saved with them.
+    fn entries_lost_with(&self, lost: &[Hash], settled: &[Arc<Fragment>]) -> HashSet<(u64, Hash)> {
+        let mut passed: HashSet<Hash> = settled.iter().map(|fragment| fragment.id().hash).collect();
+        let mut entries = HashSet::default();
+        for mut hash in lost.iter().copied() {
+            while let Some(fragment) = self.fragments.get(&hash).filter(|_| passed.insert(hash)) {
+                entries.extend((fragment.header().first_index..).zip(fragment.entries().ids().iter().copied()));
+                hash = fragment.header().parent;
+            }
+        }
+        entries
+    }
+
     /// A node's final log has grown from `start` fragments to `log`.
     pub fn finalized(&mut self, time: u64, host: usize, log: &[Arc<Fragment>], start: usize) {
         for (place, fragment) in log.iter().enumerate().skip(start) {
@@ -154,8 +169,9 @@ impl World<'_> {
 
     /// The checks that need the whole settled log. Whatever was saved up to `due` must be in it.
     pub fn judge_log(&mut self, due: Position) {
-        let lost_in = self.judge_saved(due);
+        let lost = self.judge_saved(due);
         let (oracle, settled) = (&mut self.oracle, &self.ledger.log[..self.ledger.settled]);
+        let excused = oracle.entries_lost_with(&lost, settled);
         oracle.finalized(self.time, usize::MAX, settled, 0);
         oracle.outcome.digest = Some(Hash::tagged("digest", &(&oracle.final_log, oracle.submissions.len() as u64)));
         let (oracle, mut found) = (&self.oracle, Vec::new());
@@ -176,13 +192,14 @@ impl World<'_> {
         let ids = oracle.submissions.iter().map(|submission| submission.transaction.id());
         let repeated: HashSet<Hash> = ids.filter(|id| !sent.insert(*id)).collect();
         let end = settled.last().map_or(0, |last| last.header().end_index());
-        let excused = |slot: Option<Slot>| slot.map_or(!lost_in.is_empty(), |slot| lost_in.contains(&slot));
         let fragment_at = |index: u64| settled[settled.partition_point(|f| f.header().end_index() <= index)].header();
         let mut highest_index: HashMap<(usize, u32), u64> = HashMap::default();
         for (ticket, Submission { transaction, connection, answer, at, .. }) in oracle.submissions.iter().enumerate() {
             let (place, is_repeated) = (places.get(&transaction.id()).copied(), repeated.contains(&transaction.id()));
             match answer {
-                Some(Answer::Saved(index, slot)) if *index < end && place != Some(*index) && !excused(*slot) => {
+                Some(Answer::Saved(index))
+                    if *index < end && place != Some(*index) && !excused.contains(&(*index, transaction.id())) =>
+                {
                     found.push(format!("submission {ticket} was promised index {index} and settled at {place:?}"));
                 }
                 Some(Answer::Refused(refusal)) if place.is_some() && !is_repeated => {
@@ -204,5 +221,37 @@ impl World<'_> {
         }
         self.oracle.outcome.violations.extend(found);
         self.oracle.add("transactions settled", end);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action::*, Plan, Target::*};
+
+    #[test]
+    fn a_lost_fragment_excuses_no_other_wrong_index() {
+        let plan = Plan { version: 2, bursts_per_s: 100, ..Plan::calm(0, 32) }
+            .with(3_000, Savers, Isolate, Some(5_500))
+            .with(3_200, Holders(5), Wipe, Some(500))
+            .with(3_200, Leader, Wipe, Some(500))
+            .with(8_000, All, SignOffHighest, None);
+        let mut world = World::new(&plan, false);
+        world.play_faults();
+        let due = world.ledger.log[world.ledger.settled - 1].id().position;
+        world.judge_log(due);
+        assert!(world.oracle.outcome.counts.contains_key("saved fragment signed off"));
+        assert_eq!(world.oracle.outcome.violations, Vec::<String>::new());
+
+        // Nobody was promised index 0 in a fragment that was lost.
+        let mut doctored = 0;
+        for submission in &mut world.oracle.submissions {
+            let is_first = world.ledger.settled_id(0) == Some(submission.transaction.id());
+            if let (Some(Answer::Saved(index)), false) = (&mut submission.answer, is_first) {
+                (*index, doctored) = (0, doctored + 1);
+            }
+        }
+        world.judge_log(due);
+        assert_eq!(world.oracle.outcome.violations.len(), doctored);
     }
 }

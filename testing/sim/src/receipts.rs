@@ -1,9 +1,9 @@
 //! Every receipt that a witness has sent, whether or not anyone got it, and the promise that rests on them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use tidewater_rules::{FragmentId, GatewayId, Hash, Position, Slot};
+use tidewater_rules::{FragmentId, GatewayId, Hash, Position};
 
 use crate::world::World;
 
@@ -55,12 +55,11 @@ impl World<'_> {
         self.oracle.receipts.of(id).map_or(self.time, |holders| holders.first_at)
     }
 
-    /// Demands each fragment up to `due` that was saved or had five honest copies, and gives the slots in which a saved one
-    /// was lost.
-    pub fn judge_saved(&mut self, due: Position) -> BTreeSet<Slot> {
+    /// Demands each fragment up to `due` that was saved or had five honest copies, and gives the saved ones that were lost.
+    pub fn judge_saved(&mut self, due: Position) -> Vec<Hash> {
         let settled = &self.ledger.log[..self.ledger.settled];
         let at: HashMap<Position, Hash> = settled.iter().map(|f| (f.id().position, f.id().hash)).collect();
-        let (mut lost_in, mut verdicts) = (BTreeSet::new(), Vec::new());
+        let (mut lost, mut verdicts) = (Vec::new(), Vec::new());
         for (id, holders) in self.oracle.receipts.0.iter().filter(|(id, _)| id.position <= due) {
             let is_saved = holders.saved_at.is_some();
             let honest = holders.signers.iter().filter(|id| !self.justice.false_witnesses.contains(id)).count();
@@ -74,7 +73,7 @@ impl World<'_> {
                     .extend(self.was_saved_across_a_partition(id, holders).then_some(Ok("saved across a partition")));
                 continue;
             }
-            lost_in.extend(is_saved.then_some(id.position.slot));
+            lost.extend(is_saved.then_some(id.hash));
             let is_signed_off = id.position.slot < self.oracle.signed_off_below && self.missed_sign_off(id, holders);
             verdicts.push(match (is_saved, winner.is_some()) {
                 (true, _) if is_signed_off => Ok("saved fragment signed off"),
@@ -94,7 +93,7 @@ impl World<'_> {
                 Err(violation) => self.oracle.violation(violation),
             }
         }
-        lost_in
+        lost
     }
 
     /// Whether its leader was cut off all the while, and needed the receipt of a liar from the other side.

@@ -15,8 +15,12 @@ use crate::{
 /// The largest set that has seven witnesses on any chain.
 const SMALL_SET: usize = 10;
 
+pub fn vary(plan: Plan, mix: Mix) -> Plan {
+    crate::spells::add(add_scenes(plan, mix), mix)
+}
+
 /// Gives some plans an older genesis, a set that changes its size, or a larger one, and adds scenes.
-pub fn vary(mut plan: Plan, mix: Mix) -> Plan {
+fn add_scenes(mut plan: Plan, mix: Mix) -> Plan {
     let rng = &mut Rng::with_seed(plan.seed ^ 0x7363_656e_6573_0000);
     plan.version = pick(rng, [2, 3, 3, 3]);
     if mix == Mix::Losses {

@@ -423,6 +423,9 @@ impl<'a> World<'a> {
                         .votes()
                         .for_each(|vote| self.oracle.sent(&self.ledger.schedule, self.time, &Message::Vote(vote)));
                 }
+                if let Record::Fragment(fragment) = &record {
+                    self.oracle.fragments.entry(fragment.id().hash).or_insert_with(|| fragment.clone());
+                }
                 if let Record::Votes(votes) = &record {
                     self.oracle.handoffs.armed_by.extend(votes.armed.iter().map(|slot| (*slot, index)));
                 }
@@ -456,16 +459,12 @@ impl<'a> World<'a> {
             Output::Saved { tickets, header, backing, tree } => {
                 self.promised(&tickets, header, &tree, backing);
                 for (ticket, offset) in tickets {
-                    self.oracle.answer(
-                        self.time,
-                        ticket,
-                        Answer::Saved(header.first_index + u64::from(offset), Some(header.slot)),
-                    );
+                    self.oracle.answer(self.time, ticket, Answer::Saved(header.first_index + u64::from(offset)));
                 }
             }
             Output::Found { ticket, index } => {
                 self.oracle.count("answer from the log");
-                self.oracle.answer(self.time, ticket, Answer::Saved(index, None));
+                self.oracle.answer(self.time, ticket, Answer::Saved(index));
             }
             Output::Refused { ticket, refusal } => self.oracle.answer(self.time, ticket, Answer::Refused(refusal)),
             Output::Offence(offence) => {

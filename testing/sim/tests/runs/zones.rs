@@ -1,6 +1,6 @@
 //! Chains of genesis version 4, whose zones get seats by their size.
 
-use tidewater_sim::{Action::*, Mix, Plan, Target::*};
+use tidewater_sim::{Action::*, Campaign, FIRST_SPELL_SEED, Mix, Plan, Target::*};
 
 use crate::{each_seed, longest_gap, short};
 
@@ -21,5 +21,13 @@ fn drawn_faults_cost_no_promise() {
             plan if plan.version == 3 => Plan { version: 4, ..plan },
             plan => plan,
         });
+    }
+}
+
+#[test]
+fn long_faults_and_uneven_zones_cost_no_promise() {
+    for mix in [Mix::Crashes, Mix::Liars] {
+        let campaign = Campaign::run(FIRST_SPELL_SEED..FIRST_SPELL_SEED + 24, mix);
+        assert!(campaign.failures.is_empty(), "{campaign}");
     }
 }
