@@ -25,6 +25,7 @@ use tokio::{
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Only a test that fails waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const TRIES: usize = 4;
 
 pub fn command(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(PROGRAM);
@@ -138,25 +139,32 @@ pub async fn ready(api: &str) -> Status {
     eventually(&format!("{api} is ready"), async || rpc.status().await.ok().filter(|status| status.ready)).await
 }
 
-/// Waits until a gateway leads. Its patience is counted in the gateway's turns, since the draw can give it none for minutes.
-pub async fn until_it_leads(api: &str) {
-    /// A busy machine can cost it a few.
-    const TURNS: usize = 4;
-    /// The chance that a member of a set of nine has no turn in so many is 1 in 10^11.
-    const SLOTS: u64 = 200;
+/// Whether a gateway leads in its first turn once it is ready. The draw can give it none for minutes.
+pub async fn leads_its_next_turn(api: &str) -> bool {
     let (rpc, first) = (Rpc::new(api).unwrap(), ready(api).await);
-    let (mut slot, mut missed) = (first.slot, Vec::new());
-    while missed.len() < TURNS && slot < first.slot + SLOTS {
-        let now = eventually("a slot begins", async || Some(ready(api).await).filter(|now| now.slot > slot)).await;
-        if now.leader.as_ref() == Some(&first.name) {
-            return;
-        }
+    // The next slot's leader may have been agreed on already.
+    let mut slot = first.slot + 1;
+    loop {
+        let now = eventually("a slot begins", async || rpc.status().await.ok().filter(|now| now.slot > slot)).await;
         let passed = json!({ "slot": slot + 1, "count": now.slot - slot });
         let duties: Vec<SlotDuty> = rpc.call("tw_schedule", passed).await.unwrap();
-        missed.extend(duties.into_iter().filter(|duty| duty.leader == first.name).map(|duty| duty.slot));
+        if let Some(turn) = duties.iter().find(|duty| duty.leader == first.name) {
+            return turn.slot == now.slot;
+        }
         slot = now.slot;
+        // A member of a set of nine has no turn in so many slots once in 10^11 times.
+        assert!(slot < first.slot + 200, "{} is not in the schedule", first.name);
     }
-    panic!("{} has not led by slot {slot}, and its turns were {missed:?}", first.name);
+}
+
+/// Tries something from its start until it works. A machine that stands still at the wrong moment spoils one try.
+pub async fn some_try<T>(what: &str, mut attempt: impl AsyncFnMut(usize) -> Option<T>) -> T {
+    for number in 0..TRIES {
+        if let Some(result) = attempt(number).await {
+            return result;
+        }
+    }
+    panic!("in none of {TRIES} tries {what}");
 }
 
 /// The whole HTTP response to a GET, if the node answers.

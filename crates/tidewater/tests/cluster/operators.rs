@@ -29,7 +29,7 @@ fn launch(dir: &Path, name: &str) -> Process {
 
 #[tokio::test]
 async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
-    let (folder, ports) = (Folder::new(), Ports::claim(26).unwrap());
+    let (folder, ports) = (Folder::new(), Ports::claim(2 * (12 + TRIES)).unwrap());
     let (dir, ports): (_, Vec<_>) = (folder.path(), ports.list().chunks(2).collect());
     let founders: Vec<_> = (0..11).map(|n| (format!("n{n}"), if n >= 8 { "ledger" } else { "gateway" })).collect();
     for ((name, role), ports) in founders.iter().zip(&ports) {
@@ -57,7 +57,7 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     fails(dir, &register, "the ledger refused it");
     let key = keys::load(&dir.join("new/node.key")).unwrap().public();
     succeeds(dir, &format!("transfer --genesis genesis.json --key bank.key --to {key} --amount 1000000000"));
-    let newcomer = launch(dir, "new");
+    let mut newcomer = Some(launch(dir, "new"));
     let unscheduled = async || get(&api(11), "/readyz").await.filter(|why| why.contains("no published epoch"));
     eventually("the newcomer says why it is not ready", unscheduled).await;
     assert!(succeeds(dir, &register).contains("as gateway 8"));
@@ -71,12 +71,16 @@ async fn operators_found_a_chain_and_another_joins_moves_and_leaves() {
     let shows = async |what: &str, test: &dyn Fn(&Value) -> bool| {
         eventually(what, async || serde_json::from_str(&order("show")).ok().filter(test)).await
     };
-    assert!(newcomer.stop(Signal::TERM).await.success());
-    succeeds(dir, &format!("gateway update {}", configure(dir, "new", "gateway", ports[12])));
-    let _newcomer = Process::start(&dir.join("new"), "run --config config.toml");
-    shows("a block has the new address", &|entry| entry["member"]["api"] == api(12)).await;
-    until_it_leads(&api(12)).await;
-    assert_eq!(save(&client(&dir.join("genesis.json"), [api(12)]), "moved").await.index, 1);
+    let moves = async |number| {
+        let place = 12 + number;
+        assert!(newcomer.take().unwrap().stop(Signal::TERM).await.success());
+        succeeds(dir, &format!("gateway update {}", configure(dir, "new", "gateway", ports[place])));
+        newcomer = Some(Process::start(&dir.join("new"), "run --config config.toml"));
+        shows("a block has the new address", &|entry| entry["member"]["api"] == api(place)).await;
+        leads_its_next_turn(&api(place)).await.then(|| api(place))
+    };
+    let moved = some_try("the gateway led its first turn after a move", moves).await;
+    assert_eq!(save(&client(&dir.join("genesis.json"), [moved]), "moved").await.index, 1);
 
     fails(
         dir,

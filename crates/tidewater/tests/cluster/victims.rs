@@ -3,9 +3,10 @@
 use std::{fs, time::Duration};
 
 use rustix::process::Signal;
-use tidewater_client::{Fate, Level, Rpc, keys, wire::Status};
+use tidewater_client::{Fate, Level, Promise, Rpc, keys, wire::Status};
 use tidewater_inbox::{Query, Standing};
 use tidewater_node::Role;
+use tidewater_rules::SecretKey;
 
 use crate::harness::*;
 
@@ -38,9 +39,14 @@ async fn sign_off(bench: &Bench, signers: &[&String]) {
         }
         if let Some(slot) = named.into_iter().max() {
             for signer in signers {
-                // One that has only just started does not know yet that the chain waits.
-                let line = format!("sign-off --config nodes/{signer}/config.toml --slot {slot} --yes");
-                succeeds(bench.folder.path(), &line);
+                let line = format!("sign-off --config nodes/{signer}/config.toml --slot {slot}");
+                let output = command(bench.folder.path(), &line).output().unwrap();
+                let said = String::from_utf8_lossy(&output.stderr);
+                // One that has only just started does not know yet that the chain waits, and signs in the next round.
+                assert!(
+                    output.status.success() || said.contains("is not waiting, so nothing was signed off"),
+                    "{said}"
+                );
             }
         }
         saver.send(&key, 0, b"winner", Level::Saved).await.ok()
@@ -48,25 +54,38 @@ async fn sign_off(bench: &Bench, signers: &[&String]) {
     eventually("saving resumes", resumed).await;
 }
 
-#[tokio::test]
-async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_their_stakes() {
+/// The first witness, the other holders of what it saves, and the remaining gateways.
+fn roles<'a>(status: &'a Status, gateways: &'a [String]) -> (&'a String, Vec<&'a String>, Vec<&'a String>) {
+    let own = &status.witnesses[0];
+    let holders = Vec::from_iter(status.witnesses[1..5].iter().chain(&status.leader));
+    let others = Vec::from_iter(gateways.iter().filter(|name| *name != own && !holders.contains(name)));
+    (own, holders, others)
+}
+
+/// A leader and five witnesses can save, but they are no quorum, so nothing becomes final or reaches the ledger. They
+/// soon miss the others and refuse, which gives `None`.
+async fn saved_by_a_minority(user: &SecretKey) -> Option<(Bench, Status, Promise)> {
     let mut bench = Bench::planned(10, 0, |plan| plan.genesis.claim_blocks = 20);
     bench.processes = bench.cluster.nodes.iter().map(|node| Some(Process::of(node))).collect();
     let gateways = names(&bench, Role::Gateway);
     for gateway in &gateways {
         ready(&bench.node(gateway).api).await;
     }
-    let user = keys::generate();
-
-    // A leader and five witnesses can save, but they are no quorum, so nothing becomes final or reaches the ledger.
     let status = fresh_slot(&bench).await;
-    let own = &status.witnesses[0];
-    let transaction = bench.client(own).sign(&user, 0, b"victim").await.unwrap();
-    let wiped = Vec::from_iter(status.witnesses[1..5].iter().chain(&status.leader));
-    let others = Vec::from_iter(gateways.iter().filter(|name| *name != own && !wiped.contains(name)));
+    let (own, _, others) = roles(&status, &gateways);
+    let client = bench.client(own).with_timeout(Duration::from_secs(10));
+    let transaction = client.sign(user, 0, b"victim").await.ok()?;
     others.iter().for_each(|name| bench.signal(name, Signal::KILL));
-    // A gateway soon misses its quorum and refuses, so this cannot wait for the dead to be reaped.
-    let promise = bench.client(own).submit(&transaction, Level::Saved).await.unwrap();
+    let promise = client.submit(&transaction, Level::Saved).await.ok()?;
+    (promise.fragment.slot == status.slot).then_some((bench, status, promise))
+}
+
+#[tokio::test]
+async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_their_stakes() {
+    let user = keys::generate();
+    let (mut bench, status, promise) = some_try("a minority saved", async |_| saved_by_a_minority(&user).await).await;
+    let gateways = names(&bench, Role::Gateway);
+    let (own, wiped, others) = roles(&status, &gateways);
     for name in &others {
         bench.exit_of(name).await;
     }
@@ -107,5 +126,5 @@ async fn a_restarted_gateway_claims_for_its_user_and_the_absent_witnesses_keep_t
     }
     assert!(bench.client(own).offences().await.unwrap().is_empty());
     eventually("the gateway has let go of the promise", async || (!file.exists()).then_some(())).await;
-    until_it_leads(&bench.node(own).api).await;
+    some_try("the charged gateway led", async |_| leads_its_next_turn(&bench.node(own).api).await.then_some(())).await;
 }
