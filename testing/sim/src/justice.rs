@@ -8,7 +8,7 @@ use std::{
 use foldhash::HashSet;
 use tidewater_liars::{Deed, Lie, Signed};
 use tidewater_protocol::Message;
-use tidewater_rules::{FragmentId, GatewayId, Offence, SLOT_MS, Schedule, Signature, SignedHeader, Slot};
+use tidewater_rules::{FragmentId, GatewayId, Hash, Offence, SLOT_MS, Schedule, Signature, SignedHeader, Slot};
 
 use crate::{
     Action,
@@ -35,6 +35,8 @@ pub struct Justice {
     pub liars: Vec<(usize, Action, u64)>,
     /// When each lie was on.
     pub lies: Vec<(Action, Range<u64>)>,
+    /// The transactions that a gateway has forwarded while it was damaging what it forwards.
+    pub forwarded_wildly: HashSet<Hash>,
     sighted: HashSet<Signature>,
     sightings: BTreeMap<Slot, Vec<Sighting>>,
     /// The first two conflicting headers of each equivocator.

@@ -131,6 +131,17 @@ impl World<'_> {
         self.ledger.log.iter().find(|next| next.header().slot > slot).map(|next| &**next)
     }
 
+    /// Whether a slot after `lost_in`, and no later than `expiry`, was saving while the host was under no fault.
+    pub fn had_a_turn(&self, host: usize, lost_in: Slot, expiry: Slot) -> bool {
+        let is_in_time = |id: &FragmentId| lost_in < id.position.slot && id.position.slot <= expiry;
+        let openings = self.ledger.log.iter().filter(|fragment| fragment.opening().is_some());
+        openings.map(|opening| opening.id()).filter(is_in_time).any(|id| {
+            let ended_at = self.opening_after(id.position.slot).map_or(self.time, |next| self.witnessed_at(&next.id()));
+            let began_at = self.oracle.receipts.saved_at(&id);
+            began_at.is_some_and(|began_at| self.hosts[host].troubles_in(began_at..ended_at).next().is_none())
+        })
+    }
+
     /// Whether each holder of a fragment has since lied or lost its disk, or had a fault and is not in the takeover.
     pub fn missed_sign_off(&self, id: &FragmentId, holders: &Holders) -> bool {
         let Some(next) = self.opening_after(id.position.slot) else { return false };

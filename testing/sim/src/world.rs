@@ -10,7 +10,7 @@ use tidewater_protocol::{Delivery, Event, Input, Loss, Machine, Message, Output,
 use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Record, Replica, SecretKey, Transaction, encode};
 
 use crate::{
-    Action, Fault, Outcome, Plan,
+    Action, Fault, Lie, Outcome, Plan,
     agenda::Agenda,
     claims::Claims,
     disk::Disk,
@@ -235,13 +235,16 @@ impl<'a> World<'a> {
         let behind = behind.map(|host| format!("node {host} has not caught up"));
         let dropped = self.claims.lost.iter().find(|(ticket, lost_in)| {
             let submission = &self.oracle.submissions[*ticket as usize];
-            let next = self.ledger.log.iter().map(|fragment| fragment.header().slot).find(|slot| slot > lost_in);
-            let expired = next.is_some_and(|next| next > submission.transaction.fields().expiry());
+            let had_a_turn =
+                self.had_a_turn(submission.connection.0, *lost_in, submission.transaction.fields().expiry());
             let holds = |fragment: &Arc<Fragment>| fragment.entries().ids().contains(&submission.transaction.id());
-            submission.lasting && !expired && is_open(submission) && !self.ledger.log.iter().any(holds)
+            submission.lasting && had_a_turn && is_open(submission) && !self.ledger.log.iter().any(holds)
         });
-        let dropped =
-            dropped.map(|(ticket, _)| format!("submission {ticket} lost its place and was not ordered again"));
+        let dropped = dropped.map(|(ticket, lost_in)| {
+            let Submission { connection: (host, _), transaction, .. } = &self.oracle.submissions[*ticket as usize];
+            let expiry = transaction.fields().expiry();
+            format!("submission {ticket} to node {host} lost in slot {lost_in}, and was not ordered again by {expiry}")
+        });
         let unanswered = unanswered.map(|ticket| format!("submission {ticket} has no answer"));
         unsettled.or(behind).or(unanswered).or(dropped).or(self.owed())
     }
@@ -388,6 +391,9 @@ impl<'a> World<'a> {
                     *most_armed = seal.armed.len().max(*most_armed);
                     *most_reported =
                         seal.reports.iter().flat_map(|report| report.headers()).count().max(*most_reported);
+                }
+                if let (Message::Forward { entries, .. }, true) = (&message, host.has(Action::Lie(Lie::Wild))) {
+                    self.justice.forwarded_wildly.extend(entries.transactions().map(|transaction| transaction.id()));
                 }
                 if delivery == Delivery::Parity && matches!(message, Message::Lend { .. }) {
                     self.oracle.count("copy mirrored");

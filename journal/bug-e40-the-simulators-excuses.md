@@ -1,0 +1,34 @@
+# E40, W12: the simulator excused too much
+
+**Found by** a reading of the checks against their history, which a model did.
+
+## How it showed
+
+No run failed, and that was the fault. The oracle had five excuses that were wider than any promise:
+
+| Excuse | Was | Is |
+| --- | --- | --- |
+| A wrong index | Any answer in a slot that lost a saved fragment, and any answer from the log in such a run | Only an entry of that fragment, or of an unsettled ancestor |
+| A saved fragment loses to its rival | Any witness or later leader had any fault | A later leader had one, or too few sound holders were left to have saved it |
+| A stall under a lasting fault | Any ledger outage beside it | None. A schedule that ends shows as no slot to run, which was a condition already |
+| A slot that starts too early | Any clock jump in the plan, even backwards or on one follower | As much as a third of the gateways' clocks have been ahead |
+| A lost transaction is not ordered again | It expired before the next slot of the log | No slot up to its expiry was saving while its gateway was sound |
+
+## What went wrong on the way
+
+- The first rule for indexes named only fragments with enough receipts of their own. `a_sign_off_restarts_the_chain_after_random_losses` failed, on two promises in a fragment that a
+  descendant's certificate had saved. Those are lost with the descendant, so the rule follows parents.
+- The last row began as a suspected bug. Seven of 4,000 runs with [long faults](bug-e41-what-the-checks-never-tried.md) had a transaction that lost its place and was never ordered again. In six the gateway stood still or was cut off until the
+  transaction had expired. In the seventh (seed 100001805) the only slot before the expiry was adopted by a takeover and never ran. The old rule assumed that no fault outlasts 20 slots. This is the one excuse that got wider, and it needs a fault of that very gateway.
+
+## What stays
+
+- A liar stops hiding its seals after 3 s if no takeover is possible without them. That wait is E10's, and the condition is computed from the record.
+- `liars` has at most two gateways that lie as witnesses or lose a disk. That is the protocol's limit, and `a_third_lying_witness_can_lose_a_saved_fragment_and_the_run_says_so` shows the third.
+
+## Test
+
+`sim::a_lost_fragment_excuses_no_other_wrong_index` gives 4,675 answers of a run with a sign-off a wrong index, and demands a violation for each. With "any loss excuses any index" put back, it found none.
+The other rows have no test of their own. All earlier runs pass under them, on their seeds.
+
+It costs the product nothing.
