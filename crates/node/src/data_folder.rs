@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use tidewater_ledger::Replica;
 use tidewater_rules::{FragmentId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind};
-use tidewater_store::{Disk, Log, Options, Owner, Store, Writer};
+use tidewater_store::{Disk, Log, Options, OsDisk, Owner, Store, Writer};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{Config, Role};
@@ -39,6 +39,12 @@ pub fn has_journal(config: &Config, disk: &Arc<dyn Disk>) -> Result<bool> {
         Ok(own)
     };
     look().with_context(|| format!("cannot open {}", dir.display()))
+}
+
+/// Takes the operator's word that the copy in the data folder lacks no vote. Says whether there was such a copy.
+pub fn vouch(config: &Config) -> Result<bool> {
+    let disk: Arc<dyn Disk> = Arc::new(OsDisk);
+    Ok(has_journal(config, &disk)? && Store::vouch_for(&config.data_dir, disk)?)
 }
 
 /// Opens the journal of `key`. One from before journals named their owner becomes its own, unless its receipts say otherwise.

@@ -44,13 +44,15 @@ pub struct Recovered {
     /// In journal order: the fragments and certificates above the checkpoint, and the receipts from its slot on. Of
     /// the receipts at or below the checkpoint, the last is enough.
     pub records: Vec<Record>,
-    /// The last votes. `None` if the disk is empty, or so damaged that it may have lost a synced record.
+    /// The last votes. `None` if the disk is empty, or if it may lack a synced record: through damage, or as a copy of a running node's.
     pub votes: Option<Votes>,
+    /// The disk is a copy that was made while the node was stopped. It may have been moved, or be a backup of a node that ran again.
+    pub copied: bool,
 }
 
 impl Recovered {
     /// The state of a node with no disk.
     pub fn empty(chain: &ChainId) -> Recovered {
-        Recovered { checkpoint: Arc::new(Certificate::genesis(chain)), records: Vec::new(), votes: None }
+        Recovered { checkpoint: Arc::new(Certificate::genesis(chain)), records: Vec::new(), votes: None, copied: false }
     }
 }

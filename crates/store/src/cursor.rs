@@ -222,9 +222,15 @@ impl Cursor {
     }
 
     pub fn recovered(&mut self) -> Result<Recovered, Fault> {
-        let (checkpoint, votes, mut addresses, witnessed) = {
+        let (checkpoint, votes, copied, mut addresses, witnessed) = {
             let view = &self.journal.state.lock().view;
-            (view.checkpoint.clone(), view.votes.clone(), view.open_records(), view.witnessed.clone())
+            (
+                view.checkpoint.clone(),
+                view.votes.clone(),
+                view.copied_until == Address::MAX,
+                view.open_records(),
+                view.witnessed.clone(),
+            )
         };
         addresses.sort_unstable();
         let mut records: Vec<_> = witnessed.into_iter().map(|(address, id)| (address, Record::Witnessed(id))).collect();
@@ -232,6 +238,6 @@ impl Cursor {
             records.push((address, self.record(address)?));
         }
         records.sort_by_key(|(address, _)| *address);
-        Ok(Recovered { checkpoint, votes, records: records.into_iter().map(|(_, record)| record).collect() })
+        Ok(Recovered { checkpoint, votes, copied, records: records.into_iter().map(|(_, record)| record).collect() })
     }
 }

@@ -4,10 +4,13 @@ use std::{
     fs::{self, File, OpenOptions},
     io,
     ops::{Deref, DerefMut},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// What direct I/O is aligned to.
 pub const BLOCK_BYTES: usize = 4096;
@@ -30,6 +33,29 @@ impl Mode {
     }
 }
 
+/// What [`DiskFile::reserve`] sets aside: more than a small file takes on any usual file system.
+const RESERVE_BYTES: u64 = 128 << 10;
+
+/// What no copy of a file carries along. Renaming it, or changing its owner, mode or times, changes none of this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    inode: u64,
+    /// Inode numbers are used again. Zero if the file system does not say.
+    born_unix_ns: u128,
+    /// A copy that is written over the file keeps its inode, but truncates it, which frees the reserve.
+    has_reserve: bool,
+}
+
+impl Identity {
+    /// Whether `now` is of the same file, and no copy has been written over that.
+    pub(crate) fn survives_in(&self, now: &Identity) -> bool {
+        let births = [self.born_unix_ns, now.born_unix_ns];
+        self.inode == now.inode
+            && (births[0] == births[1] || births.contains(&0))
+            && self.has_reserve <= now.has_reserve
+    }
+}
+
 pub trait DiskFile: Send + Sync {
     /// Fills `buffer`, or as much of it as the file has, and returns how much that is.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
@@ -38,6 +64,9 @@ pub trait DiskFile: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// After an error, everything written since the last successful sync has to be written again.
     fn sync(&self) -> io::Result<()>;
+    /// Sets room aside beyond the end of a small file, if the file system can.
+    fn reserve(&self);
+    fn identity(&self) -> io::Result<Identity>;
 
     fn read_exact_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if self.read_at(offset, buffer)? == buffer.len() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
@@ -210,6 +239,21 @@ impl DiskFile for OsFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(naming(&self.path))
+    }
+
+    fn reserve(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, RESERVE_BYTES);
+    }
+
+    fn identity(&self) -> io::Result<Identity> {
+        let found = self.file.metadata().map_err(naming(&self.path))?;
+        let age = found.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        Ok(Identity {
+            inode: found.ino(),
+            born_unix_ns: age.unwrap_or_default().as_nanos(),
+            has_reserve: found.blocks() * 512 >= RESERVE_BYTES / 2,
+        })
     }
 }
 

@@ -9,9 +9,10 @@ use std::{
 
 use crate::{
     BLOCK_BYTES, Blocks, DiskFile, Mode, Notice,
-    folder::{Name, encode_mark, optional},
+    folder::{Name, optional},
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
+    mark::{Mark, MarkFile},
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -84,8 +85,8 @@ pub struct Flusher {
     /// Where the first frame goes.
     first: Address,
     /// Opened at the first sync, since a full disk may not let it be created.
-    mark: Option<Arc<dyn DiskFile>>,
-    marked: Option<Address>,
+    mark: Option<MarkFile>,
+    marked: Option<Mark>,
     last_sync: Instant,
 }
 
@@ -133,9 +134,18 @@ impl Flusher {
                 journal.notify(Notice::Synced(number));
             }
             if closing {
+                // Without it, a copy of this folder only counts for less.
+                _ = (!stalled).then(|| self.mark_stop());
                 return;
             }
         }
+    }
+
+    /// Says on disk that nothing follows the last sync.
+    pub fn mark_stop(&self) -> io::Result<()> {
+        let (Some(file), Some(mark)) = (&self.mark, self.marked) else { return Ok(()) };
+        file.write(Mark { stopped: true, ..mark })?;
+        file.sync()
     }
 
     /// The first frame that is not written.
@@ -172,23 +182,24 @@ impl Flusher {
         tail.sync(self.marked.is_some() && self.last_sync.elapsed() < HOT_INTERVAL)?;
         self.last_sync = Instant::now();
         let synced = Address { segment: tail.name.number, offset: tail.synced };
-        if self.marked == Some(synced) || synced.offset == 0 {
+        if self.marked.is_some_and(|mark| mark.synced == synced) || synced.offset == 0 {
             return Ok(());
         }
-        // The mark only has to be a lower bound, so it is left to the page cache. But recovery may have left one that
-        // says "records were lost", which has to be gone for good before any sync counts.
+        // The address only has to be a lower bound, so it is left to the page cache. But the file may say that records were
+        // lost, that the node has stopped or that its votes are a copy's, which has to be gone for good before any sync counts.
+        let mark = Mark { synced, stopped: false, copied: synced <= self.journal.state.lock().view.copied_until };
         self.journal.busy_with(self.journal.folder.mark());
-        let mark = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
-        let mark = self.mark.insert(mark);
-        mark.write_at(0, &encode_mark(synced))?;
-        if self.marked.is_none() {
-            mark.sync()?;
+        let file = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
+        let file = self.mark.insert(file);
+        file.write(mark)?;
+        if self.marked.is_none_or(|before| before.copied != mark.copied) {
+            file.sync()?;
             self.journal.folder.sync()?;
         }
         let mut state = self.journal.state.lock();
         state.mark_synced(synced);
         self.journal.wake_appender.notify_all();
-        if self.marked.replace(synced).is_none_or(|before| before.segment < synced.segment) {
+        if self.marked.replace(mark).is_none_or(|before| before.synced.segment < synced.segment) {
             self.journal.request_upkeep(&mut state);
         }
         Ok(())

@@ -7,11 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use crate::{
-    BLOCK_BYTES, Disk, DiskFile, Error, Mode,
-    disk::{is_damage, is_lack_of_room},
-    frame::Address,
-};
+use crate::{BLOCK_BYTES, Disk, Error, Mode, disk::is_damage};
 
 /// Identifies a segment file and its index. The salt seeds their checksums, so that neither what a reused file held
 /// before nor a user's payload can pass for a frame.
@@ -92,40 +88,6 @@ impl Folder {
     pub fn sync(&self) -> io::Result<()> {
         self.disk.sync_dir(&self.dir)
     }
-
-    /// An address up to which the journal is known to have been synced. `None` if that file is missing or damaged.
-    pub fn read_mark(&self) -> io::Result<Option<Address>> {
-        let bytes = readable(optional(self.disk.read(&self.mark())))?.unwrap_or_default();
-        let mark: Option<(Address, u32)> = borsh::from_slice(&bytes).ok();
-        Ok(mark.filter(|(_, checksum)| *checksum == crc32fast::hash(&bytes[..8])).map(|(address, _)| address))
-    }
-
-    /// Says whether there was room for it, since a full disk must not keep a node from starting.
-    pub fn reset_mark(&self, synced: Address) -> io::Result<bool> {
-        match self.disk.replace(&self.mark(), &encode_mark(synced)) {
-            Err(error) if is_lack_of_room(&error) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
-    }
-
-    /// Leaves word that records were lost. The lack of a mark says so too, and needs no room.
-    pub fn mark_loss(&self) -> io::Result<()> {
-        if !self.reset_mark(Address::MAX)? {
-            self.remove(&self.mark())?;
-            self.sync()?;
-        }
-        Ok(())
-    }
-
-    pub fn open_mark(&self) -> io::Result<Arc<dyn DiskFile>> {
-        self.disk.open(&self.mark(), Mode::Write)
-    }
-}
-
-pub fn encode_mark(synced: Address) -> Vec<u8> {
-    let mut bytes = tidewater_rules::encode(&synced);
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    bytes
 }
 
 /// Turns "no such file" into `None`.

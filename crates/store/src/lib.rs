@@ -15,6 +15,7 @@ mod health;
 mod index;
 mod journal;
 mod log;
+mod mark;
 mod presence;
 mod recover;
 mod retention;
@@ -33,11 +34,19 @@ use tidewater_rules::{Certificate, Record, Recovered, Votes};
 
 pub use crate::{
     claim::claim_folder,
-    disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Mode, OsDisk},
+    disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk},
     log::{Log, Share},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
-use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};
+use crate::{
+    cursor::Cursor,
+    flush::Flusher,
+    folder::Folder,
+    frame::Item,
+    journal::Journal,
+    mark::{Found, Mark},
+    recover::Recovery,
+};
 
 pub struct Store;
 
@@ -75,6 +84,16 @@ impl Store {
         if is_own(&recovered) { sync_new_segment(journal) } else { Err(Error::Foreign) }
     }
 
+    /// Takes the operator's word that a copy in `dir` has all that the node ever wrote. Says whether it was a copy.
+    pub fn vouch_for(dir: &Path, disk: Arc<dyn Disk>) -> Result<bool, Error> {
+        let (folder, _lock) = lock(dir, disk)?;
+        let Some(Found::Copy(mark) | Found::Original(mark @ Mark { copied: true, .. })) = folder.read_mark()? else {
+            return Ok(false);
+        };
+        let had_room = folder.reset_mark(Mark { copied: false, ..mark })?;
+        had_room.then_some(true).ok_or(Error::Io(io::ErrorKind::StorageFull.into()))
+    }
+
     /// Recovers the journal in `dir`, which is created if need be, and locks it until the writer is dropped.
     pub fn open(
         dir: &Path,
@@ -105,7 +124,9 @@ fn lock(dir: &Path, disk: Arc<dyn Disk>) -> Result<(Folder, DirLock), Error> {
 
 fn sync_new_segment(journal: Arc<Journal>) -> Result<(), Error> {
     let (end, _) = journal.state.lock().end_block();
-    Ok(Flusher::new(journal).flush(end, true)?)
+    let mut flusher = Flusher::new(journal);
+    flusher.flush(end, true)?;
+    Ok(flusher.mark_stop()?)
 }
 
 /// The appending end of a journal. Dropping it makes one last attempt to sync.

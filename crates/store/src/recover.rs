@@ -15,6 +15,7 @@ use crate::{
     frame::{Address, Item, OWNERLESS_VERSION, Reader, Start, VERSION},
     index::Span,
     journal::{Journal, State},
+    mark::{Found, Mark},
     view::View,
 };
 
@@ -126,21 +127,16 @@ impl Recovery<'_> {
     fn attempt(&self, segments: &BTreeMap<u32, Name>) -> Result<(Arc<Journal>, Recovered), Setback> {
         let (mut segments, folder) = (segments.clone(), self.folder);
         let (view, end) = if segments.is_empty() {
-            folder.reset_mark(Address::default())?;
+            folder.reset_mark(Mark::default())?;
             let genesis = Arc::new(Certificate::genesis(&self.owner.chain));
             (View::new(1, &Start::first(self.owner.hash(), 1, genesis, self.first_votes.clone())), Address::default())
         } else {
             let (mut view, end) = self.replay(&segments)?;
-            let mark = folder.read_mark()?;
+            let mark = self.trusted_mark(end)?;
             match mark {
-                Some(mark) if mark <= end => {}
-                Some(Address::MAX) => view.votes = None,
-                Some(_) => return Err(Setback::Lost(end)),
-                None => {
-                    tracing::warn!(file = %folder.mark().display(), "missing or damaged, so records may have been lost");
-                    folder.mark_loss()?;
-                    view.votes = None;
-                }
+                None => view.votes = None,
+                Some(mark) if mark.copied => view.copied_until = Address::MAX,
+                Some(_) => {}
             }
             for name in segments.split_off(&(end.segment + 1)).into_values() {
                 folder.remove_segment(name)?;
@@ -148,9 +144,9 @@ impl Recovery<'_> {
             // Cutting inside a block would make the file system write that block again.
             self.shorten(segments[&end.segment], end.offset.next_multiple_of(BLOCK_BYTES as u32))?;
             folder.sync()?;
-            if mark.is_some_and(|mark| mark < end) {
+            if let Some(mark) = mark.filter(|mark| mark.synced < end) {
                 // The node now relies on all that it has found.
-                folder.reset_mark(end)?;
+                folder.reset_mark(Mark { synced: end, stopped: false, ..mark })?;
             }
             (view, end)
         };
@@ -166,6 +162,29 @@ impl Recovery<'_> {
         })?;
         journal.state.lock().roll(None);
         Ok((journal, recovered))
+    }
+
+    /// The mark of a journal that ends at `end`, unless the node may have cast votes that are not in it.
+    fn trusted_mark(&self, end: Address) -> Result<Option<Mark>, Setback> {
+        let folder = self.folder;
+        match folder.read_mark()? {
+            Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced == Address::MAX => return Ok(None),
+            Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced > end => return Err(Setback::Lost(end)),
+            Some(Found::Original(mark)) => return Ok(Some(mark)),
+            Some(Found::Copy(mark)) if mark.stopped && mark.synced == end => {
+                tracing::info!(dir = %folder.dir.display(), "the folder is a copy that was made while the node was stopped");
+                return Ok(Some(Mark { copied: true, ..mark }));
+            }
+            Some(Found::Copy(_)) => tracing::warn!(
+                dir = %folder.dir.display(),
+                "the folder is a copy of a node that had not stopped, so it may lack later votes"
+            ),
+            None => {
+                tracing::warn!(file = %folder.mark().display(), "missing or damaged, so records may have been lost")
+            }
+        }
+        folder.mark_loss()?;
+        Ok(None)
     }
 
     /// Loads the indexes, and applies what came after the last one. Returns where the journal ends.

@@ -32,6 +32,8 @@ pub struct View {
     /// The oldest segment that a restart needs until the origin is on disk.
     pub needed_before_origin: u32,
     pub votes: Option<Votes>,
+    /// The votes in the frames before this address are those of a copy. It is [`Address::MAX`] until there are newer ones.
+    pub copied_until: Address,
     pub checkpoint: Arc<Certificate>,
     /// The fragments above the checkpoint, on any branch. Here a row's `bytes` is its own size.
     pub staged: HashMap<Hash, FreshRow>,
@@ -86,6 +88,7 @@ impl View {
             origin: start.origin,
             needed_before_origin: 0,
             votes: start.votes.clone(),
+            copied_until: Address::default(),
             checkpoint: start.checkpoint.clone(),
             staged: HashMap::new(),
             witnessed: Vec::new(),
@@ -141,7 +144,9 @@ impl View {
             Item::Record(Record::Fragment(fragment)) => self.stage(address, fragment),
             Item::Record(Record::Certificate(certificate)) => self.certify(address, certificate),
             Item::Record(Record::Witnessed(id)) => self.witnessed.push((address, *id)),
-            Item::Record(Record::Votes(votes)) => self.votes = Some(votes.clone()),
+            Item::Record(Record::Votes(votes)) => {
+                (self.votes, self.copied_until) = (Some(votes.clone()), self.copied_until.min(address));
+            }
             Item::Block(block, tip) => {
                 if tip.header.position() > self.settled.header.position() {
                     self.settled = **tip;

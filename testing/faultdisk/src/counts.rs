@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_store::{DirLock, Disk, DiskFile, Mode, OsDisk};
+use tidewater_store::{DirLock, Disk, DiskFile, Identity, Mode, OsDisk};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
@@ -70,6 +70,14 @@ struct CountingFile {
 }
 
 impl DiskFile for CountingFile {
+    fn reserve(&self) {
+        self.file.reserve();
+    }
+
+    fn identity(&self) -> io::Result<Identity> {
+        self.file.identity()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.file.read_at(offset, buffer)
     }

@@ -19,7 +19,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tidewater_store::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Mode, OsDisk};
+use tidewater_store::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk};
 
 pub use appends::drop_unsynced_appends;
 pub use corrupt::{corrupt, data_files, flip_bit, tear};
@@ -281,6 +281,14 @@ struct FaultFile {
 }
 
 impl DiskFile for FaultFile {
+    fn reserve(&self) {
+        self.file.reserve();
+    }
+
+    fn identity(&self) -> io::Result<Identity> {
+        self.file.identity()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let held = self.held.lock();
         let stored = self.file.read_at(offset, buffer)?;

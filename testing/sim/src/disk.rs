@@ -12,6 +12,10 @@ pub struct Disk {
     /// How many records [`Disk::compact`] has taken out of it. They still count in every length.
     forgotten: usize,
     synced: usize,
+    /// Its length at the last backup.
+    pub backed_up: usize,
+    /// See [`Recovered::copied`].
+    pub copied: bool,
     genesis: Arc<Certificate>,
     fragments: HashMap<Hash, Arc<Fragment>>,
     /// The final log, and its checkpoints.
@@ -41,7 +45,7 @@ impl Disk {
     pub fn initialised(chain: &ChainId) -> Disk {
         let (journal, genesis) = (vec![(0, Record::Votes(Votes::default()))], Arc::new(Certificate::genesis(chain)));
         let (fragments, log, checkpoints) = Default::default();
-        Disk { journal, forgotten: 0, synced: 1, genesis, fragments, log, checkpoints }
+        Disk { journal, forgotten: 0, synced: 1, backed_up: 1, copied: false, genesis, fragments, log, checkpoints }
     }
 
     pub fn len(&self) -> usize {
@@ -96,7 +100,8 @@ impl Disk {
                 }
             }
             Record::Witnessed(id) if !self.fragments.contains_key(&id.hash) => return Err("a receipt has no fragment"),
-            Record::Witnessed(_) | Record::Votes(_) => {}
+            Record::Witnessed(_) => {}
+            Record::Votes(_) => self.copied = false,
         }
         self.journal.push((time, record));
         Ok(())
@@ -138,7 +143,8 @@ impl Disk {
 
     pub fn recover(&self) -> Recovered {
         let root = self.checkpoint().position();
-        let mut recovered = Recovered { checkpoint: self.checkpoint().clone(), records: Vec::new(), votes: None };
+        let mut recovered =
+            Recovered { checkpoint: self.checkpoint().clone(), records: Vec::new(), votes: None, copied: self.copied };
         for (_, record) in &self.journal {
             match record {
                 Record::Votes(votes) => recovered.votes = Some(votes.clone()),

@@ -15,8 +15,12 @@ fn a_settled_batch_becomes_final_though_it_has_more_fragments_than_may_lie_loose
     let (genesis, now) = (Arc::new(Certificate::genesis(&chain)), Now { at: Moment::START, unix_ms: 0 });
     let config = Config { key: key(50), gateway: false, seed: 0, max_backlog_bytes: u64::MAX };
     let mut tip = genesis.header;
-    let mut node =
-        Node::new(config, schedule, Recovered { checkpoint: genesis, records: Vec::new(), votes: None }, now);
+    let mut node = Node::new(
+        config,
+        schedule,
+        Recovered { checkpoint: genesis, records: Vec::new(), votes: None, copied: false },
+        now,
+    );
 
     let mut opening = Some((Slot(1), Opening { votes: Vec::new(), basis: Basis::Closing(tip.header) }));
     for _page in 0..9 {

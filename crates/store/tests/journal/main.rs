@@ -1,12 +1,18 @@
 //! The store against a model, under crashes, corruption and failing disks.
 
+mod copies;
 mod faults;
 mod folder;
 mod model;
 mod rig;
 mod room;
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
@@ -40,6 +46,11 @@ fn filled(options: &Options, steps: usize) -> (TempDir, Rig, Model, StdRng) {
 fn files(dir: &TempDir, extension: &str) -> Vec<PathBuf> {
     let files = data_files(dir.path()).unwrap();
     files.into_iter().filter(|path| path.extension().is_some_and(|other| other == extension)).collect()
+}
+
+/// Gives a file its earlier bytes as a power cut does, in place.
+fn set_back(path: &Path, bytes: &[u8]) {
+    fs::OpenOptions::new().write(true).open(path).unwrap().write_all(bytes).unwrap();
 }
 
 /// Closes the store with every finished segment indexed.
@@ -127,7 +138,7 @@ fn survive_crashes(seed: u64, harm: Harm) {
             rig.disk.cut_power(rng.random()).unwrap();
             if harm == Harm::GarbledBlocks {
                 drop(rig);
-                fs::write(mark, stale_mark).unwrap();
+                set_back(&mark, &stale_mark);
             }
         }
     }
@@ -225,12 +236,39 @@ fn later_frames_expose_a_loss_when_the_mark_is_stale() {
         assert!(rig.sync(&model));
     }
     drop(rig);
-    fs::write(dir.path().join("synced"), mark).unwrap();
+    set_back(&dir.path().join("synced"), &mark);
     let last = files(&dir, "log").pop().unwrap();
     let mut bytes = fs::read(&last).unwrap();
     bytes[2000] ^= 1;
     fs::write(last, bytes).unwrap();
     assert_eq!(Rig::open(dir.path(), &small()).1.votes, None);
+}
+
+/// The votes that a start finds after a power cut has set the mark back, and `harm` has hit the last sync's only record.
+fn votes_after_damage_to_the_last_sync(harm: impl Fn(&mut [u8])) -> Option<Votes> {
+    let (dir, rig, _, _) = filled(&Options::default(), 0);
+    let (mark, last) = (fs::read(dir.path().join("synced")).unwrap(), files(&dir, "log").pop().unwrap());
+    rig.writer.append(Record::Votes(Votes { sealed: Slot(5), ..Votes::default() }));
+    drop(rig);
+    set_back(&dir.path().join("synced"), &mark);
+    let mut bytes = fs::read(&last).unwrap();
+    harm(&mut bytes[tidewater_store::BLOCK_BYTES..]);
+    fs::write(last, bytes).unwrap();
+    Rig::open(dir.path(), &small()).1.votes
+}
+
+/// The bits are in the frame's checksum, its length, its offset and its record.
+#[test]
+fn a_flipped_bit_in_the_last_sync_is_not_taken_for_a_torn_write() {
+    for bit in [3, 33, 38, 76, 140, 400] {
+        assert_eq!(votes_after_damage_to_the_last_sync(|frame| frame[bit / 8] ^= 1 << (bit % 8)), None, "bit {bit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a vote is forgotten")]
+fn a_lost_sector_of_the_last_sync_is_not_taken_for_a_torn_write() {
+    assert_eq!(votes_after_damage_to_the_last_sync(|frame| frame[..512].fill(0)), None, "a vote is forgotten");
 }
 
 #[test]

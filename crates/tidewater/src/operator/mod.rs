@@ -22,6 +22,11 @@ pub enum Command {
     Run(NodeArgs),
     /// Mark a node's first boot on a chain. Never for a node that has lost its disk.
     Init(NodeArgs),
+    /// Give your word that a copied data folder has all that its gateway ever wrote. Never for a backup.
+    ///
+    /// It is for a gateway that crashed and has not run since, before its first start on the copy. If the copy is older than
+    /// that, the gateway denies its own receipts, which can cost its whole stake.
+    Vouch(NodeArgs),
     /// Print or check a node's configuration.
     #[command(subcommand)]
     Config(ConfigCommand),
@@ -71,6 +76,7 @@ impl Command {
         match self {
             Command::Run(node) => tidewater_node::run(Config::load(&node.config)?, Environment::default()),
             Command::Init(node) => block_on(init(&node.config)),
+            Command::Vouch(node) => vouch(&node.gateway()?),
             Command::Config(ConfigCommand::Defaults) => {
                 print!("{}", tidewater_node::config::DEFAULTS);
                 Ok(())
@@ -90,5 +96,15 @@ async fn init(path: &Path) -> Result<()> {
     let config = Config::load(path)?;
     first_boots::mark(std::slice::from_ref(&config)).await?;
     println!("Initialised {} in {}.", config.name, config.data_dir.display());
+    Ok(())
+}
+
+fn vouch(config: &Config) -> Result<()> {
+    let dir = &config.data_dir;
+    if tidewater_node::vouch(config)? {
+        println!("{} will take the copy in {} for its own disk.", config.name, dir.display());
+    } else {
+        println!("Nothing was changed: {} is no copy, or has been started on, or is damaged.", dir.display());
+    }
     Ok(())
 }

@@ -1,0 +1,112 @@
+//! The file `synced`: how far the journal is on disk, and whether the folder is the one that the node last ran on.
+//!
+//! Every sync changes this file, so any backup that is put back has to replace or overwrite it. The file names its own
+//! [`Identity`], which neither leaves as it was.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    DiskFile, Identity, Mode,
+    disk::is_lack_of_room,
+    folder::{Folder, optional, readable},
+    frame::Address,
+};
+
+/// The address and its checksum. Releases up to 0.2.0 wrote no more.
+const SHORT_BYTES: usize = 12;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    /// The journal has been synced at least this far.
+    pub synced: Address,
+    /// The node wrote nothing after this, until it was started again.
+    pub stopped: bool,
+    /// See [`tidewater_rules::Recovered::copied`].
+    pub copied: bool,
+}
+
+/// What the file says, and whether it is the very file that was written.
+pub enum Found {
+    Original(Mark),
+    Copy(Mark),
+}
+
+fn checked<T: BorshSerialize>(value: &T) -> Vec<u8> {
+    let mut bytes = tidewater_rules::encode(value);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+fn if_whole<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+    let (value, checksum) = bytes.split_last_chunk()?;
+    borsh::from_slice(value).ok().filter(|_| *checksum == crc32fast::hash(value).to_le_bytes())
+}
+
+pub struct MarkFile {
+    file: Arc<dyn DiskFile>,
+    identity: Identity,
+}
+
+impl MarkFile {
+    fn new(file: Arc<dyn DiskFile>) -> io::Result<MarkFile> {
+        file.reserve();
+        Ok(MarkFile { identity: file.identity()?, file })
+    }
+
+    pub fn write(&self, Mark { synced, stopped, copied }: Mark) -> io::Result<()> {
+        self.file.write_at(0, &[checked(&synced), checked(&(stopped, copied, self.identity))].concat())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
+
+impl Folder {
+    /// `None` if the file is missing or damaged.
+    pub fn read_mark(&self) -> io::Result<Option<Found>> {
+        let bytes = readable(optional(self.disk.read(&self.mark())))?.unwrap_or_default();
+        let Some((short, rest)) = bytes.split_at_checked(SHORT_BYTES) else { return Ok(None) };
+        let Some(synced) = if_whole(short) else { return Ok(None) };
+        if rest.is_empty() {
+            return Ok(Some(Found::Original(Mark { synced, ..Mark::default() })));
+        }
+        let Some((stopped, copied, written)) = if_whole::<(_, _, Identity)>(rest) else { return Ok(None) };
+        let is_original = written.survives_in(&self.disk.open(&self.mark(), Mode::Read)?.identity()?);
+        let mark = Mark { synced, stopped, copied };
+        Ok(Some(if is_original { Found::Original(mark) } else { Found::Copy(mark) }))
+    }
+
+    /// Replaces the file atomically. Says whether there was room for it, since a full disk must not keep a node from starting.
+    pub fn reset_mark(&self, mark: Mark) -> io::Result<bool> {
+        let replace = || {
+            let temporary = self.mark().with_added_extension("tmp");
+            // One that a backup has caught could otherwise come back with its own identity.
+            optional(self.disk.remove(&temporary))?;
+            let file = MarkFile::new(self.disk.open(&temporary, Mode::Write)?)?;
+            file.write(mark)?;
+            file.sync()?;
+            self.disk.rename(&temporary, &self.mark())?;
+            self.sync()
+        };
+        match replace() {
+            Err(error) if is_lack_of_room(&error) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Leaves word that records were lost. The lack of a mark says so too, and needs no room.
+    pub fn mark_loss(&self) -> io::Result<()> {
+        if !self.reset_mark(Mark { synced: Address::MAX, ..Mark::default() })? {
+            optional(self.disk.remove(&self.mark()))?;
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    pub fn open_mark(&self) -> io::Result<MarkFile> {
+        MarkFile::new(self.disk.open(&self.mark(), Mode::Write)?)
+    }
+}
