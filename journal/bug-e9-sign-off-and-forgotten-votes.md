@@ -22,15 +22,18 @@ A chain that has lost every disk thereby resumes from its settled log.
 cannot be had was dropped unbuilt, since it would start the next slot 32 s early after far smaller losses. The first version read the clock once, at the start. Two of 700 seeds of `losses` then named the
 schedule's last slot, since one clock had been an hour ahead for that moment. It counts back from the present time instead, and those seeds are a test.
 
-Another independent tester, a model, then had the emptied gateways come back on clocks 100 s slow, which lowered the bound and got an honest leader slashed. So in that state a sign-off is also refused while the
-gateway's clock differs from the ledger's, and the bound cannot fall after a sign-off. `with_too_few_disks_left_a_sign_off_needs_a_right_clock` and `a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon` were seen to fail before.
+Another independent tester, a model, then had the emptied gateways come back on clocks 100 s slow, which lowered the bound and got an honest leader slashed. So the bound goes by [the ledger's time](bug-new-sign-off-waits-for-the-ledgers-clock.md) if that is later,
+and cannot fall after a sign-off. `a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon` was seen to fail before.
 
-**What is left.** If the ledger's time is as slow as the gateways' clocks, the bound is too low. The bound by the clock fails if the chain had [leapt ahead on wrong clocks](../docs/protocol.md#time) and no disk shows it. With just enough disks left,
-two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
+A chain can also be ahead of both clocks: after [a leap on wrong ones](../docs/protocol.md#time), after restarts before the genesis time, or because the ledger's time is slow too. Its batches still settle, so the settled log shows that.
+If it ends ahead of the time, the bound is 34 slots past its end. That allows for one takeover after the last batch, and for the wishes beyond it.
 
 [The fix of bug 48](bug-48-restarts-before-the-start-time.md) lets a chain run far ahead before the genesis time, and an independent tester, a model, got an honest gateway slashed that way. For a start before that time the bound is
-therefore the schedule's end (`before_the_genesis_time_only_the_schedule_bounds_forgotten_votes`, seen to fail without it). It stays open for a chain that is still over 17 slots ahead in its first six minutes after that time,
-and then loses a quorum's disks with the ledger not knowing how far it had come.
+therefore [near the schedule's end](bug-new-disks-lost-before-the-start-time.md).
+
+**What is left.** A chain that gets over 17 slots ahead of both clocks, and loses a quorum's disks before any of that has settled, leaves no trace of it. `a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers` is expected to fail.
+Only the schedule's end bounds that case. Taking it always would be safe, but every such sign-off would wait up to a minute for the next epoch and then run five minutes ahead, so it needs a ledger that publishes on demand. That was not built.
+With just enough disks left, two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 
 **Cost.** After the loss of a quorum's disks, the next slot starts up to 32 s early and its leader keeps the log that long. A sign-off waits up to one block.
 
@@ -38,6 +41,8 @@ and then loses a quorum's disks with the ledger not knowing how far it had come.
 
 - Simulator: `no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten` (no disk left, or two that had been away), and the unit test `a_sign_off_of_too_low_a_slot_lowers_no_horizon`.
   Both were seen to fail without the fix. A simulated run with five disks of twelve left and a mistyped slot passed without it too, and was dropped.
+- The first of those kept only three kinds of violation. It fails on any but the loss of the log itself. Its operators sign 2 s earlier for that, since the simulator takes any wait of 10 s for a stall.
+  `a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks` demands saving within 2 s of the sign-off.
 - `with_too_few_disks_left_a_sign_off_waits_for_the_ledger` in the API's tests.
 - On real processes, by a script that is not kept: all eight folders were deleted in slot 10. A sign-off 2 s later was refused. Another 8 s later the statuses named slot 28,
   saving resumed 1.3 s after its sign-off, and the log settled on with no proof of lying. 400 seeds of `losses` passed.
@@ -45,4 +50,4 @@ and then loses a quorum's disks with the ledger not knowing how far it had come.
   Its case needed the statuses to name too low a slot, so it cannot set up. Its replacement, `cases/empty-disks-slashed-after-a-sign-off-of-the-named-slot`, types that slot. It fails on the release and passes here.
 - **One test was wrong, and was changed.** `a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks` signed off the running slot and the next, whatever the statuses named.
   In one seed that is not enough once the horizon respects the survivors' wishes. It now signs off the slot that the statuses name, as the manual says. Its faults, seeds and limits are the same.
-- `cases/empty-disks-on-slow-clocks-slashed-after-a-sign-off` (the sign-off is refused) and `cases/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` (nobody is slashed) are right, and so are their controls.
+- `cases/empty-disks-on-slow-clocks-slashed-after-a-sign-off` and `cases/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` are right: nobody is slashed.

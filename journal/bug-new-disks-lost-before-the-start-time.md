@@ -1,12 +1,15 @@
 # Disks that are lost before the genesis time stop saving until a minute after it
 
-This bug is open. **Found by** an independent test of the last fixes, its find 2, which a model ran.
+**Found by** an independent test of the last fixes, its find 2, which a model ran.
 
-**How it shows.** Six of eight gateways restart on empty folders before the genesis time. The statuses name the schedule's last slot. After its sign-off, saving waits 56 s for the next epoch, and the chain then
-runs about 150 slots ahead of the clock. 0.2.0 goes on at once.
+**How it showed.** Six of eight gateways restarted on empty folders before the genesis time. The statuses named the schedule's last slot. After its sign-off, saving waited 56 s for the next epoch. 0.2.0 goes on at once.
 
-**Cause.** For any start before the genesis time, [the bound on forgotten votes](bug-e9-sign-off-and-forgotten-votes.md) is the schedule's end, since [a chain can run far ahead then](bug-48-restarts-before-the-start-time.md).
+**Cause.** [A chain can run far ahead then](bug-48-restarts-before-the-start-time.md), so only the schedule's end [bounded the forgotten votes](bug-e9-sign-off-and-forgotten-votes.md), and no slot lay beyond it.
 
-**Why that fix stays.** Without it, an honest gateway can be slashed. No other fix has been tried.
+**Fix.** Before the genesis time no gateway wishes for the schedule's last 18 slots, or for an eighth of a shorter lookahead. The bound lies below those, and the chain goes on in them at once.
+A lower bound would be a guess, since the ledger may have been down all the while.
 
-**Test.** `cases/sign-off-after-disks-lost-before-the-start-time-stops-saving`, which is expected to fail.
+**Cost.** About nine fewer restarts fit in before the genesis time. The chain still runs about five minutes ahead of the clock afterwards, with one leader until that fails or the time catches up.
+
+**Tests.** `before_the_genesis_time_only_the_schedule_bounds_forgotten_votes` also demands slots to go on in. `cases/sign-off-after-disks-lost-before-the-start-time-stops-saving` saves within a second of the sign-off,
+and in `cases/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` nobody is slashed.

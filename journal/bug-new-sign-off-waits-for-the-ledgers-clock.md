@@ -1,13 +1,14 @@
 # A sign-off of lost disks is refused when only the ledger's clock is off
 
-This bug is open. **Found by** an independent test of the last fixes, its find 1, which a model ran.
+**Found by** an independent test of the last fixes, its find 1, which a model ran.
 
-**How it shows.** Six of eight gateways lose their disks, and the replicas' clocks are 2 s ahead. Every gateway refuses the sign-off until those clocks are mended. 0.2.0 goes on at once.
+**How it showed.** Six of eight gateways lost their disks, and the replicas' clocks were 2 s ahead. Every gateway refused the sign-off until those clocks were mended. 0.2.0 goes on at once.
 
-**Cause.** [The bound on forgotten votes](bug-e9-sign-off-and-forgotten-votes.md) rests on the gateway's clock, so the sign-off is refused on any `clock_warning`, in either direction.
+**Cause.** [The bound on forgotten votes](bug-e9-sign-off-and-forgotten-votes.md) rested on the gateway's clock, so the sign-off was refused on any `clock_warning`, in either direction.
 
-**Why that fix stays.** Without it, slow clocks get an honest gateway slashed. This bug only costs time, and the refusal names its cause.
+**Fix.** The protocol is told the ledger's time, and the bound goes by that if it is later. No difference between the clocks bars a sign-off. It waits only until the ledger's time is known.
 
-**Not tried.** Take the bound from the later of the gateway's clock and the ledger's time, so that nothing need be refused.
+**Cost.** A ledger whose time is ahead raises the slot to sign off by as much, up to the schedule's end.
 
-**Test.** `cases/sign-off-refused-when-only-the-ledgers-clock-is-off`, which is expected to fail.
+**Tests.** `forgotten_votes_are_bounded_by_the_ledgers_time_and_log_if_those_are_ahead`, and the API's `a_clock_that_differs_from_the_ledgers_bars_no_sign_off`. The second replaces `with_too_few_disks_left_a_sign_off_needs_a_right_clock`, which demanded the refusal.
+`cases/sign-off-refused-when-only-the-ledgers-clock-is-off` saves 1 s after the sign-off. In `cases/empty-disks-on-slow-clocks-slashed-after-a-sign-off` nobody is slashed.

@@ -70,8 +70,7 @@ means that wait. The ledger could publish by the settled slot too, but a quorum 
 
 ## What is left
 
-An old disk is exposed only if three peers remember a higher wish from it. If all nodes restart together and one of them is
-on a backup, nobody remembers, and that gateway counts as one of the two liars that a slot can bear.
+A fresh snapshot of a whole disk [can go unnoticed](bug-e8-backups-count-as-liars.md), and that gateway counts as one of the two liars that a slot can bear.
 
 ## How long a start takes
 

@@ -44,7 +44,7 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// Whether the node holds all that the ledger had been given before the node started.
+    /// Whether the node holds all that the ledger had been given before the node started, and knows its time.
     fn has_caught_up_with_ledger(&self) -> bool {
         false
     }

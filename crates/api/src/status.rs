@@ -145,11 +145,6 @@ impl Server {
                        gateway has seen a new block and has fetched the settled log";
             return Err(RpcError::new(Cause::LedgerUnavailable, why));
         }
-        // Only the clock then shows how far the gateways may have voted.
-        if let Some(warning) = self.backend.clock_warning().filter(|_| self.backend.status().hears_too_few_disks) {
-            let why = format!("so many disks are lost that a sign-off needs the right time, but {warning}");
-            return Err(RpcError::new(Cause::InvalidParams, why));
-        }
         tracing::warn!(slot = command.slot.0, "the operator has signed a slot off");
         self.backend.sign_off(command.slot);
         Ok(true)

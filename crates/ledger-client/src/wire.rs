@@ -86,6 +86,8 @@ pub enum Request {
     Starts,
     /// A [`Request::Piece`] that is answered with [`Response::Ready`] once the next may come.
     Step,
+    /// Which gateways have lately reported their clocks to this replica.
+    Heard,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -112,6 +114,8 @@ pub enum Response {
     Time(Times),
     /// The fragments that an upload can follow: the inbox's tip, and then some that may or may not be on the log.
     Starts(Vec<Header>),
+    /// Each with the milliseconds since its last report.
+    Heard(Vec<(GatewayId, u64)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{PeerStatus, Registration};
-use tidewater_protocol::{Client, Input, Message, Status, Submission};
+use tidewater_protocol::{Client, Input, LedgerWord, Message, Status, Submission};
 use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
@@ -30,12 +30,25 @@ pub struct NodeBackend {
     pub status: Mutex<(u64, Status)>,
 }
 
-/// Fills in [`NodeBackend::first_height`].
-pub async fn note_first_height(settler: Settler, first_height: Arc<OnceLock<u64>>) {
-    while settler.status().height == 0 {
-        tokio::time::sleep(Duration::from_millis(100)).await;
+/// Fills in [`NodeBackend::first_height`], and keeps the protocol told of the ledger.
+pub async fn watch_ledger(core: Core, settler: Settler, first_height: Arc<OnceLock<u64>>) {
+    loop {
+        if settler.status().height > 0 {
+            first_height.get_or_init(|| settler.status().height);
+        }
+        if core.shared.gateway {
+            tell_of_ledger(&core, &settler);
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    first_height.get_or_init(|| settler.status().height);
+}
+
+fn tell_of_ledger(core: &Core, settler: &Settler) {
+    let (status, schedule, now) = (settler.status(), core.shared.schedule(), core.shared.clocks.now());
+    let unix_ms = settler.clock_offsets().ledger_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms));
+    let has_no_block = unix_ms.is_some_and(|ms| ms < schedule.genesis().time_ms + schedule.genesis().block_ms);
+    let word = LedgerWord { unix_ms, settled_slot: (status.height > 0 || has_no_block).then_some(status.settled_slot) };
+    core.shared.protocol.inspect(|driver| driver.machine().hear_ledger(now, word));
 }
 
 impl Backend for NodeBackend {
@@ -86,6 +99,7 @@ impl Backend for NodeBackend {
 
     fn sign_off(&self, slot: Slot) {
         tracing::warn!(slot = slot.0, "the operator has signed off the missing witnesses");
+        tell_of_ledger(&self.core, &self.settler);
         self.core.shared.give(Input::SignOff(slot));
     }
 
@@ -101,6 +115,7 @@ impl Backend for NodeBackend {
         let (ledger, own) = (self.settler.status(), self.log.checkpoint().header);
         self.first_height.get().is_some_and(|first| ledger.height > *first)
             && !ledger.behind
+            && self.settler.clock_offsets().ledger_ms.is_some()
             && (own.slot, own.end_index()) >= (ledger.settled_slot, ledger.settled)
     }
 

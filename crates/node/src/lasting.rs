@@ -40,7 +40,7 @@ mod tests {
 
     use tidewater_faultdisk::FaultDisk;
     use tidewater_net::{Entropy, UdpSocket};
-    use tidewater_protocol::{Client, Event, Hindrance, Machine, Moment, Now, Output, Span, Status};
+    use tidewater_protocol::{Client, Event, Hindrance, LedgerWord, Machine, Moment, Now, Output, Span, Status};
     use tidewater_rules::{
         ArmVote, Certificate, GatewayId, Genesis, Member, Offence, Record, Refusal, Replica, Schedule, SecretKey,
         SignedEpoch, Transaction,
@@ -80,6 +80,8 @@ mod tests {
         fn gather_period(&self) -> Span {
             Span::ZERO
         }
+        fn hear_ledger(&mut self, _: Now, _: LedgerWord) {}
+
         fn dropped_arms(&self, _: Slot) -> Vec<ArmVote> {
             Vec::new()
         }

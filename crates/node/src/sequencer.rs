@@ -22,7 +22,7 @@ use crate::{
     address_book::AddressBook,
     answering::AnswerQueue,
     attendance,
-    backend::{NodeBackend, note_first_height},
+    backend::{NodeBackend, watch_ledger},
     claiming::Claiming,
     clock_watch, data_folder,
     outlets::ApiAndLedger,
@@ -160,7 +160,7 @@ fn start(
         tokio::spawn(attendance::log_changes(core.shared.clone()));
     }
     let first_height = Arc::default();
-    tokio::spawn(note_first_height(settler.clone(), Arc::clone(&first_height)));
+    tokio::spawn(watch_ledger(core.clone(), settler.clone(), Arc::clone(&first_height)));
     let saved = log.lengths().saved;
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {

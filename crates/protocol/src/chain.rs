@@ -284,6 +284,7 @@ impl Chain {
 
     /// Takes in a verified certificate.
     pub fn certify(&mut self, ctx: &mut Context, certificate: Arc<Certificate>) {
+        ctx.check_disk(&certificate);
         let id = certificate.header.id();
         if id.position > self.best.position() {
             (self.best, self.progress_at) = (certificate.clone(), ctx.now);

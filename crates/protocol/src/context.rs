@@ -1,10 +1,14 @@
 //! What every part of a node shares: identity, schedule, time, and the way out.
 
+mod holders;
+pub(crate) mod memory;
+
 use std::{collections::VecDeque, ops::Range};
 
 use tidewater_rules::{Duty, GatewayId, PublicKey, Record, Schedule, SecretKey, Slot};
 
-use crate::{Delivery, Event, Loss, Message, Moment, Now, Output, Span, line::Line};
+use self::{holders::Holders, memory::Disk};
+use crate::{Delivery, Event, LedgerWord, Loss, Message, Moment, Now, Output, Span, line::Line};
 
 pub(crate) use crate::time::MS;
 
@@ -38,6 +42,10 @@ pub(crate) struct Context {
     /// The highest wish that is on disk.
     pub synced_wish: Slot,
     pub disk_has_stalled: bool,
+    pub disk: Disk,
+    holders: Holders,
+    /// The last one, and when it came.
+    pub ledger: (LedgerWord, Moment),
     /// Each with the number of the sync that releases it, and when it began to wait.
     deferred: VecDeque<(u64, Moment, Deferred)>,
     syncs: u64,
@@ -62,6 +70,9 @@ impl Context {
             line: Line::default(),
             synced_wish: Slot(0),
             disk_has_stalled: false,
+            disk: Disk::default(),
+            holders: Holders::default(),
+            ledger: (LedgerWord::default(), now),
             deferred,
             syncs: 0,
             random: seed,

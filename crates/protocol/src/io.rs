@@ -111,6 +111,15 @@ pub enum Input {
     SignOff(Slot),
 }
 
+/// What a node has heard from the ledger since its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LedgerWord {
+    /// The ledger's time now.
+    pub unix_ms: Option<u64>,
+    /// The slot in which the settled log ends.
+    pub settled_slot: Option<Slot>,
+}
+
 /// What a typical link between gateways loses.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Loss {
@@ -352,6 +361,8 @@ pub struct Status {
 /// A node as its driver sees it. [`crate::Node`] is the honest one, and a test bench can wrap it.
 pub trait Machine: Send {
     fn handle(&mut self, now: Now, input: Input);
+    /// A gateway is told this several times a second, and before a sign-off. It acts on it at its next poll.
+    fn hear_ledger(&mut self, now: Now, word: LedgerWord);
     /// Fires the timers that are due, and returns all that has to be done since the last call, in order.
     fn poll(&mut self, now: Now) -> Vec<Output>;
     /// When to poll next if no input comes.

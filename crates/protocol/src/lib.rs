@@ -34,8 +34,8 @@ pub use gateway::{
 };
 pub use hindrance::Hindrance;
 pub use io::{
-    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, Loss, Machine, Now, Output, Placed, Promised, Status,
-    Submission, Ticket,
+    CORE_WAIT_PERIOD, Client, Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Now, Output, Placed, Promised,
+    Status, Submission, Ticket,
 };
 pub use message::{Checked, Message, Origin, Presence, check};
 pub use node::Node;

@@ -226,6 +226,10 @@ pub enum Message {
     },
     /// The answer, from a node that has more.
     Epoch(Arc<SignedEpoch>),
+    /// Witness to gateways, while the chain waits: the last fragment that it gave a receipt for.
+    Holding {
+        tip: FragmentId,
+    },
 }
 
 impl Message {
@@ -354,6 +358,7 @@ impl Verify for Message {
             | Message::Deal { .. }
             | Message::Pass { .. }
             | Message::Tail { .. }
+            | Message::Holding { .. }
             | Message::Testimony(_)
             | Message::WantEpoch { .. }
             | Message::Ping { .. }

@@ -7,8 +7,13 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Client, Config, Hindrance, Input, Machine, Message, Moment, Now, Output, Span, Status, Submission,
-    accuser::Accuser, chain::Chain, context::Context, epochs::Epochs, gateway::Gateway, repair::Repair,
+    Client, Config, Hindrance, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status, Submission,
+    accuser::Accuser,
+    chain::Chain,
+    context::{Context, memory::Disk},
+    epochs::Epochs,
+    gateway::Gateway,
+    repair::Repair,
 };
 
 /// A node is not ready once it has lacked a saved fragment, or heard of none, for this long.
@@ -47,7 +52,9 @@ impl Node {
             }
         }
         ctx.outputs.clear();
-        let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, recovered.votes, witnessed));
+        let mut votes = recovered.votes.filter(|_| config.gateway);
+        ctx.disk = Disk::recall(&mut votes, recovered.copied, &chain, &witnessed);
+        let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
         let mut accuser = Accuser::default();
         accuser.follow_schedule(&ctx.schedule);
         let base = Base { ctx, chain, repair: Repair::default(), accuser };
@@ -154,6 +161,11 @@ impl Machine for Node {
             }
             (_, None) => {}
         }
+    }
+
+    fn hear_ledger(&mut self, now: Now, word: LedgerWord) {
+        self.base.ctx.ledger = (word, now.at);
+        self.base.ctx.check_copy(word.settled_slot.unwrap_or_default());
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {

@@ -1,7 +1,9 @@
 //! Passes each input and output of the honest node through the lies that are on.
 
 use fastrand::Rng;
-use tidewater_protocol::{Client, Config, Input, Machine, Message, Moment, Node, Now, Output, Span, Status};
+use tidewater_protocol::{
+    Client, Config, Input, LedgerWord, Machine, Message, Moment, Node, Now, Output, Span, Status,
+};
 use tidewater_rules::{ArmVote, GatewayId, Offence, PublicKey, Refusal, Schedule, Slot, Transaction};
 
 use crate::{
@@ -150,6 +152,10 @@ impl Machine for Liar {
 
     fn gather_period(&self) -> Span {
         self.node.gather_period()
+    }
+
+    fn hear_ledger(&mut self, now: Now, word: LedgerWord) {
+        self.node.hear_ledger(now, word);
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

@@ -198,7 +198,7 @@ impl World<'_> {
         let host = &mut self.hosts[host];
         host.faults.push(action);
         host.troubles.push((action, self.time..for_ms.map_or(u64::MAX / 2, |ms| self.time + ms * 1_000)));
-        if action == Action::Wipe {
+        if matches!(action, Action::Wipe | Action::RestoreBackup) {
             host.forgot_below = Slot::MAX;
         }
         if action.is_old_disk() {
@@ -213,10 +213,17 @@ impl World<'_> {
                     host.disk.len_at(self.time.saturating_sub(self.rng.u64(..most_ms * 1_000)))
                 }
                 Action::Restore(ms) => host.disk.len_at(self.time.saturating_sub(ms * 1_000)),
+                Action::BackUp | Action::Move => host.disk.len(),
+                Action::RestoreBackup => host.disk.backed_up,
                 _ if self.rng.bool() => host.disk.synced(),
                 _ => self.rng.usize(host.disk.synced()..=host.disk.len()),
             };
             host.disk.truncate(kept);
+            match action {
+                Action::BackUp => host.disk.backed_up = kept,
+                Action::RestoreBackup | Action::Move => host.disk.copied = true,
+                _ => {}
+            }
         }
     }
 

@@ -97,7 +97,7 @@ impl Host {
     }
 
     pub fn was_wiped_in(&self, span: Range<u64>) -> bool {
-        self.troubles_in(span).any(|(action, _)| *action == Action::Wipe)
+        self.troubles_in(span).any(|(action, _)| matches!(action, Action::Wipe | Action::RestoreBackup))
     }
 
     pub fn was_isolated_through(&self, span: Range<u64>) -> bool {

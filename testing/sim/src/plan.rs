@@ -60,6 +60,12 @@ pub enum Action {
     Rollback(u64),
     /// The same with exactly this many, as when several restore backups that were made together.
     Restore(u64),
+    /// It stops cleanly, and its folder is backed up.
+    BackUp,
+    /// It comes back on that backup, which shows that it is a copy.
+    RestoreBackup,
+    /// It stops cleanly, and comes back on a copy of its folder.
+    Move,
     Pause,
     /// The isolated nodes reach only each other. A lying witness talks to both sides.
     Isolate,
@@ -105,11 +111,11 @@ impl Action {
     }
 
     pub(crate) fn loses_record(self) -> bool {
-        self == Action::Wipe || self.is_old_disk()
+        matches!(self, Action::Wipe | Action::RestoreBackup | Action::Move) || self.is_old_disk()
     }
 
     pub(crate) fn is_crash(self) -> bool {
-        self == Action::PowerLoss || self.loses_record()
+        matches!(self, Action::PowerLoss | Action::BackUp) || self.loses_record()
     }
 }
 

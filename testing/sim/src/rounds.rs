@@ -1,6 +1,6 @@
 //! What goes on around the cluster: the users' traffic, and the dealings with the ledger.
 
-use tidewater_protocol::{Client, Input, Machine, Message, Ticket};
+use tidewater_protocol::{Client, Input, LedgerWord, Machine, Message, Ticket};
 use tidewater_rules::{Hash, Slot, Transaction};
 
 use crate::{
@@ -128,6 +128,13 @@ impl World<'_> {
                 self.happen(Happening::Schedule(index));
             }
             self.tell_of_slashings(index);
+            if self.hosts[index].is_online() && self.hosts[index].disk.copied {
+                let settled_slot =
+                    self.ledger.log[..self.ledger.settled].last().map_or(Slot(0), |last| last.header().slot);
+                let word = LedgerWord { unix_ms: Some(unix_ms), settled_slot: Some(settled_slot) };
+                let now = self.hosts[index].now(self.time);
+                self.hosts[index].process.iter_mut().for_each(|process| process.machine.hear_ledger(now, word));
+            }
         }
     }
 

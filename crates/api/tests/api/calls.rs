@@ -253,13 +253,10 @@ async fn with_too_few_disks_left_a_sign_off_waits_for_the_ledger() {
 }
 
 #[tokio::test]
-async fn with_too_few_disks_left_a_sign_off_needs_a_right_clock() {
+async fn a_clock_that_differs_from_the_ledgers_bars_no_sign_off() {
     let world = World::new();
     let node = Node::start(&world).acting(Conduct::Bereft(true));
     *node.backend.clock_ms.lock().unwrap() = Some(unix_ms() - 20_000);
-    let refusal = node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await.unwrap_err();
-    assert!(
-        refusal.to_string().contains("its clock is off") && node.backend.signed_off.lock().unwrap().is_none(),
-        "{refusal}"
-    );
+    node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await.unwrap();
+    assert!(node.backend.signed_off.lock().unwrap().is_some());
 }

@@ -56,12 +56,15 @@ impl Gateway {
             let last_heard = self.roster.last_heard(id);
             let silent_for = ctx.since(last_heard.map_or(Moment::START, |(at, _)| at));
             let needed_for = needed.as_ref().filter(|needed| needed.gateways.contains(&id)).map(|needed| needed.slot);
+            let is_starting = self.roster.is_starting(ctx, id);
             let condition = match last_heard {
+                _ if is_starting => Condition::Unfit,
                 None => Condition::Unheard,
                 Some(_) if silent_for > ALIVE_FOR => Condition::Down,
                 Some((_, said)) => condition(said, running, needed_for),
             };
-            let is_absent = matches!(condition, Condition::Unheard | Condition::Down | Condition::LostDisk)
+            let is_absent = is_starting
+                || matches!(condition, Condition::Unheard | Condition::Down | Condition::LostDisk)
                 || (condition == Condition::Unfit && needed.as_ref().is_some_and(|needed| needed.must_be_fit));
             Attendee { id, condition, silent_for, missing: needed_for.is_some() && is_absent }
         };

@@ -213,6 +213,9 @@ impl Candidate {
             let outcome = outcome.ok()?;
             let tip = outcome.parent;
             let reason = match seen.validate(ctx, chain, &tip.hash) {
+                Validity::Valid if ctx.passes_over_holder(chain, &tip.hash, &voter.votes.armed, slot) => {
+                    "it reports a sign-off that leaves out a witness in reach"
+                }
                 Validity::Valid => {
                     if self.awaits_last_seals(ctx, &floor.header, &plain, &outcome, &in_reach) {
                         self.waiting_for = Some("the last seals of a takeover".into());

@@ -172,6 +172,12 @@ impl Gateway {
                 self.standby.hear_tail(ctx, from, tip);
                 self.stirred = true;
             }
+            Message::Holding { tip } => {
+                ctx.hear_of_holding(from, tip);
+                if self.voter().is_some_and(|voter| tip.position.slot < voter.votes.signed_off_below) {
+                    self.standby.hear_tail(ctx, from, tip);
+                }
+            }
             Message::Ping { sent_us, .. } => ctx.send([from], Delivery::Fleeting, Message::Echo { sent_us }),
             Message::Echo { sent_us } => self.strain.probe.hear_echo(ctx, from, sent_us),
             Message::Presence(presence) => {
@@ -219,7 +225,8 @@ impl Gateway {
         let wished = match &self.standing {
             Standing::Voting(voter) => Some(voter.votes.wished),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
-                let believed = votes.as_ref().map(|votes| votes.wished).filter(|wished| !rejoin.exposes(*wished));
+                let is_doubted = |wished: &Slot| rejoin.exposes(*wished) || ctx.disk.is_stale() || ctx.awaits_ledger();
+                let believed = votes.as_ref().map(|votes| votes.wished).filter(|wished| !is_doubted(wished));
                 let signed_off = signed_off_below.checked_sub(1);
                 believed.map_or_else(
                     || signed_off.map(|slot| rejoin.stand_in(ctx, &self.roster, chain.running(), slot)),
@@ -227,6 +234,10 @@ impl Gateway {
                 )
             }
         };
+        if chain.checkpoint.votes().any(|vote| vote.signer == to) {
+            // It refutes an old disk even if no peer has stayed up to remember a wish.
+            ctx.send([to], Delivery::Gossip, Message::Certified { certificate: chain.checkpoint.clone(), vote: false });
+        }
         if let Some(wished) = wished {
             let (seen, floor) = (self.roster.highest_wish(to), chain.best.clone());
             ctx.send([to], Delivery::Gossip, Message::Horizon { nonce, wished, seen, floor });

@@ -48,12 +48,14 @@ pub(super) struct Rejoin {
     started_at: Moment,
     /// The last slot that the ledger had published at some time since, if that is known.
     last_published: Slot,
-    /// The bound as of a sign-off, when the clock agreed with the ledger's.
+    /// The bound as of a sign-off, which no later step of a clock lowers.
     at_least: Slot,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
+    is_refuted: bool,
     enough_since: Option<Moment>,
     ask: Every,
+    ask_all: Every,
 }
 
 impl Rejoin {
@@ -64,8 +66,10 @@ impl Rejoin {
             last_published: Slot::MAX,
             at_least: Slot(0),
             answers: BTreeMap::new(),
+            is_refuted: false,
             enough_since: None,
             ask: Every::default(),
+            ask_all: Every::default(),
         }
     }
 
@@ -75,9 +79,9 @@ impl Rejoin {
         }
     }
 
-    /// Whether more peers than can lie have seen a wish above `wished` from this gateway.
+    /// Whether its disk is [refuted](crate::context::memory), or more peers than can lie have seen a wish above `wished` from it.
     pub fn exposes(&self, wished: Slot) -> bool {
-        self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
+        self.is_refuted || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
     /// The highest wish that each peer knows of.
@@ -117,16 +121,17 @@ impl Rejoin {
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, running: Slot) -> Option<Slot> {
         let audience = &roster.audience;
+        self.is_refuted = ctx.disk.is_stale();
         // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
         let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
         let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= credible.max(running));
         if self.ask.due(ctx.now, 100 * MS) {
-            // An answer that cannot be used may be out of date, so all are asked again now and then.
-            let again = horizon.is_none() && ctx.random().is_multiple_of(8);
+            // An answer may be out of date, so all are asked again now and then. That also shows them that it is up.
+            let again = self.ask_all.due(ctx.now, 500 * MS);
             let silent = audience.iter().copied().filter(|id| again || !self.answers.contains_key(id));
             ctx.send_keys(ctx.keys(silent), Delivery::Gossip, Message::Restarted { nonce: self.nonce });
         }
-        let (horizon, rank) = horizon?;
+        let (horizon, rank) = horizon.filter(|_| !ctx.awaits_ledger())?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
         // Each further answer can only lower the horizon.
         let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Epoch, GatewayId, MAX_LIARS, Position, SLOT_MS, Slot, walk::Unresolved};
+use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, Position, SLOT_MS, Slot, walk::Unresolved};
 
 use super::{
     clock::{Clock, Reading},
@@ -43,13 +43,19 @@ fn waited_ms(ctx: &Context, age_ms: u64) -> u64 {
     if may_have_waited { age_ms.min(ctx.since(ctx.pause.start) / MS) } else { 0 }
 }
 
+/// Before the genesis time the schedule's last slots are kept back. After the loss of a quorum's disks, only those are known
+/// not to have run.
+fn end_before_genesis(ctx: &Context) -> Slot {
+    ctx.schedule.end_slot() - (ctx.schedule.genesis().lookahead_slots / 8).min(2 + MAX_EARLY_SLOTS)
+}
+
 #[derive(Default)]
 pub(super) struct Roster {
     /// The members of every epoch that is not over, in order.
     pub audience: Vec<GatewayId>,
     peers: BTreeMap<GatewayId, Peer>,
-    /// Those that have asked for their horizon and not spoken since: the question's number, and when it first came.
-    starting: BTreeMap<GatewayId, (u64, Moment)>,
+    /// Those that have asked for their horizon and not spoken since: the question's number, and when it first and last came.
+    starting: BTreeMap<GatewayId, (u64, Moment, Moment)>,
     clock: Clock,
 }
 
@@ -89,21 +95,41 @@ impl Roster {
     /// A gateway that asks for its horizon is down until its next presence, however recent the last was.
     pub fn hear_restart(&mut self, ctx: &Context, gateway: GatewayId, nonce: u64) {
         self.peers.entry(gateway).and_modify(|peer| peer.restarted = true);
-        if self.starting.get(&gateway).is_none_or(|(asked, _)| *asked != nonce) {
-            self.starting.insert(gateway, (nonce, ctx.now));
-        }
+        let asked = self.starting.get(&gateway).filter(|(asked, ..)| *asked == nonce);
+        self.starting.insert(gateway, (nonce, asked.map_or(ctx.now, |(_, first, _)| *first), ctx.now));
+    }
+
+    /// Whether a gateway is in reach, and still asks for its horizon.
+    pub fn is_starting(&self, ctx: &Context, gateway: GatewayId) -> bool {
+        self.starting.get(&gateway).is_some_and(|(.., last)| ctx.since(*last) <= ALIVE_FOR)
     }
 
     /// The highest slot that those who are starting can have wished for before, by this gateway's clock.
     pub fn forgotten_by_the_clock(&self, ctx: &Context) -> Option<Slot> {
-        self.starting.values().map(|(_, at)| self.furthest_wish_at(ctx, *at)).max()
+        self.starting.values().map(|(_, at, _)| self.furthest_wish_at(ctx, *at)).max()
     }
 
-    /// It counts back from the present time, since the clock may have been wrong then.
+    /// It counts back from the present time, since the clock may have been wrong then. The clock may also be slow now, so
+    /// the ledger's time counts if that is later.
     pub fn furthest_wish_at(&self, ctx: &Context, then: Moment) -> Slot {
-        let (genesis, unix_ms) = (ctx.schedule.genesis(), self.clock_ms(ctx).saturating_sub(ctx.since(then) / MS));
+        let (word, heard_at) = ctx.ledger;
+        let now_ms = self.clock_ms(ctx).max(word.unix_ms.map_or(0, |ms| ms.saturating_add(ctx.since(heard_at) / MS)));
+        let (genesis, unix_ms) = (ctx.schedule.genesis(), now_ms.saturating_sub(ctx.since(then) / MS));
         // Until the genesis time a chain may run any distance ahead of the clock.
-        if unix_ms < genesis.time_ms { ctx.schedule.end_slot() - 1 } else { furthest_wish(genesis, unix_ms) }
+        let by_the_clock =
+            if unix_ms < genesis.time_ms { end_before_genesis(ctx) - 1 } else { furthest_wish(genesis, unix_ms) };
+        // It keeps such a lead afterwards, as it does one from wrong clocks. A takeover may have followed the last batch.
+        let settled_ahead = word.settled_slot.filter(|settled| *settled > genesis.slot_at(unix_ms) + 1);
+        settled_ahead.map_or(by_the_clock, |settled| by_the_clock.max(settled + 2 * (1 + MAX_EARLY_SLOTS)))
+    }
+
+    /// It wishes for no slot from this one on.
+    pub fn end_slot(&self, ctx: &Context) -> Slot {
+        if self.clock_ms(ctx) < ctx.schedule.genesis().time_ms {
+            end_before_genesis(ctx)
+        } else {
+            ctx.schedule.end_slot()
+        }
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {
@@ -155,7 +181,7 @@ impl Roster {
 
     /// Whether the next slot to be chosen may lie beyond its schedule, so that it could check nothing there.
     pub fn is_past_schedule(&self, ctx: &Context, running: Slot) -> bool {
-        let end = ctx.schedule.end_slot();
+        let end = self.end_slot(ctx);
         running + 1 >= end
             || self.left_ms(ctx, end - 1) < SLOT_MS / 2
             || self.alive(ctx.now).filter(|(_, said)| said.wish >= end).count() > MAX_LIARS

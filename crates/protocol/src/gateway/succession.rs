@@ -60,7 +60,7 @@ impl Succession<'_> {
         let joined = roster.ranked(ctx, epoch, |presence| presence.bound).get(blocking(epoch) - 1).copied();
         let committed = bound.max(joined.unwrap_or(Slot(0)));
         let first = committed.max(running + 1).max(self.passed + 1);
-        let last = self.last_slot().max(committed);
+        let last = self.last_slot().min(roster.end_slot(ctx) - 1).max(committed);
         let slots = first.max(due).through(last);
         let remains = impasse::remains(self.base, roster, voter);
         let needs_signers = self.is_signed_off() && roster.has_signers(ctx, running, last);
@@ -84,7 +84,7 @@ impl Succession<'_> {
         let next = committed.max(running + 1).max(if is_blocked { given_up } else { Slot(0) });
         // That slot would run, so it waits for the clock like any other.
         let is_in_time = next <= committed.max(given_up).max(due + self.head_start_slots + MAX_EARLY_SLOTS);
-        let seals = failed && is_in_time && next < ctx.schedule.end_slot();
+        let seals = failed && is_in_time && next < roster.end_slot(ctx);
         Some(if seals { Wishes { wish: next, give_up: next } } else { content })
     }
 

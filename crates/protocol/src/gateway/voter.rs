@@ -14,7 +14,7 @@ use super::inquest::Finding;
 use crate::{
     Delivery, Event, Message, Moment, Span,
     chain::Chain,
-    context::{Context, Deferred, Every},
+    context::{Context, Deferred, Every, memory::Disk},
     node::Base,
 };
 
@@ -83,6 +83,10 @@ impl Voter {
             repeat_arm: Every::default(),
             repeat_seal: Every::default(),
         };
+        ctx.disk.begin_run(voter.fit_from);
+        if voter.votes.covers_from == voter.fit_from {
+            ctx.disk = Disk::Blank;
+        }
         voter.store(ctx);
         ctx.after_sync(Deferred::Wish(voter.votes.wished));
         voter
@@ -172,6 +176,11 @@ impl Voter {
     /// for in each slot. With `is_bereft`, nobody has been able to serve the last saved fragment.
     pub fn poll(&mut self, Base { ctx, chain, .. }: &mut Base, receipts: &BTreeMap<Slot, FragmentId>, is_bereft: bool) {
         let running = chain.running();
+        if ctx.disk.is_stale() {
+            (ctx.disk, self.votes.covers_from) = (Disk::Blank, self.votes.covers_from.max(self.fit_from));
+            self.store(ctx);
+            ctx.event(Event::Rejoined { from: self.fit_from, blank: true, stale: true });
+        }
         if let Some(vote) = self.arm_vote.filter(|vote| vote.slot > running)
             && self.repeat_arm.due(ctx.now, REPEAT_EVERY)
         {
@@ -179,6 +188,9 @@ impl Voter {
         }
         let last_armed = self.votes.armed.last().copied();
         self.votes.armed.retain(|slot| *slot >= chain.root().position.slot || Some(*slot) == last_armed);
+        if let Some(tip) = receipts.values().next_back().filter(|_| self.votes.sealed > running) {
+            ctx.tell_of_holding(chain, *tip);
+        }
         if self.votes.sealed > running && self.repeat_seal.due(ctx.now, REPEAT_EVERY) {
             // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
             let lower = Some(self.agreed).filter(|agreed| (running + 1..self.votes.sealed).contains(agreed));

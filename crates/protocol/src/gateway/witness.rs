@@ -90,7 +90,7 @@ impl Witness {
                 first.remove();
                 continue;
             }
-            match self.judge(base, seen, &id) {
+            match self.judge(base, seen, voter, &id) {
                 Validity::Valid => {
                     if self.receipts.get(&slot).is_none_or(|last| last.position < id.position) {
                         pass_on(base, roster, &id, voter.bound());
@@ -115,7 +115,7 @@ impl Witness {
         }
     }
 
-    fn judge(&self, Base { ctx, chain, .. }: &mut Base, seen: &mut Seen, id: &FragmentId) -> Validity {
+    fn judge(&self, Base { ctx, chain, .. }: &mut Base, seen: &mut Seen, voter: &Voter, id: &FragmentId) -> Validity {
         let Position { slot, sequence } = id.position;
         let (last, root) = (self.receipts.get(&slot), chain.root().position);
         if let Some(last) = last.filter(|last| last.position >= id.position) {
@@ -138,6 +138,12 @@ impl Witness {
         match seen.validate(ctx, chain, &id.hash) {
             Validity::Valid if last.is_none() && drops_saved(ctx, chain, id) => {
                 Validity::Invalid("its takeover passes over a saved fragment".into())
+            }
+            Validity::Valid if last.is_none() && ctx.passes_over_holder(chain, &id.hash, &voter.votes.armed, slot) => {
+                Validity::Invalid("its sign-off leaves out a witness that is in reach".into())
+            }
+            Validity::Valid if last.is_none() && ctx.is_signed_off(chain, id) => {
+                Validity::Invalid("its slot is signed off".into())
             }
             validity => validity,
         }

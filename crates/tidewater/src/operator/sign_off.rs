@@ -3,6 +3,7 @@
 use std::{
     io::{IsTerminal, Write, stderr, stdin},
     net::{Ipv4Addr, Ipv6Addr},
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -10,9 +11,16 @@ use tidewater_client::{
     Rpc, keys, read_genesis,
     wire::{PeerStatus, Status},
 };
+use tidewater_ledger_client::Client as Ledger;
 use tidewater_rules::Slot;
+use tokio::time::timeout;
 
 use super::NodeArgs;
+
+/// How long a replica may take to say whom it hears. A sign-off needs no ledger.
+const LEDGER_WAIT: Duration = Duration::from_secs(2);
+/// One that died can have reported to the ledger up to about a second after its last word to its peers.
+const OUTLIVED_MS: u64 = 2_400;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +29,7 @@ pub struct Args {
     /// The slot that the chain is waiting for. Earlier slots are signed off with it.
     #[arg(long)]
     slot: Slot,
-    /// Do not ask. Without a terminal this is needed only to sign off a chain that is not waiting.
+    /// Do not ask, and sign off even if the chain is not waiting, or missing gateways are known to be running.
     #[arg(long)]
     yes: bool,
     /// Only show who is missing and what may be lost.
@@ -39,9 +47,18 @@ pub async fn run(Args { node, slot, yes, dry_run }: Args) -> Result<()> {
     let rpc = Rpc::new(&format!("http://{api}"))?;
     let status = rpc.status().await?;
     eprintln!("{}\n\n{}\n", situation(&status), consequences(&status, slot));
+    let cut_off = only_cut_off(&Ledger::new(genesis.clone()), &status.peers).await.join(", ");
+    if !cut_off.is_empty() {
+        eprintln!("These are NOT gone. They are running, and the ledger hears them: {cut_off}.\n");
+    }
     if dry_run {
         return Ok(());
     }
+    ensure!(
+        yes || cut_off.is_empty(),
+        "missing gateways are only cut off and may hold saved transactions, so nothing was signed off; mend the network, \
+         or add --yes to give up what they hold"
+    );
     if !yes && stdin().is_terminal() {
         ask(slot)?;
         // Somebody may have brought the missing gateways back while the question stood.
@@ -59,6 +76,19 @@ pub async fn run(Args { node, slot, yes, dry_run }: Args) -> Result<()> {
     rpc.sign_off(&genesis.chain(), &key, slot).await?;
     println!("{} has signed off slot {slot}. The chain goes on once a quorum of gateways have.", config.name);
     Ok(())
+}
+
+/// The names of the gateways that the chain waits for, and that a replica has heard well after they fell silent here.
+async fn only_cut_off<'a>(ledger: &Ledger, peers: &'a [PeerStatus]) -> Vec<&'a str> {
+    let mut silent = Vec::from_iter(peers.iter().filter(|peer| peer.missing && peer.is_silent()));
+    let mut heard = Vec::new();
+    for replica in (0..ledger.genesis().ledger.len()).filter(|_| !silent.is_empty()) {
+        if let Ok(Ok(gateways)) = timeout(LEDGER_WAIT, ledger.gateways_heard(replica)).await {
+            heard.extend(gateways);
+        }
+    }
+    silent.retain(|peer| heard.iter().any(|(id, age_ms)| *id == peer.id && age_ms + OUTLIVED_MS < peer.silent_ms));
+    silent.into_iter().map(|peer| peer.name.as_str()).collect()
 }
 
 /// The operators who come after the quorum find the chain running again, and their slot behind it.

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use tidewater_protocol::{Client, Config, Input, Machine, Now, Output, Span, Status, Ticket};
+use tidewater_protocol::{Client, Config, Input, LedgerWord, Machine, Now, Output, Span, Status, Ticket};
 use tidewater_rules::{ArmVote, GatewayId, Position, PublicKey, Record, Refusal, Schedule, Slot, Transaction};
 
 use super::{Mark, Moment};
@@ -126,6 +126,10 @@ impl Machine for Traced {
 
     fn gather_period(&self) -> Span {
         self.inner.gather_period()
+    }
+
+    fn hear_ledger(&mut self, now: Now, word: LedgerWord) {
+        self.inner.hear_ledger(now, word);
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

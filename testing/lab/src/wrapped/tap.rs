@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_liars::{Deed, Liar, Lie};
 use tidewater_net::{Class, Network};
 use tidewater_node::Role;
-use tidewater_protocol::{Client, Input, Machine, Message, Moment, Now, Output, Span, Status};
+use tidewater_protocol::{Client, Input, LedgerWord, Machine, Message, Moment, Now, Output, Span, Status};
 use tidewater_rules::{ArmVote, GatewayId, Offence, Refusal, Signature, SignedHeader, Slot, Transaction};
 use tokio::sync::watch;
 
@@ -157,6 +157,10 @@ impl Machine for Tap {
 
     fn gather_period(&self) -> Span {
         self.node.gather_period()
+    }
+
+    fn hear_ledger(&mut self, now: Now, word: LedgerWord) {
+        self.node.hear_ledger(now, word);
     }
 
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {

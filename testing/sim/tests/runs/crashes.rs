@@ -1,6 +1,6 @@
 use tidewater_sim::{Action::*, Campaign, Mix, Plan, Target::*, run};
 
-use crate::{CHAINS, count, each_seed, longest_gap, short};
+use crate::{CHAINS, beyond_lost_disks, count, each_seed, longest_gap, short};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
@@ -131,9 +131,10 @@ fn a_bare_quorum_tries_no_slot_before_all_its_blank_signers_have_rejoined() {
 
 #[test]
 fn a_sign_off_restarts_a_chain_that_has_lost_most_of_its_disks() {
-    each_seed(3, |seed| {
+    let outcomes = each_seed(3, |seed| {
         short(seed, 12).with(3_000, Gateways(7), Wipe, Some(500)).with(8_000, All, SignOffHighest, None)
     });
+    assert!(longest_gap(&outcomes) < 5_000 + 2_000, "{} ms", longest_gap(&outcomes));
 }
 
 /// The leader and its witnesses go on saving, and the rest cannot rejoin, or rejoin with no record of the slot.
@@ -238,11 +239,9 @@ fn no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten() {
             let plan = Plan { heal_ms: 26_000, ..Plan::calm(0, 8) }
                 .with(2_500, Hosts(away), PowerLoss, Some(11_000))
                 .with(13_000, Hosts(wiped), Wipe, Some(500))
-                .with(25_000, All, SignOffHighest, None);
+                .with(23_000, All, SignOffHighest, None);
             let plan = if too_low_first { plan.with(15_000, All, SignOffSlot(2), None) } else { plan };
-            let mut violations = run(&plan, false).violations;
-            violations
-                .retain(|found| ["contradicted", "convicted", "not resumed"].iter().any(|kind| found.contains(kind)));
+            let violations = beyond_lost_disks(run(&plan, false));
             assert_eq!(violations, Vec::<String>::new(), "{away:?} away, too low first: {too_low_first}");
         }
     }

@@ -1,5 +1,6 @@
 //! Particular failures, each on several seeds. A run checks every promise and demands progress afterwards.
 
+mod backups;
 mod claims;
 mod clocks;
 mod crashes;
@@ -9,6 +10,7 @@ mod liars;
 mod nuisances;
 mod readiness;
 mod schedules;
+mod sign_offs;
 mod stalls;
 mod witnesses;
 mod zones;
@@ -26,6 +28,15 @@ fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
         outcome
     };
     (0..seeds).map(checked).collect()
+}
+
+/// The violations of a run that lost a quorum's disks, but for the loss of their log. Simulated nodes do not fetch it from the ledger.
+fn beyond_lost_disks(Outcome { mut violations, .. }: Outcome) -> Vec<String> {
+    let is_lost_log = |found: &String| {
+        ["has another final log", "did not settle", "has not settled"].iter().any(|kind| found.contains(kind))
+    };
+    violations.retain(|found| !is_lost_log(found));
+    violations
 }
 
 fn short(seed: u64, gateways: usize) -> Plan {

@@ -423,10 +423,21 @@ fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
     let ctx = &mut rig.base.ctx;
     ctx.schedule = Schedule::new(Genesis { time_ms: 3_600_000, ..ctx.schedule.genesis().clone() });
     let stand_in = Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3));
-    assert_eq!(stand_in, ctx.schedule.end_slot() - 1);
+    assert_eq!(stand_in, rig.gateway.roster.end_slot(ctx) - 1);
+    assert!(stand_in + tidewater_rules::MAX_EARLY_SLOTS < ctx.schedule.end_slot(), "no slot is left to go on in");
 }
 
-/// The sign-off was taken on a clock that agreed with the ledger's.
+/// Its own clock shows slot 0.
+#[test]
+fn forgotten_votes_are_bounded_by_the_ledgers_time_and_log_if_those_are_ahead() {
+    for (unix_ms, settled_slot, expected) in [(0, 0, 17), (100_000, 49, 67), (1_000, 60, 94)] {
+        let mut rig = Rig::rejoining();
+        let ctx = &mut rig.base.ctx;
+        ctx.ledger = (crate::LedgerWord { unix_ms: Some(unix_ms), settled_slot: Some(Slot(settled_slot)) }, ctx.now);
+        assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3)), Slot(expected));
+    }
+}
+
 #[test]
 fn a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon() {
     let mut rig = Rig::rejoining();
