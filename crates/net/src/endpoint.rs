@@ -17,7 +17,7 @@ use crate::{
     Class, Config, LinkStats, MS, Micros, NEVER, SECOND,
     budget::Budget,
     config::PLAIN_DATAGRAM_BYTES,
-    gate::{Gate, Hello},
+    gate::{Gate, Hello, send_cookie},
     handshake::{Handshake, Keys, NO_COOKIE, replace_cookie},
     limits::{Pool, Ration},
     message::Outgoing,
@@ -320,12 +320,15 @@ impl Endpoint {
     fn on_hello(&self, now: Micros, from: SocketAddr, id: u32, mut datagram: Handshake, out: &mut Output) {
         let cookie = replace_cookie(&mut datagram, NO_COOKIE);
         let reserved = self.gate.lock().is_reserved(from);
-        let hello = Hello { from, id, datagram, reserved };
+        let mut hello = Hello { from, id, datagram, reserved };
         if reserved {
             let expected = self.shared.config.identity.cookie(now, from);
             if !self.gate.lock().admit_reserved(now, &hello, &cookie, &expected, out) {
                 return;
             }
+        } else if cookie != NO_COOKIE {
+            let expected = self.shared.config.identity.cookie(now, from);
+            hello.reserved = self.gate.lock().admit_proven(now, &hello, &cookie, &expected);
         }
         if self.shared.config.ration_bytes_per_s.is_some() {
             out.hellos.push(hello)
@@ -340,6 +343,9 @@ impl Endpoint {
             return;
         }
         let allowed = hello.reserved || self.gate.lock().admit_stranger(now, hello.from);
+        if !allowed {
+            send_cookie(hello, &self.shared.config.identity.cookie(now, hello.from), out);
+        }
         match allowed.then(|| self.shared.config.identity.welcome(hello.id, &hello.datagram)).flatten() {
             Some((keys, welcome)) => self.gate.lock().welcome(now, hello, keys, welcome, out),
             None => self.shared.counters.handshakes_refused.add(1),

@@ -1,7 +1,7 @@
 //! Deals with datagrams from addresses that have proved nothing yet. No answer is larger than what caused it.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     net::SocketAddr,
 };
 
@@ -9,7 +9,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use tidewater_shares::Source;
 
 use crate::{
-    Micros, SECOND,
+    MS, Micros, SECOND,
     handshake::{Cookie, Handshake, Keys},
     limits::Bucket,
     output::Output,
@@ -24,19 +24,22 @@ const STRANGER_HELLOS_PER_S: u64 = 300;
 /// Once those are used up, so many more are for addresses that have had none of them for a while.
 const SPARE_HELLOS_PER_S: u64 = 50;
 const SPARE_HELLO_INTERVAL: Micros = 2 * SECOND;
+/// A forger can use those up too. As many again are for hellos with a cookie, for each of these intervals: the first serves a
+/// crowd behind one address, and the second takes 3,000 true addresses to use up.
+const PROVEN_HELLO_INTERVALS: [Micros; 2] = [100 * MS, 60 * SECOND];
 const PRIORITY_HELLOS_PER_S: u64 = 10;
 /// Anybody can put the address of a peer with priority on a hello. Past this rate, such a hello needs a cookie.
 const UNPROVEN_HELLOS_PER_S: u64 = 1;
 const UNPROVEN_HELLOS_AT_ONCE: u64 = 2;
 const RESETS_PER_S: u64 = 5000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub struct Hello {
     pub from: SocketAddr,
     pub id: u32,
     /// Without its cookie.
     pub datagram: Handshake,
-    /// It bears the address of a peer with priority.
+    /// It bears the address of a peer with priority, or has a cookie, and has been admitted for that.
     pub reserved: bool,
 }
 
@@ -44,6 +47,40 @@ pub struct Hello {
 struct Reservation {
     unproven: Bucket,
     proven: Bucket,
+}
+
+/// Handshakes for addresses that have had none of them for an interval.
+struct Spare {
+    bucket: Bucket,
+    interval: Micros,
+    /// Who has had one lately, in order and as a set. The rate bounds both.
+    by_age: VecDeque<(Micros, Source)>,
+    served: HashSet<Source>,
+}
+
+impl Spare {
+    fn new(interval: Micros) -> Self {
+        let bucket = Bucket::new(SPARE_HELLOS_PER_S, SPARE_HELLOS_PER_S / 5);
+        Self { bucket, interval, by_age: VecDeque::new(), served: HashSet::new() }
+    }
+
+    fn admit(&mut self, now: Micros, from: SocketAddr) -> bool {
+        while let Some((_, source)) = self.by_age.pop_front_if(|(at, _)| now >= *at + self.interval) {
+            self.served.remove(&source);
+        }
+        let source = Source::stranger(from.ip());
+        let admitted = !self.served.contains(&source) && self.bucket.admit(now, 1);
+        if admitted {
+            self.by_age.push_back((now, source));
+            self.served.insert(source);
+        }
+        admitted
+    }
+}
+
+/// Tells the sender of a hello what to put into it. These have no limit, or a forger could use that up instead.
+pub fn send_cookie(hello: &Hello, cookie: &Cookie, out: &mut Output) {
+    out.datagram(hello.from, |wire| wire.extend(prefix(Kind::Cookie, hello.id).iter().chain(cookie)));
 }
 
 struct Unconfirmed {
@@ -56,9 +93,8 @@ pub struct Gate {
     unconfirmed: HashMap<u32, Unconfirmed>,
     by_age: VecDeque<(Micros, u32)>,
     strangers: Bucket,
-    spare: Bucket,
-    /// Who has had a spare hello lately, and when. The rate of those bounds it.
-    spared: VecDeque<(Micros, Source)>,
+    spare: Spare,
+    proven: [Spare; 2],
     reserved: HashMap<SocketAddr, Reservation>,
     resets: Bucket,
 }
@@ -69,8 +105,8 @@ impl Gate {
             unconfirmed: HashMap::new(),
             by_age: VecDeque::new(),
             strangers: Bucket::new(STRANGER_HELLOS_PER_S, STRANGER_HELLOS_PER_S / 3),
-            spare: Bucket::new(SPARE_HELLOS_PER_S, SPARE_HELLOS_PER_S / 5),
-            spared: VecDeque::new(),
+            spare: Spare::new(SPARE_HELLO_INTERVAL),
+            proven: PROVEN_HELLO_INTERVALS.map(Spare::new),
             reserved: HashMap::new(),
             resets: Bucket::new(RESETS_PER_S, RESETS_PER_S / 5),
         }
@@ -96,7 +132,9 @@ impl Gate {
             self.unconfirmed.remove(&expired);
         }
         let known = self.unconfirmed.get(&hello.id);
-        if let Some(known) = known.filter(|known| known.hello == *hello) {
+        if let Some(known) =
+            known.filter(|known| (known.hello.from, known.hello.datagram) == (hello.from, hello.datagram))
+        {
             out.datagram(hello.from, |wire| wire.extend_from_slice(&known.welcome));
         }
         known.is_some()
@@ -104,14 +142,14 @@ impl Gate {
 
     /// Whether a stranger's new hello is worth a key exchange now.
     pub fn admit_stranger(&mut self, now: Micros, from: SocketAddr) -> bool {
-        if self.strangers.admit(now, 1) {
-            return true;
-        }
-        while self.spared.pop_front_if(|(at, _)| now >= *at + SPARE_HELLO_INTERVAL).is_some() {}
-        let source = Source::stranger(from.ip());
-        let admitted = self.spared.iter().all(|(_, other)| *other != source) && self.spare.admit(now, 1);
-        self.spared.extend(admitted.then_some((now, source)));
-        admitted
+        self.strangers.admit(now, 1) || self.spare.admit(now, from)
+    }
+
+    /// Whether a stranger's hello may pass those of the others for its `cookie`.
+    pub fn admit_proven(&mut self, now: Micros, hello: &Hello, cookie: &Cookie, expected: &Cookie) -> bool {
+        verify_slices_are_equal(cookie, expected).is_ok()
+            && !self.unconfirmed.contains_key(&hello.id)
+            && self.proven.iter_mut().any(|spare| spare.admit(now, hello.from))
     }
 
     /// Likewise for a hello from a reserved address. If it lacks the `expected` cookie and needs it, that is sent.
@@ -132,8 +170,7 @@ impl Gate {
         }
         let admitted = reservation.unproven.admit(now, 1);
         if !admitted {
-            // These have no limit, or a forger could use that up instead.
-            out.datagram(hello.from, |wire| wire.extend(prefix(Kind::Cookie, hello.id).iter().chain(expected)));
+            send_cookie(hello, expected, out);
         }
         admitted
     }

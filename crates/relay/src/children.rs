@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use rand::seq::IteratorRandom;
 use tidewater_rules::PublicKey;
+use tidewater_shares::Source;
 
 use crate::{
     MS,
@@ -35,6 +36,10 @@ impl Child {
 
     fn feeds(&self) -> bool {
         self.relays() && self.part == Part::Feeder
+    }
+
+    fn source(&self) -> Source {
+        Source::stranger(self.contact.address.ip())
     }
 
     /// Its claim to a high place.
@@ -116,8 +121,20 @@ impl Children {
         same.inspect(|at| (self.0[*at].expires, self.0[*at].part) = (now + LEASE, part)).is_some()
     }
 
-    /// Answers a subscription. A follower that relays the stripe takes the place of one that does not, which keeps
-    /// the tree shallow and leaves room below for the one that is put out.
+    /// The child that makes way for `new`. A higher rank wins, which keeps the tree shallow and leaves room below for the one
+    /// that is put out. But keys are free and a rank is only claimed, so those that relay share the places by address first.
+    fn to_put_out(&self, new: &Child) -> Option<usize> {
+        let rivals = || self.0.iter().enumerate().filter(|(_, other)| other.stripe == new.stripe);
+        let places = |child: &Child| rivals().filter(|(_, other)| other.source() == child.source()).count();
+        let gives_way = |other: &Child| match places(other).saturating_sub(places(new)) {
+            2.. => new.relays() || !other.relays(),
+            0 if other.relays() && other.source() != new.source() => false,
+            _ => other.rank() < new.rank(),
+        };
+        rivals().rev().filter(|(_, other)| gives_way(other)).min_by_key(|(_, other)| other.rank()).map(|(at, _)| at)
+    }
+
+    /// Answers a subscription.
     pub fn subscribe(
         &mut self,
         io: &mut Io,
@@ -138,11 +155,9 @@ impl Children {
         if self.of(stripe).count() < offer.fanout {
             self.0.push(child);
         } else if offer.fanout > 0
-            && let Some(lowest) =
-                self.0.iter_mut().rev().filter(|other| other.stripe == stripe).min_by_key(|other| other.rank())
-            && lowest.rank() < child.rank()
+            && let Some(at) = self.to_put_out(&child)
         {
-            let lowest = std::mem::replace(lowest, child);
+            let lowest = std::mem::replace(&mut self.0[at], child);
             self.refuse(io, lowest.contact.key, stripe);
         } else {
             return self.refuse(io, key, stripe);

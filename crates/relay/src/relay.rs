@@ -207,7 +207,11 @@ impl Relay {
                     self.gateways.remind(&mut self.io);
                 }
             }
-            Message::Accept { stripe, path } => self.parents.accepted(io, from, stripe, path),
+            Message::Accept { stripe, mut path } => {
+                // A follower that passed for a gateway would keep its child from ever looking for a higher place.
+                path.extend((path.is_empty() && !self.gateways.contains(&from)).then_some(from));
+                self.parents.accepted(io, from, stripe, path)
+            }
             Message::Refuse { stripe, leads } => self.parents.refused(io, from, stripe, leads),
             Message::Leave { stripe, was_late } => {
                 if self.children.leave(&from, stripe) && was_late {

@@ -43,6 +43,53 @@ fn a_follower_with_children_takes_the_place_of_one_without() {
     assert!(refused.eq([relays[1], relays[4]]));
 }
 
+/// Keys that claim to feed others ask for a gateway's places, from so many `addresses`, before and after each of two followers
+/// that have no children yet. Returns how many of those two keep a place.
+fn places_beside_idle_keys(addresses: u8) -> usize {
+    let (mut bench, relays) = (Bench::new(0), Vec::from_iter(followers(2, true).take(12)));
+    let (mut placed, (honest, idle)) = (Vec::new(), relays.split_at(2));
+    let mut ask = |key: PublicKey, host: u8, part| {
+        let subscription = Message::Subscribe { stripe: 2, part }.encode(&[]);
+        bench.relay.receive(bench.now, key, subscription, || Some(([10, 0, 0, host], 9).into()));
+        for (to, answer) in bench.seen().sent {
+            match answer {
+                Message::Accept { .. } => placed.push(to),
+                Message::Refuse { .. } => placed.retain(|key| *key != to),
+                _ => {}
+            }
+        }
+    };
+    for round in 0..3 {
+        idle.iter().zip(0..).for_each(|(key, n)| ask(*key, n % addresses, Part::Feeder));
+        honest.get(round).into_iter().for_each(|key| ask(*key, 200 + round as u8, Part::Reserve));
+    }
+    honest.iter().filter(|key| placed.contains(key)).count()
+}
+
+#[test]
+fn many_keys_at_one_address_keep_only_one_of_a_gateways_places_from_others() {
+    assert_eq!(places_beside_idle_keys(1), 2);
+}
+
+/// A known issue: a gateway cannot tell them from followers that do forward.
+#[test]
+#[should_panic(expected = "no place is left")]
+fn keys_at_many_addresses_that_forward_nothing_leave_a_place_to_others() {
+    assert!(places_beside_idle_keys(10) > 0, "no place is left");
+}
+
+#[test]
+fn a_follower_cannot_pass_for_a_gateway_by_naming_nobody_above_it() {
+    let mut bench = Bench::new(100);
+    bench.wait(0);
+    let (gateway, stripe, _) = bench.wait(100).subscriptions()[0];
+    let lead = Contact { key: followers(stripe, true).next().unwrap(), address: ADDRESS };
+    bench.tell(gateway, Message::Refuse { stripe, leads: vec![lead] });
+    bench.wait(0);
+    bench.tell(lead.key, Message::Accept { stripe, path: Vec::new() });
+    assert_eq!((bench.relay.stats().parents, bench.relay.stats().depth), (1, 1));
+}
+
 #[test]
 fn a_follower_that_loses_children_for_being_late_takes_fewer_and_gives_up_its_claim() {
     let (mut bench, home) = (Bench::follower().0, home_stripe(&key(100).public()));
