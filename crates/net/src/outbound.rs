@@ -14,7 +14,7 @@ use crate::{
 const MAX_REPAIRS: u8 = 10;
 const GIVE_UP_AFTER: Micros = 3 * SECOND;
 /// So a peer that reads slowly on purpose holds a block for no longer than this.
-const LONGEST_STAY: Micros = 10 * SECOND;
+const LONGEST_STAY: Micros = 15 * SECOND;
 /// Blocks that are never repaired are not kept, and may be overtaken by this many later ones.
 const UNKEPT_REORDER_BLOCKS: u16 = 256;
 
@@ -68,7 +68,7 @@ pub struct Outbound {
     pending: VecDeque<Option<Pending>>,
     bytes: usize,
     /// When a `Bulk` block was last reported to have come nearer to completion.
-    advanced_at: Micros,
+    pub advanced_at: Micros,
 }
 
 impl Outbound {
@@ -103,6 +103,12 @@ impl Outbound {
             let at = sequence.wrapping_sub(self.base) as usize;
             at < within || self.pending.get(at).and_then(Option::as_ref).is_some_and(is_small)
         });
+    }
+
+    /// What the `lost` blocks still need.
+    pub fn needed_bytes(&mut self, lost: &[(u32, u8)]) -> usize {
+        let of = |block: &Block, need: u8| block.data_shards().min(need.into()) * block.message.shape.shard_bytes;
+        lost.iter().filter_map(|(sequence, need)| Some(of(&self.get(*sequence)?.block, *need))).sum()
     }
 
     /// Whether a long block has been on its way since before `time`.

@@ -21,6 +21,9 @@ const MAX_WINDOW_BYTES: [usize; 2] = [4 << 20, 2 << 20];
 const LEAST_WINDOW_BYTES: [usize; 2] = [256 << 10, 128 << 10];
 /// The queueing delay at which windows shrink.
 const QUEUEING: Micros = 25 * MS;
+/// A line that drops most of a window has a queue too short for it, and perhaps too short to show as delay. For this
+/// long `Bulk` then goes a block at a time.
+const CHOKED_FOR: Micros = SECOND;
 const LEAST_REORDERING: Micros = 3 * MS;
 /// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
 const SHARE_RECOVERY: Micros = SECOND;
@@ -70,6 +73,9 @@ pub struct Path {
     added_length: Micros,
     lengthening: Option<Lengthening>,
     reported_at: Micros,
+    /// By how much the `Bulk` bytes lost lately exceed those that have arrived.
+    excess_lost_bytes: usize,
+    choked_until: Option<Micros>,
     /// How much of the redundancy that the loss calls for is sent, and when that may next be halved.
     redundancy_share: f32,
     halve_at: Micros,
@@ -97,6 +103,8 @@ impl Path {
             added_length: 0,
             lengthening: None,
             reported_at: 0,
+            excess_lost_bytes: 0,
+            choked_until: None,
             redundancy_share: 1.0,
             halve_at: 0,
             heard_in: None,
@@ -184,7 +192,28 @@ impl Path {
         self.priority || shared.ration.allows(now, long)
     }
 
+    /// Takes what a report has `acknowledged` of `Bulk`, and what it says is `needed` of the bytes still `in_flight`.
+    pub fn on_bulk_losses(&mut self, now: Micros, acknowledged: usize, needed: usize, in_flight: usize) {
+        let lane = Class::Bulk as usize;
+        self.excess_lost_bytes = (self.excess_lost_bytes + needed).saturating_sub(acknowledged);
+        if self.excess_lost_bytes > (in_flight / 2).max(LEAST_WINDOW_BYTES[lane] * 3 / 4) {
+            self.excess_lost_bytes = 0;
+            self.windows[lane].0 = self.windows[lane].0.min(in_flight / 2).max(LEAST_WINDOW_BYTES[lane]);
+            self.choked_until = Some(now + CHOKED_FOR);
+        }
+        self.choked_until.take_if(|until| now >= *until);
+    }
+
+    /// The plan of a `Bulk` block, less the redundancy that would only push the block itself out of a short queue.
+    pub fn fit_bulk(&self, plan: Plan) -> Plan {
+        let most_shards = plan.needed + plan.needed.div_ceil(8);
+        if self.choked_until.is_some() { Plan::at_once(plan.needed, plan.shards.min(most_shards)) } else { plan }
+    }
+
     pub fn window(&self, class: Class) -> usize {
+        if class == Class::Bulk && self.choked_until.is_some() {
+            return 1;
+        }
         self.windows.get(class as usize).map_or(usize::MAX, |(window, _)| *window)
     }
 

@@ -171,6 +171,7 @@ impl Peer {
         }
         self.unreachable_since = if usable.is_some() { NEVER } else { self.unreachable_since.min(now) };
         let down = now.saturating_sub(self.unreachable_since) > DOWN_AFTER;
+        queue.note_progress(usable.map_or(0, |at| self.sessions[at].advanced_at(class)));
         shared.counters.messages_dropped.add(queue.expire(now, down));
         let Some(session) = usable.map(|at| &mut self.sessions[at]) else { return };
         let (paced, mut step) = (class == Class::Bulk, Step { now, shared, path: &mut self.path, out });

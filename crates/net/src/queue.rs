@@ -86,6 +86,13 @@ impl Queue {
         }
     }
 
+    /// A message that has begun is not waiting while the blocks before its next one get nearer to arriving.
+    pub fn note_progress(&mut self, at: Micros) {
+        if let Some(begun) = self.lines[1].front_mut().filter(|first| first.begun.is_some()) {
+            begun.since = begun.since.max(at);
+        }
+    }
+
     /// Drops what has waited too long, and nearly everything if the peer is `down`. Returns how many.
     pub fn expire(&mut self, now: Micros, down: bool) -> usize {
         let (patience, room) = if down { (SECOND / 2, DOWN_BYTES) } else { (self.patience, usize::MAX) };

@@ -191,6 +191,10 @@ impl Session {
         self.transmissions.blocks() >= if priority { MAX_WAITING_BLOCKS.0 } else { MAX_WAITING_BLOCKS.1 }
     }
 
+    pub fn advanced_at(&self, class: Class) -> Micros {
+        self.outbound[class as usize].advanced_at
+    }
+
     pub fn is_late(&self, class: Class, time: Micros) -> bool {
         self.outbound[class as usize].is_late(time)
     }
@@ -216,6 +220,7 @@ impl Session {
             step.shared.counters.payload_bytes_sent.add(shape.message_bytes);
         }
         let plan = step.path.plan(step.now, step.shared, block.message.effort, shape, block.data_shards());
+        let plan = if class == Class::Bulk { step.path.fit_bulk(plan) } else { plan };
         let departure = self.departure(step.now);
         let burst = self.outbound[class as usize].push(block, plan.shards, departure);
         self.transmissions.add(step.now, burst, plan);
@@ -390,6 +395,10 @@ impl Session {
             step.shared.counters.blocks_abandoned.add(self.outbound[lane].abandon(now, false));
             lost.retain(|(sequence, _)| !self.transmissions.is_unfinished(class, *sequence));
             step.path.on_report(now, class, acknowledged, self.outbound[lane].bytes(), !lost.is_empty());
+            if class == Class::Bulk {
+                let needed = self.outbound[lane].needed_bytes(&lost);
+                step.path.on_bulk_losses(now, acknowledged, needed, self.outbound[lane].bytes());
+            }
             self.outbound[lane].keep_within(step.path.window(class), &mut lost);
             lost.into_iter().for_each(|hole| self.repair(step, lane, hole));
             // While the budget holds blocks up, their own sends call for reports, and probes would only take from them.
@@ -450,7 +459,7 @@ impl Session {
             let (class, shape) = (block.message.class, block.message.shape);
             let allowed = step.path.may_send(step.now, step.shared, needed * shape.datagram_bytes() > SMALL_BYTES);
             let plan = allowed.then(|| step.path.plan(step.now, step.shared, Class::Urgent, shape, needed))?;
-            Some(if class == Class::Bulk { Plan::at_once(needed, plan.shards) } else { plan })
+            Some(if class == Class::Bulk { step.path.fit_bulk(Plan::at_once(needed, plan.shards)) } else { plan })
         });
         if let Some((burst, plan)) = repair {
             step.shared.counters.repairs.add(1);

@@ -146,10 +146,11 @@ fn a_page_crosses_a_line_on_which_it_takes_many_seconds() {
         world.introduce(0, 1, priority);
         world.introduce(1, 0, priority);
         world.run(500 * MS);
-        // Its queue holds 20 KB, and a report, which takes a fifth of a second, brings that much more.
-        (world.line, world.delay) = (Some(Line { bytes_per_micro: 1, queue: 20 * MS, free_at: 0 }), 100 * MS);
+        // Its queue holds 40 KB, and each report brings that much more.
+        (world.line, world.delay) = (Some(Line { bytes_per_micro: 1, queue: 40 * MS, free_at: 0 }), 100 * MS);
         world.send_stamped(0, 1, Class::Bulk, bytes);
         world.run(bytes as Micros * 25);
         assert_eq!(world.latencies(1).len(), 1, "{bytes}");
+        assert!(world.bytes[&0] < 4 * bytes, "{} for {bytes}", world.bytes[&0]);
     }
 }
