@@ -67,9 +67,9 @@ fn small_urgent_messages_pass_every_kind_of_loss_in_few_sends() {
 fn light_redundancy_halves_any_loss_at_least_and_only_seconded_messages_are_repaired() {
     for (unit, burst, most_lost) in [
         (LossUnit::Datagram, 1.0, 25),
-        (LossUnit::Send, 1.0, 75),
+        (LossUnit::Send, 1.0, 25),
         (LossUnit::Datagram, 4.0, 500),
-        (LossUnit::Millisecond, 4.0, 300),
+        (LossUnit::Millisecond, 4.0, 150),
     ] {
         for (class, most_missing) in [(Class::Fleeting, most_lost), (Class::Seconded, 0)] {
             let outcome = stream(&mut lossy(unit, 0.2, burst), class, 250, 2 * MS);
@@ -79,6 +79,17 @@ fn light_redundancy_halves_any_loss_at_least_and_only_seconded_messages_are_repa
                 "{class:?} by {unit:?} in runs of {burst}: {outcome:?}"
             );
         }
+    }
+}
+
+/// Where copies leave together a run of losses can take them all. The protocol sizes its own parity by what it is told of that.
+#[test]
+fn light_messages_are_lost_no_more_often_than_the_protocol_is_told() {
+    for burst in [1.0, 2.0, 4.0] {
+        let mut world = lossy(LossUnit::Datagram, 0.2, burst);
+        let outcome = stream(&mut world, Class::Fleeting, 250, 2 * MS);
+        let told = world.nodes[0].endpoint.shared.usual_loss(world.now).fleeting_failure().unwrap();
+        assert!(outcome.missing as f32 <= 5000.0 * told, "{told} in runs of {burst}: {outcome:?}");
     }
 }
 

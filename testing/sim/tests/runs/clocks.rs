@@ -100,9 +100,8 @@ fn a_gateway_that_restarts_while_the_chain_is_far_ahead_gets_a_slot_to_vote_in()
     let undisturbed = each_seed(2, plan);
     let restarted = each_seed(2, |seed| plan(seed).with(40_000, Bystanders(1), PowerLoss, Some(500)));
     for (without, with) in undisturbed.iter().zip(&restarted) {
-        // It takes a second one if it also sits out the slot that was armed before the clocks were followed.
-        let further = with.counts["takeover"] - without.counts["takeover"];
-        assert!((1..=2).contains(&further), "{further} further takeovers");
+        // On these seeds it also sits out the slot that was armed before the clocks were followed, so each run takes two.
+        assert_eq!(with.counts["takeover"], without.counts["takeover"] + 2);
     }
 }
 

@@ -1,0 +1,40 @@
+# W13: tests of the transport that were loosened
+
+**Found by** a reading of the history for checks that had been narrowed, which a model did. Each test was run as it had been.
+
+## Packets on duty
+
+The merge `511fc9d` raised four ceilings of packets a second, and lowered those of the waits. As they were, all four fail.
+
+| | Ceilings before: p99, packets | Today | With `cluster.machines=tunnelled` |
+| --- | --- | --- | --- |
+| Calm | 39, 20,000 | 30.8, 21,998 | 38.8, 19,012 |
+| 20% loss | 47.5, 43,500 | 31.6, 55,209 | 43.4, 33,872 |
+| Thin lines | 52, 19,500 | 39.2, 20,927 | 46.0, 18,255 |
+| A takeover | 116, 20,000 | 81.2, 21,998 | 103.9, 19,012 |
+
+The system is right. It [spends packets only where leaders have cores to spare](carrying.md#periods), and the tests' machines have. What the merge lost was a test of crowded machines, where packets matter.
+There all eight old ceilings hold.
+
+## Light messages and datagrams
+
+`a5e4ada` loosened these, and `d5ea1cf` one row of them. At 20% loss, of 5,000 messages 2 ms apart:
+
+| Loss | Urgent: datagrams each, and the old ceiling | Its p99 in ms, and the old ceiling | `Fleeting` lost, against 50 |
+| --- | --- | --- | --: |
+| Single datagrams | **4.05**, 3.2 | 0, 2 | 11 |
+| Whole sends | 1.11, 1.3 | 4, 8 | 10 |
+| Runs of 4 datagrams | **10.3**, 2.0 | 17, 32 | **434** |
+| Spells of 4 ms | 1.32, 2.2 | 18, 20 | **107** |
+
+So the old test fails, and was not restored. It pinned a design in which copies rode with later messages. They [leave together](standing-in.md) since, which halves an urgent message's delay,
+and the protocol mends a lost `Fleeting` message with parity of its own. No promise rests on one arriving. The test that replaced it is stricter in sends and delay, and looser in the figures in bold.
+
+That design needs the protocol to be told the true loss, and nothing checked it. `light_messages_are_lost_no_more_often_than_the_protocol_is_told` does. Two ceilings with needless room came down, from 75 to 25 and from 300 to 150.
+
+The row for spells had ceilings of 1.3 sends and 1.5 datagrams before `d5ea1cf`. One order of draws gives 1.22 and 1.32, and another 1.73 and 1.78, so that test was wrong. Its 2.2 is the ceiling from before `a5e4ada`.
+
+## `clocks`
+
+As it was, with exactly two further takeovers in each run, it passes, and is restored. Seeds 2 and 3, which it does not use, take one: there the armed slot had opened before the gateway restarted.
+A change in the order of draws can bring that about on its own seeds too.
