@@ -5,7 +5,7 @@
 ## How it showed
 
 A gateway wrote its records up to 20 ms after the answer, and synced them only once they were in doubt, 4 to 5 s later. Beyond 256 MiB it dropped the oldest. Its user then had to claim.
-I showed both in tests with a disk that loses unsynced writes, not on whole processes.
+`cases/promise-forgotten-by-a-gateway-killed-right-after-it` shows the first on real processes. It passes with the fix, with and without `--control`. The power cut and the overflow are shown in tests.
 
 ## Cause
 

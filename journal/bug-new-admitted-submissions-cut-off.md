@@ -17,7 +17,7 @@ Submissions count neither towards cutting off nor towards who holds most. The 11
 everything else, those that wait for `final` or `settled` are refused past seven eighths. Refusing at 11/16 was suggested, but would turn away a load that the release served.
 
 Enough addresses could then fill seven eighths of the limit, and everybody's large transactions and waiting calls were `rate_limited`, since those stop at three quarters. So for a client that holds little,
-the three quarters are of what submissions leave. And a client's only submission may wait for a block until 15/16 is full. `submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call` shows both, and I saw it fail without them.
+the three quarters are of what submissions leave. And a client's only submission may wait for a block until 15/16 is full. `submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call` shows both, and I saw it fail without the first.
 
 Some 2,400 more addresses can fill that sixteenth too. No limit can tell them from as many users. Those who are refused can still wait for `saved`, and then for the entry, as both clients do.
 

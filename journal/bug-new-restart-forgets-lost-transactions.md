@@ -17,3 +17,5 @@ The records are complete because [a promise is synced before it leaves](bug-e15-
 
 **Tests.** `protocol::what_an_earlier_process_promised_goes_to_the_next_leader_if_it_loses_before_or_after_the_restart`, which I saw fail with the input ignored, and
 `node::a_new_process_has_the_promised_transactions_in_the_order_of_the_log`.
+
+**Case.** `cases/promise-forgotten-by-a-gateway-killed-right-after-it` passes, with and without `--control`. On the programs from before, the payment was never ordered and nobody claimed.

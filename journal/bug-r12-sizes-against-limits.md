@@ -16,7 +16,7 @@ It does not: the budget counts 256 bytes for each header, which is more than a h
 **Fix.** Both clients leave a backing of over 1,000 links out of `tw_fate`, and derive the fate from the whole promise themselves, as they always did. `claim` on a kept promise ends by that fate.
 
 `tw_claim` needs the backing, since it decides the rate and who is liable. So a claim has a path of its own, `POST /claim`, which takes that one call with up to 8 MiB.
-Both clients use it above 1,000 links, and the live page always does. Claiming without the backing would have paid a hundredth. The test is
+Both clients use it above 1,000 links, and the live page above 1 MiB. Claiming without the backing would have paid a hundredth. The test is
 `a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved`, which I saw fail with the claim sent to `/`.
 
 **Left.** Over some 25,000 links a claim still does not fit, and the ledger takes no request over 8 MiB either. That needs ten idle minutes without a checkpoint, and then a final promise that is lost.

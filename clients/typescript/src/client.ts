@@ -23,7 +23,7 @@ import type { Peer } from "./peer.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { Present } from "./present.js";
 import { type AsOf, Recency } from "./recency.js";
-import { standing } from "./standing.js";
+import { isVacated, standing } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { sleep, within } from "./time.js";
 import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
@@ -90,10 +90,15 @@ export class Client {
   async send(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Preconfirmation> {
     const transaction = await this.sign(key, payload, options);
     options.signal?.throwIfAborted();
-    return this.#submit(transaction, options).catch((error: unknown) => {
+    const progress: { held?: Preconfirmation } = {};
+    return this.#submit(transaction, options, progress).catch((error: unknown) => {
       if (!options.signal?.aborted || error !== options.signal.reason) throw error;
       const interrupted = new Error("the send was interrupted", { cause: error });
-      throw new UnconfirmedError(transaction.bytes, new NoAnswerError(new Map([[this.#nodes.first, interrupted]])));
+      throw new UnconfirmedError(
+        transaction.bytes,
+        new NoAnswerError(new Map([[this.#nodes.first, interrupted]])),
+        progress.held,
+      );
     });
   }
 
@@ -104,7 +109,11 @@ export class Client {
     return this.#submit(transaction, options);
   }
 
-  async #submit(transaction: Transaction, options: SendOptions): Promise<Preconfirmation> {
+  async #submit(
+    transaction: Transaction,
+    options: SendOptions,
+    progress: { held?: Preconfirmation } = {},
+  ): Promise<Preconfirmation> {
     const { bytes } = transaction;
     const level = Level.read(options.wait ?? "saved");
     const params = {
@@ -125,8 +134,9 @@ export class Client {
         return this.#recover(transaction, error, options);
       });
     if (reaches(promised.level, level)) return promised;
+    progress.held = promised;
     return this.wait(promised, level, options).catch((error: unknown) => {
-      throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error) : error;
+      throw error instanceof NoAnswerError ? new UnconfirmedError(bytes, error, promised) : error;
     });
   }
 
@@ -151,7 +161,7 @@ export class Client {
     return inquiry.settle({ wait: true });
   }
 
-  /** Waits until a promise's position is final or settled. Throws `BrokenPromiseError` if another transaction has it. */
+  /** Waits until a promise's position is final or settled. Throws `BrokenPromiseError` if the promise has lost. */
   async wait(promised: Preconfirmation, level: Level, options: CallOptions = {}): Promise<Preconfirmation> {
     const held = this.verify(promised);
     if (reaches(held.level, level)) return held;
@@ -162,10 +172,11 @@ export class Client {
     };
     const winner = await this.#nodes.ask(limits, async (peer) => {
       const promise = await peer.promiseAt(held.index, lasting, POLL_MS);
-      if (!promise) throw new NodeError(`the entry is not ${lasting} yet`, "unknown", 0);
+      if (!promise && !(await isVacated(peer, held)))
+        throw new NodeError(`the entry is not ${lasting} yet`, "unknown", 0);
       return promise;
     });
-    if (winner.id !== held.id) throw new BrokenPromiseError(held, transactionOf(held)?.bytes);
+    if (winner?.id !== held.id) throw new BrokenPromiseError(held, transactionOf(held)?.bytes);
     return preconfirmation(this.verifier, winner, transactionOf(held));
   }
 

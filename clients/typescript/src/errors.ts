@@ -35,12 +35,14 @@ export class NoAnswerError extends Error {
   }
 }
 
-/** A transaction got no promise, but may have been ordered or yet be. Submit the same bytes again, or call `outcome`. */
+/** A transaction did not reach its level, but may be ordered. Submit the same bytes again, or call `outcome`. */
 export class UnconfirmedError extends Error {
   override name = "UnconfirmedError";
   constructor(
     readonly transaction: Uint8Array,
     override readonly cause: NoAnswerError,
+    /** A promise of a lower level than asked for, if one came. A claim will need it, if it loses. */
+    readonly preconfirmation?: Preconfirmation,
   ) {
     super(`the transaction is not confirmed; ${cause.message}`);
   }
@@ -55,7 +57,7 @@ export class ExpiredError extends Error {
 }
 
 /**
- * Another transaction has the promised position for good, and `Client.claim` gets compensation for that. The transaction
+ * The final log has passed the promise over, and `Client.claim` gets compensation for that. The transaction
  * itself is usually ordered again, so do not sign its payload again unless `Client.outcome` says `never_ordered`.
  */
 export class BrokenPromiseError extends Error {
@@ -66,7 +68,7 @@ export class BrokenPromiseError extends Error {
     readonly transaction?: Uint8Array,
   ) {
     super(
-      `another transaction took index ${preconfirmation.index}; this one may be ordered again, so ask for its outcome`,
+      `the promise of index ${preconfirmation.index} has lost; its transaction may be ordered again, so ask for its outcome`,
     );
   }
 }

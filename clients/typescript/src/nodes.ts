@@ -4,6 +4,9 @@ import { sleep, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 const RETRY_MS = { least: 50, unreachable: 250, most: 2000 };
+/** A node that sends this much within the time of a hedge is not silent. */
+const SENDING_BYTES = 1024;
+const MAX_GRACE_MS = 120_000;
 
 export interface Patience {
   timeoutMs: number;
@@ -80,22 +83,29 @@ export class Nodes {
 
   /**
    * Resolves with the first `attempt` that succeeds. The next node joins in as soon as one fails or stays silent, and
-   * the earlier ones keep trying. Rejects with `NoAnswerError` when time is up or every node has refused for good.
+   * the earlier ones keep trying. A second download would slow the first on a slow line, so a node that is sending has a
+   * quarter of the time to itself, and all such nodes half. Rejects with `NoAnswerError` when time is up or every node has refused for good.
    */
   ask<T>({ timeoutMs, hedgeMs, once, signal: outer }: Patience, attempt: (peer: Peer) => Promise<T>): Promise<T> {
     const [waiting, failures] = [[...this.#urls], new Map<string, Error>()];
     return within(timeoutMs, outer, (signal) => {
       return new Promise<T>((resolve, reject) => {
         let [left, hedge] = [waiting.length, undefined as ReturnType<typeof setTimeout> | undefined];
-        const attempts: AbortController[] = [];
+        const [attempts, received] = [[] as AbortController[], new Map<string, number>()];
+        const [began, graceMs] = [performance.now(), Math.min(timeoutMs / 4, MAX_GRACE_MS)];
         const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
         const startNext = () => {
           clearTimeout(hedge);
           const url = waiting.shift();
           if (url === undefined) return;
           failures.set(url, new Error("no answer in time"));
-          hedge = setTimeout(() => passOver(url), hedgeMs);
+          watch(url, Math.min(performance.now() + graceMs, began + 2 * graceMs));
           persist(url).catch(fail);
+        };
+        const watch = (url: string, graceEnd: number) => {
+          received.set(url, 0);
+          const isSending = () => (received.get(url) ?? 0) >= SENDING_BYTES && performance.now() < graceEnd;
+          hedge = setTimeout(() => (isSending() ? watch(url, graceEnd) : passOver(url)), hedgeMs);
         };
         const passOver = (url: string) => {
           this.demote(url);
@@ -105,9 +115,10 @@ export class Nodes {
           // Each node has a signal of its own, since Node.js warns of a leak when more than ten listen to one.
           const own = new AbortController();
           attempts.push(own);
+          const heard = (bytes: number) => received.set(url, (received.get(url) ?? 0) + bytes);
           for (let tries = 0; ; tries++) {
             try {
-              return resolve(await attempt(new Peer(url, this.verifier, own.signal)));
+              return resolve(await attempt(new Peer(url, this.verifier, own.signal, heard)));
             } catch (error) {
               if (signal.aborted) return;
               failures.set(url, explain(error));

@@ -14,13 +14,14 @@ const Failure = struct(
 );
 
 /** Node.js 20 can lose the link from a fetch's signal to its body, so the reading heeds the signal itself. */
-async function readText({ body }: Response, signal: AbortSignal): Promise<string> {
+async function readText({ body }: Response, signal: AbortSignal, heard?: (bytes: number) => void): Promise<string> {
   check(body, "the response is empty");
   const [reader, decoder] = [body.getReader(), new TextDecoder()];
   try {
     for (let all = ""; ;) {
       const chunk = await promptly(reader.read(), SILENCE_MS, signal);
       if (chunk.done) return all;
+      heard?.(chunk.value.length);
       all += decoder.decode(chunk.value, { stream: true });
       check(all.length <= MAX_RESPONSE_CHARS, "the response is over 64 MiB");
     }
@@ -35,6 +36,7 @@ export class Peer {
     readonly url: string,
     readonly verifier: Verifier,
     readonly signal: AbortSignal,
+    private readonly heard?: (bytes: number) => void,
   ) {}
 
   /** The result has the right shape, and is not verified. */
@@ -48,7 +50,7 @@ export class Peer {
         redirect: "error",
       });
       const answer = await promptly(head, SILENCE_MS + Number(params.timeout_ms ?? 0), signal);
-      const response = parseJson(await readText(answer, signal));
+      const response = parseJson(await readText(answer, signal, this.heard));
       check(isObject(response) && ("error" in response || "result" in response), "the response is not JSON-RPC");
       if ("result" in response) return result.read(response.result);
       const { message, data } = Failure.read(response.error);

@@ -4,7 +4,7 @@ import { bytes32, hex, list, option, struct, u32, u64 } from "./codec.js";
 import { check } from "./errors.js";
 import { Evidence, Level, SignedEpoch } from "./formats.js";
 import { certificateOf } from "./fragment.js";
-import { parseTransaction, type Transaction } from "./transaction.js";
+import { checkTransaction, parseTransaction, type Transaction } from "./transaction.js";
 import type { Verifier } from "./verifier.js";
 
 /** A promise with all that is needed to verify it offline. It is plain JSON, the same as `tidewater send` prints. */
@@ -56,7 +56,10 @@ export function verifyPreconfirmation(verifier: Verifier, json: unknown): Precon
   const printed = Printed.read(json);
   check(printed.chain === verifier.chain, "the preconfirmation is for another chain");
   for (const epoch of printed.epochs) verifier.addEpoch(epoch);
-  const proved = preconfirmation(verifier, printed.evidence, transactionOf(printed));
+  const transaction = transactionOf(printed);
+  const proved = preconfirmation(verifier, printed.evidence, transaction);
+  // Behind a promise that is only signed stands no witness, who would have checked this.
+  if (transaction) checkTransaction(verifier.chain, transaction);
   for (const field of ["version", "id", "index", "slot", "level"] as const) {
     check(printed[field] === proved[field], `the printed ${field} is not what the evidence proves`);
   }

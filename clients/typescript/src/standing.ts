@@ -1,6 +1,6 @@
 import { check, NoAnswerError, NodeError } from "./errors.js";
 import { Progress } from "./formats.js";
-import { isLater, outruns, reaches } from "./fragment.js";
+import { endOf, isLater, outruns, reaches } from "./fragment.js";
 import type { Nodes, Patience } from "./nodes.js";
 import type { Peer } from "./peer.js";
 import { type Preconfirmation, preconfirmation } from "./preconfirmation.js";
@@ -38,4 +38,16 @@ async function verdict(peer: Peer, held: Preconfirmation): Promise<Preconfirmati
   if (!outruns(end, fragment)) throw new NodeError("its final log has not come that far", "unknown", null);
   await peer.verify((verifier) => verifier.checkpoint(checkpoint));
   return null;
+}
+
+/** Whether the node's final log has passed the promise and left its index vacant, as it does on a quiet chain. */
+export async function isVacated(peer: Peer, held: Preconfirmation): Promise<boolean> {
+  const { promise, checkpoint } = await peer.call("tw_outcome", { id: held.id }, Progress);
+  const fragment = held.evidence.fragment.header;
+  // The next leader may just have given it the same index.
+  const isBack = promise?.index === held.index && isLater(promise.fragment.header, fragment);
+  if (isBack || !outruns(checkpoint.header.header, fragment) || held.index < endOf(checkpoint.header.header))
+    return false;
+  await peer.verify((verifier) => verifier.checkpoint(checkpoint));
+  return true;
 }

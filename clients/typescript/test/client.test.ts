@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { BrokenPromiseError, Client, type Evidence, parseTransaction, UnconfirmedError } from "@tidewater/client";
@@ -132,6 +133,59 @@ test("a wait throws if another transaction takes the position, and not if the fr
   const held = (index: number) => preconfirmation(client.verifier, loser.promise(index, "saved") ?? assert.fail());
   assert.equal((await client.wait(held(1), "final")).level, "final");
   await assert.rejects(client.wait(held(2), "final"), BrokenPromiseError);
+});
+
+test("a wait throws if the final log leaves the position vacant", async (context) => {
+  const winner = Object.assign(new Branch("a|."), { final: 1 });
+  const client = new Client(genesis, [
+    await serve(
+      context,
+      reads(() => winner),
+    ),
+  ]);
+  const held = preconfirmation(client.verifier, new Branch("ab").promise(1, "saved") ?? assert.fail());
+  await assert.rejects(client.wait(held, "final", { timeoutMs: 30_000 }), BrokenPromiseError);
+});
+
+test("a submission that is saved and gets no further gives its promise", async (context) => {
+  const branch = new Branch("a");
+  const tw_promise = () => refuse("ledger_unavailable", null);
+  const client = new Client(genesis, [
+    await serve(context, { tw_submit: () => branch.promise(0, "saved"), tw_promise }),
+  ]);
+  const isHeld = (error: unknown) => error instanceof UnconfirmedError && error.preconfirmation?.level === "saved";
+  await assert.rejects(client.submit(transaction("a").bytes, { wait: "final" }), isHeld);
+});
+
+test("a leader's promise does not vouch for a forged sender", () => {
+  const [client, branch] = [new Client(genesis), new Branch()];
+  const forged = parseTransaction(transaction("a").bytes.fill(1, -65, -64));
+  const evidence = { ...(branch.promise(branch.append(forged), "saved") ?? assert.fail()), backing: "none" as const };
+  assert.throws(() => client.verify(preconfirmation(client.verifier, evidence, forged)), /sender's signature/);
+});
+
+test("a node that is sending has a quarter of the time before the next is asked", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  const [askedAt, bodies] = [[] as number[], [] as ReadableStreamDefaultController[]];
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "fetch", () => {
+    askedAt.push(now);
+    return Promise.resolve(new Response(new ReadableStream({ start: (next) => void bodies.push(next) })));
+  });
+  const urls = Array.from("abcde", (name) => `http://${name}.invalid`);
+  const stop = new AbortController();
+  const asking = new Client(genesis, urls).status({ timeoutMs: 16_000, signal: stop.signal });
+  while (askedAt.length < 4) {
+    await setImmediate();
+    for (const body of bodies) body.enqueue(new Uint8Array(2048).fill(32));
+    await setImmediate();
+    now += 1000;
+    context.mock.timers.tick(1000);
+  }
+  stop.abort();
+  await assert.rejects(asking);
+  assert.deepEqual(askedAt, [0, 4000, 8000, 9000]);
 });
 
 test("a lookup gives null only if no node has the transaction", async (context) => {

@@ -2,6 +2,8 @@
 /** @import { Results } from "./api.js" */
 
 const TIMEOUT_MS = 6000;
+/** Only a promise with thousands of links is larger, and it has a path of its own. */
+const MAX_REQUEST_BYTES = 1 << 20;
 
 /** An error that the node answered with. `cause` is the API's. */
 export class Refusal extends Error {}
@@ -15,7 +17,7 @@ export class Refusal extends Error {}
 export async function call(method, params = {}) {
   const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
   const headers = { "content-type": "application/json" };
-  const response = await fetch(method === "tw_claim" ? "claim" : "./", {
+  const response = await fetch(body.length > MAX_REQUEST_BYTES ? "claim" : "./", {
     method: "POST",
     headers,
     body,

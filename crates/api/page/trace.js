@@ -20,8 +20,8 @@ const VERDICTS = {
   saved: "Saved: enough witnesses have it on disk.",
   final: "Final: a quorum holds it, and no handoff can drop it.",
   settled: "Settled: it is on the base ledger, at the promised position.",
-  lost: "Another transaction took its position, and no stake is open to claims.",
-  claimable: "Another transaction took its position. A stake is open to claims.",
+  lost: "It has lost its position. No stake is open to claims, unless a claim finds who is to blame.",
+  claimable: "It has lost its position. A stake is open to claims.",
   claimed: "The claim is recorded, and is paid when the claim window closes.",
   paid: "Its sender has been compensated",
 };
@@ -152,7 +152,8 @@ function show(trace) {
     }),
   );
   say(stage === "paid" ? `${VERDICTS.paid} with ${count(judgement?.amount ?? 0)}.` : VERDICTS[stage]);
-  byId("claim").hidden = stage !== "claimable" || (transaction ?? trace.paste?.transaction) === undefined;
+  byId("claim").hidden =
+    !["lost", "claimable"].includes(stage) || (transaction ?? trace.paste?.transaction) === undefined;
 
   /** @type {[string, Node | string][]} */
   const facts = id === undefined ? [] : [["Id", el("code", "", id)]];
@@ -198,11 +199,15 @@ async function follow(query) {
 
 async function claim() {
   const [button, { promise, transaction, paste } = {}] = [byId("claim"), followed];
-  button.textContent = await call("tw_claim", { promise, transaction: transaction ?? paste?.transaction }).then(
-    () => "Claimed: the next block will show it",
-    (/** @type {unknown} */ error) =>
-      `Try again: ${error instanceof Refusal ? error.message : "the node does not answer"}`,
-  );
+  const handIn = () => call("tw_claim", { promise, transaction: transaction ?? paste?.transaction });
+  // The first call for a loss that nobody has reported only opens the stake.
+  button.textContent = await handIn()
+    .catch(() => sleep(PAUSE_MS).then(handIn))
+    .then(
+      () => "Claimed: the next block will show it",
+      (/** @type {unknown} */ error) =>
+        `Try again: ${error instanceof Refusal ? error.message : "the node does not answer"}`,
+    );
 }
 
 /** An id or an index goes in the address, so that a search can be linked to. */

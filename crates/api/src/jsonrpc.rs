@@ -172,13 +172,15 @@ impl Message {
         }
     }
 
-    /// Takes one `tw_claim`, and nothing else.
+    /// Takes one `tw_claim` or `tw_fate`, and nothing else.
     pub fn parse_claim(peer: &Peer, bytes: &[u8]) -> Message {
-        if serde_json::from_slice::<Envelope>(bytes).is_ok_and(|call| call.method == "tw_claim") && !is_batch(bytes) {
+        if serde_json::from_slice::<Envelope>(bytes).is_ok_and(|call| matches!(&*call.method, "tw_claim" | "tw_fate"))
+            && !is_batch(bytes)
+        {
             return Message::parse(peer, bytes);
         }
         peer.quota.spend_parsing(bytes.len());
-        let error = invalid(Cause::InvalidRequest, "this path takes one call of tw_claim");
+        let error = invalid(Cause::InvalidRequest, "this path takes one call of tw_claim or tw_fate");
         Message { requests: vec![Request::invalid(peer, error)], batch: false }
     }
 

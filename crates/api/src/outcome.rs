@@ -104,8 +104,8 @@ impl Peer {
         let is_waiting = stages.last().is_some_and(|last| last.stage < Stage::Saved);
         let finding = match found {
             Ok(promise) => {
-                if stages.last().is_some_and(|last| last.stage == Stage::Saved) {
-                    stages.extend(self.answers.recent.later_stages(promise.index));
+                if let Some(saved) = stages.last().filter(|last| last.stage == Stage::Saved) {
+                    stages.extend(self.answers.recent.later_stages(promise.index, saved.unix_us));
                 }
                 Finding::Ordered { promise: promise.into() }
             }

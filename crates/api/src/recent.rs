@@ -142,13 +142,14 @@ impl Recent {
         found
     }
 
-    /// When the log's entry `index` became final and settled, as far as that is remembered.
-    pub fn later_stages(&self, index: u64) -> Vec<StageTime> {
+    /// When the log's entry `index` became final and settled, as far as that is remembered. Neither is before its answer
+    /// left at `saved_us`, which the log may have overtaken.
+    pub fn later_stages(&self, index: u64, saved_us: u64) -> Vec<StageTime> {
         let milestones = self.milestones.lock().unwrap();
         let reached = |(level, stage)| {
             let place = milestones.partition_point(|milestone| milestone.lengths.at(level) <= index);
             let milestone = milestones.get(place).filter(|_| place > 0)?;
-            Some(StageTime { stage, unix_us: milestone.unix_us })
+            Some(StageTime { stage, unix_us: milestone.unix_us.max(saved_us) })
         };
         [(Level::Final, Stage::Final), (Level::Settled, Stage::Settled)].into_iter().filter_map(reached).collect()
     }
@@ -190,5 +191,18 @@ impl SavedAnswers {
     /// The latest promise for a transaction.
     pub fn find(&self, id: Hash) -> Option<Promise> {
         self.0.iter().rev().find_map(|placement| Some(placement.promise(id, placement.tree.offset_of(&id)? as u32)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_stage_comes_before_an_answer_that_the_final_log_has_overtaken() {
+        let recent = Recent::default();
+        (0..2).for_each(|length| recent.reach(Lengths { saved: length, finalized: length, settled: length }));
+        let saved_us = unix_us() + 1_000_000;
+        assert_eq!(Vec::from_iter(recent.later_stages(0, saved_us).iter().map(|stage| stage.unix_us)), [saved_us; 2]);
     }
 }

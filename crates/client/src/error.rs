@@ -18,11 +18,13 @@ pub enum Error {
     Unknown {
         id: Hash,
         expiry: Slot,
-        /// A promise for it whose position another entry took, for which compensation can be claimed.
+        /// A promise for it that has lost, for which compensation can be claimed.
         broken: Option<Box<Promise>>,
+        /// A promise for it that has not reached the level asked for. A claim will need it, if it loses.
+        held: Option<Box<Promise>>,
         last: Box<Error>,
     },
-    /// Another entry took the promised position, and the final log proves that the transaction has expired unordered.
+    /// The promise has lost, and the final log proves that the transaction has expired unordered.
     #[error("the promise of index {} was broken and its transaction has expired; compensation can be claimed", .0.index)]
     Lost(Box<Promise>),
     /// The request never left.

@@ -47,7 +47,7 @@ impl Client {
             let proof = self.persist(|node| self.proof_from(node, id, expiry)).await?;
             self.conclude(proof, id, expiry).await
         };
-        outcome.await.map_err(|last| Error::Unknown { id, expiry, broken: None, last: last.into() })
+        outcome.await.map_err(|last| Error::Unknown { id, expiry, broken: None, held: None, last: last.into() })
     }
 
     /// The outcome of a transaction that is said to have expired. It does not wait for that to come true.

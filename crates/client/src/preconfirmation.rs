@@ -80,6 +80,10 @@ impl Preconfirmation {
         if let Some(field) = difference(&self.to_value(), &expected.to_value()) {
             return Err(Error::Mismatch(field));
         }
+        // Behind a promise that is only signed stands no witness, who would have checked this.
+        for verdict in Transaction::check_each(verifier.chain(), self.transaction().as_slice()) {
+            verdict.map_err(|refusal| invalid(format!("its transaction is invalid: {refusal}")))?;
+        }
         self.epochs.iter().try_for_each(|epoch| verifier.add_epoch(epoch.clone()))?;
         Ok(verifier.promise(&self.evidence)?)
     }

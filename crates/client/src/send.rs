@@ -30,8 +30,10 @@ struct Delivery<'a> {
     has_left: bool,
     /// Whether a gateway has promised it a position or left it unanswered, and so is worth waiting for.
     is_held: bool,
-    /// Its last promise whose position another entry took.
+    /// Its last promise that has lost.
     broken: Option<Box<Promise>>,
+    /// The one that it has since, whose level is too low.
+    held: Option<Box<Promise>>,
 }
 
 /// Why a delivery has no promise of the level asked for.
@@ -42,9 +44,11 @@ enum Failure {
 }
 
 impl Delivery<'_> {
-    /// A node that is behind still shows a promise that is known to be broken.
+    /// A node that is behind still shows a promise that is known to be broken. A later fragment can fill an index that it left vacant.
     fn may_keep(&self, promise: &Promise) -> bool {
-        self.broken.as_ref().is_none_or(|broken| broken.index != promise.index)
+        self.broken.as_ref().is_none_or(|broken| {
+            broken.index != promise.index || broken.fragment.position() < promise.fragment.position()
+        })
     }
 
     fn verdict(self, failure: Failure) -> Error {
@@ -53,7 +57,9 @@ impl Delivery<'_> {
             (Failure::Proved(_), Some(broken)) => Error::Lost(broken),
             (Failure::Proved(refusal), None) => Error::Refused(refusal),
             (Failure::Unproved(last), _) if !self.has_left => last,
-            (Failure::Unproved(last), broken) => Error::Unknown { id, expiry, broken, last: last.into() },
+            (Failure::Unproved(last), broken) => {
+                Error::Unknown { id, expiry, broken, held: self.held, last: last.into() }
+            }
         }
     }
 }
@@ -95,7 +101,7 @@ impl Client {
 
     async fn deliver(&self, transaction: &Transaction, level: Level, has_left: bool) -> Result<Promise, Error> {
         let deadline = Instant::now() + self.timeout;
-        let mut delivery = Delivery { transaction, deadline, has_left, is_held: false, broken: None };
+        let mut delivery = Delivery { transaction, deadline, has_left, is_held: false, broken: None, held: None };
         self.follow(&mut delivery, level).await.map_err(|failure| delivery.verdict(failure))
     }
 
@@ -107,18 +113,31 @@ impl Client {
             let started = Instant::now();
             if started >= deadline {
                 let why = format!("it was saved at index {}, and the wait for more has timed out", promise.index);
+                delivery.held = Some(promise.into());
                 return Err(Failure::Unproved(Error::timed_out(why)));
             }
-            match timeout_at(deadline, self.promise_at(promise.index, level, POLL)).await {
-                Ok(Ok(Some(winner))) if winner.id == id => return Ok(winner),
-                Ok(Ok(Some(_))) => {
+            let look = async {
+                match self.promise_at(promise.index, level, POLL).await {
+                    Ok(Some(winner)) => Some(winner).filter(|winner| winner.id == id),
+                    // On a quiet chain, no other entry takes the index of a promise that has lost.
+                    _ => {
+                        self.move_on();
+                        self.standing(promise.clone()).await
+                    }
+                }
+            };
+            match timeout_at(deadline, look).await {
+                Ok(Some(kept)) if kept.index == promise.index && kept.level() >= level => return Ok(kept),
+                Ok(Some(kept)) if kept.index == promise.index => promise = kept,
+                // A later fragment is no proof against the earlier one until it is final.
+                Ok(Some(moved)) if moved.level() < Level::Final => {}
+                Ok(_) => {
                     // The report only speeds up the conviction, so its failure changes nothing here.
                     let _ = timeout_at(deadline, self.report(&promise)).await;
                     (delivery.broken, delivery.is_held) = (Some(promise.into()), true);
                     promise = self.place(delivery, Level::Saved).await?;
                     continue;
                 }
-                Ok(_) => self.move_on(),
                 Err(_) => {}
             }
             sleep_until(deadline.min(started + 4 * PAUSE)).await;

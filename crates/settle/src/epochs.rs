@@ -11,6 +11,8 @@ use tidewater_rules::{Epoch, Genesis, Schedule, SignedEpoch, Slot, Verify, encod
 use tidewater_store::Disk;
 
 const VERSION: u8 = 1;
+/// So many outlast the schedule in memory. Clients need them for the log that the node holds, also while the ledger is down.
+const MAX_PAST: usize = 1_024;
 
 pub struct Epochs {
     pub schedule: Schedule,
@@ -47,7 +49,8 @@ impl Epochs {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        [VERSION].into_iter().chain(self.signed.values().flat_map(encode)).collect()
+        let scheduled = self.signed.values().filter(|epoch| self.schedule.epoch(epoch.value.first_slot).is_ok());
+        [VERSION].into_iter().chain(scheduled.flat_map(encode)).collect()
     }
 
     /// Says whether a verified epoch is new, or why it is refused.
@@ -66,11 +69,37 @@ impl Epochs {
 
     pub fn forget_before(&mut self, slot: Slot) {
         self.schedule.forget_before(slot);
-        self.signed.retain(|first_slot, _| self.schedule.epoch(*first_slot).is_ok());
+        let past = self.signed.keys().take_while(|first_slot| self.schedule.epoch(**first_slot).is_err()).count();
+        (MAX_PAST..past).for_each(|_| _ = self.signed.pop_first());
     }
 
     pub fn signed(&self, slot: Slot) -> Option<Arc<SignedEpoch>> {
         let (_, epoch) = self.signed.range(..=slot).next_back()?;
         (slot < epoch.value.end_slot).then(|| epoch.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_rules::{Member, Replica, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn epochs_that_have_left_the_schedule_are_still_served_up_to_a_bound() {
+        let (key, text) = (|n: u32| SecretKey::from_seed([n as u8; 32]).public(), String::new);
+        let member = |id| Member { id, name: text(), key: key(id), zone: text(), address: text(), api: text() };
+        let ledger = vec![Replica { name: text(), key: key(99), address: text() }];
+        let genesis = Genesis::new("test", 0, ledger, (0..8).map(member).collect());
+        let (first, mut epochs) =
+            (genesis.first_epoch(), Epochs { schedule: Schedule::new(genesis), signed: BTreeMap::new() });
+        let start = |number: u64| first.end_slot + 10 * (number - 1);
+        for number in 1..=1_030 {
+            let value = Epoch { number, first_slot: start(number), end_slot: start(number + 1), ..first.clone() };
+            assert_eq!(epochs.insert(Arc::new(SignedEpoch { value, signatures: Vec::new() })), Ok(true));
+            epochs.forget_before(start(number));
+        }
+        assert_eq!([5, 6, 1_030].map(|number| epochs.signed(start(number)).is_some()), [false, true, true]);
+        assert_eq!(epochs.encode().len(), 1 + encode(&epochs.signed(start(1_030)).unwrap()).len());
     }
 }

@@ -182,7 +182,7 @@ test("a broken promise is followed to its compensation", async (context) => {
   };
   const step = (fate: string) => ledger.fates.find(({ result }) => result.fate === fate) ?? assert.fail();
   const [{ promise }, { result: paid }, page] = [step("lost"), step("paid"), await open(context, follower)];
-  let [fate, claimed] = ["claimable", undefined as unknown];
+  let [fate, claimed] = ["lost", undefined as unknown];
   // The product cannot lie, so the ledger's side of this story comes from the shared vectors.
   await page.route(`${follower.api}/`, (route) => {
     const { method, params } = route.request().postDataJSON() as { method: string; params: object };
@@ -192,6 +192,10 @@ test("a broken promise is followed to its compensation", async (context) => {
     return result ? route.fulfill({ json: { result } }) : route.continue();
   });
   await search(page, JSON.stringify({ evidence: promise, transaction: ledger.transaction }, null, 2));
+  await shows(page, "#verdict", "No stake is open");
+  assert(await page.locator("#claim").isVisible(), "a claim may find who is to blame");
+  fate = "claimable";
+  await shows(page, "#verdict", "A stake is open");
   await page.getByRole("button", { name: "Claim compensation" }).click();
   assert.deepEqual(await until("the claim", () => claimed), { promise, transaction: ledger.transaction });
   fate = "claimed";

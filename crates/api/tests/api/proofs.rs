@@ -58,6 +58,8 @@ async fn a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved() {
     let fate = client.fate(&promise).await.unwrap();
     assert!(matches!(fate, Fate::Paid { amount, .. } if amount == saved_rate), "{fate:?}");
 
+    let whole = call("tw_fate", json!([promise])).to_string();
+    assert!(http(&node, "POST /claim", whole.as_bytes()).await.contains(r#""fate":"paid""#));
     let other = http(&node, "POST /claim", call("tw_status", json!([])).to_string().as_bytes()).await;
     let other: Value = serde_json::from_str(other.split_once("\r\n\r\n").unwrap().1).unwrap();
     assert_eq!(other["error"]["data"]["cause"], "invalid_request");

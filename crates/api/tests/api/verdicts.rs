@@ -174,3 +174,50 @@ async fn an_expiry_that_is_too_far_ahead_is_worth_another_try() {
     let answer = crate::calls::http(&node, "POST /", call.as_bytes()).await;
     assert!(answer.contains(r#"{"cause":"expiry_too_far","retry_after_ms":2000}"#), "{answer}");
 }
+
+#[tokio::test]
+async fn a_wait_sends_again_what_has_lost_on_a_quiet_chain() {
+    let (behind, world) = (World::new(), World::new());
+    world.save_in(Slot(2), &[]);
+    world.finalize();
+    let (doomed, sound) = (Node::start(&behind), Node::start(&world));
+    let (client, transaction) = (client(&[&doomed, &sound]).with_patience(AMPLE), &world.transactions(1, 0)[0]);
+    let checkpoint = async {
+        world.log.watch().wait_for(|now| now.saved == 1).await.unwrap();
+        world.finalize();
+        std::future::pending().await
+    };
+    let promise = tokio::select! { sent = client.submit(transaction, Level::Final) => sent.unwrap(), never = checkpoint => never };
+    assert_eq!((behind.log.lengths().saved, promise.index, promise.fragment.slot), (1, 0, Slot(2)));
+}
+
+#[tokio::test]
+async fn a_wait_that_times_out_gives_the_promise_that_it_holds() {
+    let world = World::new();
+    let (node, transaction) = (Node::start(&world), &world.transactions(1, 0)[0]);
+    let mut timeout = SHORT;
+    // On a busy machine the time may be up before anything is saved.
+    let held = loop {
+        match client(&[&node]).with_timeout(timeout).submit(transaction, Level::Final).await {
+            Err(Error::Unknown { held, last, .. }) if last.to_string().contains("it was saved") => break held,
+            _ => timeout *= 2,
+        }
+    };
+    assert_eq!(held.map(|promise| (promise.id, promise.level())), Some((transaction.id(), Level::Saved)));
+}
+
+#[test]
+fn a_leaders_promise_does_not_vouch_for_a_forged_sender() {
+    let world = World::new();
+    let genuine = world.transactions(1, 8).remove(0);
+    let mut bytes = genuine.bytes().to_vec();
+    *bytes.iter_mut().nth_back(64).unwrap() ^= 1;
+    let verifies = |transaction: Transaction| {
+        let fragment = *world.fragment(&world.tip(), Slot(1), std::slice::from_ref(&transaction)).header();
+        let backing = tidewater_rules::Backing::None;
+        let promise = Promise { id: transaction.id(), index: 0, fragment, path: Vec::new(), backing };
+        let printed = tidewater_client::Preconfirmation::new(&world.chain, promise, Vec::new(), Some(&transaction));
+        printed.verify(&tidewater_client::Verifier::new(genesis())).is_ok()
+    };
+    assert_eq!([genuine, Transaction::parse(bytes.into()).unwrap()].map(verifies), [true, false]);
+}

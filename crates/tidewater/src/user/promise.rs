@@ -79,6 +79,11 @@ impl Send {
                     .await
                     .with_context(|| format!("transaction {id} has a promise, which cannot be printed"));
             }
+            Some(Err(ref error @ Error::Unknown { broken: None, held: Some(ref held), .. })) => {
+                eprintln!("warning: the promise is only {}; keep it, in case it is broken", level_name(held.level()));
+                show(*held.clone()).await.ok();
+                (None, doubt(error))
+            }
             Some(Err(ref error @ Error::Unknown { ref broken, .. })) => (broken.clone(), doubt(error)),
             Some(Err(Error::Lost(broken))) => (Some(broken.clone()), Error::Lost(broken).into()),
             Some(Err(error)) => (None, error.into()),
