@@ -19,3 +19,4 @@ A wait that times out gives its promise: in `Error::Unknown`, in `UnconfirmedErr
 "a submission that is saved and gets no further gives its promise". I saw all four fail without the fix.
 
 **Cases.** `cases/send-drops-a-promise-lost-on-a-quiet-chain` and `cases/wait-never-sees-a-promise-lost-on-a-quiet-chain` pass, with and without `--control`.
+The first had waited for the fate `lost`, and could not set up with the fix: the transaction is back at its index before a block shows the vacancy. It now checks that the final log has passed the fragment over.
