@@ -4,6 +4,8 @@ mod calls;
 mod client;
 mod held;
 pub mod link;
+#[cfg(target_os = "linux")]
+mod loss;
 mod orders;
 mod page;
 mod time;

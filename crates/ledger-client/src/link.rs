@@ -73,6 +73,8 @@ pub fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::
 impl Link {
     pub fn new(stream: TcpStream, patience: Duration) -> io::Result<Link> {
         stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        crate::loss::prepare_for(&stream);
         Ok(Link { stream, gate: None, patience, max_busy: Duration::MAX })
     }
 
