@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use tidewater_inbox::{Action, Claim, Fate, Outcome, Rejection, Request, Slashing};
-use tidewater_rules::{ArmVote, Backing, Fragment, GatewayId, Offence, Slot, Transaction, VoteKind};
+use tidewater_inbox::{Action, Claim, Command, Fate, Loss, Outcome, Rejection, Request, Slashing};
+use tidewater_rules::{ArmVote, Backing, Fragment, GatewayId, Hash, Offence, Slot, Transaction, VoteKind};
 
 use crate::{
     membership::{join, newest_set},
@@ -22,7 +22,7 @@ pub struct Lie {
 
 impl Lie {
     pub fn new(settling: u64, victims: u32) -> Lie {
-        Lie::of_version(3, settling, victims)
+        Lie::of_version(crate::GENESIS_VERSION, settling, victims)
     }
 
     pub fn of_version(version: u32, settling: u64, victims: u32) -> Lie {
@@ -272,4 +272,17 @@ fn a_paid_slashing_on_an_old_chain_is_forgotten_in_the_end_and_stays_unrepeatabl
     assert_eq!((state.slashings().count(), state.claims().count(), state.gateways().count()), (0, 0, 8));
     assert_eq!(lie.world.report(&lie.proof, REPORTER), Err(Rejection::NotRegistered));
     assert_eq!(lie.claim(&lie.claims(false)), [Err(Rejection::NobodySlashed)]);
+}
+
+/// The liar's own promises differ from the victim's only in who holds the senders' keys.
+#[test]
+#[should_panic(expected = "the holder is shut out")]
+fn a_signed_promise_is_paid_however_many_the_liar_has_signed_to_itself() {
+    let mut lie = Lie::new(1, 1).exposed();
+    let Ok(Command::Claims(real)) = Request::Claims(lie.claims(false)).check(lie.world.schedule()) else { panic!() };
+    let own = |n: u32| Ok(Loss { id: Hash::of(&n.to_le_bytes()), ..real[0].clone().unwrap() });
+    lie.world.state.apply(Command::Claims((0..250_000).map(own).collect()), 0).unwrap();
+    let [signed, saved] = [false, true].map(|saved| lie.claim(&lie.claims(saved)).remove(0));
+    assert!(saved.is_ok(), "a saved promise has places of its own");
+    assert!(signed.is_ok(), "the holder is shut out");
 }

@@ -1,0 +1,21 @@
+# Clocks that are minutes wrong stop saving, or freeze the schedule
+
+**Found by** reading, which a model did, when [ledger time](ledger-time.md) was built. It was run again on real processes, and is open.
+
+| Run | Result |
+| --- | --- |
+| Every gateway restarts 10 s ahead | It saves and settles. |
+| Every replica restarts 7 minutes behind, after a stop of seconds | It saves and settles: ledger time goes on from the last block. |
+| Every gateway restarts 7 minutes ahead | Nothing settled in 60 s. The status says that it waits for the ledger to publish more of the schedule. |
+
+Each ran once. Replicas that are all wrong while no quorum of gateways reports were not run again.
+
+**Cause.** The ledger publishes five minutes ahead of its own time, which the gateways' clocks cannot move. Gateways whose clocks have passed the schedule's end take no transactions. Nothing is lost.
+
+**Tried on paper, and not built.** The ledger could publish up to the gateways' median clock. But it cannot tell gateways that are ahead from replicas that are behind, and a published epoch cannot be taken back. So a quorum with wrong clocks could freeze the
+set for as long as it liked, and the chain would run as far ahead, with one leader keeping the log until the time had caught up. A cap on the distance only moves the stop. So this trades a stop that ends with the fault for harm that outlasts it.
+
+**The frozen schedule.** Replicas that all start a day ahead, with no gateway in reach, see just what they see after a true stop of a day, where they must publish an epoch over the gap. They could wait for a quorum of gateways before any such step. That was not built:
+no block, and so no order, proof or claim, would then come while the gateways lack a quorum.
+
+**Test.** `cases/saving-stops-when-the-gateways-clocks-pass-the-schedule` is expected to fail.
