@@ -51,9 +51,18 @@ memory, and a poster that takes no keep-alives holds up no work. The test is `a_
 Two requests and one answer are appended to the ledger's protocol. Posting a checkpoint takes one round trip more, and a backlog takes more
 Raft entries. The leader holds up to 128 MiB for the stage. A poster waits for each piece's answer, so one upload carries at most 2 MiB in a round trip.
 
-## What is left
+## Stretches that still never settled
 
-A new Raft leader has no stage, so a stretch that takes longer to upload than any replica leads does not settle. A stretch of over 512 MiB never does.
+Both were known from reading, and then shown by the tests named here.
+
+**A new Raft leader had no stage**, so a stretch that took longer to upload than any replica led began again each time. Its pieces were on the disks all along. A new leader asks the replicas which pieces they have beyond the tip, reads and checks
+them again, and counts those replicas as their holders (`crates/ledger/src/upload/restore.rs`). A piece that ends on a checkpoint is left to a poster, since a batch needs one in its turn. Keeping the stage in Raft's log was dropped on paper: a liar's pieces would
+go into every snapshot. Keeping it in the followers' memory would not outlast restarts. `an_upload_goes_on_from_where_it_was_though_no_leader_lasts_for_more_than_a_piece` restarts all replicas after each piece, and was seen to fail without the restoring.
+
+**A stretch of over 512 MiB was refused.** Honest leaders stop at 192 MiB without finality, but the limit did not bind a lying one. It protected nothing, since a poster could always begin another branch, and it is gone. The stage's 128 MiB
+of memory still bound a stretch, at four million fragments. The test is `a_stretch_of_gigabytes_becomes_a_batch`, on the stage alone with made-up sizes, and it was seen to fail with the limit. No such stretch was run on real processes.
+
+The cost is one appended message between replicas, and that a new leader reads the unfinished pieces once. A poster waits up to 1.5 s for that.
 
 ## Tests
 

@@ -16,8 +16,14 @@ since the slow disk may be another's.
 
 **Cost.** A second term begins after 1 s rather than 0.5 to 0.9 s. After many terms in a row that failed for any reason, the next may be up to a minute away. No format or message changes.
 
-**Open.** The wait is bounded, so syncs of tens of seconds can still prevent an election. The slowest that was run is 2.5 s. Other fixed limits were left as they are: 4 s to apply an entry
-before a disk counts as hung, and 5 s for a commit. With all disks that slow they may unseat a leader again and again, which was not tried.
+**Disks that are all slow unseated their leader.** That was a suspicion at first. With `MODE=all SYNC_MS=4000` and `--control`, the term rose to 8 in 75 s, and no block came. A block takes several syncs to apply, and a replica that had applied nothing for 4 s
+took its disk for hung and gave up the lead. A longer limit would only move the stop, since no replica can tell a hung disk from a slow one. But it can tell whether another does better. So replicas tell each other the last entry that they have applied, and one gives
+way only after another has been ahead for 4 s. It still says that it is not ready. The call for an append may take a minute, like that for a vote, where it had 3 s.
+
+With that fix the same run stayed in term 1 and made blocks, but settled nothing within the case's 75 s, at a load of 500. Given longer, and with the disks slow from the start, it settled after 96 s, in term 2. With syncs of 2 s both programs settled after about 40 s.
+The test is `a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way`, seen to fail without the fix. The cost is one more field in the replicas' pings.
+
+**Open.** Calls and waits are still bounded, at 30 s for storing a piece and a minute for an election. Syncs of about ten seconds can exceed those. The slowest that was run is 4 s.
 
 **Tests.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
 `the_wait_doubles_with_each_failed_term_and_ends_with_a_commit` checks the waits on a made-up clock.

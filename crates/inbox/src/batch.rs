@@ -14,8 +14,6 @@ use crate::{
     rejection::{ensure, valid},
 };
 
-/// The largest batch, by [`Segment::size`].
-pub const MAX_BATCH_BYTES: u64 = 512 * 1024 * 1024;
 /// How many slots a poster's clock may run ahead of the ledger's.
 const EARLY_SLOTS: u64 = 1;
 /// How many slots after its own a small batch may arrive.
@@ -93,16 +91,19 @@ impl BatchCheck {
     pub fn new(schedule: &Schedule, posting: &Posting) -> Result<BatchCheck, Rejection> {
         posting.verify(schedule)?;
         let voters = posting.checkpoint.signatures.iter().map(|(signer, _)| *signer);
-        let summary = BatchSummary {
-            slot: posting.slot,
-            bytes: 0,
-            parent: Hash::ZERO,
-            fragments: Vec::new(),
-            tip: posting.checkpoint.header.header,
-            opened: Vec::new(),
-            signers: voters.chain([schedule.duty(posting.slot)?.leader]).collect(),
-        };
-        Ok(BatchCheck { summary, last: None })
+        let signers = voters.chain([schedule.duty(posting.slot)?.leader]).collect();
+        Ok(BatchCheck::up_to(posting.slot, posting.checkpoint.header.header, signers))
+    }
+
+    /// For pieces up to `tip` whose posting is gone. They can only be the start of a batch that another posting ends.
+    pub fn unposted(tip: Header) -> BatchCheck {
+        BatchCheck::up_to(Slot(0), tip, BTreeSet::new())
+    }
+
+    fn up_to(slot: Slot, tip: Header, signers: BTreeSet<GatewayId>) -> BatchCheck {
+        let (fragments, opened) = Default::default();
+        let summary = BatchSummary { slot, bytes: 0, parent: Hash::ZERO, fragments, tip, opened, signers };
+        BatchCheck { summary, last: None }
     }
 
     /// Checks the next fragments and their certificates. A piece that is refused changes nothing.
@@ -111,8 +112,6 @@ impl BatchCheck {
             return Err(Rejection::Invalid("the piece has no fragment".into()));
         };
         let (first, last) = (first.header().header, last.header().header);
-        let bytes = self.summary.bytes + piece.size() as u64;
-        ensure(bytes <= MAX_BATCH_BYTES, Rejection::TooMany("bytes in one batch".into()))?;
         valid(self.last.is_none_or(|before| first.follows(&before)), "the piece does not follow the one before")?;
         valid(last.position() <= self.summary.tip.position(), "the batch goes past its checkpoint")?;
         valid(piece.certificates.len() <= 2 * piece.fragments.len(), "the piece has too many certificates")?;
@@ -126,7 +125,7 @@ impl BatchCheck {
         if self.last.replace(last).is_none() {
             self.summary.parent = first.parent;
         }
-        self.summary.bytes = bytes;
+        self.summary.bytes += piece.size() as u64;
         self.summary.signers.extend(piece.certificates.iter().flat_map(|c| &c.signatures).map(|(signer, _)| *signer));
         piece.fragments.iter().try_for_each(|fragment| self.note(schedule, fragment))
     }

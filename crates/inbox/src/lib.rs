@@ -27,7 +27,7 @@ mod trial;
 mod zones;
 
 pub use accounts::Account;
-pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, MAX_BATCH_BYTES, Posting, check_batch};
+pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, Posting, check_batch};
 pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};

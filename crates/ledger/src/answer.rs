@@ -86,8 +86,7 @@ impl Shared {
             }
             Request::Starts => {
                 self.leading()?;
-                self.uploads.quiet().await;
-                Some(Response::Starts(self.upload_starts()))
+                Some(Response::Starts(self.awaited_starts().await))
             }
             Request::Query(query) => self.query(&query).await?,
             _ => {

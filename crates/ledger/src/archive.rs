@@ -17,7 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::Head;
-use tidewater_rules::{Block, Hash, Position};
+use tidewater_rules::{Block, Hash, Position, Slot};
 use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode};
 
 use crate::frame;
@@ -31,7 +31,9 @@ const NUMBERS_PER_FOLDER: u64 = 4096;
 /// A folder holds the pieces that start in this many slots.
 const SLOTS_PER_FOLDER: u64 = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct PieceId {
     pub first: Position,
     /// Of its signed headers and certificates, which commit to the rest.
@@ -203,21 +205,37 @@ impl Archive {
         folders.find_map(|folder| numbers(self.dir.join(format!("blocks/{folder}"))).pop_last()).unwrap_or(0)
     }
 
+    fn piece_folders(&self, first: Slot, last: Slot) -> impl Iterator<Item = (PathBuf, Vec<PieceId>)> {
+        let id = |name: &String| {
+            let mut parts = name.split('-');
+            let first = Position { slot: parts.next()?.parse().ok()?, sequence: parts.next()?.parse().ok()? };
+            Some(PieceId { first, digest: parts.next()?.parse().ok()? })
+        };
+        (first.0 / SLOTS_PER_FOLDER..=last.0 / SLOTS_PER_FOLDER).map(move |number| {
+            let folder = self.piece_folder(number);
+            let ids = self.disk.list(&folder).unwrap_or_default().iter().filter_map(id).collect();
+            (folder, ids)
+        })
+    }
+
+    /// The pieces that begin after `tip`, up to about slot `end`.
+    pub fn synced_pieces(&self, tip: Position, end: Slot) -> impl Iterator<Item = PieceId> {
+        self.piece_folders(tip.slot, end).flat_map(move |(folder, mut ids)| {
+            ids.retain(|id| id.first > tip && self.holds(Key::Piece(*id)));
+            // A process may have died between a file's rename and this sync.
+            if ids.is_empty() || self.disk.sync_dir(&folder).is_ok() { ids } else { Vec::new() }
+        })
+    }
+
     /// Removes what failed uploads left between the tip before a block and the block's own.
     pub fn sweep(&self, before: Position, record: &Record) -> io::Result<()> {
         let tip = record.block().tip.position;
-        let kept: BTreeSet<PathBuf> = record.pieces.iter().map(|piece| self.path(Key::Piece(piece.id))).collect();
-        let position = |name: &str| {
-            let mut parts = name.split('-');
-            Some(Position { slot: parts.next()?.parse().ok()?, sequence: parts.next()?.parse().ok()? })
-        };
-        for folder in (before.slot.0 / SLOTS_PER_FOLDER..=tip.slot.0 / SLOTS_PER_FOLDER).map(|n| self.piece_folder(n)) {
-            for name in self.disk.list(&folder).unwrap_or_default() {
-                let path = folder.join(&name);
-                if position(&name).is_some_and(|first| before < first && first <= tip) && !kept.contains(&path) {
-                    self.disk.remove(&path)?;
-                    self.doubtful.lock().remove(&path);
-                }
+        let kept: BTreeSet<_> = record.pieces.iter().map(|piece| piece.id).collect();
+        for id in self.piece_folders(before.slot, tip.slot).flat_map(|(_, ids)| ids) {
+            if before < id.first && id.first <= tip && !kept.contains(&id) {
+                let path = self.path(Key::Piece(id));
+                self.disk.remove(&path)?;
+                self.doubtful.lock().remove(&path);
             }
         }
         Ok(())

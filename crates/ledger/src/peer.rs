@@ -16,7 +16,7 @@ use tidewater_ledger_client::{
     link::{BULK_PATIENCE, Link, invalid},
 };
 use tidewater_names::Names;
-use tidewater_rules::{Schedule, SecretKey};
+use tidewater_rules::{Position, Schedule, SecretKey};
 use tokio::time::timeout;
 
 use crate::{
@@ -60,6 +60,8 @@ pub enum Message {
     Image,
     /// Nothing. It names its sender, and has padding as body.
     Probe(usize),
+    /// The ids of the synced pieces that begin after this position.
+    PiecesAfter(Position),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -210,6 +212,7 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
             reply(answer.map_err(io::Error::other)?)
         }
         Message::Store(id) => reply(shared.archive.store(Key::Piece(id), body).await?),
+        Message::PiecesAfter(tip) => reply(shared.pieces_after(tip).await),
         Message::Fetch(key) => Ok((reply(())?.0, shared.own_file(key).await.ok_or(io::ErrorKind::NotFound)?)),
         Message::Endorse(height) => {
             let mut state = shared.views.state.subscribe();

@@ -48,7 +48,7 @@ use crate::{
     },
     serve::{self, Limits},
     state::Command,
-    upload::Uploads,
+    upload::{Uploads, restore_stage},
 };
 
 const JOURNAL: &str = "raft";
@@ -140,6 +140,8 @@ pub(crate) struct Shared {
     clock: Mutex<LedgerClock>,
     gateway_clocks: Mutex<GatewayClocks>,
     /// Committed entries are not being applied.
+    stuck: AtomicBool,
+    /// And another replica has long since applied them.
     stalled: AtomicBool,
     pub contacts: Mutex<Contacts>,
     /// It leaves the lead to a replica that is better linked.
@@ -192,6 +194,7 @@ impl Replica {
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(lead::run(shared.clone()));
+        shared.spawn(restore_stage(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
         shared.spawn(heal::fill_pending(shared.clone()));
         shared.spawn(heal::patrol(shared.clone()));
@@ -266,6 +269,7 @@ impl Shared {
             healing: Healing::new(),
             clock: Mutex::new(LedgerClock::new(replicas, Instant::now(), last_block_ms)),
             gateway_clocks: Mutex::default(),
+            stuck: false.into(),
             stalled: false.into(),
             contacts: Mutex::new(Contacts::new(replicas)),
             yielding: false.into(),
@@ -334,8 +338,8 @@ impl Shared {
     pub fn report(&self) -> Status {
         let status = self.status();
         let lacks_files = !self.healing.census.lock().holds_all(status.height);
-        let waiting_for = self
-            .why_stale()
+        let waiting_for = (self.stuck.load(Relaxed).then(|| "its disk does not answer".into()))
+            .or(self.why_stale())
             .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()));
         Status { ready: waiting_for.is_none(), waiting_for, ..status }
     }
@@ -448,13 +452,16 @@ impl Shared {
                     .map_err(io::Error::other)?;
             }
             *self.raft.lock() = Ok(raft.clone());
-            let mut watch = StallWatch::default();
+            let (mut alone, mut beside_others) = (StallWatch::default(), StallWatch::default());
             let mut patience = Patience::new(self.journal.image().vote);
             loop {
                 let metrics = raft.metrics().borrow_watched().clone();
                 metrics.running_state.map_err(io::Error::other)?;
                 self.views.mismatch.borrow().clone().map_or(Ok(()), Err)?;
-                let stalled = watch.check(metrics.last_applied, metrics.local_committed);
+                let [applied, committed] = [metrics.last_applied, metrics.local_committed].map(|id| Some(id?.index));
+                let now = Instant::now();
+                self.stuck.store(alone.check(applied, committed, now), Relaxed);
+                let stalled = beside_others.check(applied, committed.min(self.contacts.lock().most_applied(now)), now);
                 if self.stalled.swap(stalled, Relaxed) != stalled && stalled {
                     tracing::error!("the disk does not answer, so this replica leaves the lead to others");
                 }
@@ -471,6 +478,7 @@ impl Shared {
             }
         };
         let result = self.stop.run_until_cancelled(run).await.unwrap_or(Ok(()));
+        self.stuck.store(false, Relaxed);
         self.wait_for("Raft is stopping".into());
         raft.shutdown().await.ok();
         result

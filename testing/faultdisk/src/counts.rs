@@ -23,18 +23,28 @@ pub struct Counts {
     pub growing_syncs: u64,
 }
 
+type DirHook = Box<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;
+
 #[derive(Default)]
-pub struct CountingDisk(Arc<Mutex<Counts>>);
+pub struct CountingDisk {
+    counts: Arc<Mutex<Counts>>,
+    before_dir_sync: Option<DirHook>,
+}
 
 impl CountingDisk {
+    /// `hook` sees each sync of a directory first, and can fail it.
+    pub fn before_dir_sync(hook: impl Fn(&Path) -> io::Result<()> + Send + Sync + 'static) -> CountingDisk {
+        CountingDisk { before_dir_sync: Some(Box::new(hook)), ..CountingDisk::default() }
+    }
+
     pub fn counts(&self) -> Counts {
-        *self.0.lock()
+        *self.counts.lock()
     }
 }
 
 impl Disk for CountingDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(CountingFile { file: OsDisk.open(path, mode)?, counts: self.0.clone(), grown: false.into() }))
+        Ok(Arc::new(CountingFile { file: OsDisk.open(path, mode)?, counts: self.counts.clone(), grown: false.into() }))
     }
 
     fn create_dir(&self, dir: &Path) -> io::Result<()> {
@@ -54,6 +64,7 @@ impl Disk for CountingDisk {
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.before_dir_sync.iter().try_for_each(|hook| hook(dir))?;
         OsDisk.sync_dir(dir)
     }
 

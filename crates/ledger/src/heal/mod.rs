@@ -64,7 +64,7 @@ impl Healing {
 
 impl Shared {
     /// Fetches a file that should exist, and says how storing it went.
-    async fn fetch(&self, key: Key) -> io::Result<(Bytes, io::Result<()>)> {
+    pub async fn fetch(&self, key: Key) -> io::Result<(Bytes, io::Result<()>)> {
         let mut sources: Vec<usize> = self.peers.others().collect();
         sources.sort_by_key(|&replica| replica != self.healing.source.load(Relaxed));
         for replica in sources {

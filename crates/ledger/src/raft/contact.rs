@@ -37,6 +37,8 @@ pub struct Word {
     pub central: bool,
     /// Itself if it leads, or a leader that it can call.
     pub leader: Option<Reign>,
+    /// The index of the last entry that it has applied.
+    pub applied: Option<u64>,
 }
 
 /// Where to send a client that needs the leader. The greatest is the best.
@@ -109,6 +111,10 @@ impl Contacts {
         self.heights.iter().any(|(at, heard)| *at + LAG <= now && *heard > height)
     }
 
+    pub fn most_applied(&self, now: Instant) -> Option<u64> {
+        self.others.iter().filter_map(|other| other.word(now)?.applied).max()
+    }
+
     pub fn is_central(&self, now: Instant) -> bool {
         let is_linked = |other: &&Other| other.word(now).is_some_and(|word| word.takes_part) && other.is_probed(now);
         2 * (1 + self.others.iter().filter(is_linked).count()) > self.others.len()
@@ -137,7 +143,7 @@ mod tests {
     use super::*;
 
     fn word(from: usize, central: bool, leader: Option<Reign>) -> Word {
-        Word { from, height: 0, takes_part: true, central, leader }
+        Word { from, height: 0, takes_part: true, central, leader, applied: None }
     }
 
     #[test]

@@ -20,8 +20,6 @@ use crate::peer::{Message, Peers};
 
 /// For heartbeats and trial votes. A later answer would come too late to prevent an election.
 const LEAST_TIME: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS);
-/// For entries, which a slow disk has to sync.
-const LEAST_WRITE_TIME: Duration = Duration::from_secs(3);
 
 pub struct Network(pub Arc<Peers>);
 
@@ -46,7 +44,8 @@ impl Target {
         option: &RPCOption,
     ) -> Result<T, Unreachable<Types>> {
         let limit = option.soft_ttl().max(match &message {
-            Message::Append(request) if !request.entries.is_empty() => LEAST_WRITE_TIME,
+            // They are answered after a sync, and sending them again would make that no faster.
+            Message::Append(request) if !request.entries.is_empty() => patience::MOST,
             // It is asked for once, is answered after a sync, and counts for as long as the candidate waits.
             Message::Vote { trial: false, .. } => patience::MOST,
             _ => LEAST_TIME,

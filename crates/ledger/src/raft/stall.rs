@@ -1,25 +1,27 @@
 //! Noticing that this replica has stopped applying what is committed, as it does when its disk hangs.
 //!
-//! Raft itself would go on sending heartbeats, and so keep a leader that can sign no block.
+//! Raft itself would go on sending heartbeats, and so keep a leader that can sign no block. But a hung disk looks like a slow
+//! one, and if all are slow a change of leader gains nothing. So a replica gives way only to one that has got further.
 
 use std::time::{Duration, Instant};
 
-use super::LogId;
-
-/// Far longer than a slow disk takes over one entry.
+/// Far longer than a sound disk takes over one entry.
 const STALLED_AFTER: Duration = Duration::from_secs(4);
+
+/// The index of an entry.
+type Index = Option<u64>;
 
 #[derive(Default)]
 pub struct StallWatch {
-    /// The last entry applied, and since when a later one has been committed.
-    waiting: Option<(Option<LogId>, Instant)>,
+    /// The last entry applied, and since when a later one has been known.
+    waiting: Option<(Index, Instant)>,
 }
 
 impl StallWatch {
-    /// Says whether the replica is stalled.
-    pub fn check(&mut self, applied: Option<LogId>, committed: Option<LogId>) -> bool {
+    /// Says whether the replica has for long applied nothing, though `wanted` lies ahead.
+    pub fn check(&mut self, applied: Index, wanted: Index, now: Instant) -> bool {
         let unchanged = self.waiting.filter(|(before, _)| *before == applied);
-        self.waiting = (applied < committed).then(|| unchanged.unwrap_or((applied, Instant::now())));
-        self.waiting.is_some_and(|(_, since)| since.elapsed() >= STALLED_AFTER)
+        self.waiting = (applied < wanted).then(|| unchanged.unwrap_or((applied, now)));
+        self.waiting.is_some_and(|(_, since)| since + STALLED_AFTER <= now)
     }
 }

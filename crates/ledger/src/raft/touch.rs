@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use openraft::async_runtime::WatchReceiver;
 use tidewater_ledger_client::Status;
 use tokio::time::{sleep, timeout};
 
@@ -22,11 +23,12 @@ impl Shared {
     /// This replica's [`Word`], encoded.
     pub fn word(&self) -> Vec<u8> {
         let (status, takes_part, now) = (self.status(), self.takes_part(), Instant::now());
+        let applied = self.raft().and_then(|raft| Some(raft.metrics().borrow_watched().last_applied?.index));
         let contacts = self.contacts.lock();
         let callable = contacts.way(reign(&status), now).filter(|way| way.proven && way.direct).map(|way| way.reign);
         let leader = if status.is_leader { reign(&status).filter(|_| status.ready) } else { callable };
         let central = takes_part && contacts.is_central(now);
-        let word = Word { from: self.me, height: status.height, takes_part, central, leader };
+        let word = Word { from: self.me, height: status.height, takes_part, central, leader, applied };
         postcard::to_stdvec(&word).expect("it has only numbers")
     }
 

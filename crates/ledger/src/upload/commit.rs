@@ -44,8 +44,12 @@ impl Copies {
         }
     }
 
+    pub fn starts_of(&self, replica: usize) -> u64 {
+        self.starts[replica].load(SeqCst)
+    }
+
     fn count(&self, part: &Part) -> usize {
-        part.holders.lock().iter().filter(|(replica, starts)| self.starts[**replica].load(SeqCst) == **starts).count()
+        part.holders.lock().iter().filter(|(replica, starts)| self.starts_of(**replica) == **starts).count()
     }
 }
 
@@ -134,7 +138,7 @@ impl Shared {
     }
 
     async fn write_to(&self, replica: usize, part: &Part, bytes: &Bytes) -> io::Result<()> {
-        let (id, starts) = (part.piece.id, self.uploads.copies.starts[replica].load(SeqCst));
+        let (id, starts) = (part.piece.id, self.uploads.copies.starts_of(replica));
         if replica == self.me {
             self.archive.store(Key::Piece(id), bytes.clone()).await?;
         } else {

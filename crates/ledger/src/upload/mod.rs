@@ -4,6 +4,7 @@
 //! the [`stage`], from where the next poster goes on. So no upload has to fit into a turn, and none has to be waited for.
 
 mod commit;
+mod restore;
 mod stage;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
@@ -24,8 +25,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-pub use self::commit::Copies;
 use self::stage::{Part, Stage};
+pub use self::{commit::Copies, restore::restore_stage};
 use crate::{
     answer::{Failure, unavailable},
     archive::{Piece, PieceId, blocking},
@@ -48,6 +49,8 @@ pub struct Uploads {
     /// The uploads whose pieces are still arriving, one for each gateway, with the means to end each.
     running: watch::Sender<BTreeMap<GatewayId, CancellationToken>>,
     stage: Mutex<Stage>,
+    /// The last term in which this replica has led, and has restored the stage.
+    restored_term: watch::Sender<u64>,
     in_flight: Arc<Semaphore>,
     pub copies: Copies,
 }
@@ -71,6 +74,7 @@ impl Uploads {
         Uploads {
             running: watch::Sender::default(),
             stage: Mutex::default(),
+            restored_term: watch::Sender::default(),
             in_flight: Arc::new(Semaphore::new(PIECES_IN_FLIGHT)),
             copies: Copies::new(replicas),
         }
@@ -105,6 +109,14 @@ impl Shared {
     /// The fragments that an upload can follow: the inbox's tip, and then the ends of what is on the stage.
     pub fn upload_starts(&self) -> Vec<Header> {
         self.stage(|stage| stage.starts())
+    }
+
+    /// [`Shared::upload_starts`], after a short wait for whatever is about to add to them.
+    pub async fn awaited_starts(&self) -> Vec<Header> {
+        let (term, mut restored) = (self.status().term, self.uploads.restored_term.subscribe());
+        let is_restored = async { timeout(HANDOVER, restored.wait_for(|restored| *restored >= term)).await.is_ok() };
+        tokio::join!(is_restored, self.uploads.quiet());
+        self.upload_starts()
     }
 
     /// Gives up on `work` once the inbox's tip is beyond `position`.
@@ -228,7 +240,7 @@ impl Upload {
         let shared = self.shared.clone();
         let (check, schedule, copy) = (self.check.clone(), self.schedule.clone(), bytes.clone());
         let (poster, admitted_ms) = (self.poster, self.admitted_ms);
-        let part = blocking(move || describe(check, &schedule, &copy, poster, admitted_ms)).await?;
+        let part = blocking(move || describe(check, &schedule, &decode(&copy)?, poster, admitted_ms)).await?;
         let permit = shared.uploads.in_flight.clone().acquire_owned().await.map_err(io::Error::other)?;
         let continues = self.last.as_ref().map(|(last, _)| last.summary.tip.hash() == part.summary.parent);
         (self.bytes, self.fragments) = (self.bytes + part.summary.bytes, self.fragments + part.piece.fragments);
@@ -267,16 +279,18 @@ impl Upload {
     }
 }
 
+fn decode(bytes: &[u8]) -> Result<Segment, Rejection> {
+    Segment::try_from_slice(bytes).map_err(|error| Rejection::Invalid(format!("a piece is malformed: {error}")))
+}
+
 fn describe(
     mut check: BatchCheck,
     schedule: &Schedule,
-    bytes: &[u8],
+    segment: &Segment,
     poster: GatewayId,
     admitted_ms: u64,
 ) -> Result<Part, Rejection> {
-    let segment = Segment::try_from_slice(bytes);
-    let segment = segment.map_err(|error| Rejection::Invalid(format!("a piece is malformed: {error}")))?;
-    check.add(schedule, &segment)?;
+    check.add(schedule, segment)?;
     if !segment.certificates.is_sorted_by_key(|certificate| certificate.position()) {
         return Err(Rejection::Invalid("the certificates are out of order".into()));
     }

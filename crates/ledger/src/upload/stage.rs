@@ -9,13 +9,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewater_inbox::{BatchSummary, MAX_BATCH_BYTES, Rejection};
+use tidewater_inbox::{BatchSummary, Rejection};
 use tidewater_rules::{FragmentId, GatewayId, Hash, Header};
 use tokio::sync::watch;
 
 use crate::archive::Piece;
 
-/// The memory that the stage may take: about twice that of the largest batch of empty fragments.
+/// The memory that the stage may take, which alone bounds a batch: four million fragments, or 250 GiB in pieces of 2 MiB.
 const MAX_WEIGHT: usize = 128 << 20;
 const PART_WEIGHT: usize = 1 << 10;
 
@@ -84,6 +84,10 @@ impl Stage {
         self.tip.into_iter().chain(ends.into_values()).collect()
     }
 
+    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        self.parts.values().map(|part| &part.piece)
+    }
+
     /// Gives the part that stands for it on the stage, and whether that is this one.
     pub fn add(&mut self, part: Part) -> Result<(Arc<Part>, bool), Rejection> {
         let (id, tip) = (part.summary.tip.id(), self.tip.expect("the stage has been given the tip").id());
@@ -93,11 +97,6 @@ impl Stage {
         let before = self.run(part.summary.parent).ok_or(Rejection::Disconnected { tip })?;
         if before.last().is_some_and(|last| last.piece.last >= part.piece.id.first) {
             return Err(Rejection::Invalid("the piece does not follow the one before".into()));
-        }
-        if before.iter().map(|part| part.summary.bytes).sum::<u64>() + part.summary.bytes > MAX_BATCH_BYTES {
-            // A liar may have left the checkpoints out, so the next poster starts from the tip.
-            self.retain(|other| before.first().is_none_or(|first| !Arc::ptr_eq(first, other)));
-            return Err(Rejection::TooMany("bytes in one batch".into()));
         }
         if let Some(known) = self.parts.get(&id).filter(|known| known.ends || !part.ends) {
             return Ok((known.clone(), false));
@@ -115,5 +114,31 @@ impl Stage {
             let heaviest = weights.into_iter().max_by_key(|(_, weight)| *weight).map(|(poster, _)| poster);
             self.retain(|part| Some(part.poster) != heaviest);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_rules::{ChainId, Slot};
+
+    use super::*;
+    use crate::archive::PieceId;
+
+    #[test]
+    fn a_stretch_of_gigabytes_becomes_a_batch() {
+        let (mut stage, mut last) = (Stage::default(), Header::genesis(&ChainId::new(Hash::ZERO)));
+        stage.move_to(last);
+        for sequence in 0..1_000 {
+            let tip = Header { slot: Slot(1), sequence, parent: last.hash(), ..last };
+            let (fragments, opened, signers) = (vec![tip.hash()], Vec::new(), BTreeSet::new());
+            let summary =
+                BatchSummary { slot: Slot(1), bytes: 2 << 20, parent: tip.parent, fragments, tip, opened, signers };
+            let id = PieceId { first: tip.position(), digest: Hash::ZERO };
+            let piece = Piece { id, last: tip.position(), end_index: 0, fragments: 1 };
+            let (ends, holders, stored) = (sequence == 999, Mutex::default(), watch::Sender::new(true));
+            stage.add(Part { summary, piece, ends, poster: 0, admitted_ms: 0, holders, stored }).unwrap();
+            last = tip;
+        }
+        assert_eq!(stage.batch().unwrap().len(), 1_000);
     }
 }

@@ -2,6 +2,12 @@
 
 use std::time::Duration;
 
+use tidewater_ledger_client::{
+    link::{Link, MAX_RESPONSE},
+    wire::{Hello, Request, Response},
+};
+use tidewater_rules::encode;
+
 use crate::common::*;
 
 /// The leader dies, and `slow` of the other two have slow disks until one of them has committed an entry as leader.
@@ -26,4 +32,29 @@ async fn a_majority_with_one_slow_disk_elects_a_leader() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_majority_of_slow_disks_elects_a_leader() {
     a_leader_is_elected(2, Duration::from_millis(1_200)).await;
+}
+
+/// A block with an epoch takes four syncs to apply, which is longer than a disk may otherwise be silent.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way() {
+    let edit = |genesis: &mut tidewater_rules::Genesis| (genesis.epoch_slots, genesis.lookahead_slots) = (1, 4);
+    let cluster = Cluster::plan(3, 1, edit).started().await;
+    let leader = cluster.by_rank().await[0];
+    cluster.nodes.iter().for_each(|node| node.disk.set_sync_time(Duration::from_millis(1_200)));
+    until(|| cluster.status(leader).waiting_for.is_some_and(|why| why.contains("disk"))).await;
+    let refusal = why_no_poster(&cluster, leader).await;
+    cluster.nodes.iter().for_each(|node| node.disk.set_slow(false));
+    assert!(refusal.is_none_or(|why| !why.contains("disk")), "it has given way");
+}
+
+/// Why this replica takes no poster, if it does not.
+async fn why_no_poster(cluster: &Cluster, n: usize) -> Option<String> {
+    let wait = Duration::from_secs(60);
+    let mut link = Link::connect(&Default::default(), &cluster.genesis.ledger[n].address, wait).await.unwrap();
+    link.send(&encode(&Hello::new(&cluster.genesis.chain(), None, None)), &[]).await.unwrap();
+    link.send(&encode(&Request::Tip), &[]).await.unwrap();
+    match borsh::from_slice(&link.receive(wait, MAX_RESPONSE).await.unwrap().0).unwrap() {
+        Response::Unavailable { why, .. } => Some(why),
+        _ => None,
+    }
 }

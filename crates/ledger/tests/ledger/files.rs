@@ -9,9 +9,8 @@ use std::{
     },
 };
 
-use tidewater_faultdisk::data_files;
+use tidewater_faultdisk::{CountingDisk, data_files};
 use tidewater_ledger::Replica;
-use tidewater_store::{DirLock, Disk, DiskFile, Mode, OsDisk};
 
 use crate::common::*;
 
@@ -108,7 +107,7 @@ struct Unsynced {
     synced: AtomicBool,
 }
 
-impl Disk for Unsynced {
+impl Unsynced {
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         if dir.iter().any(|part| part == "pieces") {
             if self.failing.load(Relaxed) {
@@ -116,38 +115,16 @@ impl Disk for Unsynced {
             }
             self.synced.store(true, Relaxed);
         }
-        OsDisk.sync_dir(dir)
-    }
-
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<Arc<dyn DiskFile>> {
-        OsDisk.open(path, mode)
-    }
-
-    fn create_dir(&self, dir: &Path) -> io::Result<()> {
-        OsDisk.create_dir(dir)
-    }
-
-    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        OsDisk.list(dir)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        OsDisk.remove(path)
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        OsDisk.rename(from, to)
-    }
-
-    fn lock(&self, dir: &Path) -> io::Result<DirLock> {
-        OsDisk.lock(dir)
+        Ok(())
     }
 }
 
 /// With blocks minutes apart the batch stays pending.
 async fn an_unsynced_piece_does_not_count(block_ms: u64) {
     let (mut cluster, disk) = (Cluster::plan(3, 1, |genesis| genesis.block_ms = block_ms), Arc::<Unsynced>::default());
-    cluster.nodes[0].replica = Some(Replica::start(cluster.nodes[0].config.clone(), disk.clone()).await.unwrap());
+    let folders = disk.clone();
+    let hooked = Arc::new(CountingDisk::before_dir_sync(move |dir| folders.sync_dir(dir)));
+    cluster.nodes[0].replica = Some(Replica::start(cluster.nodes[0].config.clone(), hooked).await.unwrap());
     cluster.start(1).await;
     cluster.start(2).await;
     cluster.all_ready().await;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use tidewater_inbox::Rejection::{AlreadySettled, OutOfTurn, TooMany};
 use tidewater_ledger_client::{
     Client, Error,
     link::{Link, MAX_REQUEST},
@@ -29,8 +30,13 @@ async fn settle(cluster: &mut Cluster) {
         Ok::<_, Error>(())
     };
     let posted = async {
-        while post().await.is_err() {
-            pause().await;
+        loop {
+            match post().await {
+                Ok(()) | Err(Error::Rejected(AlreadySettled)) => return,
+                // Harms cost time and turns, and leave uploads hanging. Any other refusal is a fault.
+                Err(Error::Unavailable(_) | Error::Rejected(OutOfTurn { .. } | TooMany(_))) => pause().await,
+                Err(error) => panic!("{error}"),
+            }
         }
     };
     // Each path that loses large packets takes the poster 8 s to find out. This only fails a test that hangs.

@@ -105,11 +105,50 @@ async fn a_piece_whose_holder_was_wiped_is_stored_again_before_its_batch_is_acce
         upload.send(&piece(&batch, from..3)).await?;
         upload.finish().await
     };
-    // Another replica may lead by now, and that one has no stage.
+    // Another replica may lead by now, and may not have restored the stage yet.
     if rest(1).await.is_err() {
         cluster.chain.post(&client, &batch).await;
     }
     assert!((0..3).filter(|&n| holds_first(&cluster, n)).count() >= 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_goes_on_from_where_it_was_though_no_leader_lasts_for_more_than_a_piece() {
+    let mut cluster = Cluster::running(3).await;
+    let client = cluster.client.clone().with_timeout(Duration::from_secs(60));
+    let batch = cluster.chain.small(cluster.chain.tip.slot);
+    for n in 0..3 {
+        let send = async || {
+            let mut upload = begin(&client, &cluster.chain, &batch, |now| now + 1).await;
+            upload.send(&piece(&batch, n..n + 1)).await?;
+            upload.finish().await
+        };
+        // A piece without the checkpoint is refused only once it is stored.
+        within(async {
+            while send()
+                .await
+                .is_err_and(|error| !["lacks the", "already"].iter().any(|end| error.to_string().contains(end)))
+            {
+                pause().await;
+            }
+        })
+        .await;
+        for replica in 0..3 {
+            cluster.stop(replica).await;
+        }
+        for replica in 0..3 {
+            cluster.start(replica).await;
+        }
+        let end = batch.fragments[n].header();
+        within(async {
+            while !client.upload_starts().await.unwrap().contains(end) {
+                pause().await;
+            }
+        })
+        .await;
+    }
+    cluster.settled().await;
+    cluster.check().await;
 }
 
 /// Each of its uploads is refused at its first piece, and never ended. They are more than the ledger checks at once.

@@ -1,0 +1,108 @@
+//! Giving a new leader the stage of those before it. Its pieces are files on the replicas, which outlast leaders and restarts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
+
+use borsh::BorshDeserialize;
+use futures_util::{StreamExt, future::join_all, stream};
+use tidewater_inbox::BatchCheck;
+use tidewater_rules::{Position, Schedule, Segment};
+use tokio::time::{sleep, timeout};
+
+use super::{describe, stage::Part};
+use crate::{
+    archive::{Key, PieceId, blocking},
+    peer::Message,
+    replica::Shared,
+};
+
+const POLL: Duration = Duration::from_millis(50);
+/// How long the replicas beyond a majority have to list their pieces.
+const STRAGGLER_TIME: Duration = Duration::from_millis(300);
+/// As many as the stage can hold.
+const MAX_LISTED: usize = 1 << 17;
+const PARALLEL_READS: usize = 4;
+
+pub async fn restore_stage(shared: Arc<Shared>) {
+    loop {
+        let status = shared.status();
+        if status.is_leader && status.ready && *shared.uploads.restored_term.borrow() < status.term {
+            shared.restore().await;
+            shared.uploads.restored_term.send_replace(status.term);
+        }
+        sleep(POLL).await;
+    }
+}
+
+impl Shared {
+    /// The pieces on this replica's disk that begin after `tip`.
+    pub async fn pieces_after(&self, tip: Position) -> Vec<PieceId> {
+        let (archive, end) = (self.archive.clone(), self.views.state.borrow().inbox.schedule().end_slot());
+        blocking(move || archive.synced_pieces(tip, end).take(MAX_LISTED).collect()).await
+    }
+
+    /// Each piece beyond `tip`, with its holders as [`Part::holders`] has them. Any majority has all that a majority has synced.
+    async fn listed(&self, tip: Position) -> BTreeMap<PieceId, BTreeMap<usize, u64>> {
+        let genesis = self.base.genesis();
+        let list = async |replica| {
+            let starts = self.uploads.copies.starts_of(replica);
+            let ids = if replica == self.me {
+                self.pieces_after(tip).await
+            } else {
+                self.peers.call(replica, &Message::PiecesAfter(tip), &[]).await.ok()?.0
+            };
+            Some((replica, starts, ids))
+        };
+        let answers = stream::iter(0..genesis.ledger.len()).map(list).buffer_unordered(usize::MAX);
+        let mut answers = answers.filter_map(std::future::ready);
+        let mut lists: Vec<_> = answers.by_ref().take(genesis.ledger_majority()).collect().await;
+        while let Ok(Some(list)) = timeout(STRAGGLER_TIME, answers.next()).await {
+            lists.push(list);
+        }
+        let mut listed = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (replica, starts, ids) in lists {
+            ids.into_iter().for_each(|id| _ = listed.entry(id).or_default().insert(replica, starts));
+        }
+        listed
+    }
+
+    /// What cannot be read, or does not join the tip, is left to the posters.
+    async fn restore(&self) {
+        let (tip, schedule) = {
+            let inbox = &self.views.state.borrow().inbox;
+            (inbox.tip().position(), inbox.schedule().clone())
+        };
+        let staged: BTreeSet<_> = self.stage(|stage| stage.pieces().map(|piece| piece.id).collect());
+        let wanted = Vec::from_iter(self.listed(tip).await.into_iter().filter(|(id, _)| !staged.contains(id)));
+        for pieces in wanted.chunks(PARALLEL_READS) {
+            let parts = join_all(pieces.iter().map(|(id, _)| self.read_part(*id, schedule.clone()))).await;
+            for (part, (_, holders)) in parts.into_iter().zip(pieces) {
+                // A batch needs a poster in its turn, who sends the last piece again.
+                if let Some(part) = part.ok().filter(|part| !part.ends) {
+                    part.holders.lock().clone_from(holders);
+                    part.stored.send_replace(true);
+                    self.stage(|stage| stage.add(part)).ok();
+                }
+            }
+        }
+    }
+
+    async fn read_part(&self, id: PieceId, schedule: Schedule) -> io::Result<Part> {
+        let bytes = match self.archive.load(Key::Piece(id)).await {
+            Some(bytes) => bytes,
+            None => self.fetch(Key::Piece(id)).await?.0,
+        };
+        blocking(move || {
+            let segment = Segment::try_from_slice(&bytes)?;
+            let last = segment.fragments.last().ok_or(io::ErrorKind::InvalidData)?.header().header;
+            // Its poster is unknown. Only a fragment's signer can have forked the log, so that one answers for it.
+            let signer = schedule.duty(last.slot).map_err(io::Error::other)?.leader;
+            describe(BatchCheck::unposted(last), &schedule, &segment, signer, 0).map_err(io::Error::other)
+        })
+        .await
+    }
+}
