@@ -9,11 +9,13 @@ use tidewater_rules::{
 };
 
 use super::{
+    contest::{self, Loser},
     seen::{Seen, Validity},
     voter::Voter,
 };
 use crate::{
     Delivery, Event, Message, Moment, Span,
+    chain::Chain,
     context::{Context, Every, MS},
     node::Base,
     repair::GAP_WAIT,
@@ -28,6 +30,9 @@ pub(super) const SIGN_OFF_WAIT: Span = Span::from_ms(1_000);
 const RESTARTED_WAIT: Span = Span::from_ms(150);
 /// The same where the seals show two branches. Only a proven liar's slot costs this, so it allows for several lost seals.
 const CONTESTED_WAIT: Span = Span::from_ms(500);
+/// Where the missing seals can still show that the losing branch was saved, successors wait until the log has stood still for
+/// this long. Not for ever, since a witness that has died or lies never seals.
+const UNDECIDED_WAIT: Span = Span::from_ms(4_000);
 /// No honest seal is larger, since the voter bounds its lists. A quorum of larger ones would not fit in an opening.
 pub(super) const MAX_SEAL_BYTES: usize = 64 * 1024;
 
@@ -118,7 +123,8 @@ impl Candidate {
             self.wanted.clear();
             return None;
         }
-        let votes: Vec<ArmVote> = self.votes.values().filter(|vote| vote.slot == slot).copied().collect();
+        let counts = |vote: &&ArmVote| vote.slot == slot && has_a_say(&base.ctx, vote.signer, running, slot);
+        let votes: Vec<ArmVote> = self.votes.values().filter(counts).copied().collect();
         let (parent, opening, event) = self
             .hand_over(base, voter, closing, &votes)
             .or_else(|| self.take_over(base, seen, voter, votes, in_reach.collect()))?;
@@ -162,6 +168,7 @@ impl Candidate {
     fn awaits_last_seals(
         &mut self,
         ctx: &Context,
+        chain: &Chain,
         floor: &Header,
         seals: &[&Seal],
         outcome: &Outcome,
@@ -182,8 +189,13 @@ impl Candidate {
         } else {
             (RESTARTED_WAIT, rests_on_restarted() && in_reach.iter().any(is_missing))
         };
+        let is_undecided = ctx.since(chain.progress_at) < UNDECIDED_WAIT
+            && Loser::find(&ctx.schedule, floor, seals, &outcome.parent).is_some_and(|loser| loser.can_win(is_missing));
         self.patient_since.take_if(|(of, _)| *of != slot);
-        hopes_for_more && ctx.since(self.patient_since.get_or_insert((slot, ctx.now)).1) < wait
+        if hopes_for_more || is_undecided {
+            self.patient_since.get_or_insert((slot, ctx.now));
+        }
+        is_undecided || (hopes_for_more && self.patient_since.is_some_and(|(_, since)| ctx.since(since) < wait))
     }
 
     fn take_over(
@@ -197,12 +209,18 @@ impl Candidate {
         let Base { ctx, chain, repair, .. } = base;
         let slot = self.armed;
         let floor = voter.floor(chain).clone();
-        let mut seals: Vec<_> = self.seals.values().filter(|seal| seal.slot == slot).cloned().collect();
+        // After a sign-off, anybody's floor may be the only copy that is left.
+        let counts = |seal: &&Arc<SignedSeal>| {
+            seal.slot == slot
+                && (has_a_say(ctx, seal.signer, floor.header.slot, slot) || seal.floor.position() > floor.position())
+        };
+        let mut seals: Vec<_> = self.seals.values().filter(counts).cloned().collect();
         if seals.is_empty() && self.set_aside.values().all(|(of, _)| *of != slot) {
             return None;
         }
         loop {
-            let plain: Vec<&Seal> = seals.iter().map(|signed| &signed.seal).collect();
+            let chosen = contest::choose(&ctx.schedule, slot, &floor.header, &seals);
+            let plain = contest::plain(&chosen);
             let outcome = walk(&ctx.schedule, slot, &floor.header, &plain);
             let lacking = match &outcome {
                 Ok(_) => "the fragments that the seals report".into(),
@@ -217,11 +235,11 @@ impl Candidate {
                     "it reports a sign-off that leaves out a witness in reach"
                 }
                 Validity::Valid => {
-                    if self.awaits_last_seals(ctx, &floor.header, &plain, &outcome, &in_reach) {
+                    if self.awaits_last_seals(ctx, chain, &floor.header, &plain, &outcome, &in_reach) {
                         self.waiting_for = Some("the last seals of a takeover".into());
                         return None;
                     }
-                    let opening = fitted(&ctx.schedule, slot, votes, floor, seals, tip);
+                    let opening = fitted(&ctx.schedule, slot, votes, floor, chosen, tip);
                     opening.parent(slot, &ctx.schedule).ok()?;
                     let Outcome { signed_off, adopted, .. } = outcome;
                     let event = Event::Opened { slot, takeover: true, signed_off, adopted };
@@ -286,6 +304,14 @@ pub(super) fn fitted(
         }
     }
     with(&seals)
+}
+
+/// Whether a gateway is in a set from slot `first` to `last`. Any other's word counts for nothing in an opening, and a witness
+/// that does not have its epoch would refuse the whole.
+fn has_a_say(ctx: &Context, gateway: GatewayId, first: Slot, last: Slot) -> bool {
+    ctx.schedule
+        .epochs()
+        .any(|epoch| epoch.first_slot <= last && first < epoch.end_slot && epoch.member(gateway).is_some())
 }
 
 fn vouches_for(seal: &Seal, tip: &FragmentId) -> bool {

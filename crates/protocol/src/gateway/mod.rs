@@ -8,6 +8,7 @@ mod candidate;
 mod carriage;
 mod clients;
 mod clock;
+mod contest;
 mod credit;
 mod detector;
 mod fitness;

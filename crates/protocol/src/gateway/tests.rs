@@ -13,6 +13,7 @@ mod attendance;
 mod carrying;
 mod clients;
 mod clocks;
+mod contests;
 mod dealing;
 mod epochs;
 mod fitness;

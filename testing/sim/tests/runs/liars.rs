@@ -154,3 +154,17 @@ fn a_liar_that_never_seals_stops_the_chain_only_if_the_rest_are_no_quorum() {
     assert_eq!(impasses(1), 0);
     assert!(impasses(2) > 0);
 }
+
+/// A holder stands still from about the moment of its receipt, so the first seals show too few holders to rule the rival out.
+#[test]
+fn the_saved_branch_beats_a_longer_one_though_a_holder_seals_seconds_late() {
+    for (gateways, late_ms) in [(8, 1_500), (10, 3_000), (16, 3_000)] {
+        let plan = |seed| {
+            let plan = busy(seed, gateways).with(3_000, Leader, Lie(L::EquivocateSaved), Some(2_000));
+            plan.with(3_030 + 4 * seed, Holders(1 + gateways / 16), Pause, Some(late_ms))
+        };
+        let outcomes = each_seed(8, plan);
+        assert_eq!(count(&outcomes, "saved fragment lost to its signer's other one"), 0, "{gateways} gateways");
+        assert!(longest_gap(&outcomes) > late_ms, "no takeover among {gateways} gateways waited for a holder");
+    }
+}

@@ -201,11 +201,12 @@ fn no_takeover_drops_a_saved_fragment_or_waits_without_need() {
     crate::VERSIONS.into_iter().for_each(|version| Model::new(version).check_all());
 }
 
-/// A known issue, so this is expected to fail. The leader has signed two branches. The short one is saved, though nobody has
-/// its certificate, and one of its five holders seals too late for the takeover. The longer one, never saved, then wins.
+/// Expected to fail, under any rule that does not wait for ever. The leader has signed two branches. The short one is saved,
+/// though nobody has its certificate, and one of its five holders never seals. The longer one, never saved, then wins. It must,
+/// since the seals are the same if that holder and two liars have saved the longer one.
 #[test]
 #[should_panic(expected = "the saved branch has lost")]
-fn a_saved_fragment_beats_a_longer_rival_though_one_holder_seals_late() {
+fn a_saved_fragment_beats_a_longer_rival_though_one_holder_never_seals() {
     let cluster = Cluster::new(3, 8);
     let (saved, rival) = (child(&cluster.genesis().header, Slot(1), 0), child(&cluster.genesis().header, Slot(1), 1));
     let longer = [rival, child(&rival, Slot(1), 1)];
