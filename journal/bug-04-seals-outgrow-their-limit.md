@@ -27,7 +27,7 @@ The seal denies nothing, since no offence holds a slot below `covers_from` again
 - A slot is void if R of its witnesses have sealed it without a receipt. R + K − W ≥ 3 and R ≥ W − 4 then say that it has no saved fragment and none with five honest copies, and never will. The walk passes a slot on the same evidence.
 - A slot that is not void has a report, where the walk stops, or lacks witnesses, where it waits. So a walk never needs the 513th.
 - Leaving a slot out denies an arming vote. The seal raises `restarted_below` over it, so that convicts only if a saved promise was lost in that slot, which takes three lying witnesses.
-- One witness that is heard and may have a receipt keeps a slot. Step 1 needs that. So the finding is made anew each second, and a slot is listed again when such a witness returns. It is forgotten for good only once all its witnesses have denied it.
+- One witness that is heard keeps the last slot that it has witnessed. Step 1 needs that. So the finding is made anew each second, and a slot is listed again when such a witness returns. It is forgotten for good only once all its witnesses have denied it.
 
 **A leader whose parent is in a slot that saved nothing signs only an empty opening** until that is saved.
 
@@ -44,9 +44,17 @@ Seals are made from the journal at each sending, so folders that are stuck come 
 - *Refuse to arm at a limit.* Only saving frees the limit, so that is the same stop.
 - The first simulated fault was only a small MTU, and showed nothing: among eight gateways a clean handoff's opening is under 1,000 bytes.
 
+## A lying witness
+
+At first a witness kept every slot up to the last that it had witnessed. A liar could name the newest, and after 512 attempts that failed for another reason the chain waited until it stopped lying.
+
+But step 1 needs only slot H, since no walk that uses the seal looks lower. So a witness now keeps only the slot that it names, and for earlier ones it merely does not count among the R.
+We dropped the idea of asking for the signed header as proof: a liar has one for every slot whose opening reached it.
+
+`two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name` arms 1,536 slots beside two such liars. No whole run is that long.
+
 ## What is left
 
-- A lying witness can claim a receipt, and so keep its slots from being void. After 512 attempts in a row that failed for another reason, the chain then waits until it stops lying.
 - While a witness is down, its void slots stay in each gateway's own record of votes, at 8 bytes each, though not in the seals.
 - The unsaved tail still grows by one opening for each takeover that reaches some witnesses. The walk obliges the next leader to build on it.
 - A witness whose seal no longer covers a signed-off slot counts as unheard for it. That can add a charge only if it was heard in the first takeover past that slot and the promise lost to its leader's rival fragment.

@@ -5,7 +5,7 @@
 //! takeover needs have sealed it with no receipt. A takeover would pass it on just that word.
 //!
 //! A witness that is not heard may have a report of such a slot, and cover nothing below it. So a slot is void only for as long
-//! as no witness says otherwise, and is forgotten only once all have spoken.
+//! as no witness names it, and is forgotten only once all have spoken.
 
 use std::collections::BTreeMap;
 
@@ -79,12 +79,13 @@ impl Inquest {
         );
     }
 
-    /// One witness that may have given a receipt is enough to keep a slot, since its seal can rely on the walk's stopping there.
+    /// One witness keeps the last slot that it has witnessed, since its seal can rely on the walk's stopping there. It keeps no
+    /// earlier one, which such a walk does not reach. So a liar keeps only one slot at a time.
     fn find(&self, ctx: &Context, slot: Slot) -> Finding {
         let Some(duty) = ctx.duty(slot) else { return Finding::Open };
         let heard = || duty.witnesses.iter().filter_map(|id| self.heard.get(id)).map(|(_, said)| said);
-        let is_void = heard().all(|said| said.witnessed < slot)
-            && heard().filter(|said| (said.from..said.sealed).contains(&slot)).count() >= duty.rule.seals;
+        let denies = |said: &&Testimony| said.witnessed < slot && (said.from..said.sealed).contains(&slot);
+        let is_void = heard().all(|said| said.witnessed != slot) && heard().filter(denies).count() >= duty.rule.seals;
         match is_void {
             false => Finding::Open,
             true if heard().filter(|said| slot < said.sealed).count() == duty.witnesses.len() => Finding::VoidForGood,

@@ -106,6 +106,7 @@ fn an_armed_slot_is_forgotten_only_if_enough_witnesses_have_sealed_it_and_none_h
         (vec![none], true, false),
         (vec![Testimony { from: slot + 1, ..none }], false, false),
         (vec![Testimony { sealed: slot, ..none }], false, false),
+        (vec![Testimony { witnessed: slot + 1, ..none }], false, false),
         (vec![none, Testimony { witnessed: slot, ..none }], false, false),
     ] {
         let mut rig = Rig::having_armed(24, Slot(100));
@@ -123,6 +124,22 @@ fn an_armed_slot_is_forgotten_only_if_enough_witnesses_have_sealed_it_and_none_h
         assert_eq!(!seal.armed.contains(&slot), is_forgotten, "{last:?}, {own_receipt}");
         assert!(seal.armed.contains(&Slot(99)) && !rig.is_convicted_by(&seal));
     }
+}
+
+/// A seal that left out the oldest of them would not speak for the slot that failed first, and no takeover could pass that.
+#[test]
+fn two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name() {
+    let end = Slot(3 * voter::MAX_ARMED as u64);
+    let mut rig = Rig::having_armed(8, end);
+    let liars = Vec::from_iter((0..8).filter(|id| *id != rig.me).zip([end - 1, end - 9]));
+    for id in 0..8 {
+        let witnessed = liars.iter().find(|(liar, _)| *liar == id).map_or(Slot(0), |(_, slot)| *slot);
+        rig.hear(id, Message::Testimony(Testimony { from: Slot(1), sealed: end, witnessed }));
+    }
+    let Standing::Voting(voter) = &mut rig.gateway.standing else { panic!("it was voting") };
+    rig.gateway.inquest.poll(&mut rig.base, &[], voter, &BTreeMap::new());
+    let seal = rig.next_seal();
+    assert!(seal.covers_from == Slot(0) && seal.armed.len() <= 2, "{} from {}", seal.armed.len(), seal.covers_from);
 }
 
 #[test]
@@ -190,4 +207,30 @@ fn a_slot_is_listed_again_when_a_witness_that_was_away_has_a_receipt_in_it() {
         }
         assert_eq!((listed, rig.voter().0.votes.armed.contains(&slot)), (vec![false, is_listed], is_remembered));
     }
+}
+
+/// A witness that is cut off from the ledger learns an epoch only shortly before it begins.
+#[test]
+fn an_opening_has_no_vote_or_seal_of_a_gateway_whose_set_is_still_to_come() {
+    let mut rig = Rig::voting();
+    let witness_schedule = rig.base.ctx.schedule.clone();
+    let mut later = witness_schedule.epochs().next_back().unwrap().clone();
+    later.members.push(Member { id: 8, key: key(8).public(), ..later.members[0].clone() });
+    (later.number, later.first_slot, later.end_slot) = (1, later.end_slot, later.end_slot + 9);
+    rig.base.ctx.schedule.insert(later);
+    let slot = Slot(2).onwards().find(|slot| rig.base.ctx.leads(*slot)).unwrap();
+    let (chain, floor) = (*witness_schedule.chain(), rig.base.chain.held.clone());
+    for id in 0..=8 {
+        rig.hear(id, Message::Arm(ArmVote::sign(&chain, &key(id), id, slot, slot - 1)));
+        rig.hear(id, Message::Seal(Arc::new(Seal::blank(slot, id, floor.clone()).sign(&chain, &key(id)))));
+    }
+    for _turn in 0..2 {
+        rig.base.ctx.loopback.clear();
+        rig.gateway.poll(&mut rig.base);
+    }
+    let opened = |sent| if let Message::Propose { fragment, .. } = sent { Some(fragment) } else { None };
+    let fragment = std::mem::take(&mut rig.base.ctx.loopback).into_iter().find_map(opened).unwrap();
+    let (opening, mut batch) = (fragment.opening().unwrap(), tidewater_rules::Batch::default());
+    assert_eq!(opening.collect(fragment.header(), &witness_schedule, &mut batch), Ok(()));
+    assert_eq!((opening.votes.len(), opening.seals().count()), (8, 8));
 }
