@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Duty, Entries, GatewayId, MAX_REPORT_HEADERS, Slot, Transaction};
+use tidewater_rules::{Duty, Entries, GatewayId, MAX_REPORT_HEADERS, Slot};
 
 use super::{
     mirror::Mirror,
@@ -28,6 +28,8 @@ use crate::{
 /// How long the neighbours get before the leader is asked, whose line is the busiest.
 const PATIENCE: Span = Span::from_ms(8);
 const LENDERS: usize = 2;
+/// A piece is tried on this many missing shares, however many a lying leader's outlines leave. The leader supplies the rest.
+const MAX_SEARCHED_SHARES: usize = 1_024;
 const FRAGMENTS_WITH_PARITY: usize = 16;
 /// A piece that came this long before an outline would have been in it, had the leader got it.
 const OFFER_MARGIN: Span = Span::from_ms(3);
@@ -66,7 +68,7 @@ impl Copies {
         if self.by_gateway.get(&stretch.gateway).is_some_and(|pieces| pieces.starts_at(stretch.from)) {
             return;
         }
-        if self.waiting.values().any(|waiting| waiting.needs(stretch)) {
+        if needing(&mut self.waiting, stretch).is_some() {
             self.keep(stretch, piece, None);
         } else {
             self.mirror.set_aside(stretch, piece);
@@ -78,7 +80,7 @@ impl Copies {
         if from < to {
             let pieces = self.by_gateway.entry(gateway).or_default();
             pieces.add(from, to, piece, voucher);
-            if let Some(waiting) = self.waiting.values_mut().find(|waiting| waiting.needs(stretch)) {
+            if let Some(waiting) = needing(&mut self.waiting, stretch) {
                 waiting.gather_copies(stretch, pieces);
             }
             pieces.trim();
@@ -135,9 +137,8 @@ impl Copies {
             let count = waiting.outline.shares.get(place)?.count as usize;
             Some((place, entries.by_ref().take(count).collect()))
         };
-        let mut supplied: BTreeMap<usize, Vec<Transaction>> =
-            places.iter().filter_map(|place| own((*place).into())).collect();
-        waiting.gather(|place, _| supplied.remove(&place));
+        let supplied = places.iter().filter_map(|place| own((*place).into())).collect();
+        waiting.supply(supplied);
     }
 
     pub fn deadline(&self) -> Moment {
@@ -203,6 +204,16 @@ impl Copies {
         });
         complete
     }
+}
+
+/// The oldest outline that a copy of `stretch` would help.
+fn needing(waiting: &mut BTreeMap<u32, Waiting>, stretch: Stretch) -> Option<&mut Waiting> {
+    let mut searched = 0;
+    let is_in_reach = |waiting: &&mut Waiting| {
+        searched += if waiting.has_failed { 0 } else { waiting.lacking.len() };
+        searched <= MAX_SEARCHED_SHARES
+    };
+    waiting.values_mut().take_while(is_in_reach).find(|waiting| waiting.needs(stretch))
 }
 
 fn borrow(ctx: &mut Context, slot: Slot, duty: &Duty, waiting: &Waiting, held: &BTreeMap<GatewayId, Pieces>) {

@@ -1,7 +1,7 @@
 //! The leader's side of outlines: whose copies it relies on, and the shares that a witness lacks.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -12,14 +12,15 @@ use crate::{Delivery, Message, Outline, Share, context::Context, dealing::send_t
 /// The leader carries the bytes of this many gateways at most. That covers the liars, and under heavy loss, when any
 /// gateway's copies can fail, it keeps the leader's line from filling.
 const MAX_CARRIED: usize = MAX_LIARS + 1;
-/// A witness may ask for the shares that it lacks, and then for all if its copies turn out to be false.
+/// A witness may ask for the shares that it lacks, and then for the rest if its copies turn out to be false.
 const MAX_REPLIES: usize = 2;
 
 struct Sent {
     fragment: Arc<Fragment>,
     outline: Arc<Outline>,
-    /// How many replies each witness has had.
-    replies: BTreeMap<GatewayId, usize>,
+    /// How many replies each witness has had, and the places of the shares in them. It gets none twice, so a liar draws no more
+    /// than the fragment.
+    replies: BTreeMap<GatewayId, (usize, BTreeSet<u8>)>,
     /// How many witnesses have lacked each gateway's share.
     lacked: BTreeMap<GatewayId, usize>,
 }
@@ -66,16 +67,15 @@ impl Outliner {
     /// `witness` lacks the shares at these places of an outline.
     pub fn lacking(&mut self, ctx: &mut Context, duty: &Duty, witness: GatewayId, position: Position, places: &[u8]) {
         let Some(sent) = self.recent.iter_mut().rfind(|sent| sent.fragment.id().position == position) else { return };
-        let replies = sent.replies.entry(witness).or_default();
+        let (replies, supplied) = sent.replies.entry(witness).or_default();
         *replies += 1;
         if *replies > MAX_REPLIES {
             return;
         }
         let all: Vec<Transaction> = sent.fragment.entries().transactions().collect();
         let (mut shares, mut entries) = (Vec::new(), Vec::new());
-        for (origin, place) in
-            sent.outline.origins().into_iter().zip(0..=u8::MAX).filter(|(_, place)| places.contains(place))
-        {
+        let origins = sent.outline.origins().into_iter().zip(0..=u8::MAX);
+        for (origin, place) in origins.filter(|(_, place)| places.contains(place) && supplied.insert(*place)) {
             shares.push(place);
             entries.extend(&all[origin.first as usize..][..origin.count as usize]);
             let lacked = sent.lacked.entry(origin.gateway).or_default();

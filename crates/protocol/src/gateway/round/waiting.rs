@@ -1,6 +1,9 @@
 //! An outline at a witness, with the shares of it that have been found so far.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tidewater_rules::{Batch, Entries, MAX_FRAGMENT_BYTES, Transaction};
 
@@ -12,6 +15,8 @@ pub(super) struct Waiting {
     /// The entries of the copied shares, by their places.
     pub found: BTreeMap<usize, Vec<Transaction>>,
     found_bytes: usize,
+    /// The places of those that the leader has supplied, which it does only once.
+    supplied: BTreeSet<usize>,
     /// The places of the others.
     pub lacking: Vec<usize>,
     pub has_borrowed: bool,
@@ -25,6 +30,10 @@ pub(super) struct Waiting {
     is_mended: bool,
 }
 
+fn size(entries: &[Transaction]) -> usize {
+    entries.iter().map(|entry| entry.bytes().len()).sum()
+}
+
 impl Waiting {
     pub fn new(outline: Arc<Outline>, ask_at: Moment) -> Waiting {
         Waiting {
@@ -32,6 +41,7 @@ impl Waiting {
             outline,
             found: BTreeMap::new(),
             found_bytes: 0,
+            supplied: BTreeSet::new(),
             has_borrowed: false,
             ask_at: Some(ask_at),
             has_failed: false,
@@ -40,9 +50,24 @@ impl Waiting {
         }
     }
 
-    /// Starts over, to ask the leader for everything at once.
+    /// Starts over, to ask the leader at once for all that it has not supplied. If that is nothing, what it supplied is false.
     pub fn fail(&mut self, now: Moment) {
-        *self = Waiting { has_failed: true, has_borrowed: true, ..Waiting::new(self.outline.clone(), now) };
+        let fresh = Waiting { has_failed: true, has_borrowed: true, ..Waiting::new(self.outline.clone(), now) };
+        let Waiting { mut found, supplied, .. } = std::mem::replace(self, fresh);
+        if supplied.len() < found.len() {
+            self.gather(|place, _| found.remove(&place).filter(|_| supplied.contains(&place)));
+        }
+    }
+
+    /// Takes the leader's entries for the shares at these places.
+    pub fn supply(&mut self, mut shares: BTreeMap<usize, Vec<Transaction>>) {
+        // A copy that has come meanwhile may be false, so it gives way.
+        for (place, copy) in self.found.extract_if(.., |place, _| shares.contains_key(place)) {
+            self.found_bytes -= size(&copy);
+            self.lacking.push(place);
+        }
+        self.supplied.extend(self.lacking.iter().filter(|place| shares.contains_key(place)));
+        self.gather(|place, _| shares.remove(&place));
     }
 
     pub fn lacking_shares(&self) -> impl Iterator<Item = &Share> {
@@ -61,7 +86,7 @@ impl Waiting {
             let Some(entries) = has_room.then(|| find(*place, &self.outline.shares[*place])).flatten() else {
                 return true;
             };
-            self.found_bytes += entries.iter().map(|entry| entry.bytes().len()).sum::<usize>();
+            self.found_bytes += size(&entries);
             self.found.insert(*place, entries);
             false
         });

@@ -113,3 +113,64 @@ fn a_user_whose_transactions_collide_cannot_part_a_leader_from_its_witnesses() {
     // Among 300 ids, some begin with the same byte.
     assert!(matches!(ordered_with_keys_of(1), (1..=256, true)));
 }
+
+/// A liar that asks for everything then draws no more than a witness that has no copies.
+#[test]
+fn a_witness_is_supplied_no_share_twice() {
+    let mut rig = Rig::voting();
+    let (fragment, outline) = outlined(&rig, &rig.transactions(3, 10));
+    let (duty, witness, position) =
+        (rig.base.ctx.duty(Slot(1)).unwrap(), other_witness(&rig, 1), fragment.id().position);
+    let mut leader =
+        Leader::new(&mut rig.base, Slot(1), duty, fragment.header().header, closing_of(&fragment), 16 * MS);
+    leader.outliner.send(&mut rig.base.ctx, &duty, &fragment, outline.shares.clone());
+    for places in [&[1][..], &[0, 1, 2], &[0, 1, 2]] {
+        leader.outliner.lacking(&mut rig.base.ctx, &duty, witness, position, places);
+    }
+    let supplied = |sent| if let Message::Supply { shares, .. } = sent { Some(shares) } else { None };
+    assert_eq!(Vec::from_iter(rig.sent().filter_map(supplied)), [vec![1], vec![0, 2]]);
+}
+
+fn closing_of(fragment: &Fragment) -> Opening {
+    Opening { votes: Vec::new(), basis: Basis::Closing(fragment.header().header) }
+}
+
+/// The false copy passes its checksum, as one that the gateway has searched for would.
+#[test]
+fn a_witness_with_a_false_copy_keeps_what_the_leader_has_supplied() {
+    let mut rig = Rig::voting();
+    let all = rig.transactions(3, 10);
+    let (fragment, mut outline) = outlined(&rig, &all[..2]);
+    Arc::make_mut(&mut outline).shares[0].checksum = crate::outline::checksum(fragment.header(), &all[2..]);
+    rig.hear(SOURCE, copy(0, &all[2], None));
+    rig.hear(rig.leader, Message::Outline(outline));
+    for place in [1, 0] {
+        rig.base.ctx.now += 100 * MS;
+        assert_eq!(filled(&mut rig), []);
+        let asked = |sent| if let Message::Lacking { shares, .. } = sent { Some(shares) } else { None };
+        assert_eq!(Vec::from_iter(rig.sent().filter_map(asked)), [vec![place]]);
+        let (position, entries) = (fragment.id().position, entries(&all[usize::from(place)]));
+        rig.hear(rig.leader, Message::Supply { position, shares: vec![place], entries });
+    }
+    assert_eq!(filled(&mut rig), [fragment.id()]);
+}
+
+/// Each of a lender's 256 pieces would otherwise be tried on 128 outlines of 256 shares.
+#[test]
+fn a_lent_piece_is_tried_on_a_bounded_number_of_missing_shares() {
+    for (outlines_before, kept) in [(3, 1), (4, 0)] {
+        let mut rig = Rig::voting();
+        let all = rig.transactions(1, 10);
+        let wanted = outlined(&rig, &all).1;
+        for sequence in 0..=outlines_before {
+            let mut outline = Outline::clone(&wanted);
+            outline.header.header.sequence = sequence;
+            if sequence < outlines_before {
+                outline.shares = vec![Share { gateway: SOURCE + 1, ..wanted.shares[0].clone() }; 256];
+            }
+            rig.hear(rig.leader, Message::Outline(Arc::new(outline)));
+        }
+        rig.hear(other_witness(&rig, 1), Message::Lend { slot: Slot(1), pieces: vec![(stretch(0), entries(&all[0]))] });
+        assert_eq!(lent(&mut rig, stretch(0)), kept);
+    }
+}
