@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{Entries, GatewayId, Position, Transaction};
+use tidewater_rules::{Entries, GatewayId, Position, Slot, Transaction};
 
 use super::{Outbox, State, Stream};
 use crate::{Client, Delivery, Message, Moment, Span, chain::Chain, context::Context, message::APPEAL_BYTES};
@@ -36,6 +36,8 @@ struct Suspicion {
 #[derive(Default)]
 pub(super) struct Appeals {
     suspicion: Option<Suspicion>,
+    /// The last slot whose leader has passed one over. To give way on an appeal does not clear it.
+    censored: Option<Slot>,
     /// When this gateway may next appeal, and when it next heeds each of the others.
     next_at: Moment,
     heeds_at: BTreeMap<GatewayId, Moment>,
@@ -79,7 +81,8 @@ impl Outbox {
                 ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, Message::Appeal { slot, entries });
             }
         }
-        overdue.is_some()
+        self.appeals.censored = overdue.map(|_| slot).or(self.appeals.censored);
+        self.appeals.censored == Some(slot)
     }
 
     /// An appeal's worth of its own clients' transactions that wait below offset `end`, in order.

@@ -40,6 +40,8 @@ fn a_leader_that_passes_over_transactions_is_appealed_against_and_given_up() {
     assert_eq!(watch(&mut rig, 20), (false, 0));
     assert_eq!(watch(&mut rig, 100), (true, 2));
     save(&mut rig, &all[..2]);
+    assert_eq!(watch(&mut rig, 1_000), (true, 0), "a leader that gives way is still given up on");
+    rig.gateway.outbox.follow_slot(Slot(2));
     assert_eq!(watch(&mut rig, 1_000), (false, 0));
 }
 
