@@ -24,6 +24,8 @@ pub(crate) struct Line {
     pub limit_bytes_per_s: Option<u64>,
     /// See [`crate::Input::Unrelayed`].
     pub unrelayed_bytes: usize,
+    /// Takeover has followed takeover. The line may be too slow though it has not shown that, or the processors may be.
+    pub is_in_doubt: bool,
     /// When the copies sent so far will be within their share.
     paid_at: Moment,
     /// No piece is copied until then.
@@ -39,12 +41,13 @@ impl Line {
     /// The limit loosens because the line is not full, and a narrow one is not full because it sends no copies. So the rate
     /// counts for as long as it is known.
     pub fn is_narrow(&self) -> bool {
-        self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).any(|rate| rate < NARROW_BYTES_PER_S)
+        self.is_in_doubt
+            || self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).any(|rate| rate < NARROW_BYTES_PER_S)
     }
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.
     pub fn affords_copies(&mut self, now: Moment, bytes: usize) -> bool {
-        let is_affordable = self.paid_after(now, bytes) <= now + BURST;
+        let is_affordable = !self.is_in_doubt && self.paid_after(now, bytes) <= now + BURST;
         if is_affordable {
             self.spend(now, bytes);
         }

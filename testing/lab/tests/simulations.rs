@@ -211,3 +211,19 @@ fn a_censor_loses_its_turn_within_half_a_second() {
     assert_eq!((&report["takeovers"], &report["needless_takeovers"]), (&json!(1), &json!(0)));
     assert!(report["saved_ms"]["max"].as_f64().unwrap() <= 500.0, "{}", report["saved_ms"]);
 }
+
+/// The gateways that come back have forgotten how slow their lines are.
+#[test]
+fn takeovers_on_slow_lines_get_through_after_most_gateways_have_restarted() {
+    let faults = "fault=[
+        { at_s = 0, target = 'gateways', count = 14, action = 'throttle', for_s = 14 },
+        { at_s = 2, offset_ms = 1960, target = 'leader', action = 'power-loss', for_s = 1 },
+        { at_s = 2, offset_ms = 1980, target = 'witnesses', count = 10, action = 'power-loss', for_s = 0.5 },
+    ]";
+    let cluster = "cluster={ gateways = 14, followers = 0 }";
+    let network =
+        "network={ zone_rtt_ms = 14, jitter_ms = 4, loss_percent = 3, throttle_mbit_s = 4, throttle_queue_ms = 20 }";
+    let settings = [faults, cluster, network, "rate=[[0, 6750]]", "duration_s=14", "warmup_s=1"];
+    let report: Value = serde_json::from_str(&report_text(&settings, 2)).unwrap();
+    assert!(report["longest_gap_ms"].as_f64().is_some_and(|ms| ms < 6_000.0), "{}", report["longest_gap_ms"]);
+}

@@ -93,6 +93,10 @@ impl Credit {
         }
     }
 
+    pub fn close_to(&mut self, bytes: usize) {
+        self.bytes = self.bytes.min(bytes);
+    }
+
     pub fn uncongested_bytes(&self) -> usize {
         self.bytes.max(self.terms.idle_bytes)
     }

@@ -24,6 +24,7 @@ const ATTEMPT: Span = Span::from_ms(125);
 const GRACE: Span = Span::from_ms(600);
 /// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
 const MAX_BACKOFF: u32 = 4;
+const STRUGGLING_BACKOFF: u32 = 2;
 /// A gateway that has not run for this long may have unread news, and listens for `WAKING` before it blames the leader.
 const DOZE: Span = Span::from_ms(75);
 const WAKING: Span = Span::from_ms(30);
@@ -147,12 +148,19 @@ impl Detector {
         ATTEMPT.doubled(self.backoff)
     }
 
+    /// Whether takeover has followed takeover, with no clean handoff between.
+    pub fn is_struggling(&self) -> bool {
+        self.backoff >= STRUGGLING_BACKOFF
+    }
+
     fn stall_limit(&self) -> Span {
         self.patience() + GRACE
     }
 
     fn silent_at(&self) -> Moment {
-        (self.alive_at + self.silences.limit()).max(self.woke_at + WAKING)
+        // Leaders that fall silent one after another are more likely starved than dead.
+        let least = if self.is_struggling() { self.patience() / 2 } else { Span::ZERO };
+        (self.alive_at + self.silences.limit().max(least)).max(self.woke_at + WAKING)
     }
 
     /// When to look again, unless something more is heard.

@@ -105,6 +105,7 @@ impl Pacemaker {
         }
         self.announce(base, roster, voter, wishes, &health);
         self.vote(base, roster, voter, wishes.wish);
+        base.ctx.line.is_in_doubt = self.detector.is_struggling();
     }
 
     /// Tells the operator of its own turns that the log has just passed over or cut short.

@@ -45,7 +45,7 @@ fn an_oversized_piece_does_not_stop_a_leaders_batching() {
 /// Two gateways appeal. Distance makes transactions wait long enough to be suspected.
 #[test]
 fn false_appeals_depose_no_leader() {
-    for delay_us in [2_000, 40_000] {
+    for delay_us in [2_000, 80_000] {
         let plan = |seed| Plan { delay_us, bursts_per_s: 100, ..short(seed, 12) };
         let outcomes = each_seed(3, |seed| plan(seed).with(3_000, Gateways(2), Lie(L::FalseAppeals), Some(6_000)));
         let counts = ["runs with nuisances alone", "takeover"].map(|path| count(&outcomes, path));

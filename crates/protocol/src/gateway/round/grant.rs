@@ -27,6 +27,7 @@ const MAX_BYTES: usize = 6 << 20;
 const CATCH_UP_BYTES: usize = 128 << 10;
 /// A slot begins with what the log takes in a tenth of a second, and with this at least.
 const LEAST_FIRST_BYTES: usize = 1 << 20;
+const SMALL_FIRST_BYTES: usize = 8 << 10;
 /// A gateway says that it is behind once it has lacked a saved fragment for this much longer than two trips.
 const LATE: Span = Span::from_ms(200);
 const REPORT_EVERY: Span = Span::from_ms(40);
@@ -49,6 +50,16 @@ impl Grant {
             max_bytes: MAX_BYTES,
         };
         Grant { credit: Credit::new(terms), behind_at: BTreeMap::new() }
+    }
+
+    /// The first window would take a slow line for seconds, and the leader's signs of life would drown in it.
+    pub fn start_small(&mut self) {
+        self.credit.close_to(SMALL_FIRST_BYTES);
+    }
+
+    /// How long the quickest fragments of the slot took to be saved, which is their distance.
+    pub fn base_trip(&self) -> Span {
+        self.credit.base_trip()
     }
 
     /// A fragment that was signed at `signed_at` is saved. `unsaved_bytes` include it.

@@ -49,7 +49,7 @@ const THIN_BYTES: usize = 4 * 1024;
 const MAX_UNSAVED_FRAGMENTS: usize = MAX_REPORT_HEADERS / 2;
 /// With this much saved but not final, only empty fragments are signed. It bounds every node's memory.
 const MAX_UNFINAL_BYTES: usize = 192 << 20;
-/// For this long before the end, the next leader and its witnesses get each fragment without waiting for the relay.
+/// For at least this long before the end, the next leader and its witnesses get each fragment without waiting for the relay.
 pub(in crate::gateway) const SUCCESSOR_LEAD_MS: u64 = 120;
 /// How much of the log before a takeover is sent to the witnesses. They have mostly fetched it by then, and a
 /// copy of more for each would overflow the link.
@@ -80,8 +80,8 @@ pub(in crate::gateway) struct Leader {
     tip: Header,
     /// Goes into the first fragment.
     opening: Option<Opening>,
-    /// The takeover before its own saved nothing. Each that fails adds its fragments to the tail that the next must fetch, so
-    /// this one signs only an empty opening until that is saved.
+    /// Takeovers have been failing. Each adds its fragments to the tail that the next must fetch, and they crowd out its opening
+    /// on a slow line. So this one signs only an empty opening until that is saved.
     is_wary: bool,
     /// The armed slot that it hands over to, and since when it knows of one.
     successor: Option<(Slot, Moment)>,
@@ -132,7 +132,7 @@ impl Leader {
             outliner: Outliner::default(),
             tip: parent,
             opening: Some(opening),
-            is_wary: is_takeover && parent.slot > chain.running(),
+            is_wary: is_takeover && (parent.slot > chain.running() || ctx.line.is_in_doubt),
             successor: None,
             unsaved: VecDeque::new(),
             save_time,
@@ -197,6 +197,9 @@ impl Leader {
             unsaved_bytes -= done.fragment.size();
         }
         self.next_cut = Moment::NEVER;
+        if self.opening.is_some() && ctx.line.is_in_doubt {
+            grant.start_small();
+        }
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
         let room = grant.bytes(ctx, self.slot, longest_wait).saturating_sub(unsaved_bytes);
         self.is_wary &= saved.slot < self.slot;
@@ -220,10 +223,13 @@ impl Leader {
             return;
         }
         let mut to = self.duty.witnesses.to_vec();
-        if left_ms <= SUCCESSOR_LEAD_MS {
+        // The relay brings a fragment only once it is saved, and takes a leg more than the closing does.
+        let relay_lag = if ctx.line.is_narrow() { Span::ZERO } else { 3 * grant.base_trip() / 2 + BEAT };
+        let is_ending = left_ms <= SUCCESSOR_LEAD_MS.max(relay_lag / MS);
+        if is_ending {
             self.handing_over_at = ctx.now;
         }
-        let next = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| left_ms <= SUCCESSOR_LEAD_MS);
+        let next = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| is_ending);
         to.extend(next.map(|next| next.leader).filter(|id| *id != self.duty.leader));
         if self.opening.is_some() && intake.has_copies() {
             // An opening goes whole, so the pieces that the witnesses have follow it in an outline.
@@ -313,7 +319,9 @@ impl Leader {
     /// Repeats the newest fragment to the witnesses whose receipt is overdue. They fetch what they lack below it.
     pub fn resend(&mut self, ctx: &mut Context, receipts: &Tally) {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
-        if ctx.since(oldest.signed_at.max(self.resent_at)) > 2 * self.save_time + BEAT {
+        // On a narrow line, repeats at a steady pace would keep the first copies from arriving.
+        let backoff = if ctx.line.is_narrow() { ctx.since(oldest.signed_at) / 2 } else { Span::ZERO };
+        if ctx.since(oldest.signed_at.max(self.resent_at)) > (2 * self.save_time + BEAT).max(backoff) {
             self.resent_at = ctx.now;
             let overdue = self.duty.witnesses.into_iter().filter(|id| !receipts.has_vote(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());

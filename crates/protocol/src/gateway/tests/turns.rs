@@ -241,3 +241,16 @@ fn a_coming_leader_gets_little_of_a_backlog_until_its_slot_runs() {
     });
     assert!((30..100).contains(&coming) && coming + running == 200, "{coming}, then {running}");
 }
+
+/// Starved leaders are all silent for longer than any that has spoken again, so only the takeovers themselves can show it.
+#[test]
+fn the_patience_with_silence_grows_while_takeover_follows_takeover() {
+    for (takeovers, silent_ms, is_given_up) in [(1, 100, true), (4, 900, false), (4, 1_100, true)] {
+        let mut rig = Rig::starting();
+        rig.live(START_MS..2_105, |_, said| said, |_| true);
+        for slot in Slot(2).until(Slot(2 + takeovers)) {
+            rig.gateway.pacemaker.detector.begin_attempt(&rig.base.ctx, slot);
+        }
+        assert_eq!(gives_up(&rig.live(2_105..2_105 + silent_ms, |_, said| said, |_| false)), is_given_up);
+    }
+}
