@@ -10,7 +10,7 @@
 2. The new leader put 66 KB and more behind its opening of 12 KB, and repeated the newest fragment to every witness several times a second. One to four witnesses got the opening in time.
 3. With those two mended, openings were saved and leaders were deposed as silent. Their first window of 1 MiB drowned their signs of life, and the patience with silence never grew past 320 ms.
 
-**Fix.** Two attempts with no clean handoff between them put the line in doubt, whatever was measured. Gateways then send no copies and forward only to a running leader. A leader signs only its opening until that is saved,
+**Fix.** Two attempts with no clean handoff between them put the line in doubt, whatever was measured. Gateways then send no copies and forward nothing to a takeover's leader until it runs. It signs only its opening until that is saved,
 starts its window at 8 KiB, deals, and repeats at growing intervals. The patience with silence grows with that for attempts, to 1 s.
 
 ## What was tried
@@ -24,6 +24,8 @@ These are the longest gaps in seconds, in a 16 s cut of the scenario in `simulat
 | and nothing for a coming leader | 2.5, 3.1 | 11.9, 8.5 |
 | and dealing, growing repeats, and slower and smaller fetches | 3.2, 2.4 | 4.7, 5.3 |
 | Without the change to fetches, with the small window and the patience: the fix | 2.6, 2.2 | 3.1, 2.8 |
+
+At first the small window and the holding back applied to clean handoffs too. A new chain can begin with two attempts, and the calm chain's test then had a p99 of 103 ms.
 
 **Longer attempts were the old guess, and were not built.** The opening needs a quarter of a second of such a line, and an attempt already has 2.6 s. Only the successor can say that its bytes are still leaving,
 so longer attempts would go to [liars](bug-e21-liars-in-a-row.md) too.

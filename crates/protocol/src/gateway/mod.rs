@@ -389,7 +389,9 @@ impl Gateway {
         let left_ms = self.roster.left_ms(&base.ctx, running);
         let ending = left_ms <= DOUBLE_FORWARD_MS || self.roster.leader_declines(&base.ctx, running);
         let leaving = closed || left_ms <= DOUBLE_FORWARD_MS / 2;
-        let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending));
+        // On a line in doubt, a takeover's votes and opening must not wait behind what its leader may never order.
+        let holds_back = base.ctx.line.is_in_doubt && voter.votes.sealed > running;
+        let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
         self.outbox.forward(&mut base.ctx, (!base.chain.best.header.closing).then_some(running), next, leaving);
 
         for (slot, round) in self.rounds.iter_mut() {

@@ -63,8 +63,6 @@ impl Outbox {
     /// Sends what is new to the leaders of `running` and of `next`, and asks the running one about what it has not taken.
     /// Unless that one is `leaving`, it will order most of what goes to both, so the next one's witnesses need no copy.
     pub fn forward(&mut self, ctx: &mut Context, running: Option<Slot>, next: Option<Slot>, leaving: bool) {
-        // On a line in doubt, the votes and the opening must not wait behind what no leader may ever order.
-        let next = next.filter(|_| !ctx.line.is_in_doubt);
         self.streams.retain(|slot, _| [running, next].contains(&Some(*slot)));
         if self.streams.values().any(|stream| stream.probes > MAX_PROBES) {
             self.start_streams_again();

@@ -197,7 +197,7 @@ impl Leader {
             unsaved_bytes -= done.fragment.size();
         }
         self.next_cut = Moment::NEVER;
-        if self.opening.is_some() && ctx.line.is_in_doubt {
+        if self.is_wary && ctx.line.is_in_doubt {
             grant.start_small();
         }
         let longest_wait = self.unsaved.front().map_or(Span::ZERO, |oldest| ctx.since(oldest.signed_at));
