@@ -24,7 +24,6 @@ const ATTEMPT: Span = Span::from_ms(125);
 const GRACE: Span = Span::from_ms(600);
 /// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
 const MAX_BACKOFF: u32 = 4;
-const STRUGGLING_BACKOFF: u32 = 2;
 /// A gateway that has not run for this long may have unread news, and listens for `WAKING` before it blames the leader.
 const DOZE: Span = Span::from_ms(75);
 const WAKING: Span = Span::from_ms(30);
@@ -92,6 +91,9 @@ pub(super) struct Detector {
     alive_at: Moment,
     silences: Silences,
     backoff: u32,
+    /// It has sealed for a takeover since the last clean handoff.
+    has_attempted: bool,
+    is_struggling: bool,
     attempt: Option<Attempt>,
     /// It has given up on this slot's takeover too.
     passed: Slot,
@@ -115,7 +117,8 @@ impl Detector {
     pub fn observe(&mut self, ctx: &Context, chain: &Chain) {
         if chain.running() != self.running {
             if self.attempt.take().is_none() {
-                self.backoff /= 2;
+                (self.backoff, self.has_attempted) = (self.backoff / 2, false);
+                self.is_struggling &= self.backoff > 1;
             }
             (self.running, self.running_since) = (chain.running(), ctx.now);
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
@@ -148,9 +151,9 @@ impl Detector {
         ATTEMPT.doubled(self.backoff)
     }
 
-    /// Whether takeover has followed takeover, with no clean handoff between.
+    /// Whether takeover has followed takeover, with no clean handoff between. It ends as those bring the backoff down.
     pub fn is_struggling(&self) -> bool {
-        self.backoff >= STRUGGLING_BACKOFF
+        self.is_struggling
     }
 
     fn stall_limit(&self) -> Span {
@@ -203,6 +206,7 @@ impl Detector {
     pub fn begin_attempt(&mut self, ctx: &Context, slot: Slot) {
         if self.attempt.is_none_or(|attempt| attempt.slot < slot) {
             self.attempt = Some(Attempt { slot, since: ctx.now });
+            self.is_struggling |= std::mem::replace(&mut self.has_attempted, true);
             self.backoff = (self.backoff + 1).min(MAX_BACKOFF);
         }
     }
