@@ -51,7 +51,7 @@ At first a witness kept every slot up to the last that it had witnessed. A liar 
 But step 1 needs only slot H, since no walk that uses the seal looks lower. So a witness now keeps only the slot that it names, and for earlier ones it merely does not count among the R.
 We dropped the idea of asking for the signed header as proof: a liar has one for every slot whose opening reached it.
 
-`two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name` arms 1,536 slots beside two such liars. No whole run is that long.
+`two_witnesses_that_claim_receipts_keep_only_the_slots_that_they_name` arms 1,536 slots beside two such liars, and was seen to fail without this. No whole run is that long.
 
 ## What is left
 

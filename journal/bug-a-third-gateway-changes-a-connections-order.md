@@ -25,4 +25,4 @@ An application that needs its order against liars has the nonce, which the sende
 
 ## Test
 
-`sim::a_lying_gateway_cannot_change_the_order_of_another_ones_connection` is expected to fail: 21 transactions overtake in its 24 runs. In campaigns the oracle counts such an overtaking only if a gateway forwarded that very transaction while it was lying. Any other is still a violation.
+`sim::a_lying_gateway_cannot_change_the_order_of_another_ones_connection` is expected to fail: 21 transactions overtook in its first 24 runs. Since the changes to [appeals](bug-e32-censor-that-gives-way.md) and failing takeovers none does there, so it has 50 runs, in which 7 do. In campaigns the oracle counts such an overtaking only if a gateway forwarded that very transaction while it was lying. Any other is still a violation.

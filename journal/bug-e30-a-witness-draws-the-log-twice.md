@@ -12,4 +12,4 @@ The third item, a past leader that crowds out the running one's outlines, was go
 
 **Cost.** A witness that lacks over 1,024 shares gets the newest from the leader, not from its neighbours.
 
-**Tests.** `a_witness_is_supplied_no_share_twice`, `a_witness_with_a_false_copy_keeps_what_the_leader_has_supplied` and `a_lent_piece_is_tried_on_a_bounded_number_of_missing_shares`.
+**Tests.** `a_witness_is_supplied_no_share_twice`, `a_witness_with_a_false_copy_keeps_what_the_leader_has_supplied` and `a_lent_piece_is_tried_on_a_bounded_number_of_missing_shares`. All were seen to fail without the fix.

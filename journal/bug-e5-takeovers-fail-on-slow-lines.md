@@ -39,4 +39,4 @@ After two takeovers in a row, the first transactions wait about two trips more, 
 ## Tests
 
 - `takeovers_on_slow_lines_get_through_after_most_gateways_have_restarted` plays the cut at 4 Mbit/s.
-- `the_patience_with_silence_grows_while_takeover_follows_takeover`.
+- `the_patience_with_silence_grows_while_takeover_follows_takeover`, which was seen to fail without the fix.

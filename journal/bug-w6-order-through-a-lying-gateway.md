@@ -9,3 +9,5 @@ Only an order that the user signs could bind a liar. The nonce is no such order:
 something else, since one lost transaction would then block all later ones.
 
 A user who cannot trust its gateway sends the second transaction once the first is saved.
+
+An honest gateway's connection can also be reordered by [a third gateway](bug-a-third-gateway-changes-a-connections-order.md), for the same reason.

@@ -86,7 +86,7 @@ fn a_flood_of_empty_fragments_is_not_kept_for_a_slot_to_come_and_only_in_part_fo
 #[test]
 #[should_panic = "a third gateway changed the order"]
 fn a_lying_gateway_cannot_change_the_order_of_another_ones_connection() {
-    let outcomes = each_seed(24, |seed| {
+    let outcomes = each_seed(50, |seed| {
         let plan = Plan { payload_bytes: 400, ..short(seed, 10) };
         plan.with(2_100, Gateways(2), Lie(L::Wild), Some(4_000)).with(2_100, Leader, SmallMtu, Some(4_000))
     });
