@@ -16,7 +16,7 @@ since the slow disk may be another's.
 
 **Cost.** A second term begins after 1 s rather than 0.5 to 0.9 s. After many terms in a row that failed for any reason, the next may be up to a minute away. No format or message changes.
 
-**Disks that are all slow unseated their leader.** That was a suspicion at first. With `MODE=all SYNC_MS=4000` and `--control`, the term rose to 8 in 75 s, and no block came. A block takes several syncs to apply, and a replica that had applied nothing for 4 s
+**Disks that are all slow unseated their leader.** That was a suspicion at first. With `MODE=all SYNC_MS=4000` and `--control`, the term rose to 8 in 75 s, and no block came. In a longer run it rose to 15, and nothing settled in 240 s. A block takes several syncs to apply, and a replica that had applied nothing for 4 s
 took its disk for hung and gave up the lead. A longer limit would only move the stop, since no replica can tell a hung disk from a slow one. But it can tell whether another does better. So replicas tell each other the last entry that they have applied, and one gives
 way only after another has been ahead for 4 s. It still says that it is not ready. The call for an append may take a minute, like that for a vote, where it had 3 s.
 

@@ -121,7 +121,7 @@ impl Context {
 
     /// Gateways in one zone are taken to be near each other. That only ever bears on speed.
     pub fn share_a_zone(&self, one: GatewayId, other: GatewayId) -> bool {
-        let zone = |id: GatewayId| self.schedule.member(id).map(|member| &member.zone);
+        let zone = |id: GatewayId| self.schedule.member(id).map(|member| member.whole_zone());
         zone(one) == zone(other)
     }
 
