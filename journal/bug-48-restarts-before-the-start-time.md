@@ -9,10 +9,17 @@
 **Fix.** Until then the chain's lead over the clock counts as a head start, as after wrong clocks, so the 16 count from the running slot. From the genesis time on the leader keeps the log until the clock has caught up.
 The report suggested taking nothing before that time, but the manual promises saving.
 
-**What is left.** The ledger publishes nothing before the genesis time, so the first schedule's 182 slots are all there is. That is about a hundred restarts. `waiting_for` then names the ledger's schedule.
+**The rest.** An independent test, which a model ran, then used up the first schedule with about 90 restarts, since the ledger sealed no block before the genesis time. The leader of slot 0 posts batches all that while, so the inbox knows
+how far the chain has come. When that is within half a lookahead of the schedule's end, the ledger seals a block early, by the appended command `SealAhead`, and counts the lookahead from the chain.
+Replicas and clients do not take that block for overdue until after the genesis time.
+
+**What is left.** While the leader of slot 0 is down nobody posts, so restarts can still use the schedule up. `waiting_for` then names the ledger's schedule.
 
 **Cost.** The first leader after the genesis time keeps the log for 2 s for each slot used up.
 
 **Test.** `restarts_before_the_genesis_time_do_not_stop_saving` in the simulator. It was seen to fail without the fix.
 
 `cases/restarts-before-the-start-time-stop-saving` saves after each of 24 restarts, with or without `--control`.
+
+`before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain` is the inbox's test of the command, and does not build without it. With a lookahead of 24 slots, `cases/restarts-before-the-start-time-use-up-the-schedule`
+stopped saving after 15 restarts before the fix. With it, it saved after each of 35, and all replicas stayed ready. The case as written was still saving in slot 213, past the first schedule's end, when this was recorded.

@@ -7,7 +7,7 @@
 **How it showed.** A power cut sets `synced` back, and the records of the last sync are then damaged. Recovery takes them for a torn write, and the gateway denies a vote.
 
 **Fix, in part.** A torn write leaves whole sectors wrong. A frame that is one bit from whole is therefore damage, and the node treats its votes as unknown. A torn frame passes for such a one about once in 2^32 divided by its bits,
-which only costs those votes. `a_flipped_bit_in_the_last_sync_is_not_taken_for_a_torn_write` shows it.
+which only costs those votes. `a_flipped_bit_in_the_last_sync_is_not_taken_for_a_torn_write` was seen to fail without it.
 
 **Open.** A lost or garbled sector in that place still goes unnoticed: `a_lost_sector_of_the_last_sync_is_not_taken_for_a_torn_write` is expected to fail. The gateway then counts as one of a slot's two liars, unless a peer has a certificate with that vote.
 

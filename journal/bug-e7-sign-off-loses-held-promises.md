@@ -28,7 +28,7 @@
 ## Tests
 
 - `cases/sign-off-of-witnesses-that-the-ledger-hears` is the first case with the manual's command. It lost its promise before the fix, and keeps it.
-- The simulator's `a_sign_off_keeps_what_a_witness_in_reach_holds_though_the_next_leader_lacks_its_seal`.
+- The simulator's `a_sign_off_keeps_what_a_witness_in_reach_holds_though_the_next_leader_lacks_its_seal` was seen to fail without the refusal. No test has a leader that hides the seal on purpose, and only the case covers the command.
 - The new message shifts the simulator's draws. `a_third_lying_witness_can_lose_a_saved_fragment_and_the_run_says_so` then found 9 losses in 48 seeds, so it looks for its 12 in 96.
 - That shift also showed a fault in `a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds`. Gateways that had not signed gave receipts in a slot that a quorum had signed off, and a later takeover adopted it.
   Enough of them could have saved there, unheard by any takeover. A witness therefore refuses an opening whose seals sign its own slot off.

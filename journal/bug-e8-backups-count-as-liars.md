@@ -46,4 +46,5 @@ Several gateways that crashed and were then copied can need `vouch` or a sign-of
 
 - `two_holders_that_come_back_on_old_disks_during_a_takeover_lose_nothing` demanded takeovers on old disks' seals, and its disks are refuted. It keeps that plan, and makes the demand of disks that are 3 ms old.
 
-The case lost its promise before the fix. With it the chain waits and names a slot, and with `MOVE=1` it goes on by itself. 250 new seeds of each of the simulator's three mixes passed.
+The case lost its promise before the fix. With it the chain waits and names a slot, and with `MOVE=1` it goes on by itself. The store's and the simulator's tests of backups were seen to fail with the signs switched off.
+The audit's scenario had no violation with seed 5009, at 500 transactions a second on a busy machine: nobody was slashed, and saving resumed 1.6 s after a sign-off. That lost 40 saved promises, which no disk held any more, and charged their witnesses. 250 new seeds of each of the simulator's three mixes passed.

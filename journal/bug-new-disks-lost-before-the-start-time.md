@@ -9,7 +9,7 @@
 **Fix.** Before the genesis time no gateway wishes for the schedule's last 18 slots, or for an eighth of a shorter lookahead. The bound lies below those, and the chain goes on in them at once.
 A lower bound would be a guess, since the ledger may have been down all the while.
 
-**Cost.** About nine fewer restarts fit in before the genesis time. The chain still runs about five minutes ahead of the clock afterwards, with one leader until that fails or the time catches up.
+**Cost.** The chain still runs about five minutes ahead of the clock afterwards, with one leader until that fails or the time catches up.
 
-**Tests.** `before_the_genesis_time_only_the_schedule_bounds_forgotten_votes` also demands slots to go on in. `cases/sign-off-after-disks-lost-before-the-start-time-stops-saving` saves within a second of the sign-off,
+**Tests.** `before_the_genesis_time_only_the_schedule_bounds_forgotten_votes` also demands slots to go on in, and was seen to fail without them. `cases/sign-off-after-disks-lost-before-the-start-time-stops-saving` saves within a second of the sign-off,
 and in `cases/honest-gateways-slashed-after-a-sign-off-ahead-of-the-clock` nobody is slashed.

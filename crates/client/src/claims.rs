@@ -28,7 +28,8 @@ const MAX_SENT_LINKS: usize = 1_000;
 impl Client {
     /// Whether, by this machine's clock, a later block should exist. Its node may have hidden that one.
     pub fn is_stale(&self, block: &Block) -> bool {
-        unix_ms().saturating_sub(block.time_ms) > self.verifier().genesis().block_ms + LATENESS_MS
+        let genesis = self.verifier().genesis();
+        unix_ms().saturating_sub(block.time_ms.max(genesis.time_ms)) > genesis.block_ms + LATENESS_MS
     }
 
     /// The first answer whose block is not stale, or else the newest of all. None is older than an earlier answer.

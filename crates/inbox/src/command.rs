@@ -49,6 +49,10 @@ pub enum Command {
     Seal {
         entropy: Hash,
     },
+    /// [`Command::Seal`] before the genesis time, for a chain whose restarts have used up much of the schedule.
+    SealAhead {
+        entropy: Hash,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -62,11 +62,12 @@ impl Sealer {
     }
 }
 
-/// Publishes epochs until the schedule reaches the lookahead from the time of `block`.
+/// Publishes epochs until the schedule reaches the lookahead from slot `reached`.
 pub(crate) fn extend(
     schedule: &mut Schedule,
     registry: &mut Registry,
     block: &Progress,
+    reached: Slot,
     entropy: Hash,
     sealer: Sealer,
 ) -> Vec<Epoch> {
@@ -74,7 +75,7 @@ pub(crate) fn extend(
     let (now, settled) = (block.now, *block.slots.end());
     let log_moves = sealer.note_block(schedule, registry, block);
     let mut published = Vec::new();
-    while schedule.end_slot() <= now + lookahead || is_dead_end(schedule, registry, now) {
+    while schedule.end_slot() <= reached + lookahead || is_dead_end(schedule, registry, now) {
         let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");
         let (number, first_slot) = (last.number + 1, last.end_slot);
         let (end_slot, ids) = if first_slot + usual <= now {

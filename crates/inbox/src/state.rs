@@ -75,6 +75,10 @@ impl State {
     pub fn apply(&mut self, command: Command, time_ms: u64) -> Result<Outcome, Rejection> {
         match command {
             Command::Seal { entropy } => self.seal_if_due(entropy, time_ms, Sealer::Current),
+            Command::SealAhead { entropy } => {
+                ensure(self.block_due_ahead(time_ms), Rejection::NotDue)?;
+                Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, self.inbox.tip.slot))))
+            }
             Command::SealWithoutDates { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutDates),
             Command::SealWithoutTrialDraw { entropy } => self.seal_if_due(entropy, time_ms, Sealer::WithoutTrialDraw),
             Command::SealOfFirstRelease { entropy } => self.seal_if_due(entropy, time_ms, Sealer::FirstRelease),
@@ -199,14 +203,15 @@ impl State {
 
     fn seal_if_due(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Result<Outcome, Rejection> {
         ensure(self.block_due(time_ms), Rejection::NotDue)?;
-        Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, sealer))))
+        Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, sealer, self.genesis().slot_at(time_ms)))))
     }
 
-    fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer) -> Sealed {
+    /// The schedule's lookahead counts from `reached`.
+    fn seal(&mut self, entropy: Hash, time_ms: u64, sealer: Sealer, reached: Slot) -> Sealed {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
         let slots = self.block().map_or(Slot(0), |block| block.tip.position.slot)..=tip.slot;
         let progress = Progress { now, slots, has_batch: !self.inbox.unsealed.is_empty() };
-        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, &progress, entropy, sealer);
+        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, &progress, reached, entropy, sealer);
         let genesis = self.schedule.genesis();
         self.registry.start_unlocking(genesis, tip.slot, height);
         let sealing = Sealing { genesis, height, settled: tip.slot };
@@ -261,6 +266,12 @@ impl State {
     pub fn block_due(&self, time_ms: u64) -> bool {
         let period = self.period_at(time_ms);
         period > self.period || period + 1 < self.period
+    }
+
+    /// Whether [`Command::SealAhead`] would be accepted. No other block comes until the genesis time.
+    pub fn block_due_ahead(&self, time_ms: u64) -> bool {
+        let genesis = self.genesis();
+        time_ms < genesis.time_ms && self.inbox.tip.slot + genesis.lookahead_slots / 2 >= self.schedule.end_slot()
     }
 
     /// Whether an upload for this posting is worth starting. It checks no signature.

@@ -32,17 +32,16 @@ pub async fn run(shared: Arc<Shared>) {
 async fn step(shared: &Shared) -> io::Result<bool> {
     let status = shared.status();
     let Some(time_ms) = shared.now().filter(|_| status.is_leader && status.ready) else { return Ok(false) };
-    let (unsigned, due) = {
-        let state = shared.views.state.borrow();
-        (state.unsigned.front().cloned(), state.inbox.block_due(time_ms))
+    let (unsigned, seal) = {
+        let (state, entropy) = (shared.views.state.borrow(), Hash(rand::random()));
+        let ahead = state.inbox.block_due_ahead(time_ms).then_some(tidewater_inbox::Command::SealAhead { entropy });
+        let usual = state.inbox.block_due(time_ms).then_some(tidewater_inbox::Command::Seal { entropy });
+        (state.unsigned.front().cloned(), usual.or(ahead))
     };
-    let command = match unsigned {
-        Some(unsigned) => endorse(shared, &unsigned).await?,
-        None if due => {
-            let command = tidewater_inbox::Command::Seal { entropy: Hash(rand::random()) };
-            Command::Inbox { command: command.into(), time_ms, pieces: Vec::new() }
-        }
-        None => return Ok(false),
+    let command = match (unsigned, seal) {
+        (Some(unsigned), _) => endorse(shared, &unsigned).await?,
+        (None, Some(seal)) => Command::Inbox { command: seal.into(), time_ms, pieces: Vec::new() },
+        (None, None) => return Ok(false),
     };
     shared.propose(&command).await.map(|_| true)
 }

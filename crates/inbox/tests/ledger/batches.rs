@@ -108,3 +108,18 @@ fn blocks_and_batches_go_on_after_a_clock_that_jumped_is_corrected() {
     assert_eq!((world.state.height(), world.state.block().unwrap().tip.position.slot), (height + 3, Slot(9)));
     assert!(world.blocks.is_sorted_by(|a, b| a.block.time_ms < b.block.time_ms));
 }
+
+#[test]
+fn before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain() {
+    let mut world = World::new(8);
+    let (early_ms, end) = (world.time_ms() - 60_000, world.schedule().end_slot());
+    let seal = |world: &mut World, time_ms| world.state.apply(Command::SealAhead { entropy: Hash::ZERO }, time_ms);
+    assert_eq!(seal(&mut world, early_ms), Err(Rejection::NotDue));
+    let far = world.fragment(end - 2, &world.head(), &[]);
+    world.post(&[far]).unwrap();
+    assert_eq!(seal(&mut world, early_ms + 60_000), Err(Rejection::NotDue));
+    assert!(seal(&mut world, early_ms).is_ok() && world.schedule().end_slot() > end + 6);
+    assert_eq!(seal(&mut world, early_ms), Err(Rejection::NotDue));
+    world.idle(2);
+    assert_eq!(world.state.height(), 2);
+}

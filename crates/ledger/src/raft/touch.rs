@@ -54,7 +54,7 @@ impl Shared {
         let (height, time_ms) = head.map_or((0, genesis.time_ms), |head| (head.block().height, head.block().time_ms));
         let allowed_ms = genesis.block_ms.saturating_mul(1 + OVERDUE.0).saturating_add(OVERDUE.1.as_millis() as u64);
         let behind = self.contacts.lock().is_behind(height, Instant::now());
-        let overdue = self.now().is_some_and(|now| now.saturating_sub(time_ms) > allowed_ms);
+        let overdue = self.now().is_some_and(|now| now.saturating_sub(time_ms.max(genesis.time_ms)) > allowed_ms);
         let why =
             behind.then_some("other replicas have newer blocks").or(overdue.then_some("its next block is overdue"));
         self.status().waiting_for.or(why.map(String::from))
