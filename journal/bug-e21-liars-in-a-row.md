@@ -9,4 +9,4 @@ A successor that is convicted is passed over at once, and one that is silent aft
 
 Sixteen convicted leaders in a row leave no slot that may start. The choices then are promises with no stake behind them, or a slot so early that [transactions expire before it](runnable-slots.md#four-ways-to-wait-too-long).
 
-No code changed for this.
+That seed has no stall of over 5 s today, but its course has changed. No code changed for this.

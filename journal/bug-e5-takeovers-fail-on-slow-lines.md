@@ -38,5 +38,7 @@ After two takeovers in a row, the first transactions wait about two trips more, 
 
 ## Tests
 
-- `takeovers_on_slow_lines_get_through_after_most_gateways_have_restarted` plays the cut at 4 Mbit/s.
+- `takeovers_on_slow_lines_get_through_after_most_gateways_have_restarted` plays the cut at 4 Mbit/s, and allows a gap of 6 s. With its settings the program from before the fix has one of 8.9 s.
 - `the_patience_with_silence_grows_while_takeover_follows_takeover`, which was seen to fail without the fix.
+
+The audit's `throttled-flood` with seed 9102 then had a longest gap of 2.8 s on real processes, in one run, and no violation.

@@ -1,0 +1,5 @@
+# E24: loss in bursts at peak can overload the leader (open)
+
+**Found by** the project's own runs of `bursty` and `fleet` on real machines.
+
+It was not run again. It needs 64 gateways at peak load, and the one machine was too busy for such a run to say anything. The changes for [slow lines](bug-e5-takeovers-fail-on-slow-lines.md) act once takeovers follow each other, and have not been measured at that load.

@@ -1,0 +1,20 @@
+# E6: starved gateways depose one leader after another (open)
+
+**Found by** the lab's `peak` with seed 9112, on a machine so busy that each gateway got 0.09 cores.
+
+**How it showed.** With the whole of `peak` confined to four cores, gateways got 0.04 each and nothing was saved for 22 s. With 24 gateways on two cores they got 0.05, and nothing was saved for 8.5 s. Other work shared those cores.
+
+**Cause, as far as it is known.** A starved leader is silent for longer than 320 ms, which was the most that a gateway would bear. And each takeover adds work. But the logs also show one round of seals spread over 5 s,
+which no patience covers. We did not trace where that time goes.
+
+**The attempt** is the fix of [E5](bug-e5-takeovers-fail-on-slow-lines.md): while takeovers follow each other, the patience with silence grows to 1 s and no copies are sent. One run each:
+
+| | Before | A first version of it | As it is |
+| --- | --- | --- | --- |
+| 24 real gateways on two cores: longest gap | 8.5 s | 14 s, and `saving_not_resumed` | not run |
+| `simulate`, 16 gateways at 20,000 a second, every processor cost times 80: saved a second | 0 to 16 | 0 to 237, and `saving_not_resumed` | 139 to 454 |
+| Its takeovers | 8 | 9 | 4 |
+
+The first version also held back at clean handoffs. So the simulated run is better, and nothing shows that real processes are. Patience that follows a gateway's own lateness was not tried, and neither was a run in which the starvation ends.
+
+**Test.** There is none that is expected to fail. The simulated run passes, and the real one depends on what else the machine does.
