@@ -34,7 +34,7 @@ use tidewater_rules::{Certificate, Record, Recovered, Votes};
 
 pub use crate::{
     claim::claim_folder,
-    disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk},
+    disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk, is_damage},
     log::{Log, Share},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };

@@ -25,7 +25,7 @@ use openraft::{
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_ledger_client::link::invalid;
 use tidewater_rules::Hash;
-use tidewater_store::{BLOCK_BYTES, Disk, DiskFile, Mode};
+use tidewater_store::{BLOCK_BYTES, Disk, DiskFile, Mode, is_damage};
 use tokio::sync::oneshot;
 
 use super::{
@@ -57,8 +57,30 @@ pub struct Journal {
 fn read(disk: &dyn Disk, path: &Path) -> io::Result<Image> {
     match disk.read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Default::default()),
+        Err(error) if is_damage(&error) => {
+            tracing::warn!(%error, "part of the Raft journal is unreadable");
+            let image = replay(path, &readable_blocks(disk, path)?)?;
+            if image.owner.is_none() {
+                // The fault may pass, and this may be the last copy.
+                disk.rename(path, &path.with_added_extension("unreadable"))?;
+            }
+            Ok(image)
+        }
         bytes => replay(path, &bytes?),
     }
+}
+
+/// The file, with zeros for each block that cannot be read. So a bad last frame costs no more than a torn one.
+fn readable_blocks(disk: &dyn Disk, path: &Path) -> io::Result<Vec<u8>> {
+    let file = disk.open(path, Mode::Read)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
+        match file.read_exact_at(offset, block) {
+            Err(error) if is_damage(&error) => block.fill(0),
+            read => read?,
+        }
+    }
+    Ok(bytes)
 }
 
 pub fn replay(path: &Path, mut rest: &[u8]) -> io::Result<Image> {
@@ -254,7 +276,7 @@ mod tests {
     /// A journal with two votes and then one more frame: its bytes, and where the second and third frames start.
     async fn written(path: &Path, last: Change) -> (Vec<u8>, usize, usize) {
         let mut journal = Journal::open(Arc::new(OsDisk), path.into(), ()).unwrap();
-        journal.rewrite(|image| image.vote = Some(Vote::new(1, 0))).await.unwrap();
+        journal.rewrite(|image| (image.owner, image.vote) = (Some(Hash::ZERO), Some(Vote::new(1, 0)))).await.unwrap();
         let second = std::fs::read(path).unwrap().len();
         journal.save_vote(&Vote::new(2, 0)).await.unwrap();
         let third = std::fs::read(path).unwrap().len();
@@ -312,6 +334,21 @@ mod tests {
             assert!(journal.save_vote(&Vote::new(2, 0)).await.is_err());
             journal.rewrite(|_| {}).await.unwrap();
             assert_eq!(read(&OsDisk, &path).unwrap().vote, Some(Vote::new(2, 0)));
+        }
+    }
+
+    #[tokio::test]
+    async fn an_unreadable_block_counts_as_damage_and_a_journal_that_is_given_up_is_kept() {
+        for (frame, vote) in [None, None, Some(Vote::new(2, 0))].into_iter().enumerate() {
+            let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+            let path = dir.path().join("raft");
+            let (whole, second, third) = written(&path, Change::Vote(Vote::new(3, 0))).await;
+            let start = [0, second, third][frame] as u64;
+            disk.set_unreadable(&path, start..start + 512);
+            let journal = Journal::open(disk, path, ()).unwrap();
+            assert_eq!(journal.image().vote, vote);
+            journal.rewrite(|_| {}).await.unwrap();
+            assert_eq!(std::fs::read(dir.path().join("raft.unreadable")).ok(), vote.is_none().then_some(whole));
         }
     }
 
