@@ -214,6 +214,10 @@ impl Replica {
         noted.expect("the sender lives as long as the replica")
     }
 
+    pub fn disk_is_stalled(&self) -> bool {
+        self.shared.stalled.load(Relaxed)
+    }
+
     pub fn clock_offsets(&self) -> ClockOffsets {
         self.shared.times().offsets((self.shared.wall)())
     }
@@ -414,6 +418,7 @@ impl Shared {
                 self.wait_for(mismatch.to_string());
                 return;
             }
+            self.stalled.store(true, Relaxed);
             if self.wait_for(format!("Raft has stopped: {error}")) {
                 tracing::error!(%error, "Raft has stopped and will be started again");
             }

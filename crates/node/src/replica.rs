@@ -98,6 +98,7 @@ impl Monitor for Service {
     fn metrics(&self) -> String {
         let (status, mut sheet) = (self.replica.status(), Sheet::new());
         sheet.gauge("ready", "1 if the node is doing its job", status.ready);
+        sheet.gauge("disk_stalled", "1 while writes fail or hang", self.replica.disk_is_stalled());
         sheet.gauge("ledger_is_leader", "1 on the Raft leader", status.is_leader);
         sheet.gauge("ledger_term", "The Raft term", status.term);
         sheet.gauge("ledger_height", "Height of the latest signed block", status.height);

@@ -214,9 +214,12 @@ async fn a_disk_that_fails_for_a_while_needs_no_word_from_a_replica_that_is_down
     cluster.stop(down).await;
     cluster.nodes[leader].disk.set_full(true);
     until(|| cluster.status(leader).waiting_for.is_some_and(|why| why.starts_with("Raft"))).await;
+    let is_stalled = |cluster: &Cluster| cluster.nodes[leader].replica.as_ref().unwrap().disk_is_stalled();
+    until(|| is_stalled(&cluster)).await;
     cluster.nodes[leader].disk.set_full(false);
     cluster.settle().await;
     cluster.check().await;
+    until(|| !is_stalled(&cluster)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
