@@ -64,12 +64,9 @@ impl Supervisor {
 
     /// Waits until every node has once said that it is ready. Fails if one ends first.
     pub async fn until_ready(&mut self, patience: Duration) -> Result<()> {
-        let http = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http::<String>();
         let started = Instant::now();
-        for node in self.running.iter().map(|(node, _)| node.clone()).collect::<Vec<_>>() {
-            let url: hyper::Uri = format!("{}/readyz", node.api).parse()?;
-            let ask = || tokio::time::timeout(Duration::from_secs(2), http.get(url.clone()));
-            while !matches!(ask().await, Ok(Ok(answer)) if answer.status().is_success()) {
+        for node in self.nodes() {
+            while !is_ready(&node).await? {
                 if let Some(ending) = self.reap().first() {
                     bail!("{ending}");
                 }
@@ -82,13 +79,34 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Like [`Supervisor::watch`], until every node has once said that it is ready, which may be never.
+    /// Fails once none is left.
+    pub async fn watch_until_ready(&mut self) -> Result<()> {
+        for node in self.nodes() {
+            while !is_ready(&node).await? {
+                let mut endings = self.reap();
+                let last = endings.pop_if(|_| self.running.is_empty());
+                report(endings);
+                if let Some(ending) = last {
+                    bail!("{ending}");
+                }
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Reports each node that ends, for ever. None is restarted.
     pub async fn watch(&mut self) -> Result<Infallible> {
         let mut endings = signal(SignalKind::child())?;
         loop {
-            self.reap().iter().for_each(|ending| _ = writeln!(io::stderr(), "{ending}"));
+            report(self.reap());
             endings.recv().await;
         }
+    }
+
+    fn nodes(&self) -> Vec<NodeEntry> {
+        self.running.iter().map(|(node, _)| node.clone()).collect()
     }
 
     /// Passes a SIGTERM on, and waits while the nodes hand their duties over, or until the next signal.
@@ -154,6 +172,16 @@ impl Drop for Supervisor {
             _ = child.wait();
         }
     }
+}
+
+async fn is_ready(node: &NodeEntry) -> Result<bool> {
+    let http = Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http::<String>();
+    let answer = tokio::time::timeout(Duration::from_secs(2), http.get(format!("{}/readyz", node.api).parse()?));
+    Ok(matches!(answer.await, Ok(Ok(answer)) if answer.status().is_success()))
+}
+
+fn report(endings: Vec<String>) {
+    endings.iter().for_each(|ending| _ = writeln!(io::stderr(), "{ending}"));
 }
 
 fn log_file(node: &NodeEntry) -> PathBuf {

@@ -1,6 +1,6 @@
 //! `tidewater cluster`: a cluster on many machines, from a list of hosts.
 
-use std::{convert::Infallible, path::PathBuf, time::Duration};
+use std::{convert::Infallible, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_client::unix_ms;
@@ -103,7 +103,7 @@ async fn run_host(args: &RunArgs, supervisor: &mut Supervisor) -> Result<Infalli
     for node in &nodes {
         println!("Started {} as process {}, at {}.", node.name, supervisor.start(node)?, node.api);
     }
-    supervisor.until_ready(Duration::MAX).await?;
+    supervisor.watch_until_ready().await?;
     println!("Ready.");
     supervisor.watch().await
 }

@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::process::CommandExt, path::Path};
 
-use rustix::process::{Pid, Signal, getpgid};
+use rustix::process::{Pid, Signal, getpgid, kill_process};
 use tidewater_node::cluster::{Cluster, NodeEntry, Ports};
 
 use crate::harness::*;
@@ -107,6 +107,28 @@ async fn a_host_runs_its_nodes_with_its_own_program_and_only_once() {
     list(&bench, &["gateway-0"], "false");
     let _host = run_host(&bench).await;
     refused(bench.folder.path(), RUN, "is running gateway-0").await;
+}
+
+/// Without the other gateways, neither of the two is ever ready.
+#[tokio::test]
+async fn a_host_that_is_not_ready_outlives_all_but_the_last_of_its_nodes() {
+    let bench = Bench::planned(8, 0, |_| {});
+    list(&bench, &["gateway-0", "gateway-1"], PROGRAM);
+    let (dir, api) = (bench.folder.path(), &bench.node("gateway-1").api);
+    let out = fs::File::create(dir.join("out")).unwrap();
+    let host = Process::spawn(command(dir, RUN).stdout(out.try_clone().unwrap()).stderr(out));
+    let said = || fs::read_to_string(dir.join("out")).unwrap();
+    let kill = async |name: &str| {
+        let pid = async || said().split_once(&format!("{name} as process "))?.1.split_once(',')?.0.parse().ok();
+        let pid = Pid::from_raw(eventually("it names the process", pid).await).unwrap();
+        kill_process(pid, Signal::KILL).unwrap();
+        eventually("it reports the end", async || said().find(&format!("{name} has ended"))).await;
+    };
+    eventually("the second serves", async || get(api, "/healthz").await).await;
+    kill("gateway-0").await;
+    assert!(get(api, "/healthz").await.is_some());
+    kill("gateway-1").await;
+    assert!(!host.exit().await.success());
 }
 
 #[tokio::test]
