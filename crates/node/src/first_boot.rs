@@ -30,8 +30,11 @@ impl FirstBoot<'_> {
         let (genesis, key) = (read_genesis(&config.genesis)?, keys::load(&config.key)?.public());
         let note = config.key.with_added_extension("chains");
         let chains = if note.exists() { read_text(&note)? } else { String::new() };
+        // Each line has a chain and a key. One from 0.2.0 or earlier has no key, and so counts for any.
+        let (chain, own) = (genesis.chain().hash.to_string(), key.to_string());
+        let is_of_another_key = |line: &str| line.split_whitespace().nth(1).is_some_and(|noted| noted != own);
         ensure!(
-            !chains.contains(&genesis.chain().hash.to_string()),
+            chains.lines().all(|line| !line.contains(&chain) || is_of_another_key(line)),
             "{} has had its first boot on this chain, says {}; if its disk is lost, run it without init and it recovers",
             config.name,
             note.display()
@@ -72,7 +75,7 @@ impl FirstBoot<'_> {
             }
         };
         prepared.with_context(|| format!("cannot initialise {}", config.data_dir.display()))?;
-        write_atomically(&note, &format!("{chains}{}\n", chain.hash))
+        write_atomically(&note, &format!("{chains}{} {key}\n", chain.hash))
     }
 }
 
@@ -89,8 +92,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn no_node_is_marked_if_a_later_one_cannot_be() {
+    fn two_gateways() -> (tempfile::TempDir, [Config; 2]) {
         let (dir, key) = (tempfile::tempdir().unwrap(), |n: u32| SecretKey::from_seed([n as u8; 32]).public());
         let (name, address) = (|n| format!("n{n}"), |n| format!("127.0.0.1:{}", 7_000 + n));
         let member =
@@ -104,6 +106,12 @@ mod tests {
             keys::create_from_seed(&key, [n as u8; 32]).unwrap();
             Config { role: Role::Gateway, genesis: genesis.clone(), key, data_dir, ..Config::default() }
         });
+        (dir, configs)
+    }
+
+    #[test]
+    fn no_node_is_marked_if_a_later_one_cannot_be() {
+        let (dir, configs) = two_gateways();
         let mark = || FirstBoot::mark_all(Vec::from_iter(configs.iter().map(|one| FirstBoot::check(one).unwrap())));
 
         let lock = claim_folder(&OsDisk, &configs[1].data_dir).unwrap();
@@ -112,5 +120,21 @@ mod tests {
         mark().unwrap();
         assert!(configs.iter().all(|config| FirstBoot::check(config).is_err()));
         assert!(fs::exists(dir.path().join("1.key.chains")).unwrap());
+    }
+
+    #[test]
+    fn a_note_bars_only_the_key_that_it_is_about() {
+        let (dir, configs) = two_gateways();
+        init(&configs[0]).unwrap();
+        let (Config { key, data_dir, .. }, note) = (&configs[0], dir.path().join("0.key.chains"));
+        let is_accepted = |seed| {
+            fs::remove_file(key).unwrap();
+            keys::create_from_seed(key, [seed; 32]).unwrap();
+            FirstBoot::check(&configs[0]).is_ok()
+        };
+        fs::remove_dir_all(data_dir).unwrap();
+        assert!(is_accepted(40) && !is_accepted(0));
+        fs::write(&note, fs::read_to_string(&note).unwrap().split(' ').next().unwrap()).unwrap();
+        assert!(!is_accepted(0), "a note without a key may be about any");
     }
 }
