@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Schedule, Slot, Verify};
+use tidewater_rules::{Basis, GatewayId, Offence, PublicKey, Record, Recovered, Schedule, Slot, Verify};
 
 use crate::{
     Delivery, Message, Moment, Output, Span,
@@ -16,8 +16,12 @@ use crate::{
 /// A follower does it less often: the relay shows it the saved branch anyway.
 const COMPARE_EVERY: [Span; 2] = [Span::from_ms(400), Span::from_ms(100)];
 /// For this long a proof also goes with each comparison, to reach nodes that the flood missed.
-const REPEAT_FOR: Span = Span::from_ms(10_000);
-/// And it goes to this many of the nodes that compare with this one, since some are in nobody's sample.
+const FRESH_FOR: Span = Span::from_ms(10_000);
+/// After that it goes at most this often, to reach those that were down or cut off.
+const REMIND_EVERY: Span = Span::from_ms(400);
+/// And less often if such reminders would take more than this.
+const REMINDER_BYTES_PER_MS: usize = 32;
+/// It goes to this many of the nodes that compare with this one, since some are in nobody's sample.
 const MAX_CALLERS: usize = 4;
 
 #[derive(Default)]
@@ -28,8 +32,11 @@ pub(crate) struct Accuser {
     /// Those that the ledger has slashed, whether or not this node has or can check the proof.
     slashed: BTreeSet<GatewayId>,
     unsent: Vec<Arc<Offence>>,
+    /// Contradictions within the journal, until the first poll.
+    recalled: Vec<Offence>,
     compare: Every,
-    /// Nodes that have sent headers since the last comparison.
+    remind_at: Option<Moment>,
+    /// Nodes that have sent headers since proofs were last due.
     callers: Vec<PublicKey>,
 }
 
@@ -40,7 +47,27 @@ fn predates(schedule: &Schedule, slot: Slot, gateway: GatewayId) -> bool {
     schedule.epoch(slot).is_ok() && begun.all(|epoch| epoch.member(gateway).is_none())
 }
 
+/// Whether a peer can check the proof, and may still need it. One that lacks the ledger hears of no slashing.
+fn is_of_use(schedule: &Schedule, final_slot: Slot, offender: GatewayId, offence: &Offence) -> bool {
+    let has_duties = schedule.epochs().any(|epoch| epoch.end_slot > final_slot && epoch.member(offender).is_some());
+    (has_duties || !schedule.slashed().contains(&offender)) && schedule.epoch(offence.slot()).is_ok()
+}
+
 impl Accuser {
+    /// It has seen what the journal holds, which may be the only copy of a lie.
+    pub fn new(recovered: &Recovered) -> Accuser {
+        let mut watch = Watch::default();
+        let mut recalled = watch.certificate(&recovered.checkpoint);
+        for record in &recovered.records {
+            match record {
+                Record::Fragment(fragment) => recalled.extend(watch.header(fragment.header())),
+                Record::Certificate(certificate) => recalled.extend(watch.certificate(certificate)),
+                _ => {}
+            }
+        }
+        Accuser { watch, recalled, ..Accuser::default() }
+    }
+
     pub fn is_convicted(&self, gateway: GatewayId) -> bool {
         self.convicted.contains_key(&gateway) || self.slashed.contains(&gateway)
     }
@@ -86,8 +113,12 @@ impl Accuser {
             }
             _ => {}
         }
+        self.judge(ctx, found);
+    }
+
+    /// The watch only pairs things up. The rule decides, so that no node floods what the others would refuse.
+    fn judge(&mut self, ctx: &mut Context, found: Vec<Offence>) {
         for offence in found {
-            // The watch only pairs things up. The rule decides, so that no node floods what the others would refuse.
             let is_new = offence.offender(&ctx.schedule).is_ok_and(|offender| !self.convicted.contains_key(&offender));
             if is_new && offence.verify(&ctx.schedule).is_ok() {
                 self.convict(ctx, Arc::new(offence));
@@ -114,6 +145,8 @@ impl Accuser {
 
     /// `sample` is a few random nodes; `gateways` all get each proof at once.
     pub fn poll(&mut self, ctx: &mut Context, final_slot: Slot, sample: &[PublicKey], gateways: &[GatewayId]) {
+        let recalled = std::mem::take(&mut self.recalled);
+        self.judge(ctx, recalled);
         for offence in std::mem::take(&mut self.unsent) {
             let mut to = [&ctx.keys(gateways.iter().copied()), sample].concat();
             to.sort_unstable();
@@ -134,13 +167,31 @@ impl Accuser {
         if !headers.is_empty() {
             ctx.send_keys(vec![peer], Delivery::Gossip, Message::Headers(headers));
         }
+        self.repeat(ctx, final_slot, peer);
+    }
+
+    fn repeat(&mut self, ctx: &mut Context, final_slot: Slot, peer: PublicKey) {
+        let is_fresh = |since: Moment| ctx.since(since) < FRESH_FOR;
+        let reminds = self.remind_at.is_none_or(|at| ctx.now >= at);
+        let (mut due, mut reminder_bytes) = (Vec::new(), 0);
+        for (offender, (offence, since)) in &self.convicted {
+            if is_fresh(*since) {
+                due.push(offence.clone());
+            } else if reminds && is_of_use(&ctx.schedule, final_slot, *offender, offence) {
+                due.push(offence.clone());
+                reminder_bytes += borsh::object_length(offence).unwrap_or(0);
+            }
+        }
+        if due.is_empty() && !reminds {
+            return;
+        }
         let mut to = std::mem::take(&mut self.callers);
         to.retain(|caller| *caller != peer && *caller != ctx.key.public());
         to.push(peer);
-        for (offence, since) in self.convicted.values() {
-            if ctx.since(*since) < REPEAT_FOR {
-                ctx.send_keys(to.clone(), Delivery::Gossip, Message::Offence(offence.clone()));
-            }
+        if reminder_bytes > 0 {
+            let pause = Span::from_ms((reminder_bytes * to.len() / REMINDER_BYTES_PER_MS) as u64);
+            self.remind_at = Some(ctx.now + pause.max(REMIND_EVERY));
         }
+        due.into_iter().for_each(|offence| ctx.send_keys(to.clone(), Delivery::Gossip, Message::Offence(offence)));
     }
 }

@@ -41,6 +41,7 @@ pub struct Node {
 impl Node {
     pub fn new(config: Config, schedule: Schedule, recovered: Recovered, now: Now) -> Node {
         let mut ctx = Context::new(config.key.clone(), schedule, config.seed, now);
+        let mut accuser = Accuser::new(&recovered);
         let mut chain = Chain::new(recovered.checkpoint, ctx.now);
         let mut witnessed = Vec::new();
         for record in recovered.records {
@@ -55,7 +56,6 @@ impl Node {
         let mut votes = recovered.votes.filter(|_| config.gateway);
         ctx.disk = Disk::recall(&mut votes, recovered.copied, &chain, &witnessed);
         let gateway = config.gateway.then(|| Gateway::new(&mut ctx, &chain, &config, votes, witnessed));
-        let mut accuser = Accuser::default();
         accuser.follow_schedule(&ctx.schedule);
         let base = Base { ctx, chain, repair: Repair::default(), accuser };
         Node { base, gateway, sample: Vec::new(), epochs: Epochs::default(), live_slot: Slot(0) }

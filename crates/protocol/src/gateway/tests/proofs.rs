@@ -1,8 +1,12 @@
 //! Which headers a node still compares, and which proofs it keeps.
 
-use tidewater_rules::{ArmVote, Backing, Epoch, FinalOpening, Hash, LostPromise, Offence, Promise, SignedHeader};
+use tidewater_rules::{
+    ArmVote, Backing, Epoch, FinalOpening, Hash, LostPromise, Offence, Promise, Record, Recovered, Segment,
+    SignedHeader,
+};
 
 use super::*;
+use crate::{Machine, Node};
 
 fn peer() -> PublicKey {
     key(70).public()
@@ -84,4 +88,75 @@ fn a_slashed_gateway_is_barred_without_a_proof_and_one_that_turns_up_is_still_ke
     let rival = SignedHeader::sign(ctx.schedule.chain(), &key(rig.leader), rival);
     accuser.observe(ctx, &peer(), &Message::Headers(vec![*first.header(), rival]));
     assert!(ctx.outputs.iter().any(|output| matches!(output, Output::Offence(_))));
+}
+
+/// Two first fragments of slot 1.
+fn rivals(rig: &Rig) -> [Arc<Fragment>; 2] {
+    [0, 1].map(|entries| rig.saved(&rig.base.chain.held.header, &rig.transactions(entries, 0)).0)
+}
+
+#[test]
+fn a_fragment_from_before_a_restart_convicts_its_signer() {
+    let rig = Rig::voting();
+    let ([stored, settled], ctx) = (rivals(&rig), &rig.base.ctx);
+    for journal in [vec![stored.clone()], vec![stored, settled.clone()]] {
+        let (lacks_one, records) = (journal.len() == 1, journal.into_iter().map(Record::Fragment).collect());
+        let recovered = Recovered { records, ..Recovered::empty(ctx.schedule.chain()) };
+        let config = Config { key: key(rig.me), gateway: true, seed: 0, max_backlog_bytes: u64::MAX };
+        let now = Now { at: ctx.now, unix_ms: ctx.unix_ms };
+        let mut node = Node::new(config, ctx.schedule.clone(), recovered, now);
+        if lacks_one {
+            node.handle(now, Input::Settled(Segment { fragments: vec![settled.clone()], certificates: Vec::new() }));
+        }
+        let convicts = |output: &Output| matches!(output, Output::Offence(proof) if proof.offender(&ctx.schedule) == Ok(rig.leader));
+        assert!(node.poll(now).iter().any(convicts));
+    }
+}
+
+/// The bytes of proofs that a caller is sent in each of the next seconds.
+fn reminders(Base { ctx, accuser, .. }: &mut Base, final_slot: Slot, seconds: usize) -> Vec<usize> {
+    let (caller, mut bytes) = (key(77).public(), vec![0; seconds]);
+    for tick in 0..seconds * 10 {
+        ctx.now += Span::from_ms(100);
+        accuser.called_by(caller);
+        accuser.poll(ctx, final_slot, &[peer()], &[]);
+        for output in ctx.outputs.drain(..) {
+            if let Output::Send { to, message: Message::Offence(proof), .. } = output
+                && to.contains(&caller)
+            {
+                bytes[tick / 10] += borsh::object_length(&proof).unwrap();
+            }
+        }
+    }
+    bytes
+}
+
+#[test]
+fn a_proof_is_repeated_sparingly_until_its_offender_is_slashed_and_has_no_duty_left() {
+    let mut rig = Rig::voting();
+    let (headers, base) = (rivals(&rig).map(|rival| *rival.header()), &mut rig.base);
+    let size = borsh::object_length(&Offence::ConflictingHeaders(headers[0], headers[1])).unwrap();
+    base.accuser.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
+    reminders(base, Slot(1), 10);
+    let is_sparing = |seconds: Vec<usize>| seconds.iter().all(|bytes| (size..=3 * size).contains(bytes));
+    let after_its_duties = base.ctx.schedule.end_slot();
+    assert!(is_sparing(reminders(base, after_its_duties, 600)));
+    base.ctx.schedule.set_slashed([rig.leader].into());
+    assert!(is_sparing(reminders(base, Slot(1), 10)));
+    assert_eq!(reminders(base, after_its_duties, 10), [0; 10]);
+}
+
+#[test]
+fn many_proofs_are_repeated_within_one_budget() {
+    let mut base = Rig::among(100).base;
+    for liar in 0..100 {
+        let [armed, denial] =
+            [1, 2].map(|slot| ArmVote::sign(base.ctx.schedule.chain(), &key(liar), liar, Slot(slot), Slot(0)));
+        let proof = Message::Offence(Arc::new(Offence::ConflictingArms { armed, denial }));
+        base.accuser.observe(&mut base.ctx, &peer(), &proof);
+    }
+    reminders(&mut base, Slot(1), 10);
+    // The caller is one of two that get each.
+    let bytes_per_s = 2 * reminders(&mut base, Slot(1), 100).iter().sum::<usize>() / 100;
+    assert!((24_000..=33_000).contains(&bytes_per_s), "{bytes_per_s}");
 }
