@@ -80,8 +80,12 @@ impl Server {
         let (hindrance, lag) = (node.hindrance.unwrap_or(Hindrance::Starting), node.known.saturating_sub(node.held));
         let missing = self.backend.peers(&node).into_iter().filter(|peer| peer.missing);
         let missing: Vec<String> = missing.map(|peer| peer.to_string()).collect();
+        let is_its_own = matches!(
+            hindrance,
+            Hindrance::Unregistered | Hindrance::Unscheduled | Hindrance::AwaitsSlashings | Hindrance::DiskStuck
+        );
         Some(match node.waiting_for {
-            _ if matches!(hindrance, Hindrance::Unregistered | Hindrance::DiskStuck) => hindrance.words().into(),
+            _ if is_its_own => hindrance.words().into(),
             Some(what) if !missing.is_empty() => format!("it is waiting for {what}; missing: {}", missing.join(", ")),
             Some(what) => format!("it is waiting for {what}"),
             None if hindrance == Hindrance::CatchingUp && lag > 0 => format!("it lacks {lag} saved entries"),

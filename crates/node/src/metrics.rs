@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewater_client::wire::Registration;
 use tidewater_ledger_client::ClockOffsets;
 use tidewater_names::Names;
-use tidewater_protocol::Event;
+use tidewater_protocol::{Event, Hindrance};
 use tidewater_rules::Member;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
@@ -245,7 +245,14 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
     if shared.gateway {
         let quorum = schedule.epoch(status.slot).map_or(0, |epoch| epoch.quorum());
         sheet.gauge("pending_transactions", "Submissions that are not saved yet", status.pending as u64);
-        sheet.gauge("gateways_alive", "Gateways of the running set heard from lately", status.gateways_alive as u64);
+        // The set does not speak to an outsider, whose count would say nothing of it.
+        if !matches!(status.hindrance, Some(Hindrance::Unregistered | Hindrance::Unscheduled)) {
+            sheet.gauge(
+                "gateways_alive",
+                "Gateways of the running set heard from lately",
+                status.gateways_alive as u64,
+            );
+        }
         sheet.gauge("gateways_declining", "Gateways that decline to lead", status.declining.len() as u64);
         sheet.gauge(
             "declining",

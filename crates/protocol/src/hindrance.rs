@@ -7,6 +7,8 @@ use serde::Serialize;
 pub enum Hindrance {
     // These make a gateway unfit to lead or witness.
     Unregistered,
+    Unscheduled,
+    AwaitsSlashings,
     Starting,
     Stopping,
     DiskStuck,
@@ -25,6 +27,10 @@ impl Hindrance {
     pub fn words(self) -> &'static str {
         match self {
             Hindrance::Unregistered => "no published epoch has this gateway's key",
+            Hindrance::Unscheduled => {
+                "no running or coming epoch has this gateway; `tidewater status` gives its standing"
+            }
+            Hindrance::AwaitsSlashings => "it has yet to hear from the ledger which gateways are slashed",
             Hindrance::Starting => "it is starting, and has yet to hear from enough gateways",
             Hindrance::Stopping => "it is stopping",
             Hindrance::DiskStuck => "its disk is stuck or full",

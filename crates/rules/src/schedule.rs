@@ -164,14 +164,16 @@ pub struct Schedule {
     ids: Arc<BTreeMap<PublicKey, GatewayId>>,
     members: Arc<BTreeMap<GatewayId, Member>>,
     slashed: Arc<BTreeSet<GatewayId>>,
+    forgot_slashed: bool,
 }
 
 impl Schedule {
     /// The schedule that a valid genesis gives.
     pub fn new(genesis: Genesis) -> Schedule {
         let (chain, first) = (genesis.chain(), genesis.first_epoch());
-        let (epochs, ids, members, slashed) = Default::default();
-        let mut schedule = Schedule { genesis: Arc::new(genesis), chain, epochs, ids, members, slashed };
+        let (epochs, ids, members, slashed, forgot_slashed) = Default::default();
+        let mut schedule =
+            Schedule { genesis: Arc::new(genesis), chain, epochs, ids, members, slashed, forgot_slashed };
         schedule.insert(first);
         schedule
     }
@@ -211,7 +213,16 @@ impl Schedule {
     }
 
     pub fn set_slashed(&mut self, slashed: BTreeSet<GatewayId>) {
-        self.slashed = Arc::new(slashed);
+        (self.slashed, self.forgot_slashed) = (Arc::new(slashed), false);
+    }
+
+    /// Its holder may have known of slashings that it lacks, until [`Schedule::set_slashed`].
+    pub fn forget_slashed(&mut self) {
+        self.forgot_slashed = true;
+    }
+
+    pub fn has_forgotten_slashed(&self) -> bool {
+        self.forgot_slashed
     }
 
     pub fn genesis(&self) -> &Genesis {

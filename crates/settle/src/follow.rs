@@ -66,6 +66,7 @@ impl Tasks<'_> {
     async fn next_block(&self, progress: &mut Progress) -> Result<(), Error> {
         let head = self.next_head(progress.height).await?;
         let block = head.block.value;
+        let peers_are_heard = self.peers_were_faster(block.tip.position, progress);
         self.accept(block).await?;
         if block.time_ms >= progress.recorded_ms + RECORD_EVERY_MS {
             self.shared.record(block);
@@ -100,7 +101,15 @@ impl Tasks<'_> {
         self.learn_proofs(&head, &mut progress.proved).await?;
         slashings?;
         progress.height = block.height;
-        self.rejoin(block.tip.position).await
+        if peers_are_heard { self.rejoin().await } else { Ok(()) }
+    }
+
+    /// Whether the final log is about level with a block that has just come, and beyond all that the ledger has told of
+    /// before. It is seldom beyond the new `tip` too, since a ledger that keeps up has the newest checkpoint.
+    fn peers_were_faster(&self, tip: Position, progress: &Progress) -> bool {
+        let own = self.log.checkpoint().position();
+        let told = if progress.height == 0 { tip } else { *self.shared.tip.borrow() };
+        own > told && own.slot + 1 >= tip.slot
     }
 
     /// The latest block, once that is above `height` and not below the highest that the node has accepted.
@@ -203,14 +212,14 @@ impl Tasks<'_> {
         Ok(())
     }
 
-    /// A gateway that was dropped as absent asks to be scheduled again, once its log is ahead of the ledger's. Only peers
-    /// bring that about, and a gateway that hears none would just raise the quorum.
-    async fn rejoin(&self, tip: Position) -> Result<(), Error> {
+    /// A gateway that was dropped as absent asks to be scheduled again. One that hears no peers must not, since it would
+    /// just raise the quorum.
+    async fn rejoin(&self) -> Result<(), Error> {
         let (client, key) = (&self.shared.client, &self.shared.config.key);
         let schedule = self.shared.schedule();
         let newest = schedule.epochs().next_back();
         let scheduled = newest.is_some_and(|epoch| epoch.members.iter().any(|member| member.key == key.public()));
-        if !self.shared.config.gateway || scheduled || self.log.checkpoint().position() <= tip {
+        if !self.shared.config.gateway || scheduled {
             return Ok(());
         }
         // With a nonce that is no newer than the standing, the order fails if the operator has sent any since, such as to leave.

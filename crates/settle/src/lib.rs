@@ -139,8 +139,19 @@ impl Shared {
         outcome.map(|()| any)
     }
 
+    /// Keeps a folder whose epochs all come from peers from passing for one that has forgotten the slashings.
+    fn record_no_block(&self) {
+        let block = self.block.lock();
+        if block.is_none() && !self.schedule().has_forgotten_slashed() {
+            self.ledger_file.put(&());
+        }
+    }
+
     fn record(&self, block: Block) {
-        self.ledger_file.put(&(block, self.schedule().slashed()));
+        let schedule = self.schedule();
+        if !schedule.has_forgotten_slashed() {
+            self.ledger_file.put(&(block, schedule.slashed()));
+        }
     }
 }
 
@@ -197,6 +208,11 @@ impl Settler {
             (Epochs::load(client.genesis(), &*config.disk, &config.dir), file(config.dir.join("ledger.state")));
         let (block, slashed) = ledger_file.read::<(Block, BTreeSet<GatewayId>)>().unzip();
         epochs.schedule.set_slashed(slashed.unwrap_or_default());
+        // Releases up to 0.2.0 kept the epochs on disk, but not the slashings.
+        if epochs.schedule.epochs().any(|epoch| epoch.number > 0) && ledger_file.is_missing() {
+            tracing::info!("the data folder does not say whom the ledger has slashed, so the node asks it");
+            epochs.schedule.forget_slashed();
+        }
         block.into_iter().for_each(|block| client.hold(block));
         let (status, times, declined, tip, epochs_offered) = Default::default();
         Settler(Arc::new(Shared {
@@ -221,6 +237,7 @@ impl Settler {
 
     /// Takes verified epochs that did not come from the ledger. If any is new, an [`Update::Schedule`] follows.
     pub fn offer_epochs(&self, epochs: Vec<Arc<SignedEpoch>>) {
+        self.0.record_no_block();
         for epoch in epochs {
             match self.0.add_epochs(vec![epoch], Slot(0)) {
                 Ok(true) => self.0.epochs_offered.notify_one(),

@@ -12,14 +12,16 @@ impl Tasks<'_> {
     /// A block's head names the slashed gateways without a signature, so it only prompts a look at the signed state.
     pub async fn learn_slashings(&self, head: &Head) -> Result<(), Error> {
         let (shared, known) = (self.shared, self.shared.schedule());
-        if head.slashed.iter().all(|gateway| known.slashed().contains(gateway)) {
+        let mut slashed = BTreeSet::new();
+        if head.slashed.iter().any(|gateway| !known.slashed().contains(gateway)) {
+            if !shared.config.gateway {
+                scatter(0..1_000).await;
+            }
+            let Some((_, page)) = shared.client.query(Query::SLASHINGS).await? else { return Ok(()) };
+            slashed.extend(page.slashings.iter().map(|slashing| slashing.gateway));
+        } else if !known.has_forgotten_slashed() {
             return Ok(());
         }
-        if !shared.config.gateway {
-            scatter(0..1_000).await;
-        }
-        let Some((_, page)) = shared.client.query(Query::SLASHINGS).await? else { return Ok(()) };
-        let mut slashed: BTreeSet<GatewayId> = page.slashings.iter().map(|slashing| slashing.gateway).collect();
         slashed.extend(known.slashed().iter().filter(|gateway| known.member(**gateway).is_some()));
         shared.epochs.lock().schedule.set_slashed(slashed);
         shared.record(head.block.value);

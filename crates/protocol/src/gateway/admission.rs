@@ -149,7 +149,7 @@ impl Gateway {
 
     /// Whether its log is near enough to the others' to take transactions.
     fn is_current(&self, base: &Base) -> bool {
-        self.hears_quorum && self.chase.is_none() && base.repair.lag(&base.ctx) < BEHIND
+        self.hears_quorum && self.is_scheduled(&base.ctx) && self.chase.is_none() && base.repair.lag(&base.ctx) < BEHIND
     }
 
     /// Why no new transaction is taken now.

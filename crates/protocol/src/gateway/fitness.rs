@@ -5,6 +5,7 @@ use tidewater_rules::{MAX_LIARS, Refusal, VALIDITY_SLOTS};
 use super::Gateway;
 use crate::{
     Hindrance,
+    context::Context,
     node::{BEHIND, Base},
 };
 
@@ -12,10 +13,19 @@ use crate::{
 const USUAL_EXPIRY_SLOTS: u64 = 20;
 
 impl Gateway {
+    /// Whether an epoch that is not over has it. Otherwise the others speak to it only when it asks.
+    pub(super) fn is_scheduled(&self, ctx: &Context) -> bool {
+        ctx.me.is_some_and(|me| self.roster.audience.binary_search(&me).is_ok())
+    }
+
     /// Why it can neither lead nor witness.
     pub fn why_unfit(&self, Base { ctx, chain, repair, .. }: &Base) -> Option<Hindrance> {
-        let Some(voter) = self.voter() else {
-            return Some(if ctx.me.is_some() { Hindrance::Starting } else { Hindrance::Unregistered });
+        let voter = match self.voter() {
+            None if ctx.me.is_none() => return Some(Hindrance::Unregistered),
+            None if ctx.schedule.has_forgotten_slashed() => return Some(Hindrance::AwaitsSlashings),
+            _ if !self.is_scheduled(ctx) => return Some(Hindrance::Unscheduled),
+            None => return Some(Hindrance::Starting),
+            Some(voter) => voter,
         };
         // After a sign-off, what it lacks may be gone for good.
         let is_caught_up =

@@ -131,7 +131,7 @@ impl Rejoin {
             let silent = audience.iter().copied().filter(|id| again || !self.answers.contains_key(id));
             ctx.send_keys(ctx.keys(silent), Delivery::Gossip, Message::Restarted { nonce: self.nonce });
         }
-        let (horizon, rank) = horizon.filter(|_| !ctx.awaits_ledger())?;
+        let (horizon, rank) = horizon.filter(|_| !ctx.awaits_ledger() && !ctx.schedule.has_forgotten_slashed())?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
         // Each further answer can only lower the horizon.
         let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));

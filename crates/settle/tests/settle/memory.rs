@@ -81,6 +81,28 @@ async fn a_slashing_is_known_though_its_proof_is_too_old_to_check_and_after_a_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_folder_with_epochs_and_no_word_on_slashings_awaits_the_ledger_unless_its_epochs_came_from_peers() {
+    let mut cluster = Cluster::plan(1, 20, short).started().await;
+    let epoch = cluster.epoch(1).await;
+    cluster.stop(0).await;
+    let (first, dir) = (start(&cluster, 0), folder(&cluster, 0));
+    first.settler.offer_epochs(vec![epoch.clone()]);
+    until(|| dir.join("epochs").exists() && dir.join("ledger.state").exists()).await;
+    first.stop().await;
+    let awaits = |cluster: &Cluster| settler(cluster, 0, &dir, Settings::default()).schedule().has_forgotten_slashed();
+    assert!(!awaits(&cluster));
+
+    // As 0.2.0 has left it.
+    std::fs::remove_file(dir.join("ledger.state")).unwrap();
+    let upgraded = start(&cluster, 0);
+    upgraded.settler.offer_epochs(vec![epoch]);
+    assert!(upgraded.settler.schedule().has_forgotten_slashed());
+    cluster.start(0).await;
+    until(|| upgraded.seen.lock().schedule.as_ref().is_some_and(|schedule| !schedule.has_forgotten_slashed())).await;
+    until(|| !awaits(&cluster)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_proof_outlasts_a_restart_while_the_ledger_is_down_and_is_dropped_once_a_block_shows_its_slashing() {
     let mut cluster = Cluster::running(1).await;
     cluster.stop(0).await;
@@ -117,8 +139,28 @@ async fn a_node_follows_on_while_its_disk_hangs_and_caches_the_schedule_afterwar
     until(|| cached_schedule(&cluster.genesis, &OsDisk, &folder(&cluster, 20)).end_slot() >= end).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_absent_gateway_rejoins_only_once_its_peers_have_brought_it_further_than_the_ledger() {
+/// Posts a batch that ends the cluster's chain, and waits until the inbox has it. A posting by the ninth would show its life.
+async fn post_without_the_ninth(Cluster { chain, client, .. }: &mut Cluster, batch: &Segment) {
+    within(async {
+        loop {
+            while let Some(epoch) = client.epoch_at(chain.schedule.end_slot()).await.unwrap() {
+                chain.schedule.insert(epoch.value.clone());
+            }
+            let others = |slot: &Slot| chain.schedule.duty(*slot).is_ok_and(|duty| duty.leader != GATEWAYS);
+            let Some(slot) = (chain.now() - 1).through(chain.now() + 1).find(others) else { continue };
+            let checkpoint = batch.certificates[0].clone();
+            let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, checkpoint);
+            client.post(&posting, &batch.fragments).await.ok();
+            if client.tip().await.unwrap() == chain.tip {
+                return;
+            }
+            pause().await;
+        }
+    })
+    .await;
+}
+
+async fn with_an_absent_ninth() -> Cluster {
     let ninth = |genesis: &mut Genesis| {
         short(genesis);
         let member =
@@ -136,27 +178,61 @@ async fn an_absent_gateway_rejoins_only_once_its_peers_have_brought_it_further_t
             batch.certificates = more.certificates;
         }
     }
-    // The set changes only while the log moves. A posting by the ninth would show its life.
+    // The set changes only while the log moves.
     within(async {
         loop {
-            while let Some(epoch) = cluster.client.epoch_at(chain.schedule.end_slot()).await.unwrap() {
-                chain.schedule.insert(epoch.value.clone());
+            post_without_the_ninth(&mut cluster, &batch).await;
+            let chain = &mut cluster.chain;
+            if chain.schedule.epochs().next_back().unwrap().member(GATEWAYS).is_none() {
+                return;
             }
-            let others = |slot: &Slot| chain.schedule.duty(*slot).is_ok_and(|duty| duty.leader != GATEWAYS);
-            let Some(slot) = (chain.now() - 1).through(chain.now() + 1).find(others) else { continue };
-            let checkpoint = batch.certificates[0].clone();
-            let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, checkpoint);
-            cluster.client.post(&posting, &batch.fragments).await.ok();
-            if cluster.client.tip().await.unwrap() == chain.tip {
-                if chain.schedule.epochs().next_back().unwrap().member(GATEWAYS).is_none() {
-                    return;
-                }
-                batch = chain.extend(chain.tip.slot, [Default::default()]);
-            }
+            batch = chain.extend(chain.tip.slot, [Default::default()]);
             pause().await;
         }
     })
     .await;
+    cluster
+}
+
+/// Holds up all traffic while it is locked.
+#[derive(Default)]
+struct Barrier(tokio::sync::Mutex<()>);
+
+impl Gate for Barrier {
+    fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(async { drop(self.0.lock().await) })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_gateway_rejoins_though_every_block_has_the_newest_checkpoint() {
+    let (mut cluster, barrier) = (with_an_absent_ninth().await, Arc::new(Barrier::default()));
+    let client = Client::new(cluster.genesis.clone()).with_gate(key(GATEWAYS).public(), Some(barrier.clone()));
+    let absent =
+        node_with(&cluster, GATEWAYS, |dir| settler_on(client, GATEWAYS, dir, Settings::default(), Arc::new(OsDisk)));
+    until(|| absent.log.settled_position() == cluster.chain.tip.position()).await;
+    let height = absent.settler.status().height;
+    until(|| absent.settler.status().height > height + 1).await;
+
+    // Between two of the blocks that it sees, peers bring it a checkpoint, and another gateway posts that.
+    let between_blocks = barrier.0.lock().await;
+    let batch = cluster.chain.extend(cluster.chain.tip.slot, [Default::default()]);
+    post_without_the_ninth(&mut cluster, &batch).await;
+    cluster.settled().await;
+    append(&absent.writer, &batch);
+    until(|| absent.log.checkpoint().position() == cluster.chain.tip.position()).await;
+    drop(between_blocks);
+    within(async {
+        while cluster.client.nonce(key(GATEWAYS).public()).await.unwrap() == 0 {
+            pause().await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_gateway_rejoins_only_once_its_peers_have_brought_it_further_than_the_ledger() {
+    let cluster = with_an_absent_ninth().await;
     let absent = start(&cluster, GATEWAYS);
     until(|| absent.log.settled_position() == cluster.chain.tip.position()).await;
     let height = absent.settler.status().height;

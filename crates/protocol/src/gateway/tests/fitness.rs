@@ -67,3 +67,42 @@ fn a_chain_with_no_slot_that_can_run_misses_the_unfit_and_the_silent_members_of_
     let missing = status.attendance.peers.iter().filter(|peer| peer.missing).map(|peer| peer.id);
     assert_eq!(Vec::from_iter(missing), [unfit, 24, 25]);
 }
+
+/// The others answer its start with their presences, and then fall silent.
+#[test]
+fn a_gateway_whose_last_epoch_is_over_says_so_and_takes_nothing_though_it_has_heard_a_quorum() {
+    let mut rig = Rig::voting();
+    let mut next = rig.base.ctx.schedule.epoch(Slot(0)).unwrap().clone();
+    next.members.retain(|member| member.id != rig.me);
+    next.members.push(Member { id: 8, key: key(8).public(), ..next.members[0].clone() });
+    (next.number, next.first_slot, next.end_slot) = (1, next.end_slot, next.end_slot + 9);
+    rig.base.ctx.schedule.insert(next.clone());
+    for (final_slot, expected) in [(next.first_slot - 1, None), (next.first_slot, Some(Hindrance::Unscheduled))] {
+        rig.gateway.roster.follow_schedule(&rig.base.ctx, final_slot);
+        assert_eq!(rig.gateway.why_unfit(&rig.base), expected);
+        assert_eq!(rig.gateway.closed(&rig.base).is_some(), expected.is_some());
+    }
+}
+
+#[test]
+fn a_gateway_that_has_forgotten_the_slashings_does_not_vote_until_it_is_told() {
+    let mut rig = Rig::rejoining();
+    let hindrance_after_all_have_answered = |rig: &mut Rig| {
+        for _ in 0..3 {
+            rig.base.ctx.now += BEHIND;
+            rig.gateway.poll(&mut rig.base);
+            let asked = |message| if let Message::Restarted { nonce } = message { Some(nonce) } else { None };
+            let Some(nonce) = rig.sent().find_map(asked) else { continue };
+            let floor = rig.base.chain.best.clone();
+            (0..8).for_each(|id| {
+                rig.hear(id, Message::Horizon { nonce, wished: Slot(0), seen: Slot(0), floor: floor.clone() })
+            });
+        }
+        rig.gateway.why_unfit(&rig.base)
+    };
+    rig.base.ctx.schedule.forget_slashed();
+    assert_eq!(hindrance_after_all_have_answered(&mut rig), Some(Hindrance::AwaitsSlashings));
+    rig.base.ctx.schedule.set_slashed([rig.leader].into());
+    hindrance_after_all_have_answered(&mut rig);
+    assert!(rig.gateway.voter().is_some());
+}
