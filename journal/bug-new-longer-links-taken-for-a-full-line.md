@@ -36,13 +36,17 @@ The protocol hears of a line's rate only once the first experiment is over, so a
   So links may go on growing at twice the pace that they had under the cut.
 - Lifting a cut at once sent all that it had held up in one burst. On a line of 5 MB/s that dropped, and failed the trial. The rate returns by a third in each 50 ms.
 - A line that really fills during a trial drops before its queue is reported, which put back the false cut. Hence the 200 ms.
+- Links that varied together by 25 ms after the step still failed for all 25 s: reports lag behind a new leader's surge, which looked like a line that falls behind. During a trial that takes drops as well.
+  `a_surge_on_longer_links_that_vary_together_cuts_nothing` was seen to fail without this, and the variant passes.
 
 ## Cost
 
 - The cut stands for about a second. In the step's case the slowest transaction took 1.8 s.
-- A trial on a shared line overruns it for most of a second. That case dropped 933 packets, and its users waited for up to 3.1 s.
+- A trial on a shared line overruns it for most of a second. In four runs of that case, as the fix took shape, 933 to 1,714 packets were dropped.
+  The longest waits were 3.5, 3.1, 4.5 and 5.4 s. The last, on the final code at a load average of 150 and with a takeover, **failed** the case's limit of 5 s. It was not traced.
 - A gateway whose line really is thin says so up to 0.6 s later.
 - Receivers count no loss on a lengthened link for up to 30 s, so redundancy does not rise for loss that begins then.
+- Links that all vary by 25 ms from the start, with no step, are not mended: the old program was already slow on them, and the new one was not tried.
 - A delay that happens to go away just after a cut still passes for a queue that has drained.
 
 No format changes.
@@ -52,4 +56,5 @@ No format changes.
 In `crates/net`, `links_that_get_longer_are_not_taken_for_a_full_line_and_hide_none` is unchanged and passes. It and the two tests of gradual, unsteady and lossy links in `tests/distance.rs` were seen to fail on the old budget.
 In `a_queue_that_other_traffic_keeps_full_is_not_taken_for_distance_for_long` the node is given 53 MB. It sends 11 to 13, against 3 to 5 with no fix and 56 with the first one. The ceiling is 16.
 
-The three cases above and `distant-gateway-without-users-never-leads` passed, the unsteady one in all of its three modes, at load averages of about 35 to 100. So did the lab's tests in virtual time.
+The three cases above and `distant-gateway-without-users-never-leads` passed, the unsteady one in all of its three modes, at load averages of about 35 to 100. So did their controls, and the lab's tests in virtual time.
+That was before the rule for surges. With it, only the unsteady and the shared case were run again. A step of 150 ms failed at a load average of 370, and passed at 130.

@@ -14,7 +14,7 @@ The merge `511fc9d` raised four ceilings of packets a second, and lowered those 
 | A takeover | 116, 20,000 | 81.2, 21,998 | 103.9, 19,012 |
 
 The system is right. It [spends packets only where leaders have cores to spare](carrying.md#periods), and the tests' machines have. What the merge lost was a test of crowded machines, where packets matter.
-There all eight old ceilings hold.
+There all eight old ceilings held, and `crowded_machines_send_fewer_packets` keeps those of the first two rows.
 
 ## Light messages and datagrams
 

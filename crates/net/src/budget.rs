@@ -296,7 +296,9 @@ impl Budget {
             let falls_behind =
                 sent.min(sent_before) > FALLING_BEHIND * carried || sent.max(sent_before) > FLOODED * carried;
             // A line that idles between bursts has queues too, but carries far less than it could.
-            if is_used_up || falls_behind || period.common_queue() >= Some(LONG_QUEUE) {
+            // Links that have got longer often vary too, and their reports lag behind any surge. So those must drop as well.
+            let is_overrun = falls_behind && !self.distance.delivers_on_trial();
+            if is_used_up || is_overrun || period.common_queue() >= Some(LONG_QUEUE) {
                 let uncut = (self.measured, self.easing_to.take().unwrap_or(self.bytes_per_s));
                 self.tighten(now, queueing, carried, falls_behind);
                 self.distance.on_cut(now, uncut, (self.measured, self.bytes_per_s));

@@ -116,6 +116,7 @@ struct Trial<R> {
     fates: BTreeMap<PublicKey, Fate>,
     judged_at: Micros,
     excess_bytes: f64,
+    has_lately_dropped: bool,
     excessive_since: Option<Micros>,
 }
 
@@ -133,7 +134,8 @@ impl<R> Trial<R> {
             let fate = fates.iter().copied().skip(MAX_LIARS.min(fates.len() / 2)).fold(Fate::default(), Fate::plus);
             let excess_bytes = fate.missing_bytes as f64 - self.tolerated_share * fate.bytes();
             (self.excess_bytes, self.judged_at) = ((self.excess_bytes + excess_bytes).max(0.0), now);
-            let goes_on = excess_bytes > 0.0 && self.excess_bytes > EXCESS_BYTES;
+            self.has_lately_dropped = excess_bytes > 0.0;
+            let goes_on = self.has_lately_dropped && self.excess_bytes > EXCESS_BYTES;
             self.excessive_since = goes_on.then(|| self.excessive_since.unwrap_or(now));
         }
         self.excessive_since.is_some_and(|since| self.judged_at >= since + QUEUE_SHOWS_WITHIN)
@@ -156,6 +158,11 @@ impl<R: Copy> Distance<R> {
 
     pub fn lengthening(&self) -> Option<Lengthening> {
         self.trial.as_ref().map(|trial| trial.lengthening)
+    }
+
+    /// Whether a trial is running, and lately had no more drops than it tolerates.
+    pub fn delivers_on_trial(&self) -> bool {
+        self.trial.as_ref().is_some_and(|trial| !trial.has_lately_dropped)
     }
 
     /// Whether a trial is about to fail for its drops.
@@ -214,6 +221,7 @@ impl<R: Copy> Distance<R> {
             fates: BTreeMap::new(),
             judged_at: now,
             excess_bytes: 0.0,
+            has_lately_dropped: false,
             excessive_since: None,
         });
         Some(spell.uncut)

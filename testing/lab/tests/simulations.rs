@@ -60,6 +60,14 @@ fn a_chain_on_thin_lines_keeps_to_its_wait_and_its_packets() {
     assert_within(&report(&["network.line_mbit_s=250"]), 42.0, 25_000.0);
 }
 
+/// Packets are spent only where cores are spare.
+#[test]
+fn crowded_machines_send_fewer_packets() {
+    let crowded = "cluster.machines=tunnelled";
+    assert_within(&report(&[crowded]), 39.0, 20_000.0);
+    assert_within(&report(&[crowded, "network.loss_percent=20"]), 47.5, 43_500.0);
+}
+
 /// Without dealing and without windows that fit the line, nothing at all is saved.
 #[test]
 fn a_chain_on_lines_far_too_slow_for_its_load_goes_on_saving() {

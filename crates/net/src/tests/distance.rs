@@ -54,6 +54,18 @@ fn longer_links_need_be_neither_steady_nor_free_of_loss() {
     }
 }
 
+/// As when a gateway begins to lead.
+#[test]
+fn a_surge_on_longer_links_that_vary_together_cuts_nothing() {
+    let limited = lengthen(0.0, |world, since| {
+        if since > 2 * SECOND && since % SECOND > 600 * MS {
+            (1..8).for_each(|peer| world.send_stamped(0, peer, Class::Urgent, 4_000));
+        }
+        if since > 2 * SECOND && since % SECOND > 400 * MS { 60 * MS } else { 40 * MS }
+    });
+    assert!(limited < SECOND, "{limited}");
+}
+
 #[test]
 fn a_queue_that_other_traffic_keeps_full_is_not_taken_for_distance_for_long() {
     for others_percent in [95, 100, 110] {
