@@ -22,4 +22,4 @@ Replicas and clients do not take that block for overdue until after the genesis 
 `cases/restarts-before-the-start-time-stop-saving` saves after each of 24 restarts, with or without `--control`.
 
 `before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain` is the inbox's test of the command, and does not build without it. With a lookahead of 24 slots, `cases/restarts-before-the-start-time-use-up-the-schedule`
-stopped saving after 15 restarts before the fix. With it, it saved after each of 35, and all replicas stayed ready. The case as written was still saving in slot 213, past the first schedule's end, when this was recorded.
+stopped saving after 15 restarts before the fix. With it, it saved after each of 35, and all replicas stayed ready. The case as written was still saving in slot 362, twice the first schedule, but its 199 restarts of about 6 s each did not end within the runner's 20 minutes on a busy machine.
