@@ -9,7 +9,7 @@ Its replacement let the gateway miss three of its own turns, and would have pass
 
 The test demands the first turn after the move. A machine that stands still for 100 ms rightly costs a turn, so a miss leads to another move, up to four, and each is judged by its own first turn. A move that costs a turn fails all four.
 
-The product needed no change: the test passed at a load average of over 100. No variant of the product that passes a moved gateway over was built to see it fail.
+The product needed no change: the test passed on a busy machine. No variant of the product that passes a moved gateway over was built to see it fail.
 
 ## E38: the victim's test raced with a timer, and signed off by force
 

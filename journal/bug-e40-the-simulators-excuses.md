@@ -18,7 +18,7 @@ No run failed, and that was the fault. The oracle had five excuses that were wid
 
 - The first rule for indexes named only fragments with enough receipts of their own. `a_sign_off_restarts_the_chain_after_random_losses` failed, on two promises in a fragment that a
   descendant's certificate had saved. Those are lost with the descendant, so the rule follows parents.
-- The last row began as a suspected bug. Seven of 4,000 runs with [long faults](bug-e41-what-the-checks-never-tried.md) had a transaction that lost its place and was never ordered again. In six the gateway stood still or was cut off until the
+- The last row began as a suspected bug. Seven of 4,000 runs with [long faults](bug-e41-what-the-checks-never-tried.md) had a transaction that lost its place and was never ordered again. In six the gateway was under a fault until the
   transaction had expired. In the seventh (seed 100001805) the only slot before the expiry was adopted by a takeover and never ran. The old rule assumed that no fault outlasts 20 slots. This is the one excuse that got wider, and it needs a fault of that very gateway.
 
 ## What stays
