@@ -7,13 +7,13 @@
 `operators_found_a_chain_and_another_joins_moves_and_leaves` once waited 90 s in vain for the moved gateway to lead. With epochs of two slots the draw gives one of nine gateways no turn in that time once in 280 runs, so that test was wrong.
 Its replacement let the gateway miss three of its own turns, and would have passed if a move always cost the first three.
 
-The test demands the first turn after the move. A machine that stands still for 100 ms rightly costs a turn, so a miss leads to another move, up to four, and each is judged by its own first turn. A move that costs a turn fails all four.
+The test demands the first turn from the second slot after the moved gateway is ready. A machine that stands still for 100 ms rightly costs a turn, so a miss leads to another move, up to four, and each is judged by its own first turn. One that always costs a turn fails all four, but one that does so half of the time would mostly pass.
 
 The product needed no change: the test passed on a busy machine. No variant of the product that passes a moved gateway over was built to see it fail.
 
 ## E38: the victim's test raced with a timer, and signed off by force
 
-Six of ten gateways must save one transaction in the 2.4 s before they miss their quorum. If they do not, the test starts again with a new cluster, up to four times. Nothing is asserted before that point but that nodes get ready.
+Six of ten gateways must save one transaction in the 2.4 s before they miss their quorum. If they do not, for whatever reason, the test starts again with a new cluster, up to four times. Nothing is asserted before that point but that nodes get ready.
 
 It signs off without `--yes` again. The one refusal that it accepts is that of a gateway which does not yet say that it waits, and it asks that one again.
 

@@ -11,15 +11,18 @@ No run failed, and that was the fault. The oracle had five excuses that were wid
 | A wrong index | Any answer in a slot that lost a saved fragment, and any answer from the log in such a run | Only an entry of that fragment, or of an unsettled ancestor |
 | A saved fragment loses to its rival | Any witness or later leader had any fault | A later leader had one, or too few sound holders were left to have saved it |
 | A stall under a lasting fault | Any ledger outage beside it | None. A schedule that ends shows as no slot to run, which was a condition already |
-| A slot that starts too early | Any clock jump in the plan, even backwards or on one follower | As much as a third of the gateways' clocks have been ahead |
-| A lost transaction is not ordered again | It expired before the next slot of the log | No slot up to its expiry was saving while its gateway was sound |
+| A slot that starts too early | Any clock jump in the plan, even backwards or on one follower | The sum of the forward jumps that a third of the gateways have had |
+| A lost transaction is not ordered again | It expired before the next slot of the log | Its gateway had a fault in each slot of the log up to its expiry |
 
 ## What went wrong on the way
 
 - The first rule for indexes named only fragments with enough receipts of their own. `a_sign_off_restarts_the_chain_after_random_losses` failed, on two promises in a fragment that a
   descendant's certificate had saved. Those are lost with the descendant, so the rule follows parents.
 - The last row began as a suspected bug. Seven of 4,000 runs with [long faults](bug-e41-what-the-checks-never-tried.md) had a transaction that lost its place and was never ordered again. In six the gateway was under a fault until the
-  transaction had expired. In the seventh (seed 100001805) the only slot before the expiry was adopted by a takeover and never ran. The old rule assumed that no fault outlasts 20 slots. This is the one excuse that got wider, and it needs a fault of that very gateway.
+  transaction had expired. In the seventh (seed 100001805) the only slot before the expiry was adopted by a takeover and never ran. The old rule assumed that no fault outlasts 20 slots. So this excuse got wider. It needs a fault of that very gateway, though a short one in each slot will do.
+  A first version also excused any slot whose opening had too few receipts, with no fault at all. An independent reader, a model, found that.
+- One excuse is new, for [an open bug](bug-a-third-gateway-changes-a-connections-order.md): a transaction may overtake if a gateway forwarded it while lying.
+- Two tests in which every disk is lost relied on the old rule for indexes. Simulated nodes cannot fetch the settled log, so they promise its indexes again. Those tests name that kind of violation as one that they leave out.
 
 ## What stays
 

@@ -131,14 +131,13 @@ impl World<'_> {
         self.ledger.log.iter().find(|next| next.header().slot > slot).map(|next| &**next)
     }
 
-    /// Whether a slot after `lost_in`, and no later than `expiry`, was saving while the host was under no fault.
+    /// Whether the log has a slot after `lost_in`, and no later than `expiry`, through which the host was under no fault.
     pub fn had_a_turn(&self, host: usize, lost_in: Slot, expiry: Slot) -> bool {
-        let is_in_time = |id: &FragmentId| lost_in < id.position.slot && id.position.slot <= expiry;
+        let stored_at = |opening: &Fragment| self.oracle.fragments.get(&opening.id().hash).map_or(0, |(_, at)| *at);
         let openings = self.ledger.log.iter().filter(|fragment| fragment.opening().is_some());
-        openings.map(|opening| opening.id()).filter(is_in_time).any(|id| {
-            let ended_at = self.opening_after(id.position.slot).map_or(self.time, |next| self.witnessed_at(&next.id()));
-            let began_at = self.oracle.receipts.saved_at(&id);
-            began_at.is_some_and(|began_at| self.hosts[host].troubles_in(began_at..ended_at).next().is_none())
+        openings.filter(|opening| (lost_in + 1..=expiry).contains(&opening.header().slot)).any(|opening| {
+            let ended_at = self.opening_after(opening.header().slot).map_or(self.time, stored_at);
+            self.hosts[host].troubles_in(stored_at(opening)..ended_at).next().is_none()
         })
     }
 

@@ -36,8 +36,8 @@ pub struct Oracle {
     /// By ticket.
     pub submissions: Vec<Submission>,
     pub receipts: Receipts,
-    /// Every fragment that a node has stored.
-    pub fragments: HashMap<Hash, Arc<Fragment>>,
+    /// Every fragment that a node has stored, and when the first did.
+    pub fragments: HashMap<Hash, (Arc<Fragment>, u64)>,
     /// The longest final log that any node has had.
     final_log: Vec<Hash>,
     /// When each of its fragments became final.
@@ -132,7 +132,7 @@ impl Oracle {
         let mut passed: HashSet<Hash> = settled.iter().map(|fragment| fragment.id().hash).collect();
         let mut entries = HashSet::default();
         for mut hash in lost.iter().copied() {
-            while let Some(fragment) = self.fragments.get(&hash).filter(|_| passed.insert(hash)) {
+            while let Some((fragment, _)) = self.fragments.get(&hash).filter(|_| passed.insert(hash)) {
                 entries.extend((fragment.header().first_index..).zip(fragment.entries().ids().iter().copied()));
                 hash = fragment.header().parent;
             }

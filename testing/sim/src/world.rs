@@ -430,7 +430,7 @@ impl<'a> World<'a> {
                         .for_each(|vote| self.oracle.sent(&self.ledger.schedule, self.time, &Message::Vote(vote)));
                 }
                 if let Record::Fragment(fragment) = &record {
-                    self.oracle.fragments.entry(fragment.id().hash).or_insert_with(|| fragment.clone());
+                    self.oracle.fragments.entry(fragment.id().hash).or_insert_with(|| (fragment.clone(), self.time));
                 }
                 if let Record::Votes(votes) = &record {
                     self.oracle.handoffs.armed_by.extend(votes.armed.iter().map(|slot| (*slot, index)));
