@@ -4,7 +4,7 @@
 
 ## How it showed
 
-No run failed, and that was the fault. The oracle had five excuses that were wider than any promise:
+No run failed, and that was the fault. These are the oracle's excuses that changed:
 
 | Excuse | Was | Is |
 | --- | --- | --- |
@@ -12,6 +12,7 @@ No run failed, and that was the fault. The oracle had five excuses that were wid
 | A saved fragment loses to its rival | Any witness or later leader had any fault | A later leader had one, or too few sound holders were left to have saved it |
 | A stall under a lasting fault | Any ledger outage beside it | None. A schedule that ends shows as no slot to run, which was a condition already |
 | A slot that starts too early | Any clock jump in the plan, even backwards or on one follower | The sum of the forward jumps that a third of the gateways have had |
+| A gateway does not claim | It had lost power, in every other life | Not at all, since [promises are synced](bug-e15-promise-leaves-before-its-record.md) |
 | A lost transaction is not ordered again | It expired before the next slot of the log | Its gateway had a fault in each slot of the log up to its expiry |
 
 ## What went wrong on the way
@@ -21,6 +22,7 @@ No run failed, and that was the fault. The oracle had five excuses that were wid
 - The last row began as a suspected bug. Seven of 4,000 runs with [long faults](bug-e41-what-the-checks-never-tried.md) had a transaction that lost its place and was never ordered again. In six the gateway was under a fault until the
   transaction had expired. In the seventh (seed 100001805) the only slot before the expiry was adopted by a takeover and never ran. The old rule assumed that no fault outlasts 20 slots. So this excuse got wider. It needs a fault of that very gateway, though a short one in each slot will do.
   A first version also excused any slot whose opening had too few receipts, with no fault at all. An independent reader, a model, found that.
+- Seed 100770211 of `liars` demanded a claim of a gateway that was cut off from the ledger through the only window of a genesis 2 chain. Other faults of the gateway excused that already, and this one had never met a lie.
 - One excuse is new, for [an open bug](bug-a-third-gateway-changes-a-connections-order.md): a transaction may overtake if a gateway forwarded it while lying.
 - Two tests in which every disk is lost relied on the old rule for indexes. Simulated nodes cannot fetch the settled log, so they promise its indexes again. Those tests name that kind of violation as one that they leave out.
 

@@ -36,20 +36,17 @@ impl Claiming {
         self.book.hold(Arc::new(given));
     }
 
-    /// After a restart, goes on from what the files have. Every other crash keeps what was not synced, as a kill does.
+    /// After a restart, goes on from what the files have. A promise is synced before it is given out.
     fn follow(&mut self, host: &Host) {
         if self.life == host.life {
             return;
         }
         let old = std::mem::replace(self, Claiming::new(host));
         let has_other_disk = host.troubles.iter().any(|(action, _)| action.loses_record());
-        let keeps_unsynced = !has_other_disk && old.life % 2 == 1;
-        self.remembers_from = if keeps_unsynced { old.remembers_from } else { host.life };
-        for slot in old.slots {
-            if keeps_unsynced || (!has_other_disk && old.book.has_suspect_in(slot)) {
-                self.book.restore(slot, &old.book.stored(slot));
-                self.slots.push(slot);
-            }
+        self.remembers_from = if has_other_disk { host.life } else { old.remembers_from };
+        for slot in old.slots.into_iter().filter(|_| !has_other_disk) {
+            self.book.restore(slot, &old.book.stored(slot));
+            self.slots.push(slot);
         }
     }
 }

@@ -54,7 +54,9 @@ impl World<'_> {
         let host = &self.hosts[index];
         let remembers = self.claims.gateways.0.get(&index).is_some_and(|claiming| claiming.remembers_from <= life);
         let is_gone = self.time > self.plan.heal_ms * 1_000 && !host.is_online();
-        let is_prompt = host.is_sound_in(submission.at..self.time) && !self.claims.promised_late.contains(&ticket);
+        let had_ledger = !host.is_cut_from_ledger && host.reached_ledger_at <= submission.at;
+        let is_prompt =
+            had_ledger && host.is_sound_in(submission.at..self.time) && !self.claims.promised_late.contains(&ticket);
         let has_time = self.plan.version >= 3 || is_prompt;
         !host.lied && remembers && !is_gone && has_time
     }

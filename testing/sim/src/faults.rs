@@ -238,7 +238,7 @@ impl World<'_> {
         for index in hosts {
             let host = &mut self.hosts[index];
             if action == Action::LedgerCut {
-                host.is_cut_from_ledger = false;
+                (host.is_cut_from_ledger, host.reached_ledger_at) = (false, self.time);
                 continue;
             }
             let place = host.faults.iter().position(|fault| *fault == action).expect("it was struck");

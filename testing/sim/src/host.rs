@@ -39,6 +39,8 @@ pub struct Host {
     pub has_thin_line: bool,
     /// It is not among the faults below, since it excuses nothing.
     pub is_cut_from_ledger: bool,
+    /// When the last such cut ended.
+    pub reached_ledger_at: u64,
     /// The faults in force, each as often as it is.
     pub faults: Vec<Action>,
     /// When it was under a fault other than a lie. One still in force has no end.
@@ -73,6 +75,7 @@ impl Host {
             skew_ms,
             has_thin_line: false,
             is_cut_from_ledger: false,
+            reached_ledger_at: 0,
             faults,
             troubles,
             restarted_below: Slot(0),
