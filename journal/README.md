@@ -187,6 +187,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - 61: [`genesis` accepted founders that cannot run](bug-61-founders-that-cannot-run.md)
 - 62: [SIGTERM to `cluster run` cost a takeover](bug-62-sigterm-to-cluster-run.md)
 - 63: [A new `cluster run` started the old program](bug-63-the-earlier-program.md)
+- 64: [After a power cut at peak load, gateways took 13 s to start](bug-64-start-after-a-power-cut.md)
 
 ### Suspected by a design review
 
@@ -208,51 +209,112 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - R14: [`log` without `--follow` could mix branches, and the stream's handshake had no timeout](bug-r14-log-mixes-branches.md)
 - R15: [TypeScript called a transaction invalid on a gateway's word](bug-r15-invalid-after-false-refusal.md)
 - R16: [Strangers shared the relay's queue, a replica's places and Raft's log](bug-r16-strangers-share-the-relay-and-the-ledger.md)
+- R17: [`stages` showed `final` before `saved`](bug-r17-final-before-saved.md)
 - R17: [Small faults of the API, each seen once](bug-r17-stalled-heads-and-lost-refusals.md)
 
 ### Known as limits of 0.2.0
 
+- E1: [A saved fragment loses to its signer's unsaved rival](bug-e1-saved-fragment-loses-to-its-rival.md)
 - E2: [A node without the schedule gets no proofs](bug-e2-no-schedule-no-proofs.md)
+- E3: [A starved follower gets a proof late](bug-e3-starved-followers-get-a-proof-late.md)
+- E4: [Forwarded transactions wait for a third turn](bug-e4-forwarded-and-ordered-a-turn-late.md)
+- E5: [On slow lines, takeover follows takeover and saves nothing](bug-e5-takeovers-fail-on-slow-lines.md)
+- E6: [Starved gateways depose one leader after another (open)](bug-e6-starved-gateways.md)
+- E7: [A sign-off loses promises that witnesses still hold](bug-e7-sign-off-loses-held-promises.md)
+- E8: [A gateway on a backup counts as a liar](bug-e8-backups-count-as-liars.md)
 - E9: [A sign-off makes gateways contradict their forgotten votes](bug-e9-sign-off-and-forgotten-votes.md)
+- E10: [The chain waits when five of a slot's ten witnesses die](bug-e10-five-witnesses-die.md)
+- E11: [A replica that restarts beside a dead one stops settlement](bug-e11-a-restart-beside-a-dead-replica.md)
+- E12: [A majority that registers, shows life and stops halts the chain](bug-e12-a-majority-that-stops.md)
+- E13: [A fragment on five or six nodes of a large set may be lost](bug-e13-five-copies-on-any-nodes.md)
 - E14: [A promise that was lost without a lie was never paid on an idle chain](bug-e14-no-pay-on-an-idle-chain.md)
+- E15: [A gateway did not claim for promises that it gave out just before it died](bug-e15-promise-leaves-before-its-record.md)
+- E16: [A liar can shut the holders of signed promises out, and pay itself](bug-e16-a-liar-dilutes-signed-claims.md)
+- E17: [Losses that leave no trace on the disk](bug-e17-losses-without-a-trace.md)
+- E18: [Two gateways can adopt each other's journal of format 1](bug-e18-journals-that-name-no-key.md)
 - E19: [A file whose folder could not be synced counted as held](bug-e19-unsynced-file-counted.md)
+- E20: [Clocks that are minutes wrong stop saving, or freeze the schedule](bug-e20-wrong-clocks.md)
+- E21: [Leaders that lie in a row each cost an attempt](bug-e21-liars-in-a-row.md)
+- E22: [A slot that was opened in vain costs seconds](bug-e22-a-slot-opened-in-vain.md)
+- E23: [A sound leader is deposed in one run of `narrow-lines` in ten (open)](bug-e23-a-sound-leader-deposed-on-narrow-lines.md)
+- E24: [Loss in bursts at peak can overload the leader (open)](bug-e24-overload-under-bursts-of-loss.md)
+- E25: [Four slow spells that were never explained (open)](bug-e25-four-unexplained-slow-spells.md)
 - E26: [Entries that a failed disk never took do not delay an election](bug-e26-entries-only-in-memory.md)
+- E26: [A liar can raise the slot to sign off by 17](bug-e26-slot-named-too-high.md)
+- E27: [Many addresses can fill the ledger's disks](bug-e27-free-transactions-fill-the-disks.md)
 - E28: [A replica took a reader's word for its key](bug-e28-unpaced-readers-and-waiting-health-checks.md)
 - E29: [The calls of a client that had gone ran on](bug-e29-departed-clients-and-held-buffers.md)
+- E30: [A lying witness draws the log twice, and lent pieces cost long searches](bug-e30-a-witness-draws-the-log-twice.md)
 - E31: [One address could keep new followers from a node](bug-e31-one-address-takes-all-handshakes.md)
+- E32: [A censor that gives way on every appeal keeps its turn](bug-e32-censor-that-gives-way.md)
 - E33: [A balance, a fate or an expiry came from one stale or lying node](bug-e33-old-evidence.md)
 - E34: [Honest gateways refused repeats of saved transactions](bug-e34-repeat-refused.md)
+- E35: [A slot can start 32 s early](bug-e35-slots-that-start-early.md)
+- E35: [The inbox takes batches from the leaders of four slots](bug-e35-who-may-post.md)
+- E36: [A gateway's process vanished after a pause](bug-e36-a-gateway-that-vanished.md)
+- E37: [E37, E38: two tests on real processes that had been loosened](bug-e37-a-moved-gateways-first-turn.md)
+- E39: [A handoff between distant gateways is late, and its test was moved](bug-e39-late-handoff-between-distant-gateways.md)
+- E40: [E40, W12: the simulator excused too much](bug-e40-the-simulators-excuses.md)
+- E41: [E41, W11: faults that neither the audit nor the simulator drew](bug-e41-what-the-checks-never-tried.md)
 
 ### Found later, some of them in the fixes
 
+- [A third gateway can change a connection's order (open)](bug-a-third-gateway-changes-a-connections-order.md)
+- [An absent gateway never rejoined a healthy chain](bug-absent-gateway-never-rejoins-a-healthy-chain.md)
+- [`cluster run` stopped a whole host when one node died](bug-cluster-run-stops-a-whole-host-when-one-node-dies.md)
+- [A proof that missed a node for 10 s never reached it without the ledger](bug-convicted-leader-leads-on-after-a-cut-in-a-ledger-outage.md)
+- [A gateway outside the set was ready for a moment, and then blamed the network](bug-gateway-outside-the-set-is-ready-for-a-moment.md)
 - [Moving gateways in turn stopped the chain](bug-gateways-that-move-in-turn.md)
+- [`init` refused a new key that had taken an old one's place](bug-init-refuses-a-new-key-beside-an-old-note.md)
 - [Key files open to their group, and limits of zero](bug-key-files-and-zero-limits.md)
+- [A liar went free if the holder of its other fragment restarted](bug-liar-never-slashed-if-the-holder-of-its-rival-restarts.md)
+- [The 66th copy of a waiting transaction got no answer](bug-new-66th-copy-unanswered.md)
+- [One address had 12 MB/s saved, where its share is 3 to 5](bug-new-address-over-its-share.md)
 - [Submissions that were admitted and ordered got no answer](bug-new-admitted-submissions-cut-off.md)
 - [TypeScript's `balance` always threw with a fast clock and one node](bug-new-balance-with-a-fast-clock.md)
+- [A node that was behind on a slow line never caught up](bug-new-behind-on-a-slow-line.md)
 - [`tidewater claim` gave up if its only node restarted](bug-new-claim-ends-at-a-restart.md)
 - [A node whose final log is contradicted does not stop](bug-new-contradicted-final-log.md)
 - [A gateway that heard nobody asked to rejoin](bug-new-deaf-gateway-rejoins.md)
 - [Disks that are lost before the genesis time stop saving until a minute after it](bug-new-disks-lost-before-the-start-time.md)
 - [A distant gateway without users declines every turn](bug-new-distant-gateway-declines.md)
+- [Five places where the documents on the API contradicted each other](bug-new-documents-contradict-the-api.md)
 - [`log --follow` exited on one node's bad signature](bug-new-follow-exits-on-a-bad-signature.md)
 - [A replica forwarded along a way that lost the answers](bug-new-forwarded-answers-lost.md)
 - [A gateway did not get through its claims in the first window](bug-new-gateway-claims-too-slowly.md)
+- [On a hung disk, reads of old entries blocked the reads that memory could serve](bug-new-hung-disk-blocks-memory.md)
 - [`cluster run --init` marks half a host](bug-new-init-marks-half-a-host.md)
 - [While gateways join, the quorum alert is silent](bug-new-joiners-hide-a-bare-quorum.md)
 - [A victim's own claim did not convict the leader that had lied to it](bug-new-late-claim-convicts-nobody.md)
 - [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
-- [Links that get longer are taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
+- [Links that got longer were taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
+- [`lookup` gave the lost promise of a node that was cut off](bug-new-lookup-gives-a-lost-promise.md)
+- [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bug-new-newcomers-seal-spoils-takeovers.md)
 - [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
+- [In a ledger outage, a client could not verify entries that the node still held](bug-new-old-entries-unverifiable-in-an-outage.md)
 - [The TypeScript client signed by a reading of the slot that was up to 30 s old](bug-new-old-reading-of-the-slot.md)
+- [On a slow line TypeScript's `outcome` never ended](bug-new-outcome-on-a-slow-line.md)
+- [The live page never offered to claim a loss that nobody had reported](bug-new-page-never-offers-a-claim.md)
 - [After a long wait, nobody answered for a lost promise](bug-new-proofs-after-a-long-wait.md)
+- [Proofs left `tw_offences` and the status while the node ran](bug-new-proofs-vanish-from-the-list.md)
 - [Readers that caught up were cut off, with their payments](bug-new-readers-cut-off.md)
+- [An order that was refused for want of an account could run later](bug-new-refused-order-runs-later.md)
 - [The retry of a registration was called refused, though the stake was taken](bug-new-registration-refused-by-its-retry.md)
 - [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bug-new-repeat-not-ordered-again.md)
+- [A restarted gateway did not have its lost transactions ordered again](bug-new-restart-forgets-lost-transactions.md)
 - [`send` said "cannot reach" for a payment that was saved](bug-new-saved-payment-called-unreachable.md)
 - [In a ledger outage `send` waited behind balance calls](bug-new-send-waits-behind-balance-calls.md)
 - [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
+- [Settlement fell behind under 20% loss](bug-new-settlement-under-heavy-loss.md)
 - [A sign-off of lost disks is refused when only the ledger's clock is off](bug-new-sign-off-waits-for-the-ledgers-clock.md)
 - [A disk that is slower than the log freezes the API](bug-new-slow-disk-freezes-the-api.md)
 - [One trickling node held a TypeScript subscription for minutes](bug-new-trickling-node-holds-a-subscription.md)
 - [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)
+- [`verify` took a forged sender from a leader's promise](bug-new-verify-takes-a-forged-sender.md)
+- [A wait never noticed a promise that lost on a quiet chain](bug-new-wait-misses-a-vacant-index.md)
+- [`TidewaterDiskStalled` could not fire for a replica](bug-replica-has-no-disk-stalled-metric.md)
+- [A replica never started with one unreadable sector in its Raft journal](bug-replica-never-starts-with-an-unreadable-raft-journal.md)
 - [Three faults in claiming](bug-review-claims.md)
+- [A gateway that was slashed under 0.2.0 led after the upgrade](bug-slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md)
+- [W13: tests of the transport that were loosened](bug-w13-loosened-transport-tests.md)
+- [W6: a connection's order is promised only through an honest gateway](bug-w6-order-through-a-lying-gateway.md)
