@@ -17,6 +17,9 @@ The answer did not wait for the record. That had been chosen for speed.
   A gateway that hands over stops only when the queue is empty.
 - **What overflows the book is set aside** in files of its own, and comes back when there is room, saved promises first.
 
+The first form of this fix made a gateway with a hung disk claim for nothing, which was found by an independent test of these fixes, which a model ran. Only the thread that hung could move records into the book.
+The thread that gives out overdue answers does that too, and the files are written when the disk returns. See `cases/gateway-with-a-hung-disk-never-claims`.
+
 ## Ideas that lost
 
 | Idea | Why not |
@@ -38,7 +41,14 @@ Signed promises beyond 2 GiB in doubt are dropped, or a leader could fill the di
 
 ## Cost
 
-Each answer waits for one more sync, and for a second at the start of a slot. A gateway with a slow disk is slow for its own users too. The simulators do not model this wait.
+Each answer waits for one more sync, and for a second at the start of a slot. With 8 gateways on one otherwise idle 32-core machine and 10,000 transactions a second, in three runs of 6 s each of the `dev` profile:
+
+| Time to saved, ms | p50 | p99 | p99.9 |
+| --- | --: | --: | --: |
+| Before | 4.2 to 5.2 | 7.1 to 9.3 | 9.7 to 11 |
+| After | 6.5 to 7.5 | 11 to 14 | 28 to 63 |
+
+A gateway with a slow disk is slow for its own users too, and stays ready: with syncs of 300 ms they waited 316 to 623 ms at the median. The simulators do not model this wait.
 
 ## Tests
 

@@ -13,6 +13,9 @@ and a new transaction could overtake them.
 
 The records are complete because [a promise is synced before it leaves](bug-e15-promise-leaves-before-its-record.md).
 
+A record used to go as soon as its claim was accepted, so a restart after that still forgot the transaction. That was found by an independent test of these fixes, which a model ran (`cases/lost-transaction-forgotten-by-a-restart-after-its-claim`).
+It stays until its transactions have expired, which `a_record_that_is_claimed_for_outlives_a_restart_until_its_transactions_have_expired` holds.
+
 **Cost.** One more input to the protocol. A start parses the transactions of the last second or so, or of all that is in doubt. The simulators' restarts do not give this input.
 
 **Tests.** `protocol::what_an_earlier_process_promised_goes_to_the_next_leader_if_it_loses_before_or_after_the_restart`, which I saw fail with the input ignored, and

@@ -9,6 +9,7 @@ import type { Nodes, Patience } from "./nodes.js";
 import { preconfirmation } from "./preconfirmation.js";
 import { LATENESS_MS } from "./recency.js";
 import { SLOT_MS, slotAt } from "./schedule.js";
+import { promptly } from "./time.js";
 import { signTransaction } from "./transaction.js";
 import type { Verifier } from "./verifier.js";
 
@@ -21,6 +22,7 @@ const FRESH_MS = 60_000;
  */
 export class Present {
   #proved?: { slot: number; at: number };
+  #proving?: Promise<number | undefined>;
 
   constructor(
     private readonly nodes: Nodes,
@@ -36,11 +38,17 @@ export class Present {
     const last = Math.max(slotAt(genesis, block.time_ms + lateMs), block.tip.position.slot + lateMs / SLOT_MS);
     const age = Date.now() - (this.#proved?.at ?? -Infinity);
     if (this.#proved && age >= 0 && age < FRESH_MS && this.#proved.slot + age / SLOT_MS <= last) return true;
+    // Calls that come meanwhile share it, so it heeds no caller's signal.
+    this.#proving ??= this.#prove({ ...patience, signal: undefined }).finally(() => (this.#proving = undefined));
+    const slot = await (patience.signal ? promptly(this.#proving, Infinity, patience.signal) : this.#proving);
+    return slot !== undefined && slot <= last;
+  }
+
+  async #prove(patience: Patience): Promise<number | undefined> {
     const at = Date.now();
     const slot = await this.#runningSlot(patience).catch(() => undefined);
-    patience.signal?.throwIfAborted();
     this.#proved = slot === undefined ? undefined : { slot, at };
-    return slot !== undefined && slot <= last;
+    return slot;
   }
 
   async #runningSlot(patience: Patience): Promise<number> {

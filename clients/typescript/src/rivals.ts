@@ -7,7 +7,7 @@ import { sleep } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 /** How long a step may take before other nodes are asked as well. On a slow line, which they would share, that grows. */
-const HEAD_START_MS = { least: 1500, most: 15_000 };
+const HEAD_START_MS = { least: 1500, most: 480_000 };
 /** The time from asking one rival to asking the next. */
 const STAGGER_MS = 1000;
 
@@ -30,6 +30,8 @@ export class Rivals {
   #asked = 0;
   /** Whether a rival has fetched a page during the last step. */
   #hasShared = false;
+  /** Only one does at a time, or the copies would split a slow line until none ends. */
+  #isFetching = false;
 
   constructor(private readonly nodes: Nodes) {}
 
@@ -59,7 +61,16 @@ export class Rivals {
   /** The node in use has delivered after `ms`. If a rival was no faster, the line is slow and not the node. */
   delivered(ms: number) {
     const next = this.#hasShared ? 1.5 * ms : Math.min(this.#headStartMs, Math.max(2 * ms, 0.9 * this.#headStartMs));
-    this.#headStartMs = Math.min(Math.max(next, HEAD_START_MS.least), HEAD_START_MS.most);
+    this.#setHeadStart(next);
+  }
+
+  /** Nobody has delivered in `ms`. The next node gets the line to itself, if a rival has shared it. */
+  failed(ms: number) {
+    if (this.#hasShared) this.#setHeadStart(2 * ms);
+  }
+
+  #setHeadStart(ms: number) {
+    this.#headStartMs = Math.min(Math.max(ms, HEAD_START_MS.least), HEAD_START_MS.most);
   }
 
   async #attempt(peer: Peer, { index, level, open }: Wanted): Promise<Lead> {
@@ -67,12 +78,13 @@ export class Rivals {
       check(open !== undefined && (await peer.promiseAt(open, "final")), "it has nothing new");
       return { url: peer.url };
     }
-    this.#hasShared = true;
+    check(!this.#isFetching, "another rival is sending the page");
+    this.#hasShared = this.#isFetching = true;
     const began = performance.now();
-    const page = await peer.call("tw_read", { index, level }, option(Page));
+    const page = await peer.call("tw_read", { index, level }, option(Page)).finally(() => (this.#isFetching = false));
     check(page, "it withholds a page");
     await peer.verify((verifier) => verifier.page(page, index, level));
-    this.#headStartMs = Math.min(Math.max(performance.now() - began, HEAD_START_MS.least), HEAD_START_MS.most);
+    this.#setHeadStart(performance.now() - began);
     return { url: peer.url, page };
   }
 }

@@ -114,6 +114,7 @@ export class Reader {
       return update;
     } catch (error) {
       this.#lead = lead;
+      if (!lead) this.#rivals.failed(performance.now() - began);
       throw error;
     }
   }

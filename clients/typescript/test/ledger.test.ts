@@ -105,6 +105,7 @@ test("a client of one node tells its own fast clock from a node that replays the
   };
   const block = { value, signatures: ledgerSignatures("block", chain, tagged("block", Block, value)) };
   context.mock.method(Date, "now", () => genesis.time_ms + 80_000);
+  let probes = 0;
   /** It shows that block and a clock to match, and has transactions saved in `slot`. */
   const node = (slot?: number) =>
     serve(context, {
@@ -112,12 +113,16 @@ test("a client of one node tells its own fast clock from a node that replays the
       tw_status: () => statusAt(1),
       tw_submit: ({ transaction }) => {
         const branch = new Branch();
+        probes++;
         branch.append(parseTransaction(hexToBytes(transaction)), slot ?? refuse("not_a_gateway", null));
         return branch.promise(0, "saved");
       },
     });
   const balance = async (...urls: Promise<string>[]) => new Client(mockGenesis, await Promise.all(urls)).balance(key);
   assert((await balance(node(1))) > 0n);
+  const busy = new Client(mockGenesis, [await node(1)]);
+  await Promise.all([1, 2, 3, 4, 5].map(() => busy.balance(key)));
+  assert.equal(probes, 2, "calls at once share one proof");
   await assert.rejects(balance(node(20)), NoAnswerError);
   await assert.rejects(balance(node()), NoAnswerError);
   const down = serve(context, { tw_ledger: () => refuse("ledger_unavailable", null) });

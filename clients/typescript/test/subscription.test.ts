@@ -12,6 +12,7 @@ import { Client, type SubscribeOptions, Verifier } from "@tidewater/client";
 import { seeded, until } from "@tidewater/testing";
 
 import { Nodes } from "#internal/nodes";
+import { Rivals } from "#internal/rivals";
 import { Reader } from "#internal/subscription";
 
 import { Branch, genesis, type Methods, type Params, reads, refuse, serve } from "./mock.js";
@@ -398,4 +399,22 @@ test("a node that trickles is overtaken, however much time it has left", async (
   assert.deepEqual(await next(), [1, 0]);
   branch.final = 1;
   assert.deepEqual(await next(), [0, 1]);
+});
+
+test("one rival at a time fetches a page, and none once that has been in vain", async (context) => {
+  const branch = new Branch("a");
+  const [stop, seen] = [new AbortController(), { reads: 0, proofs: 0 }];
+  const slow: Methods = {
+    tw_promise: ({ index }) => (++seen.proofs === 3 && stop.abort(), branch.promise(index, "saved")),
+    tw_read: () => (seen.reads++, new Promise(() => undefined)),
+  };
+  const verifier = new Verifier(genesis);
+  const rivals = new Rivals(new Nodes(await Promise.all([0, 1, 2, 3].map(() => serve(context, slow))), verifier));
+  const race = (signal: AbortSignal) => rivals.race(verifier, () => ({ index: 0, level: "saved" }), signal);
+  await assert.rejects(race(stop.signal));
+  assert(seen.reads <= 1, `${seen.reads} pages at once`);
+  rivals.failed(15_000);
+  const before = seen.proofs;
+  await assert.rejects(race(AbortSignal.timeout(2500)));
+  assert.equal(seen.proofs, before);
 });

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewater_rules::{ArmVote, FragmentId, Header, Position, Slot, Transaction, encode};
+use tidewater_rules::{ArmVote, FragmentId, Header, Position, Slot, Transaction, VALIDITY_SLOTS, encode};
 
 use crate::{
     Given,
@@ -15,6 +15,8 @@ struct Held {
     bytes: usize,
     /// The gateway's final log has gone past it, and does not show its fragment.
     passed_over: bool,
+    /// It needs no more claims, and stays only so that a restart can have its transactions ordered again.
+    is_finished: bool,
 }
 
 /// When it is full an eighth of it is [evicted](Book::take_evicted): the oldest records, those of signed promises first. A
@@ -48,7 +50,7 @@ impl Book {
             return false;
         }
         self.bytes += bytes;
-        self.shelf(&given).insert(key, Held { given: given.clone(), bytes, passed_over: false });
+        self.shelf(&given).insert(key, Held { given: given.clone(), bytes, passed_over: false, is_finished: false });
         let is_full = self.bytes > self.max_bytes;
         while is_full
             && self.bytes > self.max_bytes / 8 * 7
@@ -117,6 +119,10 @@ impl Book {
     pub fn review(&mut self, tip: Position, is_final: impl Fn(&Header) -> bool) {
         for shelf in [&mut self.saved, &mut self.signed] {
             shelf.retain(|key, held| {
+                if held.is_finished && held.given.slot().saturating_add(VALIDITY_SLOTS) < tip.slot {
+                    self.bytes -= held.bytes;
+                    return false;
+                }
                 if !held.passed_over && key.fragment.position <= tip {
                     if is_final(&held.given.header) {
                         self.bytes -= held.bytes;
@@ -139,13 +145,18 @@ impl Book {
     }
 
     fn is_suspect(&self, held: &Held) -> bool {
-        held.passed_over || held.given.slot() < self.settled_slot
+        !held.is_finished && (held.passed_over || held.given.slot() < self.settled_slot)
     }
 
     /// Saved ones first, since a claim for a saved promise covers the signed promise before it.
     pub fn suspects(&self) -> Vec<Arc<Given>> {
         let held = self.saved.values().chain(self.signed.values());
         held.filter(|held| self.is_suspect(held)).map(|held| held.given.clone()).collect()
+    }
+
+    /// Like [`Book::release`], but the record stays until its transactions have expired.
+    pub fn finish(&mut self, given: &Given) {
+        self.shelf(given).entry(given.key()).and_modify(|held| held.is_finished = true);
     }
 
     pub fn release(&mut self, given: &Given) {

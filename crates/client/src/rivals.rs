@@ -16,7 +16,7 @@ use crate::{Client, Rpc, wire::Page};
 
 /// How long a step may take before other nodes are asked as well. On a slow line, which they would share, that grows.
 const LEAST_HEAD_START: Duration = Duration::from_secs(2);
-const MOST_HEAD_START: Duration = Duration::from_secs(15);
+const MOST_HEAD_START: Duration = Duration::from_secs(480);
 /// The time from asking one rival to asking the next.
 const STAGGER: Duration = Duration::from_secs(1);
 
@@ -37,7 +37,7 @@ pub(crate) struct Lead {
 
 pub(crate) struct Rivals {
     head_start: Duration,
-    /// Whether a rival has fetched a page during the last step.
+    /// Whether a rival has fetched a page during the last step. Only one may, or the copies would split a slow line.
     has_shared: Arc<AtomicBool>,
 }
 
@@ -74,8 +74,19 @@ impl Rivals {
 
     /// The node in use has ended a step. If a rival was no faster, the line is slow and not the node.
     pub fn kept_up(&mut self, took: Duration) {
+        // Most steps wait for nothing, and say nothing of the line.
+        if took < STAGGER / 2 {
+            return;
+        }
         let eased = self.head_start.min((2 * took).max(self.head_start * 31 / 32));
         self.set(if self.has_shared.load(Relaxed) { took * 3 / 2 } else { eased });
+    }
+
+    /// Nobody has delivered. The next node gets the line to itself, if a rival has shared it.
+    pub fn failed(&mut self, took: Duration) {
+        if self.has_shared.load(Relaxed) {
+            self.set(2 * took);
+        }
     }
 
     pub fn overtaken(&mut self, lead: &Lead) {
@@ -92,6 +103,8 @@ async fn attempt(client: &Client, node: &Rpc, wanted: Wanted, has_shared: &Atomi
     if client.promise_from(node, wanted.index, wanted.level, Duration::ZERO).await.ok()?.is_none() {
         return client.promise_from(node, wanted.open?, Level::Final, Duration::ZERO).await.ok()?.map(|_| None);
     }
-    has_shared.store(true, Relaxed);
+    if has_shared.swap(true, Relaxed) {
+        return None;
+    }
     client.page_from(node, wanted.index, wanted.level).await.ok()?.map(Some)
 }

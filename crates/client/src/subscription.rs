@@ -142,7 +142,11 @@ impl Reader {
         let race = self.rivals.race(self.client.clone(), place, wanted);
         tokio::select! {
             biased;
-            stepped = self.step(node) => return stepped.inspect(|()| self.rivals.kept_up(began.elapsed())),
+            stepped = self.step(node) => {
+                let note = if stepped.is_ok() { Rivals::kept_up } else { Rivals::failed };
+                note(&mut self.rivals, began.elapsed());
+                return stepped;
+            }
             lead = race => {
                 self.rivals.overtaken(&lead);
                 self.turn_by(self.nodes.iter().position(|(place, _)| *place == lead.place).unwrap_or(0));

@@ -9,9 +9,9 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex};
-use tidewater_claimant::Given;
+use tidewater_claimant::{Book, Given};
 use tidewater_protocol::{Output, Promised};
-use tidewater_rules::{ArmVote, Level};
+use tidewater_rules::{ArmVote, Level, Slot};
 use tidewater_store::Log;
 
 use crate::promises::Promises;
@@ -36,6 +36,8 @@ struct State {
     last_number: u64,
     /// Answers do not wait until the disk has finished what it hangs on.
     disk_hangs: bool,
+    /// The slots whose records have gone into the book meanwhile.
+    unstored: BTreeSet<Slot>,
 }
 
 #[derive(Default)]
@@ -54,6 +56,15 @@ impl Records {
         self.bytes += bytes;
         self.dropped += u64::from(!has_room);
         has_room
+    }
+
+    /// Puts the arming votes in the book, and gives the rest in its form.
+    fn into_given(self, book: &Mutex<Book>, from_log: impl FnOnce(BTreeSet<u64>) -> Vec<Given>) -> Vec<Given> {
+        self.arms.into_iter().for_each(|votes| book.lock().hold_arms(votes));
+        let given = self.promised.into_iter().filter_map(|promised| {
+            Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)
+        });
+        given.chain(from_log(self.found)).collect()
     }
 }
 
@@ -105,14 +116,32 @@ impl AnswerQueue {
             self.has_work.wait_for(&mut state, idle);
         }
         let (records, last_number) = (std::mem::take(&mut state.records), state.last_number);
+        std::mem::take(&mut state.unstored).into_iter().for_each(|slot| promises.note_unstored(slot));
         drop(state);
-        records.arms.into_iter().for_each(|votes| promises.book.lock().hold_arms(votes));
-        let given = records.promised.into_iter().filter_map(|promised| {
-            Given::new(promised.header, promised.backing, &promised.tree, &promised.transactions)
-        });
-        let stored = promises.hold(given.chain(from_log(log, records.found)));
+        let dropped = records.dropped;
+        let stored = promises.hold(records.into_given(&promises.book.clone(), |found| from_log(log, found)));
         self.release(last_number);
-        (stored, records.dropped + promises.take_dropped())
+        (stored, dropped + promises.take_dropped())
+    }
+
+    /// Keeps the book while the thread that stores hangs, so that the gateway still claims.
+    pub fn hold_in_memory(&self, log: &Log, book: &Mutex<Book>) {
+        let mut state = self.state.lock();
+        if !state.disk_hangs {
+            return;
+        }
+        let records = std::mem::take(&mut state.records);
+        drop(state);
+        let given = records.into_given(book, |found| log.in_memory(|log| from_log(log, found)).unwrap_or_default());
+        let slots = Vec::from_iter(given.iter().map(Given::slot));
+        let mut book = book.lock();
+        given.into_iter().for_each(|given| _ = book.hold(given.into()));
+        book.review(log.checkpoint().position(), |header| log.in_memory(|log| log.is_final(header)) == Some(true));
+        let dropped = book.take_evicted().len() as u64;
+        drop(book);
+        let mut state = self.state.lock();
+        state.unstored.extend(slots);
+        state.records.dropped += dropped;
     }
 
     /// Gives all answers out if the oldest has waited too long.
@@ -157,7 +186,7 @@ mod tests {
     };
 
     use tidewater_faultdisk::FaultDisk;
-    use tidewater_rules::{Backing, ChainId, Fragment, Hash, Header, SecretKey, Slot, Transaction};
+    use tidewater_rules::{Backing, ChainId, Fragment, Hash, Header, SecretKey, Transaction};
     use tidewater_store::{Options, OsDisk, Owner, Store, Writer};
 
     use super::*;
@@ -205,9 +234,11 @@ mod tests {
         queue.release_overdue(Instant::now() + 2 * DISK_PATIENCE);
         promise(&queue, Slot(7));
         assert_eq!(answers.try_iter().count(), 2);
+        queue.hold_in_memory(&log, &promises.book);
+        assert_eq!(promises.book.lock().transactions().len(), 2, "it can claim while the disk hangs");
 
         disk.set_full(true);
-        assert!(queue.store(&log, &mut promises, Duration::ZERO).0.is_err());
+        assert!(queue.store(&log, &mut promises, Duration::ZERO).0.and(promises.tidy()).is_err());
         promise(&queue, Slot(8));
         assert_eq!(answers.try_iter().count(), 0);
         assert!(queue.store(&log, &mut promises, Duration::ZERO).0.is_err());

@@ -53,11 +53,12 @@ impl Claiming {
         let earlier = book.lock().transactions().into_iter();
         let earlier = earlier.map(|(fragment, index, transaction)| Placed { transaction, fragment, index });
         core.shared.give(Input::Resume(earlier.collect()));
-        let watched = answered.clone();
+        let (watched, watched_log, watched_book) = (answered.clone(), log.clone(), book.clone());
         thread::Builder::new().name("answers".into()).spawn(move || {
             loop {
                 thread::sleep(REVIEW_EVERY);
                 watched.release_overdue(Instant::now());
+                watched.hold_in_memory(&watched_log, &watched_book);
             }
         })?;
         thread::Builder::new().name("promises".into()).spawn(move || keep(&core.shared, &log, &answered, promises))?;
@@ -98,7 +99,7 @@ fn claim(mut ledger: Remote, book: &Mutex<Book>, settler: &Settler) {
         if last_round.as_ref() == Some(&round) {
             continue;
         }
-        let outcome = claimant.round(&mut ledger, &round.1, |given| book.lock().release(given));
+        let outcome = claimant.round(&mut ledger, &round.1, |given| book.lock().finish(given));
         ledger.pages.clear();
         last_round = outcome.is_ok().then_some(round);
         if let Err(Unavailable(cause)) = outcome {

@@ -83,6 +83,11 @@ impl Promises {
         self.store(new)
     }
 
+    /// The book has records of `slot` that its file lacks. [`Promises::tidy`] writes them.
+    pub fn note_unstored(&mut self, slot: Slot) {
+        self.files.entry(slot).or_default().is_torn = true;
+    }
+
     /// Each file also gets its slot's arming votes, once the book has those.
     fn store(&mut self, new: Vec<Arc<Given>>) -> io::Result<()> {
         let mut appended: BTreeMap<Slot, Vec<u8>> = BTreeMap::new();
@@ -122,7 +127,10 @@ impl Promises {
             drop(book);
             if records == 0 {
                 self.files.remove(&slot);
-                self.disk.remove(&self.path(slot))?;
+                self.disk.remove(&self.path(slot)).or_else(|error| match error.kind() {
+                    io::ErrorKind::NotFound => Ok(()),
+                    _ => Err(error),
+                })?;
             } else if file.is_torn || (is_kept_long && 2 * records <= file.records) {
                 self.rewrite(slot)?;
             }

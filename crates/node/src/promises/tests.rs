@@ -127,3 +127,18 @@ fn a_new_process_has_the_promised_transactions_in_the_order_of_the_log() {
     let found = found.iter().map(|(fragment, index, sent)| (fragment.position.sequence, *index, sent.fields().nonce()));
     assert_eq!(Vec::from_iter(found), [(1, 1, 1), (1, 3, 3), (2, 1, 1), (2, 3, 3)]);
 }
+
+#[test]
+fn a_record_that_is_claimed_for_outlives_a_restart_until_its_transactions_have_expired() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Promises::open(Arc::new(OsDisk), dir.path());
+    let mut promises = open();
+    promises.hold([given(Slot(7), 1, true)]).unwrap();
+    promises.book.lock().finish(&given(Slot(7), 1, true));
+    for (slot, kept) in [(39, 2), (40, 0)] {
+        promises.book.lock().review(Position { slot: Slot(slot), sequence: 0 }, |_| false);
+        promises.tidy().unwrap();
+        assert!(promises.book.lock().suspects().is_empty());
+        assert_eq!(open().book.lock().transactions().len(), kept);
+    }
+}
