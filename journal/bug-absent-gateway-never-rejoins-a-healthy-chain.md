@@ -26,3 +26,6 @@ None. A gateway that has caught up asks at the next block, or at the second afte
 
 `an_absent_gateway_rejoins_though_every_block_has_the_newest_checkpoint` in `crates/settle/tests/settle/memory.rs` was seen to fail under the old rule.
 It shares its set-up with the earlier fix's test, whose assertions are unchanged.
+
+The case `absent-gateway-never-rejoins-a-healthy-chain` is right, and so is its control. Each ran once.
+So is `unreachable-gateway-rejoins-a-waiting-chain-and-blocks-it`, which I ran without its control.

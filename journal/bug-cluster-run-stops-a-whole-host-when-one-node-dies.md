@@ -22,3 +22,5 @@ If one of several nodes cannot start, `cluster run` prints why and never prints 
 ## Test
 
 `a_host_that_is_not_ready_outlives_all_but_the_last_of_its_nodes` in `crates/tidewater/tests/cluster/hosts.rs` was seen to fail with the old wait.
+
+The case `cluster-run-stops-a-whole-host-when-one-node-dies` is right, and so is its control. Each ran once.

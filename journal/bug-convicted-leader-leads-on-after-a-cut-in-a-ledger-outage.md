@@ -26,3 +26,6 @@ Receivers check the signatures of each copy. There is no traffic without a proof
 
 `a_proof_is_repeated_sparingly_until_its_offender_is_slashed_and_has_no_duty_left` and `many_proofs_are_repeated_within_one_budget`, in
 `crates/protocol/src/gateway/tests/proofs.rs`. Both were seen to fail without the repeats.
+
+The case `convicted-leader-leads-on-after-a-cut-in-a-ledger-outage` is right, and so is its control. Each ran once.
+Of 300 fresh seeds in each of the simulator's mixes, one failed: `liars` 100770211, with a missing claim. It fails in the same way without this change.

@@ -20,4 +20,4 @@ A leaver refuses transactions from the end of its last epoch, and not about 2 s 
 
 ## Test
 
-`a_gateway_whose_last_epoch_is_over_says_so_and_takes_nothing_though_it_has_heard_a_quorum` in `crates/protocol/src/gateway/tests/fitness.rs` was seen to fail without the check. The metric has no test.
+`a_gateway_whose_last_epoch_is_over_says_so_and_takes_nothing_though_it_has_heard_a_quorum` in `crates/protocol/src/gateway/tests/fitness.rs` was seen to fail without the check. The metric has no test, and I did not repeat the finds on real processes.

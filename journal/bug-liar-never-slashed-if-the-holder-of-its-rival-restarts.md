@@ -27,3 +27,5 @@ A start passes each unfinal header and certificate through the watch once. No si
 ## Test
 
 `a_fragment_from_before_a_restart_convicts_its_signer` in `crates/protocol/src/gateway/tests/proofs.rs` was seen to fail with an empty watch.
+
+The case `liar-never-slashed-if-the-holder-of-its-rival-restarts` is right, and so is its control. Each ran once.

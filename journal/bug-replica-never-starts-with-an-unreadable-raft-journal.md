@@ -27,3 +27,5 @@ One such file stays in the folder until an operator deletes it.
 ## Test
 
 `an_unreadable_block_counts_as_damage_and_a_journal_that_is_given_up_is_kept` in `crates/ledger/src/raft/journal.rs` was seen to fail when the error was passed on.
+
+The case `replica-never-starts-with-an-unreadable-raft-journal` is right, and so is its control. Each ran once.

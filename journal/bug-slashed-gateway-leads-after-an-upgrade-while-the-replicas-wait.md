@@ -31,3 +31,6 @@ At the first start after the upgrade, saving waits until a quorum of gateways ha
 
 `a_folder_with_epochs_and_no_word_on_slashings_awaits_the_ledger_unless_its_epochs_came_from_peers` in `crates/settle/tests/settle/memory.rs`, and
 `a_gateway_that_has_forgotten_the_slashings_does_not_vote_until_it_is_told` in `crates/protocol/src/gateway/tests/fitness.rs`. Each was seen to fail without its half.
+
+The case `slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait` is right, and so is its control. Each ran once.
+Before the fix, the slashed gateway signed saved promises in three slots of that case.
