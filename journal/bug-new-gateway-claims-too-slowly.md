@@ -24,3 +24,5 @@ A page that was read at any position up to the wanted one serves. The cache has 
 `one_page_serves_for_every_fragment_of_a_lost_tail` in `crates/node/src/claiming.rs`.
 It failed under the old rule. The case `gateway-claims-too-slowly-for-the-first-window`
 is right, and so is its control. A first run of it could not set up, since too few transactions were saved.
+
+Once [answers waited for a sync](bug-e15-promise-leaves-before-its-record.md), the case's eight users got too few promises on a busy disk, in three runs of three. It has 32 users, and the same least number of fragments. One run of that was right.
