@@ -40,7 +40,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             let transactions = Vec::from_iter(Transaction::parse(bytes.to_vec().into()));
             Transaction::check_each(TAPE.schedule.chain(), &transactions);
         }
-        12 => tidewater_claimant::Book::new(1 << 20).restore(Slot(1), bytes),
+        12 => drop(tidewater_claimant::Book::new(1 << 20).restore(Slot(1), bytes)),
         _ => {
             let mut edits = edits(bytes, TAPE.messages.len()).peekable();
             let Some(mut message) = edits.peek().map(|(number, _)| TAPE.messages[*number].2.clone()) else { return };
