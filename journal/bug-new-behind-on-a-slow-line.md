@@ -23,6 +23,14 @@ All four are limits on time or size that did not look at progress.
 - With the first two fixes and the last, the case passed after 113 s of its 128. A trace showed that the ledger had brought nearly all of it, and that one page from a peer arrived in 70 s. That led to the third cause.
 - I first asked for a reported queue before a link counts as choked. It never was: a short queue has drained by the time of the report.
 
+## At 1 Mbit/s
+
+An independent test of this fix, which a model ran, found that the node still barely moved at 1 Mbit/s (`cases/node-behind-on-a-line-of-1-mbit-does-not-catch-up`). With all four fixes it had 65 of 160 entries after 265 s.
+So on a line that has proved slow, an answer that breaks off keeps the rest of its allowance, and the ledger has the line meanwhile. The case then passed once, in 205 s of its 256.
+`an_answer_that_breaks_off_on_a_slow_line_leaves_that_to_the_ledger_for_a_while` was seen to fail without that.
+
+The peers still sent 15 MB in that run, and the log grew in steps of the ledger's pages. Why their pages break off at this rate was not traced, so a node on such a line may not catch up without the ledger.
+
 ## Cost
 
 A lying peer that is asked can hold a node's search for the end of the log for half a second, and for longer on a line that has proved slow. An outage can slow catching up on its link for a second.
@@ -31,6 +39,6 @@ A slow reader holds a replica's response for longer. The peers and the ledger st
 ## Tests
 
 `a_page_crosses_a_line_on_which_it_takes_many_seconds` in `crates/net` was seen to fail on the old transport, in a first form with a queue of 20 KB. Without the third fix it sends 14 times a page of 600 KB, against a ceiling of 4.
-The tests in `fetching.rs` are of new code, so there is nothing to see them fail on. The replica's limit has only the case.
+The other tests in `fetching.rs` are of new code, so there is nothing to see them fail on. The replica's limit has only the case.
 
 The case passed in 83 s, and in 94 s with `ROLE=gateway`. With `PAGES=1`, which has no peers, it passed in 123 s for 107. The load average was over 100.
