@@ -22,10 +22,10 @@ Moving the base at the receiver would mend its count of losses too. But a receiv
 
 ## Fix
 
-`crates/net/src/distance.rs` makes two experiments. The cut is the first: the node's own queue drains by half, or by 35 ms, within a window. A delay that does not, and grows by under a tenth of the time, is taken for distance.
+`crates/net/src/distance.rs` makes two experiments. The cut is the first: the node's own queue drains by half, or by 35 ms, within a window. A delay that does not, and grows by under a sixteenth of the time, is taken for distance.
 
 Lifting the cut is the second. The sender counts exactly what goes missing, from the bytes that it had sent before the newest send that a report covers. If that share exceeds the one under the cut for 200 ms,
-the cut is back, and the next trial comes after 2, 8 and 32 s. So it is if more delay comes at once and a new cut does not drain it. The two worst links are left out, so no two peers can fail a trial.
+the cut is back, and the next trial comes after 2, 8 and 32 s. So it is if the round trip grows by 30 ms and a new cut does not drain that. The two worst links are left out, so no two peers can fail a trial.
 Loss that comes with the new route is the same at both rates, and fails none.
 
 The protocol hears of a line's rate only once the first experiment is over, so a gateway does not decline to lead meanwhile.
@@ -33,20 +33,33 @@ The protocol hears of a line's rate only once the first experiment is over, so a
 ## Wrong guesses
 
 - I expected a gradual growth to cost only a short cut every few seconds. A cut narrows the credit to 4 KB, which takes many long trips to open, and the case still failed for 10 s of 25.
-  So links may go on growing at twice the pace that they had under the cut.
+  So links may go on growing at the pace that they had under the cut, and 10 ms a second more.
 - Lifting a cut at once sent all that it had held up in one burst. On a line of 5 MB/s that dropped, and failed the trial. The rate returns by a third in each 50 ms.
 - A line that really fills during a trial drops before its queue is reported, which put back the false cut. Hence the 200 ms.
 - Links that varied together by 25 ms after the step still failed for all 25 s: reports lag behind a new leader's surge, which looked like a line that falls behind. During a trial that takes drops as well.
   `a_surge_on_longer_links_that_vary_together_cuts_nothing` was seen to fail without this, and the variant passes.
 
+## A regression
+
+An independent test of this fix, which a model ran, found that on a shared line with a queue of 1 s the gateway forgot that its line was thin, and led again, in 6 runs of 12 (`cases/gateway-on-a-full-line-with-a-deep-queue-leads-again`).
+Such a queue hardly drops. Its growth was hidden by an allowance of twice the pace under the cut, and failed a trial only in its first second or so.
+
+The allowance is smaller and ends at 100 ms, growth that stays fails a trial at any age, and a line that has failed one counts as thin for a minute. `a_deep_queue_that_other_traffic_keeps_up_leaves_the_line_known` was seen to fail without that.
+In that test the queue still fills, since the budget's floor is above what the other traffic leaves. With no fix at all it filled at two of the four loads.
+
+Without the end at 100 ms the case failed 1 run of 2. With it, it passed 5 of 5: the gateway led one turn in one of them, and its queue held up to 1.3 MB, against at most 0.85 with no fix at all.
+The step, the gradual growth, the links that vary by 25 ms and the shared line (4.2 s) each passed once on this code.
+
 ## Cost
 
 - The cut stands for about a second. In the step's case the slowest transaction took 1.8 s.
 - A trial on a shared line overruns it for most of a second. In four runs of that case, as the fix took shape, 933 to 1,714 packets were dropped.
-  The longest waits were 3.5, 3.1, 4.5 and 5.4 s. The last, on the final code at a load average of 150 and with a takeover, **failed** the case's limit of 5 s. It was not traced.
+  The longest waits were 3.5, 3.1, 4.5 and 5.4 s. The last, at a load average of 150 and with a takeover, **failed** the case's limit of 5 s. It was not traced.
 - A gateway whose line really is thin says so up to 0.6 s later.
 - Receivers count no loss on a lengthened link for up to 30 s, so redundancy does not rise for loss that begins then.
 - Links that all vary by 25 ms from the start, with no step, are not mended: the old program was already slow on them, and the new one was not tried.
+- A steep growth is taken for a queue while it lasts. The same tester found that 180 ms in 1.5 s cost 5 to 15 s. That is not mended.
+- Links that get longer a second time within half a minute fail the trial. The cut then stands for 2 s more, and for 8 and 32 s at further steps.
 - A delay that happens to go away just after a cut still passes for a queue that has drained.
 
 No format changes.

@@ -178,6 +178,7 @@ impl Budget {
     pub fn line_bytes_per_s(&self) -> Option<u64> {
         let measured = self.distance.uncut_if_in_doubt().map_or(self.measured, |(measured, _)| measured);
         let sure = measured.filter(|measured| measured.full_periods >= PERIODS_TO_BE_SURE);
+        let sure = self.distance.confirmed_cut().map_or(sure, |(measured, _)| measured);
         let rates = sure.map(|measured| measured.bytes_per_s).into_iter().chain(self.stated_bytes_per_s);
         rates.map(|rate| rate as u64).min()
     }

@@ -2,7 +2,7 @@
 //!
 //! The two look alike, so the node goes by how they answer to its own rate. Its own queue drains after a cut. A delay that
 //! does not is taken for the links' new length, and the cut is lifted. That is a trial, since a queue that other traffic keeps
-//! full does not drain either. If the higher rate brings more drops than the cut did, or at once more delay, the cut is back.
+//! full does not drain either. If the higher rate brings more drops than the cut did, or more delay that stays, the cut is back.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ const WINDOW: Micros = 300 * MS;
 /// Within a window a cut drains most of a short queue, and twice this much of a long one.
 const DRAINED: Micros = 35 * MS;
 /// A delay that grows by one part in this many of the time that passes is a queue.
-const STEEP_ONE_IN: Micros = 10;
+const STEEP_ONE_IN: Micros = 16;
 /// Links also vary by themselves, so less growth than this fails no trial.
 const LEAST_GROWTH: Micros = 30 * MS;
 /// By then every receiver leaves the new length out by itself.
@@ -28,8 +28,8 @@ const STANDARD_ERRORS: f64 = 2.5;
 const EXCESS_BYTES: f64 = 24_000.0;
 /// The drops must go on for this long, since a line that has just filled drops before its queue shows.
 const QUEUE_SHOWS_WITHIN: Micros = 200 * MS;
-/// Links that grew longer during the cut may go on at this multiple of that pace.
-const GROWTH_MARGIN: f64 = 2.0;
+/// Links that grew longer during the cut may go on at that pace, and by this share of the time more.
+const GROWTH_MARGIN: f64 = 0.01;
 /// The waits after trials that have failed in a row.
 const RETRY_AFTER: [Micros; 3] = [2 * SECOND, 8 * SECOND, 32 * SECOND];
 const FAILURES_COUNT_FOR: Micros = 60 * SECOND;
@@ -74,7 +74,6 @@ pub struct Lengthening {
 
 /// The time since a cut, for as long as the delay stands.
 struct Spell<R> {
-    began_at: Micros,
     uncut: R,
     window_began_at: Micros,
     /// The least delay of the window before, and of this one.
@@ -88,12 +87,11 @@ struct Spell<R> {
 impl<R> Spell<R> {
     fn new(now: Micros, uncut: R, is_judged: bool) -> Self {
         let fate = Fate::default();
-        Self { began_at: now, uncut, window_began_at: now, earlier: None, least: Micros::MAX, fate, is_judged }
+        Self { uncut, window_began_at: now, earlier: None, least: Micros::MAX, fate, is_judged }
     }
 
-    /// Takes a period's least delay. If a window has ended in which that neither drained nor grew steeply, gives what it was
-    /// before and how fast it grew.
-    fn unmoved(&mut self, now: Micros, delay: Micros, round_trip: Micros) -> Option<(Micros, f64)> {
+    /// Takes a period's least delay. If a window has ended in which that neither drained nor grew steeply, gives how fast it grew.
+    fn unmoved(&mut self, now: Micros, delay: Micros, round_trip: Micros) -> Option<f64> {
         self.least = self.least.min(delay);
         let span = now - self.window_began_at;
         if span < WINDOW.max(round_trip) {
@@ -104,7 +102,7 @@ impl<R> Spell<R> {
         let earlier = self.earlier.replace(later)?;
         self.is_judged = true;
         let is_unmoved = (earlier - DRAINED.min(earlier / 2)..earlier + span / STEEP_ONE_IN).contains(&later);
-        is_unmoved.then_some((earlier, later.saturating_sub(earlier) as f64 / span as f64))
+        is_unmoved.then_some(later.saturating_sub(earlier) as f64 / span as f64)
     }
 }
 
@@ -112,6 +110,8 @@ impl<R> Spell<R> {
 struct Trial<R> {
     lengthening: Lengthening,
     lifted: R,
+    /// The least round trip as it began.
+    round_trip: Micros,
     tolerated_share: f64,
     fates: BTreeMap<PublicKey, Fate>,
     judged_at: Micros,
@@ -121,11 +121,6 @@ struct Trial<R> {
 }
 
 impl<R> Trial<R> {
-    /// Whether a `delay` that had built up by `time` came so soon that the lifting of the cut has caused it.
-    fn has_caused(&self, delay: Micros, time: Micros) -> bool {
-        delay >= LEAST_GROWTH.max(time.saturating_sub(self.lengthening.at) / STEEP_ONE_IN)
-    }
-
     /// The worst links are left out, since the node's own line drops on all alike.
     fn has_more_drops(&mut self, now: Micros) -> bool {
         if now >= self.judged_at + DROPS_EVERY {
@@ -170,6 +165,11 @@ impl<R: Copy> Distance<R> {
         self.trial.as_ref().is_some_and(|trial| trial.excessive_since.is_some())
     }
 
+    /// The latest cut, for a minute after a trial has failed. The line then counts as thin, also during further trials.
+    pub fn confirmed_cut(&self) -> Option<R> {
+        self.latest_cut.filter(|_| self.failures.0 > 0)
+    }
+
     /// The rate from before a cut that has had no time yet to show its effect.
     pub fn uncut_if_in_doubt(&self) -> Option<R> {
         self.spell.as_ref().filter(|spell| !spell.is_judged).map(|spell| spell.uncut)
@@ -200,23 +200,29 @@ impl<R: Copy> Distance<R> {
     pub fn judge(&mut self, now: Micros, delay: Micros, round_trip: Micros) -> Option<R> {
         self.trial.take_if(|trial| now > trial.lengthening.at + TRIAL_LASTS);
         self.spell.take_if(|_| delay < QUEUED);
-        let unmoved =
-            self.spell.as_mut().and_then(|spell| Some((spell.unmoved(now, delay, round_trip)?, spell.began_at)));
+        let growth = self.spell.as_mut().and_then(|spell| spell.unmoved(now, delay, round_trip));
+        // A route that changes back and forth gets no longer than it was.
         let has_failed = |trial: &mut Trial<R>| {
-            trial.has_more_drops(now) || unmoved.is_some_and(|((delay, _), time)| trial.has_caused(delay, time))
+            trial.has_more_drops(now) || growth.is_some() && round_trip >= trial.round_trip + LEAST_GROWTH
         };
+        if now >= self.failures.1 + FAILURES_COUNT_FOR {
+            self.failures.0 = 0;
+        }
         let (failures, failed_at) = self.failures;
         if let Some(trial) = self.trial.take_if(has_failed) {
-            self.failures = (if now < failed_at + FAILURES_COUNT_FOR { failures + 1 } else { 1 }, now);
+            self.failures = (failures + 1, now);
             self.spell = Some(Spell::new(now, trial.lifted, true));
             return self.latest_cut;
         }
+        // A queue that still grows under the cut would only grow faster.
         let wait = RETRY_AFTER.iter().take(failures).max().map_or(0, |wait| *wait);
-        let ((_, growth), _) = unmoved.filter(|_| now >= failed_at + wait)?;
+        let growth =
+            growth.filter(|growth| failures == 0 || now >= failed_at + wait && *growth < GROWTH_MARGIN / 2.0)?;
         let spell = self.spell.take()?;
         self.trial = Some(Trial {
-            lengthening: Lengthening { at: now, growth: (GROWTH_MARGIN * growth).min(1.0 / STEEP_ONE_IN as f64) },
+            lengthening: Lengthening { at: now, growth: growth + GROWTH_MARGIN },
             lifted: spell.uncut,
+            round_trip,
             tolerated_share: spell.fate.tolerated_share(),
             fates: BTreeMap::new(),
             judged_at: now,

@@ -24,6 +24,8 @@ const QUEUEING: Micros = 25 * MS;
 /// A line that drops most of a window has a queue too short for it, and perhaps too short to show as delay. For this
 /// long `Bulk` then goes a block at a time.
 const CHOKED_FOR: Micros = SECOND;
+/// How much longer a link may get after it was found to be longer. Growth without end is a queue that the cut was too small for.
+const MOST_GROWTH: Micros = 100 * MS;
 const LEAST_REORDERING: Micros = 3 * MS;
 /// A link whose redundancy was cut to nothing has all of it again after this long without a queue.
 const SHARE_RECOVERY: Micros = SECOND;
@@ -71,6 +73,7 @@ pub struct Path {
     queueing: Micros,
     /// The part of the reported delay that is taken for distance, and the budget's verdict that this follows.
     added_length: Micros,
+    most_added_length: Micros,
     lengthening: Option<Lengthening>,
     reported_at: Micros,
     /// By how much the `Bulk` bytes lost lately exceed those that have arrived.
@@ -101,6 +104,7 @@ impl Path {
             windows: [(MAX_WINDOW_BYTES[0], 0), (512 << 10, 0)],
             queueing: 0,
             added_length: 0,
+            most_added_length: 0,
             lengthening: None,
             reported_at: 0,
             excess_lost_bytes: 0,
@@ -155,10 +159,14 @@ impl Path {
     /// The link's new length is the least delay that it has reported since the verdict, and the growth that this allows.
     fn less_distance(&mut self, delay: Micros, elapsed: Micros, lengthening: Option<Lengthening>) -> Micros {
         let is_new = std::mem::replace(&mut self.lengthening, lengthening) != lengthening;
+        if is_new {
+            self.most_added_length = delay + MOST_GROWTH;
+        }
+        let most = delay.min(self.most_added_length);
         self.added_length = match lengthening {
             None => 0,
             Some(_) if is_new => delay,
-            Some(verdict) => delay.min(self.added_length + (verdict.growth * elapsed as f64) as Micros),
+            Some(verdict) => most.min(self.added_length + (verdict.growth * elapsed as f64) as Micros),
         };
         delay - self.added_length
     }

@@ -87,3 +87,26 @@ fn a_queue_that_other_traffic_keeps_full_is_not_taken_for_distance_for_long() {
         assert!(world.bytes[&0] < 16_000_000, "{} bytes beside {others_percent}%", world.bytes[&0]);
     }
 }
+
+/// Such a queue hardly drops, so only its growth answers to the rate.
+#[test]
+fn a_deep_queue_that_other_traffic_keeps_up_leaves_the_line_known() {
+    for own_bytes in [400, 550, 700, 1_000] {
+        let mut world = behind_a_line(5, config(0));
+        world.line = Some(Line { bytes_per_micro: 5, queue: SECOND, free_at: 0 });
+        for round in 0..12_000 {
+            world.send_stamped(0, 1 + round % 7, Class::Gossip, 3 * own_bytes + 1_000);
+            for _ in 0..4 {
+                world.line.as_mut().unwrap().wait(world.now, 4_750);
+                world.run(MS);
+            }
+            assert!(round < 2_500 || found_rate(&world).is_some(), "in round {round} with {own_bytes}");
+        }
+    }
+}
+
+#[test]
+fn a_route_that_changes_back_and_forth_costs_no_more_each_time() {
+    let limited = lengthen(0.0, |_, since| if since % (4 * SECOND) < 3 * SECOND { 40 * MS } else { 0 });
+    assert!(limited < 3 * SECOND, "{limited}");
+}
