@@ -38,3 +38,15 @@ The row for spells had ceilings of 1.3 sends and 1.5 datagrams before `d5ea1cf`.
 
 As it was, with exactly two further takeovers in each run, it passes, and is restored. Seeds 2 and 3, which it does not use, take one: there the armed slot had opened before the gateway restarted.
 A change in the order of draws can bring that about on its own seeds too.
+
+## The hogs' packets
+
+`hogs_are_served_and_delay_nobody` failed with 56,941 packets a second against a ceiling of 55,000, after [the fix for backups](bug-e8-backups-count-as-liars.md). That change also took one random draw out of a gateway's start.
+
+| Seed | 1, the test's | 2 | 3 | 4 | Mean |
+| --- | --: | --: | --: | --: | --: |
+| Before | 51,374 | 55,994 | 50,113 | 36,438 | 48,480 |
+| After | 56,941 | 47,311 | 57,277 | 35,881 | 49,353 |
+
+So the earlier code broke the ceiling too, on the next seed, and one run cannot tell a change of a tenth from chance. The test holds the mean of those four to 51,900, which is the same 7% above the earlier figure.
+Each of the four must keep the old limits on the wait, on the hogs' rate and on takeovers. Why a run's packets vary so much was not traced.

@@ -2,6 +2,7 @@
 
 use std::{fs, process::Command};
 
+use rayon::prelude::*;
 use serde_json::{Value, json};
 
 const FOUR_CITIES: &str = "
@@ -206,9 +207,15 @@ fn every_action_is_played() {
 fn hogs_are_served_and_delay_nobody() {
     let hogs = "hog=[{ at_s = 0, for_s = 2, rate = 600, payload_bytes = 100000 },
         { at_s = 2, for_s = 2, rate = 30000, payload_bytes = 400, fresh_keys = true }]";
-    let report = report(&["network.line_mbit_s=1000", hogs]);
-    assert_within(&report, 50.0, 55_000.0);
-    assert!(report["hog_saved_mbit_s"].as_f64().unwrap() >= 20.0, "{}", report["hog_saved_mbit_s"]);
+    let packets_per_s = |seed: u32| {
+        let report = report(&["network.line_mbit_s=1000", hogs, &format!("seed={seed}")]);
+        assert_within(&report, 50.0, f64::INFINITY);
+        assert!(report["hog_saved_mbit_s"].as_f64().unwrap() >= 20.0, "{}", report["hog_saved_mbit_s"]);
+        report["duty_packets_per_s"].as_f64().unwrap()
+    };
+    // One run's packets move by a sixth with the order of random draws, so their ceiling is for a mean.
+    let mean = (1..=4).into_par_iter().map(packets_per_s).sum::<f64>() / 4.0;
+    assert!(mean <= 51_900.0, "{mean} packets a second");
 }
 
 #[test]

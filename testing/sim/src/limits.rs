@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use tidewater_protocol::Message;
-use tidewater_rules::{Basis, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, Slot};
+use tidewater_rules::{Basis, Duty, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, Slot};
 
 use crate::{
     Action,
@@ -131,13 +131,19 @@ impl World<'_> {
         self.ledger.log.iter().find(|next| next.header().slot > slot).map(|next| &**next)
     }
 
-    /// Whether the log has a slot after `lost_in`, and no later than `expiry`, through which the host was under no fault.
+    /// Whether the log has a slot after `lost_in`, and no later than `expiry`, through which the host, the leader and
+    /// enough witnesses were under no fault.
     pub fn had_a_turn(&self, host: usize, lost_in: Slot, expiry: Slot) -> bool {
         let stored_at = |opening: &Fragment| self.oracle.fragments.get(&opening.id().hash).map_or(0, |(_, at)| *at);
         let openings = self.ledger.log.iter().filter(|fragment| fragment.opening().is_some());
         openings.filter(|opening| (lost_in + 1..=expiry).contains(&opening.header().slot)).any(|opening| {
             let ended_at = self.opening_after(opening.header().slot).map_or(self.time, stored_at);
-            self.hosts[host].troubles_in(stored_at(opening)..ended_at).next().is_none()
+            let is_well = |host: usize| self.hosts[host].troubles_in(stored_at(opening)..ended_at).next().is_none();
+            let can_save = |duty: &Duty| {
+                let well = duty.witnesses.iter().filter(|id| is_well(self.host_of(**id)));
+                is_well(self.host_of(duty.leader)) && well.count() >= duty.rule.receipts
+            };
+            is_well(host) && self.ledger.schedule.duty(opening.header().slot).is_ok_and(can_save)
         })
     }
 
