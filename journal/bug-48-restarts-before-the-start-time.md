@@ -14,6 +14,8 @@ how far the chain has come. When that is within half a lookahead of the schedule
 Replicas and clients do not take that block for overdue until after the genesis time.
 
 **What is left.** While the leader of slot 0 is down nobody posts, so restarts can still use the schedule up. `waiting_for` then names the ledger's schedule.
+`cases/schedule-runs-out-early-while-the-first-leader-is-down` is expected to fail: with a lookahead of 24 slots, saving stopped after restart 24. Its control saved after each of 35.
+The inbox takes batches only from the leaders of the slots around the one that is due. So letting those post too would only make it take more dead gateways. A cure needs a new rule of the ledger, and was not built.
 
 **Cost.** The first leader after the genesis time keeps the log for 2 s for each slot used up.
 

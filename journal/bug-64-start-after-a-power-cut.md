@@ -25,3 +25,8 @@ I did not time the whole recovery on separate machines, since I had none.
 ## Not done
 
 A start needs only each entry's id and expiry, a tenth of those bytes. An index that held them would serve slower disks. But the same read also finds damaged records in the window before the gateway votes, and that would be lost.
+
+## Case
+
+`cases/gateways-that-share-a-disk-start-late` is expected to fail. It scales the run down to a window of 32 MB and a disk of 16 MB a second, which a preloaded library plays. The gateways are killed, and no power is cut.
+Saving resumed after 56 s on one such disk, and after 7.4 s with one for each, at a load of over 100 on 32 cores.

@@ -1,6 +1,6 @@
 # E13: a fragment on five or six nodes of a large set may be lost
 
-**Found by** a comparison of the documents with the requirements, which a model did. No run has shown it, and no code changed.
+**Found by** a comparison of the documents with the requirements, which a model did. No code changed.
 
 **What holds.** A fragment that five honest witnesses of its slot store is always found, though no user is told until seven have. `what_five_of_ten_witnesses_hold_is_found_though_it_was_never_saved` and the model check show that.
 
@@ -15,3 +15,5 @@ Otherwise three that it has not heard may hold a fragment with two that deny it,
 Among witnesses alone the same count gives eight seals of ten. The loss of one zone of four takes three, so a single outage would stop the chain, which is what the requirements set out to prevent.
 
 So a design must name the nodes whose copies count, and choose between [deaths that it bears](bug-e10-five-witnesses-die.md) and liars among five holders. Users lose nothing by the choice here: they are told "saved" only at seven receipts, of which five are honest.
+
+**Test.** `a_fragment_with_five_copies_is_found_though_two_are_on_liars` gives the shipped takeover rule such seals, and is expected to fail. With five honest holders the same takeover finds the fragment.

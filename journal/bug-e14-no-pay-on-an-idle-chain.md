@@ -34,6 +34,7 @@ The two were not run together on real processes. It costs up to seven calls for 
 ## What is left
 
 A witness has the votes of a dropped opening only in memory. If the gateway never had them and every signer has restarted since the checkpoint that passed the slot over, nobody can prove who hid it.
+`a_claim_convicts_those_who_hid_a_slot_though_no_node_has_its_opening` claims at a node that has no such votes, and is expected to fail. It does not play the restarts.
 
 ## Tests
 

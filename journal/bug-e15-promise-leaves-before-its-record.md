@@ -35,6 +35,8 @@ Take a sign-off that loses a fragment, because its leader and its holders are go
 Every node that is left has the same disk and hears the same messages in both. In the second no claim is valid, so in the first no node can make one. Only the holder has the evidence, and it has a day to claim.
 A disk that takes no write before the gateway stops is the same case.
 
+`a_gateway_that_loses_its_disk_still_has_its_users_paid` in the simulator is expected to fail. Nobody claims for nine lost promises there, and with a power cut in place of the lost disk all are claimed for.
+
 ## What is left
 
 Signed promises beyond 2 GiB in doubt are dropped, or a leader could fill the disk. Those that are set aside wait while 128 MiB of others do, and are not resent after a restart.

@@ -10,3 +10,5 @@ A successor that is convicted is passed over at once, and one that is silent aft
 Sixteen convicted leaders in a row leave no slot that may start. The choices then are promises with no stake behind them, or a slot so early that [transactions expire before it](runnable-slots.md#four-ways-to-wait-too-long).
 
 That seed has no stall of over 5 s today, but its course has changed. No code changed for this.
+
+**Test.** `successors_that_lie_in_a_row_stop_saving_for_under_ten_seconds` in the simulator is expected to fail: seven that open on false seals stop saving for 14.1 s. Among 32 gateways, six took 11.5 s, eight 16.7 s and ten 22 s.

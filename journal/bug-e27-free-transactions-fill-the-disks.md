@@ -1,6 +1,6 @@
 # Many addresses can fill the ledger's disks
 
-**Found by** the design of [the clients' limits](client-limits.md#choices), which a model did. It is open, has no test, and was not run again.
+**Found by** the design of [the clients' limits](client-limits.md#choices), which a model did. It is open.
 
 Transactions are free, and the replicas keep every settled byte. A sender with many addresses sends just what as many users would, so no rule of a gateway or of the ledger can refuse the one and serve the others.
 
@@ -13,3 +13,5 @@ Transactions are free, and the replicas keep every settled byte. A sender with m
 A replica whose disk is full stops voting and serves what it has, so the harm is a stop until space is added.
 
 A trusted proxy that sets no `X-Forwarded-For` looks to the node like one trusted client. Its users cannot be told apart, and only the totals bind them.
+
+**Case.** `cases/free-transactions-fill-the-ledgers-disks` is expected to fail. It gives each replica 48 MB, so one address stands for the many. Of 641 saved entries 488 settled, and a later small one did not within a minute.

@@ -33,7 +33,7 @@ an address with two places more than the newcomer's gives one up, and no claim w
 
 ## Left open
 
-A flood from 3,000 true addresses still delays new followers. So does one that fills the line.
+A flood from 3,000 true addresses still delays new followers. So does one that fills the line. `hellos_from_thousands_of_true_addresses_cost_a_newcomer_one_round_trip` shows the first with 4,000, and is expected to fail.
 
 A gateway has one to three places in a stripe, so that many addresses can still take them and forward nothing. The other followers then fetch.
 `keys_at_many_addresses_that_forward_nothing_leave_a_place_to_others` is expected to fail.

@@ -13,4 +13,7 @@ Such a leader's victims are ordered at the rate of appeals, and in full by the n
 
 **Cost.** A false verdict also stands until the slot ends. It still takes a quorum of them to depose a leader.
 
-**Test.** `a_leader_that_passes_over_transactions_is_appealed_against_and_given_up` asserted that giving way clears the leader, and asserts the opposite now. It was seen to fail without the fix. No liar of the lab gives way, so it was not run on whole nodes.
+**Test.** `a_leader_that_passes_over_transactions_is_appealed_against_and_given_up` asserted that giving way clears the leader, and asserts the opposite now. It was seen to fail without the fix. The fix was not run on whole nodes.
+
+`a_leader_that_censors_at_one_gateway_delays_nobody_for_long` in the simulator shows what is left, and is expected to fail. The liar keeps its turn, and its victims wait for up to 1.3 s.
+A first liar that only dropped that gateway's messages delayed nobody, presumably because it took the witnesses' copies.

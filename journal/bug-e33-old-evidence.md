@@ -18,7 +18,7 @@ it sends an empty transaction from a new key, and judges the block by the slot o
 a chain that runs ahead of the clock, so the block's own tip counts too.
 
 That costs one empty entry in the log each minute, for a client with a fast clock and one node. Calls at once each wrote one at first, and share it since a model's test found that. If that node is a follower, `balance` throws, where it took the node's word:
-with no way to write, the two runs above are the same to the client.
+with no way to write, the two runs above are the same to the client. "expected to fail: a client with a fast clock gets its balance from one follower" shows that.
 
 The test is "a client of one node tells its own fast clock from a node that replays the past". It replaces "a fast clock does not keep the balance from a client of one node",
 which demanded that the node's clock be believed, and keeps its two assertions. I saw it fail on the code before.

@@ -23,3 +23,5 @@ BBR was that machine's default, so its share is unknown. It is asked for so that
 **Test.** `a_link_repairs_a_loss_soon_and_without_backing_off` reads the options back from a link, and was seen to fail without the fix. The effect is shown only by the case.
 
 **Case.** In `settlement-falls-behind-under-heavy-loss`, 923 of 951 a second had settled at the end. In an earlier run, at a load of 400, the users could send only 414, and 410 settled. `backlog-never-settles-on-slow-lines` and `settlement-never-resumes-after-a-ledger-outage` are still right.
+
+`settlement-falls-behind-on-an-old-kernel` is expected to fail. A preloaded library refuses the least timeout, as such a kernel does, and 401 of 849 a second settled. Without the library 826 of 845 did. No older kernel was run.

@@ -1,7 +1,7 @@
 /** One node that is behind or lies decides no balance, fate or claim. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { Client, type Evidence, NoAnswerError, parseTransaction } from "@tidewater/client";
@@ -94,7 +94,8 @@ test("a balance from an old block needs a second node", async (context) => {
   assert((await new Client(genesis, urls).balance(key)) > 0n);
 });
 
-test("a client of one node tells its own fast clock from a node that replays the past", async (context) => {
+/** The ledger's answer on an account, from a block of slot 1. The client's clock is 80 s later. */
+function answerOfSlotOne(context: TestContext) {
   const { query, result } = ledger.valid.find(({ query }) => query.first.account) ?? assert.fail();
   const [key, { genesis, chain }] = [query.first.account ?? "", new Client(mockGenesis).verifier];
   const { tip } = result.block.value;
@@ -105,11 +106,16 @@ test("a client of one node tells its own fast clock from a node that replays the
   };
   const block = { value, signatures: ledgerSignatures("block", chain, tagged("block", Block, value)) };
   context.mock.method(Date, "now", () => genesis.time_ms + 80_000);
+  return { key, answer: { ...result, block } };
+}
+
+test("a client of one node tells its own fast clock from a node that replays the past", async (context) => {
+  const { key, answer } = answerOfSlotOne(context);
   let probes = 0;
   /** It shows that block and a clock to match, and has transactions saved in `slot`. */
   const node = (slot?: number) =>
     serve(context, {
-      tw_ledger: () => ({ ...result, block }),
+      tw_ledger: () => answer,
       tw_status: () => statusAt(1),
       tw_submit: ({ transaction }) => {
         const branch = new Branch();
@@ -127,4 +133,18 @@ test("a client of one node tells its own fast clock from a node that replays the
   await assert.rejects(balance(node()), NoAnswerError);
   const down = serve(context, { tw_ledger: () => refuse("ledger_unavailable", null) });
   await assert.rejects(balance(node(1), down), NoAnswerError);
+});
+
+// With no way to write, the client cannot tell this follower from one that replays the past.
+test("expected to fail: a client with a fast clock gets its balance from one follower", async (context) => {
+  const { key, answer } = answerOfSlotOne(context);
+  const follower = await serve(context, {
+    tw_ledger: () => answer,
+    tw_status: () => statusAt(1),
+    tw_submit: () => refuse("not_a_gateway", null),
+  });
+  const rightBehaviour = async () => {
+    assert((await new Client(mockGenesis, [follower]).balance(key)) > 0n);
+  };
+  await assert.rejects(rightBehaviour, NoAnswerError);
 });

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
 };
 
-use tidewater_protocol::{Input, Message, Moment, Span, check};
+use tidewater_protocol::{Checked, Input, Message, Moment, Span, check};
 use tidewater_rules::{Entries, PublicKey, Transaction};
 
 use crate::{Lie, stage::Stage};
@@ -26,6 +26,8 @@ pub struct Intake {
     counts: BTreeMap<PublicKey, u64>,
     busiest: Vec<PublicKey>,
     rank_at: Moment,
+    /// The first gateway that forwarded to it under [`Lie::CensorOneGateway`].
+    victim: Option<PublicKey>,
 }
 
 impl Intake {
@@ -37,6 +39,15 @@ impl Intake {
         }
         if stage.is_on(Lie::Censor) {
             input = self.censor(stage, input)?;
+        }
+        if stage.is_on(Lie::CensorOneGateway)
+            && let Input::Message(checked) = &input
+            && let Message::Forward { slot, .. } = *checked.message()
+            && stage.leads(slot)
+            && *self.victim.get_or_insert(checked.sender()) == checked.sender()
+        {
+            stage.report(Lie::CensorOneGateway, slot, Vec::new());
+            return forwarding_only(stage, checked, Entries::default());
         }
         let slot = match &input {
             Input::Submit(_) => stage.running,
@@ -110,22 +121,28 @@ impl Intake {
             }
             // The honest node would forward these to itself.
             Message::Appeal { .. } if stage.leads(stage.running) => return None,
-            &Message::Forward { slot, stream, from, to, ref entries, ref relies_on, signed, copied, voucher } => {
+            &Message::Forward { slot, ref entries, .. } => {
                 self.count(stage, senders(entries));
                 let passed: Vec<_> = entries.transactions().filter(|transaction| self.passes(transaction)).collect();
                 if passed.len() < entries.len() {
                     stage.report(Lie::Censor, slot, Vec::new());
-                    let (entries, relies_on) = (passed.iter().collect(), relies_on.clone());
-                    let message =
-                        Message::Forward { slot, stream, from, to, entries, relies_on, signed, copied, voucher };
-                    let checked = check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), message)]);
-                    return checked.into_iter().flatten().next().map(Input::Message);
+                    return forwarding_only(stage, &checked, passed.iter().collect());
                 }
             }
             _ => {}
         }
         Some(Input::Message(checked))
     }
+}
+
+/// The same piece of a gateway's stream, with these entries in place of its own.
+fn forwarding_only(stage: &Stage, piece: &Checked, entries: Entries) -> Option<Input> {
+    let mut message = piece.message().clone();
+    if let Message::Forward { entries: all, .. } = &mut message {
+        *all = entries;
+    }
+    let checked = check(&stage.schedule, &stage.key.public(), vec![(piece.sender(), message)]);
+    checked.into_iter().flatten().next().map(Input::Message)
 }
 
 fn senders(entries: &Entries) -> impl Iterator<Item = PublicKey> {

@@ -60,6 +60,8 @@ pub enum Lie {
     /// Appeals against sound leaders with transactions that they cannot or need not order, and tells each gateway that
     /// the leader has taken all of its stream.
     FalseAppeals,
+    /// As leader, leaves out all that one gateway forwards, and orders what that appeals.
+    CensorOneGateway,
 }
 
 /// Something that the honest node did not sign.

@@ -158,6 +158,8 @@ impl World<'_> {
         }
         let saved = payments.iter().filter(|claim| claim.saved).count();
         let late = state.claims().filter(|claim| claim.paid.is_none()).count();
+        let claimed: BTreeSet<_> = state.claims().map(|claim| (claim.id, claim.slot)).collect();
+        self.oracle.add("lost promise without a claim", self.claims.payable.difference(&claimed).count() as u64);
         let proofs = state.slashings().filter_map(|slashing| state.proof(slashing.gateway));
         self.oracle
             .add("slashing for a hidden slot", proofs.filter(|proof| proof.kind() == "denied_arm").count() as u64);

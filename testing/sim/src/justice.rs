@@ -95,6 +95,7 @@ impl World<'_> {
             (Lie::Lie, Some(Signed::Seal(_))) => "false seal",
             (Lie::Lie, _) => "false vote",
             (Lie::Censor, _) => "censor",
+            (Lie::CensorOneGateway, _) => "censor at one gateway",
             (Lie::Junk, _) => "junk",
             (Lie::FloodProposals, _) => "flood of proposals",
             (Lie::FloodHeaders, _) => "flood of headers",

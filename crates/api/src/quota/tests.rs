@@ -78,19 +78,36 @@ fn a_client_in_debt_is_remembered_and_idle_ones_are_not() {
     assert!(error.data.retry_after_ms > Some(900_000));
 }
 
-#[test]
-fn submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call() {
-    let quotas = Quotas::new(Limits::default());
-    let lease = |host: u32| Lease::new(&quotas.of(IpAddr::from((10 << 24 | host).to_be_bytes())));
+fn lease_of(quotas: &Quotas, host: u32) -> Lease {
+    Lease::new(&quotas.of(IpAddr::from((10 << 24 | host).to_be_bytes())))
+}
+
+/// Each of so many addresses holds what it can of 100 submissions.
+fn waiting_to_settle(quotas: &Quotas, addresses: u32) -> Vec<Lease> {
     let fill = |host| {
-        let mut lease = lease(host);
+        let mut lease = lease_of(quotas, host);
         (0..100).for_each(|_| _ = lease.hold_submission(3_500, Level::Settled));
         lease
     };
-    let _crowd = Vec::from_iter((0..600).map(fill));
+    (0..addresses).map(fill).collect()
+}
+
+#[test]
+fn submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call() {
+    let quotas = Quotas::new(Limits::default());
+    let (_crowd, lease) = (waiting_to_settle(&quotas, 600), |host| lease_of(&quotas, host));
     assert!(quotas.used(Resource::InFlightBytes) > 112 << 20);
     assert!(lease(0).hold_submission(3_500, Level::Settled).is_err());
     lease(1_000).hold_submission(3_500, Level::Settled).unwrap();
     lease(1_000).hold_submission(265_000, Level::Saved).unwrap();
     lease(1_000).hold_waiting(3_500).unwrap();
+}
+
+/// Expected to fail: no limit can tell so many addresses from as many users.
+#[test]
+#[should_panic(expected = "the newcomer has no room")]
+fn thousands_of_addresses_leave_a_newcomer_room_to_wait_for_a_block() {
+    let quotas = Quotas::new(Limits::default());
+    let _crowd = waiting_to_settle(&quotas, 3_000);
+    assert!(lease_of(&quotas, 3_000).hold_submission(3_500, Level::Settled).is_ok(), "the newcomer has no room");
 }

@@ -100,23 +100,36 @@ async fn one_claim_is_paid_by_the_witnesses_that_lost_a_saved_promise_and_convic
     }
 }
 
+/// The kinds of proof that a claim brings about, once this many restarted gateways have denied that they armed `slot`.
+async fn proofs_after_hiding(world: &Arc<World>, slot: u64, denying: GatewayId) -> Vec<&'static str> {
+    let node = Node::start(world);
+    let (loss, _, transaction) = lose_in(world, Slot(slot), |seal, held| {
+        let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
+        Some(Seal { restarted_below: Slot(slot + 1), armed, reports: Vec::from_iter(held), ..seal })
+    });
+    let claim = serde_json::json!({ "promise": loss.saved, "transaction": Hex(transaction.bytes().clone()) });
+    let refusal = node.rpc().call::<bool>("tw_claim", claim).await.unwrap_err().to_string();
+    assert!(refusal.contains("has been slashed"), "{refusal}");
+    world.settle();
+    let convictions = client(&[&node]).offences().await.unwrap();
+    convictions.iter().map(|conviction| conviction.offence.kind()).collect()
+}
+
 #[tokio::test]
 async fn a_claim_convicts_restarted_gateways_whose_seals_made_an_armed_slot_pass_for_empty() {
     // Of eleven gateways, eight are a quorum. Slot 1 has a floor, so it cannot pass for empty.
     for (slot, denying, convicted) in [(2, 8, 4), (2, 7, 0), (1, 8, 0)] {
-        let world = World::new();
-        let node = Node::start(&world);
-        let (loss, _, transaction) = lose_in(&world, Slot(slot), |seal, held| {
-            let armed = if seal.signer < denying { Vec::new() } else { seal.armed.clone() };
-            Some(Seal { restarted_below: Slot(slot + 1), armed, reports: Vec::from_iter(held), ..seal })
-        });
-        let claim = serde_json::json!({ "promise": loss.saved, "transaction": Hex(transaction.bytes().clone()) });
-        let refusal = node.rpc().call::<bool>("tw_claim", claim).await.unwrap_err().to_string();
-        assert!(refusal.contains("has been slashed"), "{refusal}");
-        world.settle();
-        let convictions = client(&[&node]).offences().await.unwrap();
-        assert_eq!(Vec::from_iter(convictions.iter().map(|c| c.offence.kind())), vec!["denied_arm"; convicted]);
+        assert_eq!(proofs_after_hiding(&World::new(), slot, denying).await, vec!["denied_arm"; convicted]);
     }
+}
+
+/// Expected to fail: the proof needs the arming votes, which neither the promise nor the ledger has.
+#[tokio::test]
+#[should_panic(expected = "no stake answers for the promise")]
+async fn a_claim_convicts_those_who_hid_a_slot_though_no_node_has_its_opening() {
+    let world = World::new();
+    *world.arms_are_forgotten.lock().unwrap() = true;
+    assert!(!proofs_after_hiding(&world, 2, 8).await.is_empty(), "no stake answers for the promise");
 }
 
 #[tokio::test]

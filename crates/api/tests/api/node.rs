@@ -148,7 +148,8 @@ impl Backend for StandIn {
 
     /// The first four gateways have armed every slot.
     fn dropped_arms(&self, slot: Slot) -> Vec<ArmVote> {
-        (0..4).map(|id| ArmVote::sign(&self.world.chain, &gateway_key(id), id, slot, Slot(0))).collect()
+        let known = if *self.world.arms_are_forgotten.lock().unwrap() { 0 } else { 4 };
+        (0..known).map(|id| ArmVote::sign(&self.world.chain, &gateway_key(id), id, slot, Slot(0))).collect()
     }
 
     fn sign_off(&self, slot: Slot) {

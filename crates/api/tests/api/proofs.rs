@@ -1,10 +1,11 @@
 //! Proofs and claims that outlast their epoch, or outgrow a request.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde_json::{Value, json};
+use tidewater_client::wire::Hex;
 use tidewater_inbox::Fate;
-use tidewater_rules::{Backing, Promise, Slot, VoteKind};
+use tidewater_rules::{Backing, Promise, Slot, Transaction, VoteKind};
 
 use crate::{
     calls::http,
@@ -28,12 +29,12 @@ async fn a_proof_is_listed_after_the_node_has_forgotten_its_epoch() {
     assert_eq!(names, [format!("gateway-{offender}")]);
 }
 
-#[tokio::test]
-async fn a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved() {
+/// A final promise with so many headers up to its checkpoint, whose index another entry has taken.
+fn lost_final_promise(headers: usize) -> (Arc<World>, Promise, Transaction) {
     let (world, sent) = (World::new(), World::new().transactions(2, 0));
     let fragment = *world.fragment(&world.tip(), Slot(1), &sent[..1]).header();
     let next = |parent: &_| Some(*world.fragment(std::ops::Deref::deref(parent), Slot(1), &[]).header());
-    let mut later = Vec::from_iter(std::iter::successors(Some(fragment), next).skip(1).take(5_000));
+    let mut later = Vec::from_iter(std::iter::successors(Some(fragment), next).skip(1).take(headers));
     let certificate = world.certify(VoteKind::Checkpoint, &later.pop().unwrap());
     let backing = Backing::Certificate { links: later.iter().map(|link| link.header).collect(), certificate };
     let promise = Promise { id: sent[0].id(), index: 0, fragment, path: Vec::new(), backing };
@@ -41,7 +42,23 @@ async fn a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved() {
     world.save(&sent[1..]);
     world.save_in(Slot(2), &[]);
     world.settle();
+    (world, promise, sent[0].clone())
+}
 
+/// Expected to fail: neither a node nor the ledger takes a request of over 8 MiB.
+#[tokio::test]
+#[should_panic(expected = "the claim does not fit")]
+async fn a_claim_for_a_final_promise_with_40_000_links_fits_a_request() {
+    let (world, promise, transaction) = lost_final_promise(40_000);
+    let node = Node::start(&world);
+    let claim = json!({ "promise": promise, "transaction": Hex(transaction.bytes().clone()) });
+    let response = http(&node, "POST /claim", call("tw_claim", claim).to_string().as_bytes()).await;
+    assert!(!response.starts_with("HTTP/1.1 413"), "the claim does not fit");
+}
+
+#[tokio::test]
+async fn a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved() {
+    let (world, promise, transaction) = lost_final_promise(5_000);
     let node = Node::start(&world);
     let client = client(&[&node]);
     let blocks = async {
@@ -53,7 +70,7 @@ async fn a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved() {
         (0..3).for_each(|_| drop(world.settle()));
         std::future::pending().await
     };
-    tokio::select! { claimed = client.claim(&promise, &sent[0]) => assert!(claimed.is_ok(), "{claimed:?}"), () = blocks => {} }
+    tokio::select! { claimed = client.claim(&promise, &transaction) => assert!(claimed.is_ok(), "{claimed:?}"), () = blocks => {} }
     let saved_rate = world.schedule().genesis().stake / 100;
     let fate = client.fate(&promise).await.unwrap();
     assert!(matches!(fate, Fate::Paid { amount, .. } if amount == saved_rate), "{fate:?}");

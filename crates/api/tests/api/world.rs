@@ -77,6 +77,8 @@ pub struct World {
     pub pages_read: Mutex<usize>,
     /// The ledger answers no query while this is locked for writing.
     pub outage: tokio::sync::RwLock<()>,
+    /// Whether its nodes have restarted since they saw any arming votes.
+    pub arms_are_forgotten: Mutex<bool>,
     writer: Writer,
     inner: Mutex<Inner>,
     _folder: TempDir,
@@ -94,8 +96,17 @@ impl World {
         let (unsettled, blocks, epochs) = Default::default();
         let inner =
             Inner { state, schedule, tip: Header::genesis(&chain), time_ms, nonce: 0, unsettled, blocks, epochs };
-        let (pages_read, outage) = Default::default();
-        Arc::new(World { chain, log, pages_read, outage, writer, inner: Mutex::new(inner), _folder })
+        let (pages_read, outage, arms_are_forgotten) = Default::default();
+        Arc::new(World {
+            chain,
+            log,
+            pages_read,
+            outage,
+            arms_are_forgotten,
+            writer,
+            inner: Mutex::new(inner),
+            _folder,
+        })
     }
 
     pub fn schedule(&self) -> Schedule {

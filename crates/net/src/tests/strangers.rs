@@ -145,32 +145,42 @@ fn an_address_that_uses_up_all_handshakes_delays_no_other() {
     assert_eq!(world.latencies(0), [3 * ONE_WAY]);
 }
 
+/// How long a newcomer's first message takes, if it arrives in 100 ms. Half of the flood's hellos come from these addresses.
+fn newcomers_latency(true_addresses: u32) -> Vec<u64> {
+    let mut world = World::new((0..=ELSEWHERE as u8).map(config));
+    world.nodes.iter_mut().take(ELSEWHERE).skip(1).for_each(|node| node.running = false);
+    let mut ids = 0u32..;
+    let mut flood_for = |world: &mut World, span| {
+        for id in ids.by_ref().take(span as usize / 100) {
+            let is_true = id % 2 == 0 && true_addresses > 0;
+            let host = if is_true { id / 2 % true_addresses } else { true_addresses + id };
+            let from = (((10 << 24) + host).to_be_bytes(), 1).into();
+            let mut hello = junk_hello(id);
+            if is_true {
+                let cookie = world.nodes[0].endpoint.shared.config.identity.cookie(world.now, from);
+                hello[HANDSHAKE_BYTES - cookie.len()..].copy_from_slice(&cookie);
+            }
+            // The flood is read first, and takes whatever has accrued.
+            world.now += 100;
+            world.step(0, |endpoint, now, out| endpoint.receive(now, from, &mut hello, HANDSHAKE_BYTES, out));
+            world.run(0);
+        }
+    };
+    flood_for(&mut world, 5 * SECOND);
+    world.introduce(ELSEWHERE, 0, false);
+    world.send_stamped(ELSEWHERE, 0, Class::Urgent, 8);
+    flood_for(&mut world, 100 * MS);
+    world.latencies(0)
+}
+
 #[test]
 fn hellos_from_forged_addresses_and_from_many_true_ones_cost_a_newcomer_one_round_trip() {
-    for true_addresses in [0, 200] {
-        let mut world = World::new((0..=ELSEWHERE as u8).map(config));
-        world.nodes.iter_mut().take(ELSEWHERE).skip(1).for_each(|node| node.running = false);
-        let mut ids = 0u32..;
-        let mut flood_for = |world: &mut World, span| {
-            for id in ids.by_ref().take(span as usize / 100) {
-                let is_true = id % 2 == 0 && true_addresses > 0;
-                let host = if is_true { id / 2 % true_addresses } else { true_addresses + id };
-                let from = (((10 << 24) + host).to_be_bytes(), 1).into();
-                let mut hello = junk_hello(id);
-                if is_true {
-                    let cookie = world.nodes[0].endpoint.shared.config.identity.cookie(world.now, from);
-                    hello[HANDSHAKE_BYTES - cookie.len()..].copy_from_slice(&cookie);
-                }
-                // The flood is read first, and takes whatever has accrued.
-                world.now += 100;
-                world.step(0, |endpoint, now, out| endpoint.receive(now, from, &mut hello, HANDSHAKE_BYTES, out));
-                world.run(0);
-            }
-        };
-        flood_for(&mut world, 5 * SECOND);
-        world.introduce(ELSEWHERE, 0, false);
-        world.send_stamped(ELSEWHERE, 0, Class::Urgent, 8);
-        flood_for(&mut world, 100 * MS);
-        assert_eq!(world.latencies(0), [5 * ONE_WAY], "beside {true_addresses} true addresses");
-    }
+    assert_eq!([0, 200].map(newcomers_latency), [[5 * ONE_WAY]; 2]);
+}
+
+/// Expected to fail: each of those addresses has waited as long as the newcomer.
+#[test]
+#[should_panic(expected = "the newcomer is delayed")]
+fn hellos_from_thousands_of_true_addresses_cost_a_newcomer_one_round_trip() {
+    assert_eq!(newcomers_latency(4_000), [5 * ONE_WAY], "the newcomer is delayed");
 }

@@ -80,6 +80,10 @@ impl Process {
         self.exit().await
     }
 
+    pub fn has_ended(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_some()
+    }
+
     pub async fn exit(mut self) -> ExitStatus {
         eventually("the process ends", async || self.0.try_wait().unwrap()).await
     }

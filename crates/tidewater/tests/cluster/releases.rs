@@ -239,3 +239,20 @@ async fn an_ownerless_journal_with_other_receipts_is_refused() {
         node_serves_its_log(dir, name, &old_log(dir)).await;
     }
 }
+
+/// Expected to fail. These two gave the same receipts in their last slots, and nothing else in such a journal tells whose it is.
+#[tokio::test]
+#[should_panic(expected = "it has adopted another's journal")]
+async fn an_ownerless_journal_with_the_same_receipts_is_refused() {
+    let (folder, _ports) = unpack("genesis-2").await;
+    let dir = folder.path();
+    let [own, other] = ["gateway-0", "gateway-1"].map(|name| config(dir, name).data_dir);
+    fs::remove_dir_all(&own).unwrap();
+    fs::rename(other, own).unwrap();
+    let (mut process, rpc) = (start(dir, "gateway-0"), Rpc::new(&api(dir, "gateway-0")).unwrap());
+    let verdict = async || if process.has_ended() { Some(true) } else { rpc.status().await.ok().map(|_| false) };
+    let is_refused = eventually("it ends or answers", verdict).await;
+    // A folder is kept if it is dropped in a panic.
+    drop((process, folder));
+    assert!(is_refused, "it has adopted another's journal");
+}

@@ -168,3 +168,29 @@ fn the_saved_branch_beats_a_longer_one_though_a_holder_seals_seconds_late() {
         assert!(longest_gap(&outcomes) > late_ms, "no takeover among {gateways} gateways waited for a holder");
     }
 }
+
+/// Expected to fail. The other gateways see only appeals that get ordered, as they would if the victim had accused a sound leader.
+#[test]
+#[should_panic(expected = "the victims wait")]
+fn a_leader_that_censors_at_one_gateway_delays_nobody_for_long() {
+    let plan = |seed| Plan { bursts_per_s: 200, payload_bytes: 2_000, heal_ms: 4_500, ..busy(seed, 8) };
+    assert!(each_seed(1, plan)[0].slowest_answer_ms < 200);
+    let outcomes = each_seed(1, |seed| plan(seed).with(2_100, Leader, Lie(L::CensorOneGateway), Some(2_000)));
+    assert_eq!(count(&outcomes, "censor at one gateway"), 1);
+    let slowest_ms = outcomes[0].slowest_answer_ms;
+    assert!(slowest_ms < 500, "the victims wait for {slowest_ms} ms");
+}
+
+/// Expected to fail. Each says that it is working, as an honest successor on a slow line would, and so gets as much time.
+#[test]
+#[should_panic(expected = "the liars have stopped saving")]
+fn successors_that_lie_in_a_row_stop_saving_for_under_ten_seconds() {
+    let plan = |liars| {
+        let plan = Plan { heal_ms: 18_000, bursts_per_s: 1, ..Plan::calm(0, 24) };
+        plan.with(3_000, Successors(liars), Lie(L::Fork), Some(15_000)).with(3_100, Leader, PowerLoss, Some(100))
+    };
+    each_seed(1, |_| plan(3));
+    let outcome = tidewater_sim::run(&plan(7), false);
+    assert!(outcome.violations.iter().all(|found| found.contains("saving stopped")), "{outcome:?}");
+    assert!(outcome.longest_gap_ms < 10_000, "the liars have stopped saving for {} ms", outcome.longest_gap_ms);
+}

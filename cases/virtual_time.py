@@ -1,0 +1,27 @@
+"""For the cases that play a scenario in `tidewater-lab simulate`. They do not depend on the machine's load."""
+
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from variants import PROGRAMS
+
+
+def judge_longest_gap(scenario, costs=None):
+    """Plays this text of a scenario, and ends with the verdict on whether saving paused for over 10 s."""
+    with tempfile.TemporaryDirectory(prefix="run-") as folder:
+        Path(folder, "scenario.toml").write_text(scenario)
+        command = [f"{PROGRAMS}/tidewater-lab", "simulate", "scenario.toml", "--seed", "1", "--out", "out"]
+        if costs:
+            Path(folder, "costs.toml").write_text(costs)
+            command += ["--costs", "costs.toml"]
+        ended = subprocess.run(command, cwd=folder, env={"RAYON_NUM_THREADS": "2"})
+        report = Path(folder, "out/report.json")
+        gap_ms = json.loads(report.read_text())["longest_gap_ms"] if report.exists() else 0
+    if gap_ms <= 10_000 and ended.returncode:
+        print("could not set up, or failed in another way")
+        sys.exit(2)
+    print("WRONG:" if gap_ms > 10_000 else "OK:", f"the longest pause in saving was {gap_ms} ms")
+    sys.exit(gap_ms > 10_000)
