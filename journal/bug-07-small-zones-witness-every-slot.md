@@ -50,17 +50,39 @@ The table is from a model of both draws in Python, with 6,000 slots a row. "Runs
 ## Older chains
 
 They keep their draw, but the ledger chooses what it draws from: the zone names in each epoch. `crates/inbox/src/zones.rs` tries the set against the loss of each zone, and of its busiest few gateways, where that leaves a quorum.
-If under one slot in eight would run, it tries eight ways of splitting zones into parts (`east/1`, `east/2`), and publishes the best. Parts of one make the draw ignore zones, which leaves any quorum some slots. It does that while the chain waits too,
+If under one slot in eight would run, it splits each zone without which there is no quorum into parts (`east/1`, `east/2`): the largest into two, three or four, whichever first is enough, or else all into parts of one. It does that while the chain waits too,
 so a chain that has stopped this way goes on with the first such epoch, if enough witnesses are left to take its last slot over.
 
 The first idea was to publish small zones under one name. By hand, that does nothing for 4, 6, 1, 1: with 4, 6, 2 the seats are 4, 4, 2, and the zone of four still has all of its members in every slot.
 Judging genesis 1 by its own draw split the even zones 2, 2, 3, 3, since ten gateways have only ten duties there. It is judged by the draw of genesis 2.
 
-The cost is one trial draw an epoch on such a chain, and nine where zones are split. A zone in parts can have more seats than a slot can spare, so its loss can cost more than one takeover, or [a wait](../docs/promises.md).
+The cost is up to four trial draws an epoch, on a chain that has such a zone. That zone gets more seats, and so holds more of each fragment's copies, as it would on genesis 4. Its loss stops the chain either way, for want of a quorum.
 The test is `an_older_chain_publishes_its_zones_so_that_a_quorum_has_slots_to_run_whichever_is_lost`, over every layout of 8 to 16 gateways in up to five zones. It was seen to fail with the seal before.
+
+### The first split made the loss of one zone worse
+
+**Found by** an independent test of this fix, which a model ran. With zones of 8, 8, 2 and 2 on genesis 3, it killed a zone of eight, and nothing was saved in the 60 s watched. The programs before the fix went on after 0.14 s.
+
+**Cause.** Any zone could be split, and a split was judged only by the slots that could run after a loss. To bear the loss of both small zones at once, the ledger gave a large one five or six of ten seats in many slots.
+Too few were then left to seal the running slot. My test looked only at slots that run, too.
+
+**Fix.** A zone whose loss leaves a quorum is never split. The draw seats members by their rank within their zone, and then by drawn order. A split lowers only the ranks of the split zone's members,
+so for any seed and slot every other zone keeps a subset of its seats. Its loss then stops no slot from running or being sealed that it did not stop before.
+I did not add sealing to the trial instead: its seed is not the epoch's, so it could miss a rare bad slot. No release has stored the earlier rule, which was changed in place.
+
+**A wrong step.** I first kept the choice of the split with the best worst loss. That failed the test for 6, 3, 1, 1, 1, presumably because its busiest four stop every split alike, and the tie went to the coarsest.
+
+**Test.** `no_zone_whose_loss_leaves_a_quorum_gains_a_seat_when_zones_are_published_in_parts` compares both draws slot by slot, on genesis 1 to 3. It takes every layout of 8 to 16 gateways in up to five zones, of up to 14 in six,
+and of up to 22 in four, and four large ones. It was seen to fail. The earlier test still demands slots to run after the loss of any one zone in every layout. It demands them after the loss of the last few gateways only where a zone may be split.
+
+**Cases.** `older-chain-waits-when-a-split-zone-is-lost` is right, in one run each: saving went on after 0.1 s as written, after 0.39 s with `ZONES=7,7,2,2`, and after 0.38 s with `ZONES=5,5,3,1` on a chain that 0.2.0 founded.
+`older-chain-goes-on-when-an-uneven-zone-is-lost` is still right, after 2 s.
 
 ## What stays
 
+- **An older chain with no zone to split still stops if the few gateways that sit in every slot are all lost**, as both small zones of 8, 8, 2, 2. It did so in every release. No names can help there without harm: a slot that runs without
+  the four has seven witnesses from the large zones, so one has four, and that slot cannot run without it. For other layouts, such as 21, 21, 21, 1, 1, 1, 1, a harmless split may exist, and none was built.
+  `an_older_chain_with_two_large_zones_bears_the_loss_of_both_small_ones` is expected to fail.
 - **The first epoch of an older chain follows from its genesis file alone.** Another draw for it would give one slot two sets of witnesses, and promises already given would fail to verify. A loss within it stops saving until it ends, 364 s after the
   genesis by default. `older-chain-stops-when-an-uneven-zone-is-lost` loses the zone in the chain's first seconds and waits for a minute, so it still shows that. `older-chain-goes-on-when-an-uneven-zone-is-lost` loses it later, and is right.
 - **Two large zones and a few small ones conflict.** An honest small zone cannot be told from a few stakes that name one. With 8, 8, 2, 2 the four hold three seats of every slot, so that the loss of a large zone costs only

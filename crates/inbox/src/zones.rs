@@ -3,6 +3,9 @@
 //! Its draw gives every zone the same number of seats. With uneven zones, the loss of one of them, or of the few gateways
 //! that sit everywhere, can then leave no slot that runs. The draw cannot change, but a large zone that is published in
 //! parts gets seats for each.
+//!
+//! Those seats make its own loss worse, so only a zone without which there is no quorum anyway is split. Its members then
+//! come no later in any slot's draw than they did, and so no other zone gains a seat, whatever the seed.
 
 use std::{
     cmp::Reverse,
@@ -28,28 +31,26 @@ pub(crate) fn balanced(genesis: &Genesis, members: Vec<Member>) -> Vec<Member> {
     let mut zones = BTreeMap::<&str, Ids>::new();
     members.iter().for_each(|member| _ = zones.entry(&member.zone).or_default().insert(member.id));
     let is_bearable = |lost: &Ids| members.len() - lost.len() >= quorum(members.len());
-    let worst_runs = |trial: &Trial| {
-        let busiest = busiest(trial, &members);
-        let losses = zones.values().chain([&busiest]).filter(|lost| is_bearable(lost));
-        losses.map(|lost| trial.runs(|id| !lost.contains(&id))).min().unwrap_or(trial.slots())
-    };
-    let whole = Trial::of(genesis, members.clone());
-    if RUNNABLE_SHARE * worst_runs(&whole) >= whole.slots() {
+    if zones.values().all(is_bearable) {
         return members;
     }
-    // A zone that stays whole keeps to its few seats. With parts of one, the draw ignores zones, and any quorum has slots to run.
-    let largest = zones.values().map(Ids::len).max().unwrap_or(1);
-    let sizes = [largest.div_ceil(2), largest.div_ceil(3), largest.div_ceil(4), 1];
-    let in_parts = |(size, all): (usize, bool)| {
+    let bears_losses = |published: &Vec<Member>| {
+        let trial = Trial::of(genesis, published.clone());
+        let busiest = busiest(&trial, &members);
+        let mut losses = zones.values().chain([&busiest]).filter(|lost| is_bearable(lost));
+        losses.all(|lost| RUNNABLE_SHARE * trial.runs(|id| !lost.contains(&id)) >= trial.slots())
+    };
+    let in_parts_of = |size: usize| {
         let place = |member: &Member| {
             let ids = &zones[&*member.zone];
-            let parts = if all || !is_bearable(ids) { ids.len().div_ceil(size) } else { 1 };
+            let parts = if is_bearable(ids) { 1 } else { ids.len().div_ceil(size) };
             if parts > 1 { member.in_zone_part(1 + ids.range(..member.id).count() % parts) } else { member.clone() }
         };
         Vec::from_iter(members.iter().map(place))
     };
-    let splits = [false, true].into_iter().flat_map(|all| sizes.map(|size| (size, all))).map(in_parts);
-    splits.min_by_key(|split| Reverse(worst_runs(&Trial::of(genesis, split.clone())))).expect("there are splits")
+    // The fewest parts that will do. Parts of one leave the other zones as few seats as any split can.
+    let largest = zones.values().map(Ids::len).max().unwrap_or(1);
+    (1..=4).map(|parts| in_parts_of(largest.div_ceil(parts))).find(bears_losses).unwrap_or_else(|| in_parts_of(1))
 }
 
 /// Those with most duties, one more than a slot can spare.

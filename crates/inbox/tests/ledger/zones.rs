@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_inbox::{Action, Command, State};
-use tidewater_rules::{Duty, Epoch, GatewayId, Genesis, Hash, Schedule, Slot, quorum};
+use tidewater_rules::{Draw, Duty, Epoch, GatewayId, Genesis, Hash, Schedule, Slot, quorum};
 
 use crate::{
     membership::newest_set,
@@ -79,20 +79,72 @@ fn with_a_published_epoch(version: u32, sizes: &[usize]) -> World {
     world
 }
 
-#[test]
-fn an_older_chain_publishes_its_zones_so_that_a_quorum_has_slots_to_run_whichever_is_lost() {
-    let large = [vec![30, 30, 2, 2], vec![21, 21, 21, 1], vec![15, 15, 1, 1, 1, 1]];
-    for sizes in (8..=16).flat_map(|gateways| layouts(gateways, 5, gateways)).chain(large) {
+fn leaves_a_quorum(sizes: &[usize], lost: usize) -> bool {
+    let gateways: usize = sizes.iter().sum();
+    gateways - lost >= quorum(gateways)
+}
+
+fn older_layouts() -> impl Iterator<Item = Vec<usize>> {
+    let large = [vec![30, 30, 2, 2], vec![21, 21, 21, 1], vec![15, 15, 1, 1, 1, 1], vec![40, 20, 2, 2]];
+    (8..=16).flat_map(|gateways| layouts(gateways, 5, gateways)).chain(large)
+}
+
+/// Checks the loss of each zone, and where `also_the_smallest` says so that of the last few gateways, whatever their zones.
+fn older_chains_have_slots_to_run(layouts: impl Iterator<Item = Vec<usize>>, also_the_smallest: fn(&[usize]) -> bool) {
+    for sizes in layouts {
         for version in [2, 3] {
             let (gateways, duties) =
                 (sizes.iter().sum::<usize>(), duties(&with_a_published_epoch(version, &sizes), 128));
             let smallest = (0..gateways as u32).rev().take(duties[0].rule.spare() + 1).collect();
-            let losses = (0..sizes.len()).map(|zone| ids_of(&sizes, zone)).chain([smallest]);
-            for lost in losses.filter(|lost| gateways - lost.len() >= quorum(gateways)) {
-                assert!(share(&duties, |duty| runs_without(&lost, duty)) > 0.05, "{lost:?} of {sizes:?}, {version}");
+            let losses = (0..sizes.len()).map(|zone| ids_of(&sizes, zone));
+            let losses = losses.chain(also_the_smallest(&sizes).then_some(smallest));
+            for lost in losses.filter(|lost| leaves_a_quorum(&sizes, lost.len())) {
+                let runs = share(&duties, |duty| runs_without(&lost, duty));
+                assert!(runs > 0.05, "too few slots run without {lost:?} of {sizes:?}, {version}");
             }
         }
     }
+}
+
+#[test]
+fn an_older_chain_publishes_its_zones_so_that_a_quorum_has_slots_to_run_whichever_is_lost() {
+    older_chains_have_slots_to_run(older_layouts(), |sizes| !leaves_a_quorum(sizes, sizes[0]));
+}
+
+#[test]
+#[should_panic(expected = "too few slots run without {16, 17, 18, 19}")]
+fn an_older_chain_with_two_large_zones_bears_the_loss_of_both_small_ones() {
+    older_chains_have_slots_to_run([vec![8, 8, 2, 2]].into_iter(), |_| true);
+}
+
+/// With no more seats in any slot, a zone's loss keeps no more slots from running, and no more from being sealed.
+#[test]
+fn no_zone_whose_loss_leaves_a_quorum_gains_a_seat_when_zones_are_published_in_parts() {
+    let six_zones = (8..=14).flat_map(|gateways| layouts(gateways, 6, gateways)).filter(|sizes| sizes.len() == 6);
+    let four_zones = (17..=22).flat_map(|gateways| layouts(gateways, 4, gateways));
+    let mut split = 0;
+    for sizes in older_layouts().chain(six_zones).chain(four_zones) {
+        for version in 1..=3 {
+            let world = with_a_published_epoch(version, &sizes);
+            let (genesis, published) = (world.state.genesis(), world.schedule().epochs().next_back().unwrap());
+            if published.members == genesis.gateways {
+                continue;
+            }
+            split += 1;
+            let end_slot = published.first_slot + 64;
+            let [in_parts, whole] = [&published.members, &genesis.gateways]
+                .map(|members| Draw::new(genesis, Epoch { end_slot, members: members.clone(), ..published.clone() }));
+            for zone in (0..sizes.len()).filter(|zone| leaves_a_quorum(&sizes, sizes[*zone])) {
+                let lost = ids_of(&sizes, zone);
+                for slot in published.first_slot.until(end_slot) {
+                    let seats = |draw: &Draw| draw.duty(slot).witnesses.iter().filter(|id| lost.contains(id)).count();
+                    assert_eq!(in_parts.duty(slot).leader, whole.duty(slot).leader);
+                    assert!(seats(&in_parts) <= seats(&whole), "zone {zone} of {sizes:?}, {version}");
+                }
+            }
+        }
+    }
+    assert!(split > 100, "only {split} were split");
 }
 
 #[test]
