@@ -10,7 +10,7 @@ is killed and one follower is slow, or if it is paused and all three take 0.7 s.
 after 0.5 to 0.9 s, while five or six syncs follow each other up to a new leader's first commit.
 
 **Fix.** The call for a vote may take a minute, as long as the other end shows that it is alive. After each change of its vote a replica holds back its own candidacy: for 1 s,
-twice as long for each further term that commits nothing, and at most a minute. A commit in the current term ends the wait, so the first election after a working leader begins
+twice as long for each further term that commits nothing, and at most a minute. A second commit in the current term ends the wait, so the first election after a working leader begins
 as early as before. The vote is read from the journal's memory, since Raft's metrics show it only after the sync. The wait is not taken from the replica's own sync time,
 since the slow disk may be another's.
 
@@ -23,10 +23,16 @@ way only after another has been ahead for 4 s. It still says that it is not read
 With that fix the same run stayed in term 1 and made blocks, but settled nothing within the case's 75 s, at a load of 500. Given longer, and with the disks slow from the start, it settled after 96 s, in term 2. With syncs of 2 s both programs settled after about 40 s.
 The test is `a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way`, seen to fail without the fix. The cost is one more field in the replicas' pings.
 
+**Syncs of 0.7 to 0.85 s still left no leader.** An independent test of this fix, which a model ran, killed the leader beside two such disks. The two won by turns, one term every 4.4 s, and no block came in 120 s. 0.2.0 does the same.
+The cause was worked out from the code and the statuses. A winner commits its first entry just as its lease, which runs from the sending, ends. It then falls silent for 1.8 s, and the other stands. That one commit had ended the wait, so it never doubled.
+Only a second commit of the same leader ends it, so each term either carries an entry of the ledger's or doubles the wait. The cost is that a leader that dies before its second commit counts as a failed term.
+`a_majority_whose_syncs_take_almost_a_lease_elects_a_leader` was seen to fail without the fix. `the_wait_doubles_while_each_leader_commits_only_its_first_entry` checks the rule on a made-up clock.
+`no-ledger-leader-after-a-crash-beside-two-slow-disks` is right: settled after 26 s, and after 38 s with `SYNC_MS=850`, in one run each at a load of about 100.
+
 **Open.** Calls and waits are still bounded, at 30 s for storing a piece and a minute for an election. Syncs of about ten seconds can exceed those. The slowest that was run is 4 s.
 
 **Tests.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
-`the_wait_doubles_with_each_failed_term_and_ends_with_a_commit` checks the waits on a made-up clock.
+`the_wait_doubles_with_each_failed_term_and_ends_with_a_second_commit` checks the waits on a made-up clock.
 
 **Cases.** `no-ledger-leader-on-slow-disks` is right in one run of each variant, at a load of about 90 on 32 cores. The times are until the first promise after the fault had settled.
 The 2 s that a dead leader costs on sound disks were not timed by themselves.

@@ -3,6 +3,8 @@
 //! From a candidacy to the new leader's first commit, five or six syncs follow each other, on different replicas. Raft's election
 //! timeout is fixed, and if it is shorter each term is ended by the next. Nobody knows the others' disks, so a replica holds
 //! back its own candidacy after each change of its vote, twice as long for each term in a row that has committed nothing.
+//!
+//! A leader's first entry does not count. It can commit as the lease runs out, after which the leader is silent for a while.
 
 use std::time::{Duration, Instant};
 
@@ -15,13 +17,15 @@ pub const MOST: Duration = Duration::from_secs(60);
 
 pub struct Patience {
     vote: Option<Vote>,
-    /// When the vote last changed, and how long to wait from then. `None` once its leader has committed an entry.
+    /// When the vote last changed, and how long to wait from then. `None` once its leader has committed a second entry.
     wait: Option<(Instant, Duration)>,
+    /// The first entry of that leader that was seen committed.
+    first_commit: Option<LogId>,
 }
 
 impl Patience {
     pub fn new(vote: Option<Vote>) -> Patience {
-        Patience { vote, wait: None }
+        Patience { vote, wait: None, first_commit: None }
     }
 
     /// Says whether the replica may stand for election. `vote` need not be synced yet.
@@ -30,9 +34,11 @@ impl Patience {
         if vote != self.vote {
             let factor = if term(vote) == term(self.vote) { 1 } else { 2 };
             self.wait = Some((now, self.wait.map_or(LEAST, |(_, wait)| MOST.min(factor * wait))));
-            self.vote = vote;
+            (self.vote, self.first_commit) = (vote, None);
         }
-        if committed.zip(vote).is_some_and(|(entry, vote)| entry.leader_id == vote.leader_id) {
+        let of_this_leader = committed.filter(|entry| vote.is_some_and(|vote| entry.leader_id == vote.leader_id));
+        self.first_commit = self.first_commit.or(of_this_leader);
+        if of_this_leader > self.first_commit {
             self.wait = None;
         }
         self.wait.is_none_or(|(since, wait)| since + wait <= now)
@@ -50,7 +56,7 @@ mod tests {
     }
 
     #[test]
-    fn the_wait_doubles_with_each_failed_term_and_ends_with_a_commit() {
+    fn the_wait_doubles_with_each_failed_term_and_ends_with_a_second_commit() {
         let (old, new) = (Vote::new_committed(1, 0), Vote::new_committed(9, 2));
         let patience = &mut Patience::new(Some(old));
         assert_eq!(wait(patience, old, old), Some(0));
@@ -58,7 +64,17 @@ mod tests {
             assert_eq!(wait(patience, Vote::new(term, 1), old), Some(seconds));
             assert_eq!(wait(patience, Vote::new_committed(term, 1), old), Some(seconds));
         }
-        assert_eq!(wait(patience, new, new), Some(0));
+        assert_eq!(wait(patience, new, new), Some(60));
+        assert!(patience.may_stand(Some(new), Some(LogId::new(new.leader_id, 2)), Instant::now()));
         assert_eq!(wait(patience, Vote::new(10, 1), new), Some(1));
+    }
+
+    #[test]
+    fn the_wait_doubles_while_each_leader_commits_only_its_first_entry() {
+        let patience = &mut Patience::new(None);
+        for (term, seconds) in (1..).zip([1, 2, 4, 8]) {
+            let vote = Vote::new_committed(term, term % 2);
+            assert_eq!(wait(patience, vote, vote), Some(seconds));
+        }
     }
 }

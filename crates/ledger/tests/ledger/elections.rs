@@ -34,6 +34,12 @@ async fn a_majority_of_slow_disks_elects_a_leader() {
     a_leader_is_elected(2, Duration::from_millis(1_200)).await;
 }
 
+/// The winner's first entry commits just before its lease ends, and it falls silent as if it had lost its majority.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_majority_whose_syncs_take_almost_a_lease_elects_a_leader() {
+    a_leader_is_elected(2, Duration::from_millis(750)).await;
+}
+
 /// A block with an epoch takes four syncs to apply, which is longer than a disk may otherwise be silent.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way() {
