@@ -21,3 +21,6 @@ It signs off without `--yes` again. The one refusal that it accepts is that of a
 
 The tests with 25 of 64 gateways dead use chosen seeds and times, because others kill five witnesses of a running slot. That wait is E10, which has its own case. `a_repeated_takeover_arms_no_slot_…` names the dead that its first seeds drew, so it is the same test.
 The hog's least rate is a speed, and is asserted in virtual time. The third liar's test shows a limit and no promise, so more seeds do not weaken it.
+
+`gateways_keep_up_while_25_of_64_die` then failed on seed 1, with "only 4 witnesses of slot 4". It looked as if a slot had been armed 1.6 s after its witnesses' death. But the cluster gets ready a slot sooner than it did,
+so the same 25 died in slot 4 and not in slot 5, and six of them witness slot 4. The warm-up of that seed is a slot longer, which gives the fault as it was, and the test asserts the slot of each fault.

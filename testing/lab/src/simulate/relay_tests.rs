@@ -156,8 +156,8 @@ fn gateways_lag(played: &Played) -> Histogram {
     lags.while_running(&played.findings.history).behind(&Growth::new(growth.collect(), 0))
 }
 
-/// The seed decides who dies. With many, the dead include most witnesses of a slot, and the chain rightly waits.
-fn kill_25_of_64_gateways(seed: &str, takeovers: u64, max_lag_ms: f64) {
+/// The seed decides who dies, and the warm-up in which `slot`. With many, the dead include most witnesses of a slot, and the chain rightly waits.
+fn kill_25_of_64_gateways([seed, warmup]: [&str; 2], slot: u64, takeovers: u64, max_lag_ms: f64) {
     for rate in ["rate=[[0, 150]]", "rate=[[0, 2000]]"] {
         let settings = [
             seed,
@@ -165,7 +165,7 @@ fn kill_25_of_64_gateways(seed: &str, takeovers: u64, max_lag_ms: f64) {
             "genesis.version=3",
             "gateways=64",
             "followers=0",
-            "warmup_s=2",
+            warmup,
             rate,
             "fault=[{ at_s = 0, offset_ms = 100, target = 'gateways', count = 25, action = 'kill' }]",
         ];
@@ -176,6 +176,8 @@ fn kill_25_of_64_gateways(seed: &str, takeovers: u64, max_lag_ms: f64) {
                 }
             }
         });
+
+        assert_eq!(played.report.faults[0].slot.0, slot, "with {seed} the cluster gets ready in another slot");
         assert_eq!(played.report.takeovers, takeovers, "{seed} now draws other gateways");
         let (missed, lag_ms) = (played.missed_percent(Role::Gateway), gateways_lag(&played).quantile_ms(0.99).unwrap());
         assert!(missed < 0.1 && lag_ms <= max_lag_ms, "{missed}% were missed, and the lag is {lag_ms} ms");
@@ -184,11 +186,11 @@ fn kill_25_of_64_gateways(seed: &str, takeovers: u64, max_lag_ms: f64) {
 
 #[test]
 fn gateways_keep_up_while_25_of_64_die() {
-    kill_25_of_64_gateways("seed=1", 0, 90.0);
-    kill_25_of_64_gateways("seed=7", 0, 90.0);
+    kill_25_of_64_gateways(["seed=1", "warmup_s=4"], 5, 0, 90.0);
+    kill_25_of_64_gateways(["seed=7", "warmup_s=2"], 4, 0, 90.0);
 }
 
 #[test]
 fn gateways_catch_up_when_the_25_that_die_force_a_takeover() {
-    kill_25_of_64_gateways("seed=2", 1, 170.0);
+    kill_25_of_64_gateways(["seed=2", "warmup_s=2"], 3, 1, 170.0);
 }
