@@ -20,7 +20,7 @@ No run failed, and that was the fault. These are the oracle's excuses that chang
 - The first rule for indexes named only fragments with enough receipts of their own. `a_sign_off_restarts_the_chain_after_random_losses` failed, on two promises in a fragment that a
   descendant's certificate had saved. Those are lost with the descendant, so the rule follows parents.
 - The last row began as a suspected bug. Seven of 4,000 runs with [long faults](bug-e41-what-the-checks-never-tried.md) had a transaction that lost its place and was never ordered again. In six the gateway was under a fault until the
-  transaction had expired. In the seventh (seed 100001805) the only slot before the expiry was adopted by a takeover and never ran. The old rule assumed that no fault outlasts 20 slots. So this excuse got wider. It needs a fault of that very gateway or of those on duty, though a short one in each slot will do. Those on duty came with seed 100023510, where half of the set died for 400 s, 90 ms into the only such slot.
+  transaction had expired. In the seventh (seed 100001805) the only slot before the expiry was adopted by a takeover and never ran. The old rule assumed that no fault outlasts 20 slots. So this excuse got wider. It needs a fault of that very gateway or of those on duty, though a short one in each slot will do. Those on duty came with seed 100023510, where half of the set died for 400 s, 90 ms into the only such slot. A slot counts from when it was due, since in seed 100023748 of `crashes` one opened after a pause of 70 s and ran for 5 ms.
   A first version also excused any slot whose opening had too few receipts, with no fault at all. An independent reader, a model, found that.
 - Seed 100770211 of `liars` demanded a claim of a gateway that was cut off from the ledger through the only window of a genesis 2 chain. Other faults of the gateway excused that already, and this one had never met a lie.
 - One excuse is new, for [an open bug](bug-a-third-gateway-changes-a-connections-order.md): a transaction may overtake if a gateway forwarded it while lying.

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use tidewater_protocol::Message;
-use tidewater_rules::{Basis, Duty, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, Slot};
+use tidewater_rules::{Basis, Duty, Fragment, FragmentId, GatewayId, MAX_EARLY_SLOTS, SLOT_MS, Slot};
 
 use crate::{
     Action,
@@ -138,7 +138,9 @@ impl World<'_> {
         let openings = self.ledger.log.iter().filter(|fragment| fragment.opening().is_some());
         openings.filter(|opening| (lost_in + 1..=expiry).contains(&opening.header().slot)).any(|opening| {
             let ended_at = self.opening_after(opening.header().slot).map_or(self.time, stored_at);
-            let is_well = |host: usize| self.hosts[host].troubles_in(stored_at(opening)..ended_at).next().is_none();
+            // One that opens only after a long fault is over at once.
+            let due_at = stored_at(opening).min(opening.header().slot.0 * SLOT_MS * 1_000);
+            let is_well = |host: usize| self.hosts[host].troubles_in(due_at..ended_at).next().is_none();
             let can_save = |duty: &Duty| {
                 let well = duty.witnesses.iter().filter(|id| is_well(self.host_of(**id)));
                 is_well(self.host_of(duty.leader)) && well.count() >= duty.rule.receipts
