@@ -11,11 +11,11 @@
 | Sign | Catches |
 | --- | --- |
 | `synced` names its own inode, birth time and reserved room, and whether the node had stopped | any copy of a running or crashed gateway's files, however fresh |
-| A copy of a stopped gateway meets a later slot than any that it voted in, from a peer or the ledger | a cold backup, even of every gateway. A move passes. |
+| A copy of a stopped gateway meets a later slot than any that it voted in, from a peer or the inbox, and [its peers do not bear it out](bug-new-moved-gateways-go-blank.md) | a cold backup, and those of every gateway once the inbox has a later slot |
 | A certificate has a signature of the gateway's that its disk lacks | most snapshots of a whole disk that are over a second old, with no peer having stayed up |
 
-The second rests on the horizon: a later run signs only above the last slot that the copy has voted in. If the log has gone past that slot, a quorum armed the later one without the copy,
-so giving up its record costs nothing that a restart would not. The verdict is stored at once, or the log that the gateway then fetches would hide it from the next start.
+The second rests on the horizon: a later run signs only above the last slot that the copy has voted in. We first gave up every copy that the log had passed, and wrote here that this cost nothing
+that a restart would not. [That was wrong](bug-new-moved-gateways-go-blank.md). The third sign's verdict is stored at once, or the log that the gateway then fetches would hide it from the next start.
 
 A crashed gateway's files, rescued to another disk, look like a backup. `tidewater vouch` takes the operator's word for them.
 
@@ -33,7 +33,7 @@ For the same reason nothing helps against three witnesses that lie on purpose: t
 **Also left.** A backup that release 0.2.0 or earlier wrote names no identity. A cold backup passes if the gateway ran again only in a slot of which no peer in reach knows a saved fragment, and no three remember its wish.
 On a file system without `fallocate`, a copy written over the same files passes the first sign.
 
-**Cost.** `synced` grows from 12 to 43 bytes and reserves 128 KiB. Earlier programs take that for damage and give up their votes. A stop takes one more sync. A copy waits for the ledger if the chain stands still.
+**Cost.** `synced` grows from 12 to 43 bytes and reserves 128 KiB. Earlier programs take that for damage and give up their votes. A stop takes one more sync. After a move of most gateways, the chain waits for the ledger.
 Several gateways that crashed and were then copied can need `vouch` or a sign-off. Nothing is added to the saving path.
 
 ## Tests

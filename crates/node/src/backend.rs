@@ -25,30 +25,50 @@ pub struct NodeBackend {
     pub ledger: tidewater_ledger_client::Client,
     pub registration: OwnRegistration,
     /// The height of the first block that it has seen. A batch that the inbox took before its start is in the next at the latest.
-    pub first_height: Arc<OnceLock<u64>>,
+    pub first_height: OnceLock<u64>,
+    /// See [`LedgerWord::posted_slot`].
+    pub posted_slot: OnceLock<Slot>,
     /// The last one, and until when it is given out.
     pub status: Mutex<(u64, Status)>,
 }
 
 /// Fills in [`NodeBackend::first_height`], and keeps the protocol told of the ledger.
-pub async fn watch_ledger(core: Core, settler: Settler, first_height: Arc<OnceLock<u64>>) {
+pub async fn watch_ledger(backend: Arc<NodeBackend>) {
+    let NodeBackend { core, settler, first_height, .. } = &*backend;
     loop {
         if settler.status().height > 0 {
             first_height.get_or_init(|| settler.status().height);
         }
         if core.shared.gateway {
-            tell_of_ledger(&core, &settler);
+            backend.tell_of_ledger();
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
 
-fn tell_of_ledger(core: &Core, settler: &Settler) {
-    let (status, schedule, now) = (settler.status(), core.shared.schedule(), core.shared.clocks.now());
-    let unix_ms = settler.clock_offsets().ledger_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms));
-    let has_no_block = unix_ms.is_some_and(|ms| ms < schedule.genesis().time_ms + schedule.genesis().block_ms);
-    let word = LedgerWord { unix_ms, settled_slot: (status.height > 0 || has_no_block).then_some(status.settled_slot) };
-    core.shared.protocol.inspect(|driver| driver.machine().hear_ledger(now, word));
+/// Fills in [`NodeBackend::posted_slot`]. The last block can be many slots older than the inbox.
+pub async fn ask_inbox(backend: Arc<NodeBackend>, ledger: tidewater_ledger_client::Client) {
+    loop {
+        if let Ok(tip) = ledger.tip().await {
+            backend.posted_slot.get_or_init(|| tip.slot);
+            return backend.tell_of_ledger();
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+impl NodeBackend {
+    fn tell_of_ledger(&self) {
+        let (status, now) = (self.settler.status(), self.core.shared.clocks.now());
+        let ahead_ms = self.settler.clock_offsets().ledger_ms;
+        let word = LedgerWord {
+            unix_ms: ahead_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms)),
+            settled_slot: (status.height > 0).then_some(status.settled_slot),
+            posted_slot: self.posted_slot.get().copied(),
+            is_asking: self.posted_slot.get().is_none(),
+        };
+        self.core.shared.protocol.inspect(|driver| driver.machine().hear_ledger(now, word));
+    }
 }
 
 impl Backend for NodeBackend {
@@ -99,7 +119,7 @@ impl Backend for NodeBackend {
 
     fn sign_off(&self, slot: Slot) {
         tracing::warn!(slot = slot.0, "the operator has signed off the missing witnesses");
-        tell_of_ledger(&self.core, &self.settler);
+        self.tell_of_ledger();
         self.core.shared.give(Input::SignOff(slot));
     }
 

@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
+use tidewater_client::{keys, read_genesis};
 use tidewater_ledger::Replica;
 use tidewater_rules::{FragmentId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind};
 use tidewater_store::{Disk, Log, Options, OsDisk, Owner, Store, Writer};
@@ -44,7 +45,30 @@ pub fn has_journal(config: &Config, disk: &Arc<dyn Disk>) -> Result<bool> {
 /// Takes the operator's word that the copy in the data folder lacks no vote. Says whether there was such a copy.
 pub fn vouch(config: &Config) -> Result<bool> {
     let disk: Arc<dyn Disk> = Arc::new(OsDisk);
-    Ok(has_journal(config, &disk)? && Store::vouch_for(&config.data_dir, disk)?)
+    let owner = Owner { chain: read_genesis(&config.genesis)?.chain(), key: keys::load(&config.key)?.public() };
+    if !has_journal(config, &disk)? {
+        return Ok(false);
+    }
+    let vouched = Store::vouch_for(&config.data_dir, &owner, &config.storage, disk);
+    give_roots_files_to_owner(&config.data_dir)
+        .with_context(|| format!("cannot hand back {}", config.data_dir.display()))?;
+    Ok(vouched?)
+}
+
+/// What root has written in the folder of the node's user would be closed to the node.
+fn give_roots_files_to_owner(dir: &Path) -> io::Result<()> {
+    let folder = fs::metadata(dir)?;
+    if !rustix::process::geteuid().is_root() || folder.uid() == 0 {
+        return Ok(());
+    }
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let found = entry.metadata()?;
+        if found.is_file() && found.uid() == 0 && found.nlink() == 1 {
+            std::os::unix::fs::lchown(entry.path(), Some(folder.uid()), Some(folder.gid()))?;
+        }
+    }
+    Ok(())
 }
 
 /// Opens the journal of `key`. One from before journals named their owner becomes its own, unless its receipts say otherwise.

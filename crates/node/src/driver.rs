@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use tidewater_net::{Class, Entropy, UsualLoss};
-use tidewater_protocol::{Config, Delivery, Event, Input, Loss, Machine, Message, Node, Now, Output, Span};
+use tidewater_protocol::{Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
@@ -56,7 +56,8 @@ pub struct Builder {
 impl Builder {
     fn build(&self, shared: &Shared, recovered: Recovered) -> Box<dyn Machine> {
         let (config, schedule) = (Config { seed: self.entropy.u64(), ..self.config.clone() }, shared.schedule());
-        let node = Node::new(config.clone(), (*schedule).clone(), recovered, shared.clocks.now());
+        let mut node = Node::new(config.clone(), (*schedule).clone(), recovered, shared.clocks.now());
+        node.hear_ledger(shared.clocks.now(), LedgerWord { is_asking: true, ..LedgerWord::default() });
         (self.wrap)(node, &config, &schedule)
     }
 }

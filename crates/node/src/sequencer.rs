@@ -22,7 +22,7 @@ use crate::{
     address_book::AddressBook,
     answering::AnswerQueue,
     attendance,
-    backend::{NodeBackend, watch_ledger},
+    backend::{NodeBackend, ask_inbox, watch_ledger},
     claiming::Claiming,
     clock_watch, data_folder,
     outlets::ApiAndLedger,
@@ -159,19 +159,22 @@ fn start(
         tokio::spawn(registration.clone().follow(core.clone(), ledger.clone(), settler.clone()));
         tokio::spawn(attendance::log_changes(core.shared.clone()));
     }
-    let first_height = Arc::default();
-    tokio::spawn(watch_ledger(core.clone(), settler.clone(), Arc::clone(&first_height)));
     let saved = log.lengths().saved;
     let identity = Identity { name: config.name.clone(), key: me, gateway };
     let backend = Arc::new(NodeBackend {
         core: core.clone(),
         log,
         settler,
-        ledger: ledger.with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
+        ledger: ledger.clone().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
         registration,
-        first_height,
+        first_height: Default::default(),
+        posted_slot: Default::default(),
         status: Default::default(),
     });
+    tokio::spawn(watch_ledger(backend.clone()));
+    if gateway {
+        tokio::spawn(ask_inbox(backend.clone(), ledger));
+    }
     tokio::spawn(tidewater_api::serve(listener, identity, config.api.limits.clone(), backend, answers)?);
     tracing::info!(peers = %listen, api = %config.api.listen, saved, "listening");
     Ok((core, answered))

@@ -118,6 +118,10 @@ pub struct LedgerWord {
     pub unix_ms: Option<u64>,
     /// The slot in which the settled log ends.
     pub settled_slot: Option<Slot>,
+    /// The slot in which the inbox's log ended at some time since the start.
+    pub posted_slot: Option<Slot>,
+    /// The node is asking for that.
+    pub is_asking: bool,
 }
 
 /// What a typical link between gateways loses.

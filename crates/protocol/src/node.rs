@@ -165,7 +165,7 @@ impl Machine for Node {
 
     fn hear_ledger(&mut self, now: Now, word: LedgerWord) {
         self.base.ctx.ledger = (word, now.at);
-        self.base.ctx.check_copy(word.settled_slot.unwrap_or_default());
+        self.base.ctx.check_copy(word.settled_slot.max(word.posted_slot).unwrap_or_default());
     }
 
     fn poll(&mut self, now: Now) -> Vec<Output> {

@@ -12,7 +12,7 @@ use crate::{
     folder::{Name, optional},
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
-    mark::{Mark, MarkFile},
+    mark::{Found, Mark, MarkFile},
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -135,15 +135,34 @@ impl Flusher {
             }
             if closing {
                 // Without it, a copy of this folder only counts for less.
-                _ = (!stalled).then(|| self.mark_stop());
+                if stalled {
+                    _ = self.drop_unsynced();
+                }
+                _ = self.mark_stop();
                 return;
             }
         }
     }
 
-    /// Says on disk that nothing follows the last sync.
-    pub fn mark_stop(&self) -> io::Result<()> {
-        let (Some(file), Some(mark)) = (&self.mark, self.marked) else { return Ok(()) };
+    /// Cuts off what a failing disk has taken since the last sync. No vote rests on that.
+    fn drop_unsynced(&self) -> io::Result<()> {
+        let Some(tail) = &self.tail else { return Ok(()) };
+        tail.file.set_size(u64::from(tail.synced).next_multiple_of(BLOCK_BYTES as u64))?;
+        tail.file.sync()
+    }
+
+    /// Says on disk that nothing follows the last sync that counted. It needs no room.
+    pub fn mark_stop(&mut self) -> io::Result<()> {
+        let mark = match self.marked {
+            Some(mark) => mark,
+            // No sync has counted since the start.
+            None => match self.journal.folder.read_mark()? {
+                Some(Found::Original(mark)) if mark.synced <= self.first => Mark { synced: self.first, ..mark },
+                _ => return Ok(()),
+            },
+        };
+        let mut file = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
+        file.renew()?;
         file.write(Mark { stopped: true, ..mark })?;
         file.sync()
     }
@@ -182,7 +201,11 @@ impl Flusher {
         tail.sync(self.marked.is_some() && self.last_sync.elapsed() < HOT_INTERVAL)?;
         self.last_sync = Instant::now();
         let synced = Address { segment: tail.name.number, offset: tail.synced };
-        if self.marked.is_some_and(|mark| mark.synced == synced) || synced.offset == 0 {
+        if synced.offset == 0 {
+            return Ok(());
+        }
+        let is_renewed = self.mark.as_mut().map_or(Ok(false), MarkFile::renew)?;
+        if !is_renewed && self.marked.is_some_and(|mark| mark.synced == synced) {
             return Ok(());
         }
         // The address only has to be a lower bound, so it is left to the page cache. But the file may say that records were
@@ -192,7 +215,7 @@ impl Flusher {
         let file = self.mark.take().map_or_else(|| self.journal.folder.open_mark(), Ok)?;
         let file = self.mark.insert(file);
         file.write(mark)?;
-        if self.marked.is_none_or(|before| before.copied != mark.copied) {
+        if is_renewed || self.marked.is_none_or(|before| before.copied != mark.copied) {
             file.sync()?;
             self.journal.folder.sync()?;
         }

@@ -22,6 +22,7 @@ mod retention;
 mod types;
 mod upkeep;
 mod view;
+mod vouch;
 
 use std::{
     io,
@@ -38,15 +39,7 @@ pub use crate::{
     log::{Log, Share},
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
-use crate::{
-    cursor::Cursor,
-    flush::Flusher,
-    folder::Folder,
-    frame::Item,
-    journal::Journal,
-    mark::{Found, Mark},
-    recover::Recovery,
-};
+use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};
 
 pub struct Store;
 
@@ -84,14 +77,10 @@ impl Store {
         if is_own(&recovered) { sync_new_segment(journal) } else { Err(Error::Foreign) }
     }
 
-    /// Takes the operator's word that a copy in `dir` has all that the node ever wrote. Says whether it was a copy.
-    pub fn vouch_for(dir: &Path, disk: Arc<dyn Disk>) -> Result<bool, Error> {
+    /// Takes the operator's word that a copy in `dir` has all that the node ever wrote. Says whether that changed anything.
+    pub fn vouch_for(dir: &Path, owner: &Owner, options: &Options, disk: Arc<dyn Disk>) -> Result<bool, Error> {
         let (folder, _lock) = lock(dir, disk)?;
-        let Some(Found::Copy(mark) | Found::Original(mark @ Mark { copied: true, .. })) = folder.read_mark()? else {
-            return Ok(false);
-        };
-        let had_room = folder.reset_mark(Mark { copied: false, ..mark })?;
-        had_room.then_some(true).ok_or(Error::Io(io::ErrorKind::StorageFull.into()))
+        Recovery { folder: &folder, owner, options, first_votes: None }.vouch()
     }
 
     /// Recovers the journal in `dir`, which is created if need be, and locks it until the writer is dropped.

@@ -33,13 +33,13 @@ pub enum Found {
     Copy(Mark),
 }
 
-fn checked<T: BorshSerialize>(value: &T) -> Vec<u8> {
+pub fn checked<T: BorshSerialize>(value: &T) -> Vec<u8> {
     let mut bytes = tidewater_rules::encode(value);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
-fn if_whole<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+pub fn if_whole<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     let (value, checksum) = bytes.split_last_chunk()?;
     borsh::from_slice(value).ok().filter(|_| *checksum == crc32fast::hash(value).to_le_bytes())
 }
@@ -57,6 +57,15 @@ impl MarkFile {
 
     pub fn write(&self, Mark { synced, stopped, copied }: Mark) -> io::Result<()> {
         self.file.write_at(0, &[checked(&synced), checked(&(stopped, copied, self.identity))].concat())
+    }
+
+    /// A defragmenter frees the reserve. Says whether it had gone, and the file has to be written and synced again.
+    pub fn renew(&mut self) -> io::Result<bool> {
+        let has_changed = !self.identity.survives_in(&self.file.identity()?);
+        if has_changed {
+            *self = MarkFile::new(self.file.clone())?;
+        }
+        Ok(has_changed)
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -97,8 +106,14 @@ impl Folder {
         }
     }
 
-    /// Leaves word that records were lost. The lack of a mark says so too, and needs no room.
+    /// Leaves word that records were lost, which no operator's word can undo.
     pub fn mark_loss(&self) -> io::Result<()> {
+        self.drop_copied_votes()?;
+        self.mark_unknown_votes()
+    }
+
+    /// The lack of a mark says so too, and needs no room.
+    pub fn mark_unknown_votes(&self) -> io::Result<()> {
         if !self.reset_mark(Mark { synced: Address::MAX, ..Mark::default() })? {
             optional(self.disk.remove(&self.mark()))?;
             self.sync()?;

@@ -127,12 +127,13 @@ impl Recovery<'_> {
     fn attempt(&self, segments: &BTreeMap<u32, Name>) -> Result<(Arc<Journal>, Recovered), Setback> {
         let (mut segments, folder) = (segments.clone(), self.folder);
         let (view, end) = if segments.is_empty() {
+            folder.drop_copied_votes()?;
             folder.reset_mark(Mark::default())?;
             let genesis = Arc::new(Certificate::genesis(&self.owner.chain));
             (View::new(1, &Start::first(self.owner.hash(), 1, genesis, self.first_votes.clone())), Address::default())
         } else {
             let (mut view, end) = self.replay(&segments)?;
-            let mark = self.trusted_mark(end)?;
+            let mark = self.trusted_mark(end, view.votes.as_ref())?;
             match mark {
                 None => view.votes = None,
                 Some(mark) if mark.copied => view.copied_until = Address::MAX,
@@ -165,7 +166,7 @@ impl Recovery<'_> {
     }
 
     /// The mark of a journal that ends at `end`, unless the node may have cast votes that are not in it.
-    fn trusted_mark(&self, end: Address) -> Result<Option<Mark>, Setback> {
+    fn trusted_mark(&self, end: Address, votes: Option<&Votes>) -> Result<Option<Mark>, Setback> {
         let folder = self.folder;
         match folder.read_mark()? {
             Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced == Address::MAX => return Ok(None),
@@ -173,17 +174,23 @@ impl Recovery<'_> {
             Some(Found::Original(mark)) => return Ok(Some(mark)),
             Some(Found::Copy(mark)) if mark.stopped && mark.synced == end => {
                 tracing::info!(dir = %folder.dir.display(), "the folder is a copy that was made while the node was stopped");
+                folder.keep_copied_votes(votes)?;
                 return Ok(Some(Mark { copied: true, ..mark }));
             }
-            Some(Found::Copy(_)) => tracing::warn!(
-                dir = %folder.dir.display(),
-                "the folder is a copy of a node that had not stopped, so it may lack later votes"
-            ),
+            Some(Found::Copy(_)) => {
+                tracing::warn!(
+                    dir = %folder.dir.display(),
+                    "the folder is a copy of a node that had not stopped, so it may lack later votes; if it is no backup, \
+                     stop the node and run `tidewater vouch`"
+                );
+                folder.keep_copied_votes(votes)?;
+                folder.mark_unknown_votes()?;
+            }
             None => {
-                tracing::warn!(file = %folder.mark().display(), "missing or damaged, so records may have been lost")
+                tracing::warn!(file = %folder.mark().display(), "missing or damaged, so records may have been lost");
+                folder.mark_loss()?;
             }
         }
-        folder.mark_loss()?;
         Ok(None)
     }
 

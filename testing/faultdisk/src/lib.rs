@@ -35,6 +35,7 @@ struct Switches {
     hung: AtomicBool,
     full: AtomicBool,
     over_quota: AtomicBool,
+    in_place: AtomicBool,
     volatile: AtomicBool,
     failing_syncs: AtomicBool,
     garbling: AtomicBool,
@@ -141,6 +142,11 @@ impl FaultDisk {
     /// Writing, and creating or growing a file, fail for lack of space.
     pub fn set_full(&self, on: bool) {
         self.switches.full.store(on, SeqCst);
+    }
+
+    /// A write that does not grow its file needs no space, as on ext4 or XFS.
+    pub fn set_in_place(&self, on: bool) {
+        self.switches.in_place.store(on, SeqCst);
     }
 
     /// Like [`FaultDisk::set_full`], with the error of a quota.
@@ -310,7 +316,9 @@ impl DiskFile for FaultFile {
 
     fn write_at(&self, offset: u64, mut bytes: &[u8]) -> io::Result<()> {
         self.switches.change()?;
-        self.switches.need_space()?;
+        if !self.switches.in_place.load(SeqCst) || offset + bytes.len() as u64 > self.size()? {
+            self.switches.need_space()?;
+        }
         let mut held = self.held.lock();
         if !self.switches.volatile.load(SeqCst) {
             write_out(&mut held)?;

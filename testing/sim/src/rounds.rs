@@ -131,7 +131,8 @@ impl World<'_> {
             if self.hosts[index].is_online() && self.hosts[index].disk.copied {
                 let settled_slot =
                     self.ledger.log[..self.ledger.settled].last().map_or(Slot(0), |last| last.header().slot);
-                let word = LedgerWord { unix_ms: Some(unix_ms), settled_slot: Some(settled_slot) };
+                let (unix_ms, settled_slot) = (Some(unix_ms), Some(settled_slot));
+                let word = LedgerWord { unix_ms, settled_slot, posted_slot: settled_slot, is_asking: false };
                 let now = self.hosts[index].now(self.time);
                 self.hosts[index].process.iter_mut().for_each(|process| process.machine.hear_ledger(now, word));
             }

@@ -2,7 +2,8 @@
 //!
 //! A snapshot of a whole disk looks like the disk itself, but a certificate may have a signature that it does not show.
 //! The copy of a stopped gateway's folder is complete unless the gateway ran again. It then signed only in later slots
-//! than any that the copy has voted in, so the copy is believed while the log has not reached such a slot.
+//! than any that the copy has voted in, so the copy is believed while the log has not reached such a slot. After that
+//! it takes peers that have stayed up, and have heard no wish from the gateway that the copy lacks.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +20,25 @@ pub(crate) struct Memory {
     root: Position,
     held: Position,
     receipts: BTreeMap<Slot, Position>,
-    /// If the disk is a copy, the last slot that it has voted in.
-    copied_in: Option<Slot>,
+    /// If the disk is a copy, until the gateway votes again.
+    copy: Option<Copied>,
+}
+
+struct Copied {
+    /// The last slot that it has voted in, and the last that it has wished for.
+    voted_in: Slot,
+    wished: Slot,
+    /// The log is known to have come this far.
+    reached: Slot,
+    /// Peers bear out that the gateway has wished for nothing since.
+    was_silent: bool,
+}
+
+impl Copied {
+    /// A later run can have voted up to `wished` without a new wish, which matters until the log has left those slots.
+    fn is_doubted(&self) -> bool {
+        self.reached > self.voted_in && !(self.was_silent && self.reached > self.wished)
+    }
 }
 
 #[derive(Default)]
@@ -45,7 +63,7 @@ impl Disk {
             root: chain.root().position,
             held: chain.held.position(),
             receipts,
-            copied_in: copied.then_some(voted_in),
+            copy: copied.then_some(Copied { voted_in, wished: votes.wished, reached: Slot(0), was_silent: false }),
         })
     }
 
@@ -53,25 +71,41 @@ impl Disk {
         matches!(self, Disk::Stale)
     }
 
+    fn copy(&self) -> Option<&Copied> {
+        if let Disk::Unrefuted(memory) = self { memory.copy.as_ref() } else { None }
+    }
+
+    /// Whether it is a copy that the log has passed, and that nothing bears out so far.
+    pub fn is_doubted(&self) -> bool {
+        self.copy().is_some_and(Copied::is_doubted)
+    }
+
+    /// Enough peers have listened since before the copy was made, and have heard no wish that it lacks.
+    pub fn bear_out(&mut self) {
+        if let Disk::Unrefuted(Memory { copy: Some(copy), .. }) = self {
+            copy.was_silent = true;
+        }
+    }
+
     /// The gateway votes from `slot` on.
     pub fn begin_run(&mut self, slot: Slot) {
         if let Disk::Unrefuted(memory) = self {
-            (memory.until, memory.copied_in) = (memory.until.or(Some(slot)), None);
+            (memory.until, memory.copy) = (memory.until.or(Some(slot)), None);
         }
     }
 }
 
 impl Context {
-    /// Whether the disk is a copy, and the ledger has yet to say how far the log has come. All peers may be on copies too.
+    /// Whether the disk is a copy that nothing has been compared with. All peers may be on copies too, so it gives them no horizon.
+    /// It can take its own, since the answers for that include a holder of every checkpoint.
     pub fn awaits_ledger(&self) -> bool {
-        matches!(&self.disk, Disk::Unrefuted(memory) if memory.copied_in.is_some())
-            && self.ledger.0.settled_slot.is_none()
+        self.disk.copy().is_some_and(|copy| !copy.was_silent) && self.ledger.0.posted_slot.is_none()
     }
 
     /// The log has reached `slot`.
     pub fn check_copy(&mut self, slot: Slot) {
-        if matches!(&self.disk, Disk::Unrefuted(memory) if memory.copied_in.is_some_and(|last| last < slot)) {
-            self.refute_disk();
+        if let Disk::Unrefuted(Memory { copy: Some(copy), .. }) = &mut self.disk {
+            copy.reached = copy.reached.max(slot);
         }
     }
 
@@ -93,7 +127,7 @@ impl Context {
     }
 
     /// It is written down at once, since the log that the gateway goes on to fetch would hide the signs from its next start.
-    fn refute_disk(&mut self) {
+    pub fn refute_disk(&mut self) {
         if matches!(std::mem::replace(&mut self.disk, Disk::Stale), Disk::Unrefuted(Memory { until: None, .. })) {
             self.store(Record::Votes(Votes { covers_from: Slot::MAX, ..Votes::default() }));
         }

@@ -16,6 +16,8 @@ use crate::{
 
 /// How long it waits for enough answers to outvote liars that overstate, and honest peers that wish to skip slots.
 const WAIT_FOR_MORE: Span = Span::from_ms(300);
+/// How long it waits for the ledger if no peer has stayed up.
+const WAIT_FOR_LEDGER: Span = Span::from_ms(1_000);
 /// The relay takes about this long, so a log that trails the others' by no more has caught up.
 const SHORT_LAP: Span = Span::from_ms(200);
 
@@ -52,6 +54,8 @@ pub(super) struct Rejoin {
     at_least: Slot,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
+    /// Lower answers come from disks that are out of date.
+    least_answer: Slot,
     is_refuted: bool,
     enough_since: Option<Moment>,
     ask: Every,
@@ -66,6 +70,7 @@ impl Rejoin {
             last_published: Slot::MAX,
             at_least: Slot(0),
             answers: BTreeMap::new(),
+            least_answer: Slot(0),
             is_refuted: false,
             enough_since: None,
             ask: Every::default(),
@@ -74,7 +79,7 @@ impl Rejoin {
     }
 
     pub fn answer(&mut self, from: GatewayId, nonce: u64, wished: Slot, seen: Slot) {
-        if nonce == self.nonce {
+        if nonce == self.nonce && wished >= self.least_answer {
             self.answers.insert(from, (wished, seen));
         }
     }
@@ -118,10 +123,35 @@ impl Rejoin {
         }
     }
 
+    /// Compares the answers with the highest wish on its own disk, and with the ledger.
+    pub fn weigh_disks(&mut self, ctx: &mut Context, running: Slot, own: Option<Slot>) {
+        // A peer that has seen a wish from this gateway has been up since, and would have heard a later run.
+        let saw_no_more = |id| self.answers.get(&id).is_some_and(|(_, seen)| *seen > Slot(0) && Some(*seen) <= own);
+        if is_remembered(ctx, running, saw_no_more) {
+            ctx.disk.bear_out();
+        }
+        // A quorum has wished for each slot that ran. If too many deny that, they are on old folders, which need not be copies.
+        let Some(posted) = ctx.ledger.0.posted_slot else { return };
+        let Ok(epoch) = ctx.schedule.epoch(posted) else { return };
+        let denials = self.answers.iter().filter(|(id, (wished, _))| *wished < posted && epoch.member(**id).is_some());
+        if denials.count() >= blocking(epoch) + MAX_LIARS {
+            self.least_answer = posted;
+            self.answers.retain(|_, (wished, _)| *wished >= posted);
+            if own.is_some_and(|own| own < posted) {
+                ctx.refute_disk();
+            }
+        }
+    }
+
+    fn awaits_ledger(&self, ctx: &Context) -> bool {
+        let has_any_stayed_up = self.answers.values().any(|(_, seen)| *seen > Slot(0));
+        ctx.ledger.0.is_asking && !has_any_stayed_up && ctx.since(self.started_at) < WAIT_FOR_LEDGER
+    }
+
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, running: Slot) -> Option<Slot> {
         let audience = &roster.audience;
-        self.is_refuted = ctx.disk.is_stale();
+        self.is_refuted = ctx.disk.is_stale() || ctx.disk.is_doubted();
         // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
         let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
         let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= credible.max(running));
@@ -131,11 +161,13 @@ impl Rejoin {
             let silent = audience.iter().copied().filter(|id| again || !self.answers.contains_key(id));
             ctx.send_keys(ctx.keys(silent), Delivery::Gossip, Message::Restarted { nonce: self.nonce });
         }
-        let (horizon, rank) = horizon.filter(|_| !ctx.awaits_ledger() && !ctx.schedule.has_forgotten_slashed())?;
+        let (horizon, rank) = horizon.filter(|_| !self.awaits_ledger(ctx) && !ctx.schedule.has_forgotten_slashed())?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
         // Each further answer can only lower the horizon.
         let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));
-        (waited || rank > MAX_LIARS && (horizon <= running + 1 || heard_all)).then_some(horizon)
+        // One may also bear out a copy.
+        let is_enough = heard_all || (horizon <= running + 1 && !ctx.disk.is_doubted());
+        (waited || rank > MAX_LIARS && is_enough).then_some(horizon)
     }
 
     /// The horizon, and the rank among the answers of the one that gave it.

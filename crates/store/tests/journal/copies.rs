@@ -38,6 +38,10 @@ impl Site {
         rig
     }
 
+    fn vouch(&self) -> bool {
+        Store::vouch_for(&self.data, &owner(), &Options::default(), Arc::new(OsDisk)).unwrap()
+    }
+
     /// The slot that a start finds wished for, and whether it takes the folder for a copy.
     fn found(&self) -> (Option<u64>, bool) {
         let (_, recovered) = Rig::open(&self.data, &Options::default());
@@ -115,12 +119,71 @@ fn a_crashed_nodes_own_files_keep_their_votes_under_another_name_mode_or_time() 
 
 #[test]
 fn an_operator_can_vouch_for_a_copy_but_not_for_lost_votes() {
-    let (site, vouch) = (Site::new(), |site: &Site| Store::vouch_for(&site.data, Arc::new(OsDisk)));
+    let site = Site::new();
     kill(site.run(1));
     site.sh("cp -a data copy && rm -r data && cp -a copy data");
-    assert!(vouch(&site).unwrap() && !vouch(&site).unwrap());
+    assert!(site.vouch() && !site.vouch());
     assert_eq!(site.found(), (Some(1), false));
     site.sh(WAYS_BACK[0]);
     assert_eq!(site.found(), (None, false));
-    assert!(!vouch(&site).unwrap() && site.found() == (None, false));
+    site.sh("rm data/synced");
+    assert!(!site.vouch() && site.found() == (None, false));
+    assert!(!site.vouch() && site.found() == (None, false));
+}
+
+#[test]
+fn vouching_gives_back_the_votes_that_a_start_on_the_copy_has_given_up() {
+    let votes = |slot, covers_from| Votes {
+        wished: Slot(slot),
+        armed: vec![Slot(slot)],
+        covers_from: Slot(covers_from),
+        ..Votes::default()
+    };
+    for (stop, since) in [(kill as fn(Rig), None), (kill, Some(votes(9, 8))), (drop, Some(votes(9, 8)))] {
+        let site = Site::new();
+        let rig = site.run(1);
+        rig.writer.append(Record::Votes(votes(5, 2)));
+        rig.writer.sync(2);
+        assert_eq!(rig.notice(), Notice::Synced(2));
+        stop(rig);
+        site.sh(&format!("cp -a data copy && {}", WAYS_BACK[0]));
+        let (rig, _) = Rig::open(&site.data, &Options::default());
+        since.iter().for_each(|since| rig.writer.append(Record::Votes(since.clone())));
+        drop(rig);
+        assert!(site.vouch() && !site.vouch());
+        let expected = since.map_or(votes(5, 2), |_| Votes { armed: vec![Slot(5), Slot(9)], ..votes(9, 2) });
+        assert_eq!(Rig::open(&site.data, &Options::default()).1.votes, Some(expected));
+    }
+}
+
+#[test]
+fn a_node_that_is_stopped_on_a_full_disk_can_be_moved() {
+    for crashes_first in [false, true] {
+        let site = Site::new();
+        let rig = site.run(1);
+        if crashes_first {
+            kill(rig);
+            let disk = tidewater_faultdisk::FaultDisk::new();
+            disk.set_in_place(true);
+            disk.set_full(true);
+            drop(Store::open(&site.data, &owner(), Options::default(), disk).unwrap());
+        } else {
+            rig.disk.set_in_place(true);
+            rig.disk.set_full(true);
+            rig.writer.append(Record::Votes(Votes { armed: (0..100_000).map(Slot).collect(), ..Votes::default() }));
+            drop(rig);
+        }
+        site.sh(&format!("cp -a data copy && {}", WAYS_BACK[0]));
+        assert_eq!(site.found(), (Some(1), true), "{crashes_first}");
+    }
+}
+
+#[test]
+fn a_running_node_whose_reserve_a_defragmenter_frees_keeps_its_votes() {
+    let site = Site::new();
+    let rig = site.run(1);
+    site.sh("truncate -r data/synced data/synced");
+    wish(&rig, 2);
+    kill(rig);
+    assert_eq!(site.found(), (Some(2), false));
 }

@@ -24,8 +24,8 @@ pub enum Command {
     Init(NodeArgs),
     /// Give your word that a copied data folder has all that its gateway ever wrote. Never for a backup.
     ///
-    /// It is for a gateway that crashed and has not run since, before its first start on the copy. If the copy is older than
-    /// that, the gateway denies its own receipts, which can cost its whole stake.
+    /// Stop the gateway first. It works before or after its first start on the copy. If the gateway ran on another folder after
+    /// the copy was made, it denies its own receipts, which can cost its whole stake.
     Vouch(NodeArgs),
     /// Print or check a node's configuration.
     #[command(subcommand)]
@@ -104,7 +104,7 @@ fn vouch(config: &Config) -> Result<()> {
     if tidewater_node::vouch(config)? {
         println!("{} will take the copy in {} for its own disk.", config.name, dir.display());
     } else {
-        println!("Nothing was changed: {} is no copy, or has been started on, or is damaged.", dir.display());
+        println!("Nothing was changed: {} is no copy, or is believed already, or is damaged.", dir.display());
     }
     Ok(())
 }

@@ -41,6 +41,25 @@ fn a_witness_that_the_chain_waits_for_can_be_moved() {
     });
 }
 
+#[test]
+fn gateways_that_are_moved_while_the_chain_goes_on_keep_their_votes_for_the_next_crash() {
+    let outcomes = each_seed(4, |seed| {
+        let plan = short(seed, 8).with(3_000, Hosts(&[0, 1]), Move, Some(8_000));
+        plan.with(10_000, Hosts(&[2]), PowerLoss, None)
+    });
+    assert_eq!(count(&outcomes, "stale disk"), 0);
+}
+
+/// The peers that have stayed up have heard its later wishes.
+#[test]
+fn a_backup_is_not_taken_for_a_move_while_the_chain_goes_on() {
+    let outcomes = each_seed(4, |seed| {
+        let plan = short(seed, 8).with(3_000, Hosts(&[0]), BackUp, Some(200));
+        plan.with(7_000, Hosts(&[0]), RestoreBackup, Some(3_000))
+    });
+    assert_eq!(count(&outcomes, "stale disk"), 4);
+}
+
 /// No node can tell these from disks on which nothing more was saved.
 #[test]
 #[should_panic(expected = "saved fragment")]

@@ -416,6 +416,32 @@ fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
     }
 }
 
+/// A sign-off would pass over what it holds if it waited.
+#[test]
+fn a_moved_gateway_needs_no_ledger_if_enough_peers_answer() {
+    let mut rig = Rig::rejoining();
+    let ctx = &mut rig.base.ctx;
+    ctx.disk = crate::context::memory::Disk::recall(&mut Some(Default::default()), true, &rig.base.chain, &[]);
+    let mut rejoin = Rejoin::new(ctx, 7);
+    (0..8).filter(|peer| *peer != rig.me).for_each(|peer| rejoin.answer(peer, 7, Slot(0), Slot(0)));
+    assert_eq!(rejoin.poll(ctx, &rig.gateway.roster, Slot(0)), Some(Slot(0)));
+}
+
+/// Two liars and two gateways that were away can deny a slot that ran. Five cannot, unless they are on old folders.
+#[test]
+fn a_disk_is_given_up_if_too_many_gateways_lack_a_wish_for_the_inboxs_slot() {
+    for (denials, is_stale) in [(4, false), (5, true)] {
+        let mut rig = Rig::rejoining();
+        let (ctx, own) = (&mut rig.base.ctx, tidewater_rules::Votes { wished: Slot(2), ..Default::default() });
+        ctx.disk = crate::context::memory::Disk::recall(&mut Some(own), false, &rig.base.chain, &[]);
+        ctx.ledger.0.posted_slot = Some(Slot(5));
+        let mut rejoin = Rejoin::new(ctx, 7);
+        (0..6).for_each(|peer| rejoin.answer(peer, 7, Slot(if peer < denials { 2 } else { 5 }), Slot(0)));
+        rejoin.weigh_disks(ctx, Slot(2), Some(Slot(2)));
+        assert_eq!((ctx.disk.is_stale(), rejoin.has_answer(0)), (is_stale, !is_stale));
+    }
+}
+
 /// Until the genesis time a chain may run any distance ahead of the clock.
 #[test]
 fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
@@ -433,7 +459,10 @@ fn forgotten_votes_are_bounded_by_the_ledgers_time_and_log_if_those_are_ahead() 
     for (unix_ms, settled_slot, expected) in [(0, 0, 17), (100_000, 49, 67), (1_000, 60, 94)] {
         let mut rig = Rig::rejoining();
         let ctx = &mut rig.base.ctx;
-        ctx.ledger = (crate::LedgerWord { unix_ms: Some(unix_ms), settled_slot: Some(Slot(settled_slot)) }, ctx.now);
+        ctx.ledger = (
+            crate::LedgerWord { unix_ms: Some(unix_ms), settled_slot: Some(Slot(settled_slot)), ..Default::default() },
+            ctx.now,
+        );
         assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3)), Slot(expected));
     }
 }
