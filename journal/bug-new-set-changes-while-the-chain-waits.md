@@ -48,6 +48,12 @@ The fourth fix is in `crates/inbox/src/doubt.rs`, under a new, appended `Seal`.
 Dropped on paper: doubting everybody up to the first block with a batch, which delays a late chain's joiners by an epoch; and doubting everybody at each order, with which one gateway could freeze the set by ordering again and again.
 At first I dated openings by their batch too. The late chain's test then passed on genesis 3 and failed on genesis 4, whose leaders come in another order.
 
+## The fourth fix dated a swap by the leaver alone
+
+An independent test of this fix, which a model ran, suspected it. In a set of eight, a leaver that has missed a turn gives its place to a joiner. If the leave was old, the swap counted gateways that had died before the joiner registered.
+With two of them dead and a silent joiner, the new set had five up and a quorum of six, where the old one had six with the leaver. A swap is dated by the later of its two orders. No release has stored the earlier rule, which was changed in place.
+`a_swap_for_an_old_leaver_counts_nobody_who_died_before_the_joiner_asked` was seen to fail without that. It was not run on real processes.
+
 ## What stays
 
 Gateways that die **after** a change was ordered count against the new set. A set of 10 bears three deaths, and once one has left it bears two. No rule can prevent that. An epoch is published five minutes ahead and never changes, and up to that

@@ -90,10 +90,12 @@ impl<'a> Set<'a> {
         (0..self.members.len()).find(|&at| may_go(self.members[at]) && self.bears(Some(at), joiner))
     }
 
-    /// When a change was asked for in which the member at `going` goes, `joiner` enters, or both. Nobody asks for a slashed
-    /// or absent member to go, and whoever takes its place makes nothing worse.
+    /// When a change was asked for in which the member at `going` goes, `joiner` enters, or both: by the later order.
+    /// Nobody asks for a slashed or absent member to go, and whoever takes its place makes nothing worse.
     fn date_of(&self, going: Option<usize>, joiner: Option<&Gateway>) -> Option<Slot> {
-        self.doubt.asked_at(going.map(|at| self.members[at]).or(joiner)?.member.id)
+        let asked_at = |gateway: &Gateway| self.doubt.asked_at(gateway.member.id);
+        let joined_at = joiner.and_then(asked_at);
+        going.map_or(joined_at, |at| joined_at.max(Some(asked_at(self.members[at])?)))
     }
 
     /// Whether the changed set has a quorum that has signed since this change, and each before it, was asked for.

@@ -173,6 +173,21 @@ fn a_leaver_that_has_missed_a_turn_stays_while_the_quorum_needs_it() {
     assert!(every_set_has_a_quorum_up(&world));
 }
 
+#[test]
+fn a_swap_for_an_old_leaver_counts_nobody_who_died_before_the_joiner_asked() {
+    let mut world = World::new(8);
+    world.order(7, Action::Leave).unwrap();
+    world.run(20);
+    world.down.insert(7);
+    while world.state.gateway_of(&public(7)).unwrap().missed_turns == 0 || world.now.0 % 16 != 15 {
+        world.run(1);
+    }
+    world.down = [0, 1, 8].into();
+    join(&mut world, 8);
+    world.run(40);
+    assert!(every_set_has_a_quorum_up(&world));
+}
+
 /// Up to their stop, the ledger sees just what it sees of newcomers that go on working.
 #[test]
 #[should_panic(expected = "a published set has no quorum")]
