@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidewater_inbox::{Command, Outcome, Posting, Rejection, Request, State, check_batch};
 use tidewater_rules::{
-    Backing, Fragment, Genesis, Hash, Header, LedgerSigned, LedgerStatement, Promise, Schedule, SecretKey, Segment,
-    SignedBlock, Slot, merkle::Tree,
+    Backing, Certificate, Fragment, Genesis, Hash, Header, LedgerSigned, LedgerStatement, Promise, Schedule, SecretKey,
+    Segment, SignedBlock, Slot, merkle::Tree,
 };
 
 use crate::scheme::Checksum;
@@ -17,6 +17,9 @@ pub struct Ledger {
     /// The fragments that the inbox has taken. The first `settled` are in blocks.
     pub log: Vec<Arc<Fragment>>,
     pub settled: usize,
+    /// Those of the last settled fragment, and of the last in `log`.
+    pub settled_checkpoint: Option<Arc<Certificate>>,
+    posted_checkpoint: Option<Arc<Certificate>>,
     pub outages: u32,
     /// Of the replicas.
     keys: Vec<SecretKey>,
@@ -37,6 +40,8 @@ impl Ledger {
             schedule,
             log: Vec::new(),
             settled: 0,
+            settled_checkpoint: None,
+            posted_checkpoint: None,
             outages: 0,
             keys,
             blocks: Vec::new(),
@@ -54,6 +59,7 @@ impl Ledger {
         let summary = check_batch(&self.schedule, &posting, &batch)?;
         if let Outcome::Batch { skipped, .. } = self.state.apply(Command::Batch(summary), unix_ms)? {
             self.log.extend(batch.fragments.into_iter().skip(skipped as usize));
+            self.posted_checkpoint = Some(posting.checkpoint);
         }
         Ok(())
     }
@@ -104,6 +110,7 @@ impl Ledger {
         let block = Arc::new(self.sign(sealed.block));
         self.blocks.push((self.settled, block, Tree::new(&sealed.fragments)));
         self.settled += sealed.fragments.len();
+        self.settled_checkpoint = self.posted_checkpoint.clone();
         let mut changed = false;
         for epoch in sealed.epochs {
             changed |= self.schedule.epochs().next_back().is_some_and(|last| last.members != epoch.members);

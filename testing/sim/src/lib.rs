@@ -21,6 +21,7 @@ mod rounds;
 mod scenes;
 mod scheme;
 mod service;
+mod settled;
 mod spells;
 mod statements;
 mod tape;

@@ -254,7 +254,10 @@ impl<'a> World<'a> {
             Happening::Message(_, host, _) | Happening::Relayed(_, host, _) | Happening::Input(host, _) => host,
             Happening::Synced(host, ..) | Happening::Wake(host) | Happening::Schedule(host) => host,
             Happening::Burst => return self.burst(),
-            Happening::Round => return self.round(),
+            Happening::Round => {
+                self.round();
+                return self.read_settled_log();
+            }
             Happening::Fault(fault) => return self.inflict(fault),
             Happening::Undo(hosts, action) => return self.undo(hosts, action),
         };
