@@ -35,7 +35,7 @@ therefore [near the schedule's end](bug-new-disks-lost-before-the-start-time.md)
 Only the schedule's end bounds that case. Taking it always would be safe, but every such sign-off would wait up to a minute for the next epoch and then run five minutes ahead, so it needs a ledger that publishes on demand. That was not built.
 With just enough disks left, two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 
-The simulator's `losses` plans still leave three disks. Its nodes cannot fetch the settled log from the ledger, so with none left every run reports a lost log. Named tests and the cases cover that loss.
+The simulator's `losses` plans still leave three disks. Named tests and the cases cover the loss of more. [Simulated nodes read the settled log](bug-w8-simulated-nodes-never-read-the-ledger.md) in those tests.
 
 **Cost.** After the loss of a quorum's disks, the next slot starts up to 32 s early and its leader keeps the log that long. A sign-off waits up to one block.
 

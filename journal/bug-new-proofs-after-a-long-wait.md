@@ -29,7 +29,7 @@ A check is repeated for each epoch that it lacks: about a hundred times after a 
 ## Tests
 
 `a_claim_convicts_old_backups_though_their_takeover_came_many_epochs_later` in `crates/api/tests/api/losses.rs` covers the API's bound. The ledger's own is
-covered by `a_proof_is_taken_though_its_takeover_spans_dozens_of_archived_epochs`, and by the case `old-backups-never-slashed-after-a-long-outage`.
+covered by `a_proof_is_taken_though_its_takeover_spans_dozens_of_archived_epochs`, which was seen to fail with a bound of 5, and by the case `old-backups-never-slashed-after-a-long-outage`.
 
 The test in `crates/ledger/tests/ledger/late.rs` asserted the third bug: that an old chain refuses a slot of five hours ago which has only just settled. Its replacement
 has that evidence taken 60 minutes after the settling block, and refused after 70.

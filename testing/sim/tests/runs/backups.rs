@@ -2,7 +2,7 @@
 
 use tidewater_sim::{Action::*, Plan, Target::*, run};
 
-use crate::{beyond_lost_disks, count, each_seed, short};
+use crate::{count, each_seed, short};
 
 /// Fragments are saved that only their holders hear of. Then all nodes restart, so that none remembers another's wish.
 #[test]
@@ -25,7 +25,8 @@ fn a_whole_set_on_backups_waits_for_its_operators() {
     let plan = Plan { heal_ms: 20_000, ..Plan::calm(0, 8) }.with(1_000, All, BackUp, Some(200));
     let outcome = run(&plan.with(9_000, All, RestoreBackup, Some(300)).with(18_000, All, SignOffHighest, None), false);
     assert!(outcome.longest_gap_ms >= 9_000 && outcome.counts["stale disk"] == 8, "{outcome:?}");
-    assert_eq!(beyond_lost_disks(outcome), Vec::<String>::new());
+    assert_eq!(outcome.violations, Vec::<String>::new());
+    assert!(outcome.counts.contains_key("settled log from the ledger"));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use tidewater_sim::{Action::*, Campaign, Mix, Plan, Target::*, run};
 
-use crate::{CHAINS, beyond_lost_disks, count, each_seed, longest_gap, short};
+use crate::{CHAINS, count, each_seed, longest_gap, short};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
@@ -230,8 +230,8 @@ fn a_sign_off_restarts_the_chain_after_random_losses() {
     assert!(count(&outcomes, "saved fragment signed off") > 0);
 }
 
-/// The survivors, if any, have been away, so no disk shows how far the others have voted. What only those held is gone, and
-/// the run reports that. Operators sign off too low a slot first, or at once the one that the statuses name.
+/// The survivors, if any, have been away, so no disk shows how far the others have voted.
+/// Operators sign off too low a slot first, or at once the one that the statuses name.
 #[test]
 fn no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten() {
     for (wiped, away) in [(&[0, 1, 2, 3, 4, 5, 6, 7][..], &[][..]), (&[0, 1, 2, 3, 4, 5], &[6, 7])] {
@@ -241,7 +241,7 @@ fn no_sign_off_makes_gateways_contradict_the_votes_that_they_have_forgotten() {
                 .with(13_000, Hosts(wiped), Wipe, Some(500))
                 .with(23_000, All, SignOffHighest, None);
             let plan = if too_low_first { plan.with(15_000, All, SignOffSlot(2), None) } else { plan };
-            let violations = beyond_lost_disks(run(&plan, false));
+            let violations = run(&plan, false).violations;
             assert_eq!(violations, Vec::<String>::new(), "{away:?} away, too low first: {too_low_first}");
         }
     }

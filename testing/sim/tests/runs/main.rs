@@ -30,17 +30,6 @@ fn each_seed(seeds: u64, plan: impl Fn(u64) -> Plan) -> Vec<Outcome> {
     (0..seeds).map(checked).collect()
 }
 
-/// The violations of a run that lost a quorum's disks, but for the loss of their log. Simulated nodes do not fetch it from the ledger.
-fn beyond_lost_disks(Outcome { mut violations, .. }: Outcome) -> Vec<String> {
-    let is_lost_log = |found: &String| {
-        ["has another final log", "did not settle", "has not settled", "was promised index"]
-            .iter()
-            .any(|kind| found.contains(kind))
-    };
-    violations.retain(|found| !is_lost_log(found));
-    violations
-}
-
 fn short(seed: u64, gateways: usize) -> Plan {
     Plan { heal_ms: 9_000, ..Plan::calm(seed, gateways) }
 }
