@@ -2,5 +2,5 @@
 
 **Found by** the project's own runs of `simulate`, with seeds 21 to 31. It was never traced.
 
-**Run again** with seeds 21 to 24, there was no needless takeover and no violation, and the longest gap was 345 ms. Four runs would miss one in ten two times out of three, so this does not show that it is gone.
-The other seeds were not run, no code changed, and there is no test.
+**Run again** with all of those seeds, on 061abcd, there was no needless takeover and no violation. Each run had the one takeover that its paused leader causes, and the longest gap was 345 ms.
+Eleven runs would miss one in ten about one time in three, and the seeds' courses have changed since. So this does not show that it is gone. No code changed, and with no run that shows it there is no test.
