@@ -13,3 +13,4 @@ We kept the move, which the manual promises. Refusing it would make every operat
 Having the ledger record each start of a gateway would tell the two apart while the ledger is up. That needs a new stored command, and was not tried.
 
 **Tests.** The case `cold-backups-deny-their-receipts`. No test in CI covers the question to the inbox. `cold-backups-of-a-moment-deny-their-receipts` is expected to fail.
+The first came out right in four runs of four. The second did not show its bug in two runs with the ledger up, so it stops the ledger.

@@ -13,3 +13,4 @@
 **Cost.** One `statx` for each sync. It was not measured.
 
 **Tests.** The store's `a_running_node_whose_reserve_a_defragmenter_frees_keeps_its_votes`, and the case `defragmented-folders-taken-for-copies`.
+The test was seen to fail with the fix switched off, and the case came out right.

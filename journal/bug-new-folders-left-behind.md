@@ -16,3 +16,4 @@ A gateway that no peer remembers waits up to a second for the inbox.
 **Cost.** A start of all gateways takes up to a second longer while the ledger does not answer.
 
 **Tests.** The protocol's `a_disk_is_given_up_if_too_many_gateways_lack_a_wish_for_the_inboxs_slot`, and `cold-backups-deny-their-receipts` with `LEFT_BEHIND=1 RUN_S=20`. Only the case covers the wait.
+The test was seen to fail with the fix switched off, and the case came out right twice.

@@ -18,3 +18,4 @@ So `vouch` can join the two at any later time, even after the gateway has sealed
 **Tests.** The store's `a_node_that_is_stopped_on_a_full_disk_can_be_moved` and `vouching_gives_back_the_votes_that_a_start_on_the_copy_has_given_up`.
 `an_operator_can_vouch_for_a_copy_but_not_for_lost_votes` demanded that vouching fail after a start. It demands that of a folder that has lost `synced` instead.
 The cases are `moved-from-full-disks-lose-their-votes` and `vouch-comes-too-late-after-a-start`.
+The two new tests were seen to fail with the fix switched off. Both cases came out right with it. The second is new, and was not run before the fix.

@@ -15,3 +15,4 @@ Peers that stayed up but were cut off from the whole of a later run bear a backu
 
 **Tests.** The simulator's `gateways_that_are_moved_while_the_chain_goes_on_keep_their_votes_for_the_next_crash`, and `a_backup_is_not_taken_for_a_move_while_the_chain_goes_on` for the opposite.
 The case is `moved-gateways-and-one-crash-stop-the-chain`.
+The first test was seen to fail with the fix switched off. The case came out right, as did `backups-deny-their-receipts` with and without `MOVE=1`. No new random seeds were run.

@@ -12,3 +12,4 @@ Those come from gateways that are no such copies, and include an honest holder o
 **Left.** If too few can answer, the copies wait for the ledger. The others are then short of a quorum, so they cannot sign off alone.
 
 **Tests.** The protocol's `a_moved_gateway_needs_no_ledger_if_enough_peers_answer`, and the case `sign-off-loses-what-a-moved-witness-in-reach-holds`.
+The test was seen to fail with the wait put back. The case came out right, also with `BACK=1`.

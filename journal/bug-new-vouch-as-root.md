@@ -9,3 +9,4 @@
 **Fix.** Run as root, it gives root's files in the folder to the folder's owner.
 
 **Test.** Only the case `vouch-as-root-leaves-a-gateway-without-its-vote`, since it needs root.
+It came out right.
