@@ -4,7 +4,7 @@
 
 **Cause.** A gateway gave up on a leader only while a transaction was passed over. A censor that ordered whatever was appealed was cleared each time, so a quorum never gave up at once, however many gateways it censored.
 
-**Fix.** The verdict stands until the slot ends. A sound leader never passes a transaction over, so once is proof enough for the gateway that sees it.
+**Fix.** The verdict stands until the slot ends. We took one sighting for proof, since a sound leader never passes a transaction over. But [a user could fake one](bug-new-user-deposes-leaders-with-repeats.md), which had to be mended too.
 
 **What is left cannot be told from a false accusation.** Say that the leader censors at fewer than a quorum of gateways, and orders all that they appeal. Any other gateway sees appeals, forwards them, and sees them ordered.
 It sees just that if the leader is sound and the appellants never forwarded those transactions. Nothing shows that the leader received a piece, unless it chooses to say so. So a rule that deposes it

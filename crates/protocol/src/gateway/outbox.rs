@@ -377,7 +377,7 @@ impl Outbox {
     /// The quick way to an answer: a fragment of which only this gateway's part is known, with or without receipts.
     pub fn placed(&mut self, ctx: &mut Context, message: &Message) {
         let Message::Placed { header, first, ids, path, taken, .. } = message else { return };
-        self.taken(ctx, header.slot, *taken);
+        self.taken(ctx, header, *taken);
         let tree = Tree::from_run(header.count as usize, *first as usize, ids, path);
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
         if let backing @ Backing::Certificate { .. } = message.placed_backing() {

@@ -126,7 +126,7 @@ impl Gateway {
                     self.stirred = true;
                 }
                 if let Some(own) = origins.iter().find(|origin| Some(origin.gateway) == ctx.me) {
-                    self.outbox.taken(ctx, slot, own.taken);
+                    self.outbox.taken(ctx, header, own.taken);
                 }
                 if ctx.witnesses(slot) {
                     round.proposals.add(ctx, &round.duty, fragment.id(), &origins);

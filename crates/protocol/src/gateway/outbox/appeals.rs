@@ -31,6 +31,9 @@ struct Suspicion {
     due_by: Position,
     /// The length of the log there. A tail that a takeover adopted is in the log, but answers nobody until a checkpoint.
     due_length: u64,
+    /// A sound leader has ordered it by this position and length. The later one may be a repeat, which another gateway got
+    /// saved sooner, so no time proves anything until the log is saved that far.
+    taken_in: Option<(Position, u64)>,
 }
 
 #[derive(Default)]
@@ -62,14 +65,15 @@ impl Outbox {
             since: ctx.now,
             due_by: chain.best.position(),
             due_length: chain.best.header.end_index(),
+            taken_in: self.streams.get(&slot).and_then(Stream::taken_in),
         };
         self.appeals.suspicion = is_passed.then(|| known.unwrap_or(new));
 
         let patience = 2 * self.credit.trip() + MARGIN;
+        let has_log_to = |(position, length)| chain.held.position() >= position && chain.saved_len() >= length;
         let is_overdue = |suspicion: &Suspicion| {
             ctx.since(suspicion.since).min(growing_for) > patience
-                && chain.held.position() >= suspicion.due_by
-                && chain.saved_len() >= suspicion.due_length
+                && has_log_to((suspicion.due_by, suspicion.due_length))
         };
         let overdue = self.appeals.suspicion.filter(is_overdue);
         let is_shut_out = self.starved_for(ctx).min(growing_for) > patience + SHUT_OUT;
@@ -81,7 +85,9 @@ impl Outbox {
                 ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, Message::Appeal { slot, entries });
             }
         }
-        self.appeals.censored = overdue.map(|_| slot).or(self.appeals.censored);
+        if overdue.and_then(|suspicion| suspicion.taken_in).is_some_and(has_log_to) {
+            self.appeals.censored = Some(slot);
+        }
         self.appeals.censored == Some(slot)
     }
 

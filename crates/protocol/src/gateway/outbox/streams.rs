@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_rules::{Purpose, Slot};
+use tidewater_rules::{Header, Position, Purpose, Slot};
 
 use super::{Outbox, State};
 use crate::{
@@ -25,6 +25,8 @@ pub(super) struct Stream {
     /// The offset up to which the queue has been sent, and up to which the leader has taken it.
     sent: u64,
     taken: u64,
+    /// The fragment with which the leader took it that far, and the length of the log there. It may be only signed.
+    taken_in: Option<(Position, u64)>,
     /// The end and the size of each piece between the two.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
@@ -40,6 +42,10 @@ impl Stream {
     pub fn taken(&self) -> u64 {
         self.taken
     }
+
+    pub fn taken_in(&self) -> Option<(Position, u64)> {
+        self.taken_in
+    }
 }
 
 /// Which pieces go to the witnesses too.
@@ -52,10 +58,11 @@ enum Copying {
 }
 
 impl Outbox {
-    /// The leader of `slot` has taken the stream up to this offset.
-    pub fn taken(&mut self, ctx: &Context, slot: Slot, taken: u64) {
-        if let Some(stream) = self.streams.get_mut(&slot).filter(|stream| taken > stream.taken && taken <= stream.sent)
-        {
+    /// With this fragment, its leader has taken the stream up to this offset.
+    pub fn taken(&mut self, ctx: &Context, header: &Header, taken: u64) {
+        let stream = self.streams.get_mut(&header.slot);
+        if let Some(stream) = stream.filter(|stream| taken > stream.taken && taken <= stream.sent) {
+            stream.taken_in = Some((header.position(), header.end_index()));
             (stream.taken, stream.progress_at, stream.probes) = (taken, ctx.now, 0);
         }
     }

@@ -35,7 +35,7 @@ fn watch(rig: &mut Rig, ms: u64) -> (bool, usize) {
 #[test]
 fn a_leader_that_passes_over_transactions_is_appealed_against_and_given_up() {
     let (mut rig, all) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, Slot(1), 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held.header, 3);
     save(&mut rig, &all[2..]);
     assert_eq!(watch(&mut rig, 20), (false, 0));
     assert_eq!(watch(&mut rig, 100), (true, 2));
@@ -52,14 +52,29 @@ fn neither_a_user_nor_a_witness_can_make_a_slow_leader_look_like_a_censor() {
     save(&mut rig, &all[2..]);
     assert!(!watch(&mut rig, 5_000).0);
     let (mut rig, _) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, Slot(1), 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held.header, 3);
     assert!(!watch(&mut rig, 5_000).0);
+}
+
+/// The leader has skipped the repeat, which it had from another gateway, and has signed the others. Its witnesses are far away.
+#[test]
+fn a_repeat_that_is_saved_sooner_proves_nothing_until_the_log_has_what_the_leader_took() {
+    for is_censor in [false, true] {
+        let (mut rig, all) = forwarding();
+        save(&mut rig, &all[2..]);
+        let ordered = &all[usize::from(is_censor)..2];
+        let (signed, _) = rig.saved(&rig.base.chain.held.header, ordered);
+        rig.gateway.outbox.taken(&rig.base.ctx, signed.header(), 3);
+        assert!(!watch(&mut rig, 500).0);
+        save(&mut rig, ordered);
+        assert_eq!(watch(&mut rig, 500).0, is_censor);
+    }
 }
 
 #[test]
 fn a_lost_answer_is_looked_for_in_the_log_before_the_leader_is_blamed() {
     let (mut rig, all) = forwarding();
-    rig.gateway.outbox.taken(&rig.base.ctx, Slot(1), 3);
+    rig.gateway.outbox.taken(&rig.base.ctx, &rig.base.chain.held.header, 3);
     save(&mut rig, &all[2..]);
     let (_, unseen) = rig.saved(&rig.base.chain.held.header, &all[..2]);
     rig.base.chain.certify(&mut rig.base.ctx, unseen);
