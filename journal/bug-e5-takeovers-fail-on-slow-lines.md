@@ -12,6 +12,7 @@
 
 **Fix.** Two attempts with no clean handoff between them put the line in doubt, whatever was measured. Gateways then send no copies and forward nothing to a takeover's leader until it runs. It signs only its opening until that is saved,
 starts its window at 8 KiB, deals, and repeats at growing intervals. The patience with silence grows with that for attempts, to 1 s.
+This fix caused two bugs, whose mends narrow it: [long waits](bug-new-distant-users-wait-after-two-attempts.md) and [deposed leaders](bug-new-sound-leaders-deposed-after-two-attempts.md).
 
 ## What was tried
 

@@ -19,4 +19,4 @@ and the later one was a repeat that another gateway had got saved sooner. Only a
 **Cost.** A censor is given up on no sooner than its fragment is saved and held.
 
 **Test.** `a_repeat_that_is_saved_sooner_proves_nothing_until_the_log_has_what_the_leader_took`, which was seen to fail without the fix.
-The case `user-deposes-sound-leaders-with-repeats` had no accuser in 45 slots, in one run.
+The case `user-deposes-sound-leaders-with-repeats` had no accuser in 45 slots, in one run. Its control is right too.

@@ -242,3 +242,16 @@ fn takeovers_on_slow_lines_get_through_after_most_gateways_have_restarted() {
     let report: Value = serde_json::from_str(&report_text(&settings, 2)).unwrap();
     assert!(report["longest_gap_ms"].as_f64().is_some_and(|ms| ms < 6_000.0), "{}", report["longest_gap_ms"]);
 }
+
+/// The second leader dies before or after its takeover. One transaction is much more than a small window.
+#[test]
+fn two_dead_leaders_in_a_row_cost_no_distant_sound_one_its_turn() {
+    for second in ["at_s = 0, offset_ms = 1100, target = 'successors'", "at_s = 1, offset_ms = 1200, target = 'leader'"]
+    {
+        let first = "at_s = 0, offset_ms = 1000, target = 'leader'";
+        let faults = format!("fault=[{{ {first}, action = 'kill' }}, {{ {second}, action = 'kill' }}]");
+        let traffic = "traffic={ rate = [[0, 24]], payload_bytes = [[100000, 1.0]], gateway_zipf = 0 }";
+        let far = ["network={ zone_rtt_ms = 200 }", "cluster.followers=0", "warmup_s=6", "duration_s=8"];
+        assert_eq!(report(&[&far[..], &[&faults, traffic]].concat())["needless_takeovers"], 0);
+    }
+}

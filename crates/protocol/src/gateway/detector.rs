@@ -151,7 +151,7 @@ impl Detector {
         ATTEMPT.doubled(self.backoff)
     }
 
-    /// Whether takeover has followed takeover, with no clean handoff between. It ends as those bring the backoff down.
+    /// Whether a takeover has followed a live leader's, with no clean handoff between. It ends as those bring the backoff down.
     pub fn is_struggling(&self) -> bool {
         self.is_struggling
     }
@@ -187,6 +187,8 @@ impl Detector {
     /// Why the running slot has failed, if it has.
     pub fn failure(&self, Base { ctx, chain, accuser, .. }: &Base, health: &Health) -> Option<&'static str> {
         let limit = self.stall_limit();
+        // A leader that starts with a small window needs a few trips more to serve every gateway.
+        let serving_limit = if self.is_struggling { limit + GRACE } else { limit };
         if ctx.now >= self.silent_at() {
             Some("its leader is silent")
         } else if ctx.leader(self.running).is_some_and(|leader| accuser.is_convicted(leader)) {
@@ -195,7 +197,7 @@ impl Detector {
             Some("a transaction is being left out")
         } else if ctx.since(chain.progress_at) > limit {
             Some("saving has stopped")
-        } else if health.starved_for.min(self.age(ctx)) > limit {
+        } else if health.starved_for.min(self.age(ctx)) > serving_limit {
             Some("transactions are not being ordered")
         } else {
             self.overdue_since.is_some_and(|since| ctx.since(since) > limit).then_some("its time is over")
@@ -205,8 +207,11 @@ impl Detector {
     /// This gateway has sealed for a takeover by `slot`.
     pub fn begin_attempt(&mut self, ctx: &Context, slot: Slot) {
         if self.attempt.is_none_or(|attempt| attempt.slot < slot) {
+            // Neither the attempt that every chain begins with nor one whose leader is dead says anything of the lines.
+            let opens_chain = self.running == Slot(0) && self.attempt.is_none();
+            let last_was_heard = self.attempt.is_none_or(|last| self.successor.slot >= last.slot);
+            self.is_struggling |= std::mem::replace(&mut self.has_attempted, !opens_chain) && last_was_heard;
             self.attempt = Some(Attempt { slot, since: ctx.now });
-            self.is_struggling |= std::mem::replace(&mut self.has_attempted, true);
             self.backoff = (self.backoff + 1).min(MAX_BACKOFF);
         }
     }

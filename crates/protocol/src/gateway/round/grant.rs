@@ -54,7 +54,7 @@ impl Grant {
 
     /// The first window would take a slow line for seconds, and the leader's signs of life would drown in it.
     pub fn start_small(&mut self) {
-        self.credit.close_to(SMALL_FIRST_BYTES);
+        self.credit.start_small(SMALL_FIRST_BYTES);
     }
 
     /// How long the quickest fragments of the slot took to be saved, which is their distance.

@@ -250,7 +250,23 @@ fn the_patience_with_silence_grows_while_takeover_follows_takeover() {
         rig.live(START_MS..2_105, |_, said| said, |_| true);
         for slot in Slot(2).until(Slot(2 + takeovers)) {
             rig.gateway.pacemaker.detector.begin_attempt(&rig.base.ctx, slot);
+            rig.gateway.pacemaker.detector.hear(&rig.base.ctx, slot, slot);
         }
         assert_eq!(gives_up(&rig.live(2_105..2_105 + silent_ms, |_, said| said, |_| false)), is_given_up);
+    }
+}
+
+#[test]
+fn neither_a_chain_s_first_attempt_nor_a_dead_successor_puts_the_lines_in_doubt() {
+    let ctx = Rig::starting().base.ctx;
+    for (attempts, are_heard, is_in_doubt) in [(2, true, false), (3, true, true), (5, false, false)] {
+        let mut detector = crate::gateway::detector::Detector::default();
+        for slot in Slot(1).through(Slot(attempts)) {
+            detector.begin_attempt(&ctx, slot);
+            if are_heard {
+                detector.hear(&ctx, slot, slot);
+            }
+        }
+        assert_eq!(detector.is_struggling(), is_in_doubt, "after {attempts}");
     }
 }
