@@ -11,7 +11,7 @@ The report suggested taking nothing before that time, but the manual promises sa
 
 **The rest.** An independent test, which a model ran, then used up the first schedule with about 90 restarts, since the ledger sealed no block before the genesis time. The leader of slot 0 posts batches all that while, so the inbox knows
 how far the chain has come. When that is within half a lookahead of the schedule's end, the ledger seals a block early, by the appended command `SealAhead`, and counts the lookahead from the chain.
-Replicas and clients do not take that block for overdue until after the genesis time.
+Replicas and clients do not take that block for overdue until after the genesis time ([the TypeScript client did at first](bug-new-typescript-takes-an-early-block-for-overdue.md)).
 
 **What is left.** While the leader of slot 0 is down nobody posts, so restarts can still use the schedule up. `waiting_for` then names the ledger's schedule.
 `cases/schedule-runs-out-early-while-the-first-leader-is-down` is expected to fail: with a lookahead of 24 slots, saving stopped after restart 24. Its control saved after each of 35.

@@ -72,7 +72,7 @@ export class Client {
     const turn = Math.floor(Math.random() * gateways.length);
     this.#nodes = new Nodes(nodes ?? [...gateways.slice(turn), ...gateways.slice(0, turn)], this.verifier);
     this.#clock = new Clock(this.#nodes, this.verifier);
-    this.#recency = new Recency(this.#nodes, this.verifier.genesis.block_ms);
+    this.#recency = new Recency(this.#nodes, this.verifier.genesis);
     this.#present = new Present(this.#nodes, this.#clock, this.verifier);
   }
 

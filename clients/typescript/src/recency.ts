@@ -18,7 +18,7 @@ export class Recency {
 
   constructor(
     private readonly nodes: Nodes,
-    private readonly blockMs: number,
+    private readonly genesis: { time_ms: number; block_ms: number },
   ) {}
 
   /** The first answer whose block is not stale, or else the newest of all, with how many nodes gave one and its block. */
@@ -31,7 +31,7 @@ export class Recency {
       const [block, value] = await attempt(peer);
       const { height, time_ms } = block;
       check(height >= seen, "it shows an older block than one seen before");
-      const staleAtMs = time_ms + this.blockMs + LATENESS_MS;
+      const staleAtMs = Math.max(time_ms, this.genesis.time_ms) + this.genesis.block_ms + LATENESS_MS;
       const answer = { ...value, height, stale: Date.now() > staleAtMs };
       answers.push({ answer, block });
       return answer;

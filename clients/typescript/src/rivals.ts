@@ -6,8 +6,10 @@ import { Peer } from "./peer.js";
 import { sleep } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
-/** How long a step may take before other nodes are asked as well. On a slow line, which they would share, that grows. */
+/** How long a step may take before other nodes are asked as well. It is more than the least for one that rests. */
 const HEAD_START_MS = { least: 1500, most: 480_000 };
+/** A rival rests this many times as long as it has fetched in vain, which bounds what races take of a slow line. */
+const REST_PER_WASTE = 64;
 /** The time from asking one rival to asking the next. */
 const STAGGER_MS = 1000;
 
@@ -26,10 +28,13 @@ export interface Lead {
 
 /** Races the other nodes against one that is slow, so that one that trickles holds nothing back. */
 export class Rivals {
-  #headStartMs = HEAD_START_MS.least;
+  /** In steps that begin before `until`, a rival is asked only after this longer head start. */
+  readonly #rests = new Map<string, { headStartMs: number; until: number }>();
+  /** How many questions there had been at each rival's last one. */
+  readonly #turns = new Map<string, number>();
   #asked = 0;
-  /** Whether a rival has fetched a page during the last step. */
-  #hasShared = false;
+  /** The rivals that have fetched a page during the last step, and since when. */
+  readonly #fetchers = new Map<string, number>();
   /** Only one does at a time, or the copies would split a slow line until none ends. */
   #isFetching = false;
 
@@ -38,14 +43,18 @@ export class Rivals {
   /** Resolves once another node has brought what is wanted, and rejects when the signal fires. */
   race(verifier: Verifier, wanted: () => Wanted, outer: AbortSignal): Promise<Lead> {
     const [urls, busy] = [this.nodes.others, new Set<string>()];
-    this.#hasShared = false;
+    this.#fetchers.clear();
+    for (const [url, { until }] of this.#rests) if (until <= performance.now()) this.#rests.delete(url);
     return new Promise((resolve, reject) => {
       const attempts = new Set<AbortController>();
       outer.addEventListener("abort", () => attempts.forEach((own) => own.abort(outer.reason)));
       const askInTurn = async () => {
-        for (await sleep(this.#headStartMs, outer); ; await sleep(STAGGER_MS, outer)) {
-          const url = urls[this.#asked++ % urls.length];
-          if (url === undefined || busy.has(url)) continue;
+        await sleep(HEAD_START_MS.least, outer);
+        for (let ms = HEAD_START_MS.least; ; ms += STAGGER_MS, await sleep(STAGGER_MS, outer)) {
+          const due = urls.filter((url) => !busy.has(url) && (this.#rests.get(url)?.headStartMs ?? 0) <= ms);
+          const [url] = due.sort((one, other) => (this.#turns.get(one) ?? 0) - (this.#turns.get(other) ?? 0));
+          if (url === undefined) continue;
+          this.#turns.set(url, ++this.#asked);
           const own = new AbortController();
           busy.add(url);
           attempts.add(own);
@@ -58,19 +67,24 @@ export class Rivals {
     });
   }
 
-  /** The node in use has delivered after `ms`. If a rival was no faster, the line is slow and not the node. */
+  /** The node in use has delivered after `ms`. A rival that was no faster rests, and says nothing of the others. */
   delivered(ms: number) {
-    const next = this.#hasShared ? 1.5 * ms : Math.min(this.#headStartMs, Math.max(2 * ms, 0.9 * this.#headStartMs));
-    this.#setHeadStart(next);
+    for (const [url, since] of this.#fetchers) this.#rest(url, 1.5 * ms, REST_PER_WASTE * (performance.now() - since));
   }
 
-  /** Nobody has delivered in `ms`. The next node gets the line to itself, if a rival has shared it. */
+  /** Nobody has delivered in `ms`. The next steps get the line to themselves, if a rival has shared it. */
   failed(ms: number) {
-    if (this.#hasShared) this.#setHeadStart(2 * ms);
+    this.delivered(ms);
+    if (this.#fetchers.size === 0) return;
+    for (const url of [this.nodes.first, ...this.nodes.others]) this.#rest(url, 2 * ms, 4 * ms);
   }
 
-  #setHeadStart(ms: number) {
-    this.#headStartMs = Math.min(Math.max(ms, HEAD_START_MS.least), HEAD_START_MS.most);
+  #rest(url: string, headStartMs: number, forMs: number) {
+    const before = this.#rests.get(url) ?? { headStartMs: 0, until: 0 };
+    this.#rests.set(url, {
+      headStartMs: Math.max(before.headStartMs, Math.min(headStartMs, HEAD_START_MS.most)),
+      until: Math.max(before.until, performance.now() + forMs),
+    });
   }
 
   async #attempt(peer: Peer, { index, level, open }: Wanted): Promise<Lead> {
@@ -79,12 +93,11 @@ export class Rivals {
       return { url: peer.url };
     }
     check(!this.#isFetching, "another rival is sending the page");
-    this.#hasShared = this.#isFetching = true;
-    const began = performance.now();
+    this.#isFetching = true;
+    this.#fetchers.set(peer.url, performance.now());
     const page = await peer.call("tw_read", { index, level }, option(Page)).finally(() => (this.#isFetching = false));
     check(page, "it withholds a page");
     await peer.verify((verifier) => verifier.page(page, index, level));
-    this.#setHeadStart(performance.now() - began);
     return { url: peer.url, page };
   }
 }

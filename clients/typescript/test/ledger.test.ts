@@ -148,3 +148,14 @@ test("expected to fail: a client with a fast clock gets its balance from one fol
   };
   await assert.rejects(rightBehaviour, NoAnswerError);
 });
+
+test("a block from before the genesis time is not overdue until after that time", async (context) => {
+  const { time_ms, block_ms } = verifier.genesis;
+  const url = await serve(context, { tw_fate: () => judgement("lost", 1, time_ms - 600_000) });
+  let now = time_ms - 60_000;
+  context.mock.method(Date, "now", () => now);
+  const isStale = async () => (await new Client(genesis, [url]).fate(held)).stale;
+  assert.equal(await isStale(), false);
+  now = time_ms + block_ms + 5001;
+  assert.equal(await isStale(), true);
+});

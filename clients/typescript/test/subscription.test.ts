@@ -418,3 +418,31 @@ test("one rival at a time fetches a page, and none once that has been in vain", 
   await assert.rejects(race(AbortSignal.timeout(2500)));
   assert.equal(seen.proofs, before);
 });
+
+test("a rival that was no faster keeps no other from its turn, and gets one again itself", async (context) => {
+  const [honest, stop] = [reads(() => finalized("a")), new AbortController()];
+  const slowOnce: Methods = {
+    ...honest,
+    tw_read: (at) => (stop.signal.aborted ? honest.tw_read?.(at) : (stop.abort(), new Promise(() => undefined))),
+  };
+  let isUp = true;
+  const fast: Methods = { ...honest, tw_promise: (at) => (isUp ? honest.tw_promise?.(at) : null) };
+  const urls = await Promise.all([honest, slowOnce, fast].map((methods) => serve(context, methods)));
+  const verifier = new Verifier(genesis);
+  const rivals = new Rivals(new Nodes(urls, verifier));
+  const race = async (signal: AbortSignal) => {
+    const ended = new AbortController();
+    const wanted = () => ({ index: 0, level: "saved" }) as const;
+    return rivals.race(verifier, wanted, AbortSignal.any([signal, ended.signal])).finally(() => ended.abort());
+  };
+  const patience = new AbortController();
+  const timer = setTimeout(() => patience.abort(), 30_000);
+  context.after(() => clearTimeout(timer));
+  await assert.rejects(race(stop.signal));
+  rivals.delivered(100_000);
+  assert.equal((await race(patience.signal)).url, urls[2]);
+  isUp = false;
+  const now = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => now() + 3_600_000);
+  assert.equal((await race(patience.signal)).url, urls[1]);
+});

@@ -100,12 +100,12 @@ impl Reader {
         let now = Instant::now();
         Reader {
             nodes: client.round().collect(),
+            rivals: Rivals::new(client.round().count()),
             client,
             level,
             trail: Trail::new(from),
             connection: None,
             page: None,
-            rivals: Rivals::new(),
             failures: 0,
             connect_at: now,
             audit_at: now,
@@ -144,11 +144,10 @@ impl Reader {
             biased;
             stepped = self.step(node) => {
                 let note = if stepped.is_ok() { Rivals::kept_up } else { Rivals::failed };
-                note(&mut self.rivals, began.elapsed());
+                note(&mut self.rivals, began.elapsed(), Instant::now());
                 return stepped;
             }
             lead = race => {
-                self.rivals.overtaken(&lead);
                 self.turn_by(self.nodes.iter().position(|(place, _)| *place == lead.place).unwrap_or(0));
                 self.page = lead.page.filter(|_| self.trail.next() == wanted.index);
             }
