@@ -13,7 +13,7 @@ Gateways [keep the slashings on disk](bug-22-slashed-gateway-leads.md), but 0.2.
 ## Fix
 
 A folder that has epochs and no `ledger.state` has forgotten the slashings. Its gateway serves its log, but gives no vote until the ledger has told it. If the latest block names no slashed gateway, that block
-is enough, and a waiting replica serves it too. Until then it does not write the file, so a restart changes nothing.
+is enough unless it is [older than the node's settled log](bug-new-stale-replica-hides-a-slashing.md), and a waiting replica serves it too. Until then it does not write the file, so a restart changes nothing.
 
 A node that gets its first epochs from peers writes a `ledger.state` with no block in it, so as not to pass for such a folder.
 

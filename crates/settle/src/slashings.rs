@@ -13,11 +13,18 @@ impl Tasks<'_> {
     pub async fn learn_slashings(&self, head: &Head) -> Result<(), Error> {
         let (shared, known) = (self.shared, self.shared.schedule());
         let mut slashed = BTreeSet::new();
-        if head.slashed.iter().any(|gateway| !known.slashed().contains(gateway)) {
+        // A replica that was away may serve a block from before a slashing that the node has forgotten.
+        let is_old = known.has_forgotten_slashed() && head.block.value.tip.position < self.log.settled_position();
+        if is_old || head.slashed.iter().any(|gateway| !known.slashed().contains(gateway)) {
             if !shared.config.gateway {
                 scatter(0..1_000).await;
             }
-            let Some((_, page)) = shared.client.query(Query::SLASHINGS).await? else { return Ok(()) };
+            let page = match shared.client.query(Query::SLASHINGS).await {
+                Ok(Some((_, page))) => page,
+                Err(error) if !is_old => return Err(error),
+                // The node moves on to later blocks, which another replica may serve with no leader.
+                _ => return Ok(()),
+            };
             slashed.extend(page.slashings.iter().map(|slashing| slashing.gateway));
         } else if !known.has_forgotten_slashed() {
             return Ok(());

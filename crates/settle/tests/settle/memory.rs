@@ -103,6 +103,33 @@ async fn a_folder_with_epochs_and_no_word_on_slashings_awaits_the_ledger_unless_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_block_below_the_nodes_settled_log_is_no_word_on_forgotten_slashings() {
+    let mut cluster = Cluster::plan(3, 120, short).started().await;
+    for number in 1..=2 {
+        let epoch = cluster.epoch(number).await;
+        cluster.chain.schedule.insert(epoch.value.clone());
+    }
+    until(|| cluster.status(0).height > 0).await;
+    cluster.stop(0).await;
+    let batch = cluster.chain.small(Slot(100));
+    cluster.chain.post(&cluster.client, &batch).await;
+    let (first, dir) = (start(&cluster, 20), folder(&cluster, 20));
+    settles(&cluster, &first).await;
+    until(|| dir.join("epochs").exists() && dir.join("ledger.state").exists()).await;
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    first.stop().await;
+
+    std::fs::remove_file(dir.join("ledger.state")).unwrap();
+    cluster.start(0).await;
+    let upgraded = start(&cluster, 20);
+    until(|| upgraded.settler.status().height > 0).await;
+    assert!(upgraded.settler.schedule().has_forgotten_slashed());
+    cluster.start(1).await;
+    until(|| !upgraded.settler.schedule().has_forgotten_slashed()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_proof_outlasts_a_restart_while_the_ledger_is_down_and_is_dropped_once_a_block_shows_its_slashing() {
     let mut cluster = Cluster::running(1).await;
     cluster.stop(0).await;
