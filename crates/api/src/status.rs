@@ -138,13 +138,14 @@ impl Server {
         }
         // It is kept for good, and weakens every takeover up to its slot.
         let by_the_clock = furthest_wish(self.backend.schedule().genesis(), self.backend.unix_ms());
-        let furthest = by_the_clock.max(self.backend.status().highest_wish);
+        let status = self.backend.status();
+        let furthest = by_the_clock.max(status.highest_wish).max(status.forgettable);
         if command.slot > furthest {
             let why = format!("by this node's clock and its peers' word, no slot after {furthest} can have begun");
             return Err(RpcError::new(Cause::InvalidParams, why));
         }
         // The chain could otherwise go on from below its settled log, and never settle again.
-        if self.backend.status().hears_too_few_disks && !self.backend.has_caught_up_with_ledger() {
+        if status.hears_too_few_disks && !self.backend.has_caught_up_with_ledger() {
             let why = "so many disks are lost that only the ledger knows how far the chain has come; try again once this \
                        gateway has seen a new block and has fetched the settled log";
             return Err(RpcError::new(Cause::LedgerUnavailable, why));

@@ -337,6 +337,8 @@ pub struct Status {
     pub next_slot: Option<Slot>,
     /// The last slot in which, as far as it has heard, any gateway can have signed.
     pub highest_wish: Slot,
+    /// The highest slot that another gateway's status can rightly name for forgotten votes.
+    pub forgettable: Slot,
     /// A whole quorum may have lost its disks, and with them its votes and the end of the final log.
     pub hears_too_few_disks: bool,
     /// The length of the log up to the highest saved fragment heard of, which this node may not hold yet.

@@ -115,12 +115,11 @@ impl Rejoin {
     /// horizons from that, so it must bound what was forgotten even if the operator has named too low a slot.
     pub fn stand_in(&self, ctx: &Context, roster: &Roster, running: Slot, slot: Slot) -> Slot {
         let credible = credible(ctx, roster, self.wishes());
-        let heard = self.wishes().into_iter().filter(|wish| *wish <= credible).fold(slot.max(running), Slot::max);
-        if is_remembered(ctx, running, |id| self.has_answer(id)) {
-            heard
-        } else {
-            heard.max(self.furthest(ctx, roster))
-        }
+        // A higher answer may be a peer's stand-in. It counts among those that remember, so it cannot just be left out.
+        let furthest = self.furthest(ctx, roster);
+        let believed = |wish: Slot| if wish <= credible { wish } else { wish.min(furthest) };
+        let heard = self.wishes().into_iter().map(believed).fold(slot.max(running), Slot::max);
+        if is_remembered(ctx, running, |id| self.has_answer(id)) { heard } else { heard.max(furthest) }
     }
 
     /// Compares the answers with the highest wish on its own disk, and with the ledger.

@@ -19,6 +19,8 @@ pub(super) const PRESENCE_EVERY: Span = Span::from_ms(1_050);
 pub(super) const ALIVE_FOR: Span = Span::from_ms(2_400);
 /// No gateway is waited for longer than this on account of its distance.
 const MAX_LAG_MS: u64 = 300;
+/// How far wishes can lie beyond a settled log that is ahead of the time. A takeover may have followed the last batch.
+pub(super) const BEYOND_SETTLED: u64 = 2 * (1 + MAX_EARLY_SLOTS);
 
 struct Peer {
     presence: Presence,
@@ -118,9 +120,9 @@ impl Roster {
         // Until the genesis time a chain may run any distance ahead of the clock.
         let by_the_clock =
             if unix_ms < genesis.time_ms { end_before_genesis(ctx) - 1 } else { furthest_wish(genesis, unix_ms) };
-        // It keeps such a lead afterwards, as it does one from wrong clocks. A takeover may have followed the last batch.
+        // It keeps such a lead afterwards, as it does one from wrong clocks.
         let settled_ahead = word.settled_slot.filter(|settled| *settled > genesis.slot_at(unix_ms) + 1);
-        settled_ahead.map_or(by_the_clock, |settled| by_the_clock.max(settled + 2 * (1 + MAX_EARLY_SLOTS)))
+        settled_ahead.map_or(by_the_clock, |settled| by_the_clock.max(settled + BEYOND_SETTLED))
     }
 
     /// It wishes for no slot from this one on.

@@ -2,7 +2,11 @@
 
 use tidewater_rules::Slot;
 
-use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
+use super::{
+    Gateway, Standing, carriage, impasse, rejoin,
+    roster::{ALIVE_FOR, BEYOND_SETTLED},
+    voter::Voter,
+};
 use crate::{
     Status,
     context::{Context, MS},
@@ -11,7 +15,7 @@ use crate::{
 
 impl Gateway {
     /// The last slot in which, as far as it has heard, any gateway can have signed.
-    fn highest_wish(&self, ctx: &Context) -> Slot {
+    fn highest_wish(&self, ctx: &Context, forgettable: Slot) -> Slot {
         let (own, wishes) = match &self.standing {
             Standing::Voting(voter) => {
                 (voter.votes.wished, self.roster.audience.iter().map(|id| self.roster.reach(*id)).collect())
@@ -21,7 +25,7 @@ impl Gateway {
             }
         };
         // Operators sign this slot off for good, and nothing runs up to it, so no liar may put it far ahead.
-        let credible = rejoin::credible(ctx, &self.roster, wishes.clone());
+        let credible = rejoin::credible(ctx, &self.roster, wishes.clone()).max(forgettable);
         wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
     }
 
@@ -45,6 +49,27 @@ impl Gateway {
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
 
+    /// While too few gateways have a record of the running slot, the most that [`Self::forgotten_up_to`] gives anywhere.
+    /// That depends on when each one started, and ends as soon as a few have signed off and answer in place of their disks.
+    fn forgettable(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
+        let running = chain.running();
+        let (votes, own) = match &self.standing {
+            Standing::Voting(voter) => (Some(&voter.votes), None),
+            Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref(), Some(rejoin.furthest(ctx, &self.roster))),
+        };
+        let has_record = |id| {
+            (Some(id) == ctx.me && votes.is_some_and(|votes| votes.covers_from <= running))
+                || self.roster.alive(ctx.now).any(|(alive, said)| alive == id && said.covers_from <= running)
+        };
+        if rejoin::is_remembered(ctx, running, has_record) {
+            return None;
+        }
+        let by_the_log = ctx.ledger.0.settled_slot.map(|settled| settled + BEYOND_SETTLED);
+        let at_starts = own.max(self.roster.forgotten_by_the_clock(ctx));
+        let furthest = by_the_log.max(at_starts).max(Some(self.roster.furthest_wish_at(ctx, ctx.now)))? + 1;
+        Some(furthest.min(ctx.schedule.end_slot() - 1))
+    }
+
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
     fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
         match self.voter().filter(|_| self.hears_quorum) {
@@ -57,7 +82,9 @@ impl Gateway {
         let (ctx, running) = (&base.ctx, base.chain.running());
         status.next_slot = self.voter().map(Voter::bound).filter(|next| *next > running);
         let forgotten = self.forgotten_up_to(base);
-        status.highest_wish = self.highest_wish(ctx).max(running).max(forgotten.unwrap_or_default());
+        status.forgettable = self.forgettable(base).unwrap_or_default();
+        status.highest_wish =
+            self.highest_wish(ctx, status.forgettable).max(running).max(forgotten.unwrap_or_default());
         status.hears_too_few_disks = forgotten.is_some();
         status.pending = self.outbox.clients.waiting();
         status.gateways_alive =

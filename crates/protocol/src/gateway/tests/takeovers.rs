@@ -477,3 +477,46 @@ fn a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon() {
     ctx.unix_ms = 1_000;
     assert_eq!(rejoin.stand_in(ctx, roster, Slot(0), Slot(3)), Slot(67));
 }
+
+/// An empty gateway in slot 0 by its clock. Two peers have disks with wishes for slot 5, and a third answers with `third`.
+fn emptied(settled_slot: u64, third: u64) -> Rig {
+    let mut rig = Rig::rejoining();
+    let ctx = &mut rig.base.ctx;
+    ctx.now += Span::from_micros(1);
+    ctx.ledger.0.settled_slot = Some(Slot(settled_slot));
+    let mut rejoin = Rejoin::new(ctx, 7);
+    let peers = (0..8).filter(|id| *id != rig.me);
+    peers.zip([5, 5, third]).for_each(|(peer, wished)| rejoin.answer(peer, 7, Slot(wished), Slot(0)));
+    rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
+    rig
+}
+
+#[test]
+fn the_slot_that_was_named_stays_named_once_an_empty_peer_has_signed_it_off() {
+    // A peer that started earlier may have found the settled log ahead of the time. No peer can rightly name more.
+    for (settled_slot, third, named) in [(10, 45, 45), (1, 36, 36), (10, 46, 5)] {
+        let (rig, mut status) = (emptied(settled_slot, third), Status::default());
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!((status.highest_wish, status.forgettable), (Slot(named), Slot(settled_slot + 35)));
+    }
+}
+
+#[test]
+fn no_slot_is_forgettable_while_enough_gateways_have_a_record() {
+    let (mut rig, mut status) = (emptied(10, 45), Status::default());
+    let me = rig.me;
+    for peer in (0..8).filter(|id| *id != me).take(3) {
+        rig.hear(peer, Message::Presence(Presence { serial: 1, ..Presence::default() }));
+    }
+    rig.gateway.describe(&rig.base, &mut status);
+    assert_eq!((status.highest_wish, status.forgettable), (Slot(5), Slot(0)));
+}
+
+#[test]
+fn a_peers_stand_in_that_is_too_high_to_believe_lowers_no_horizon() {
+    for (settled_slot, third, expected) in [(10, 45, 44), (0, 168, 17)] {
+        let rig = emptied(settled_slot, third);
+        let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { unreachable!() };
+        assert_eq!(rejoin.stand_in(&rig.base.ctx, &rig.gateway.roster, Slot(0), Slot(3)), Slot(expected));
+    }
+}
