@@ -14,4 +14,4 @@ Any leader's answer ends the wait, so the check cannot stop a chain whose ledger
 **Cost.** At the first start after the upgrade, saving waits while only stale replicas are up.
 
 **Tests.** `a_block_below_the_nodes_settled_log_is_no_word_on_forgotten_slashings` in `crates/settle/tests/settle/memory.rs`, which was seen to fail without the fix.
-The tester's case is `cases/slashed-gateway-leads-after-an-upgrade-beside-a-stale-replica`.
+The tester's case, `cases/slashed-gateway-leads-after-an-upgrade-beside-a-stale-replica`, is right, and so is the one in which the replicas wait. Each ran once, without its control.
