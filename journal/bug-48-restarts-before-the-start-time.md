@@ -25,3 +25,9 @@ The inbox takes batches only from the leaders of the slots around the one that i
 
 `before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain` is the inbox's test of the command, and does not build without it. With a lookahead of 24 slots, `cases/restarts-before-the-start-time-use-up-the-schedule`
 stopped saving after 15 restarts before the fix. With it, it saved after each of 35, and all replicas stayed ready. The case as written was still saving in slot 362, twice the first schedule, but its 199 restarts of about 6 s each did not end within the runner's 20 minutes on a busy machine.
+
+## A lead that outlasts the genesis time (open)
+
+An independent test of the early block, which a model ran, found that the ledger publishes ahead of the chain only before the genesis time. After it the lookahead counts from the clock again, while the chain keeps its lead.
+With a lookahead of 12, 45 restarts before that time and 10 after it stopped saving for over 40 s. With the defaults it takes over 150 before, and 75 to 150 soon after. No fix was tried.
+`cases/lead-from-before-the-genesis-time-outruns-the-schedule` is expected to fail.
