@@ -71,3 +71,5 @@ In `a_queue_that_other_traffic_keeps_full_is_not_taken_for_distance_for_long` th
 
 The three cases above and `distant-gateway-without-users-never-leads` passed, the unsteady one in all of its three modes, at load averages of about 35 to 100. So did their controls, and the lab's tests in virtual time.
 That was before the rule for surges. With it, only the unsteady and the shared case were run again. A step of 150 ms failed at a load average of 370, and passed at 130.
+
+`cases/links-that-get-longer-steeply-stop-saving`, in which the delay grows by 180 ms in a second, is expected to fail.
