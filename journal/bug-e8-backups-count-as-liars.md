@@ -11,7 +11,7 @@
 | Sign | Catches |
 | --- | --- |
 | `synced` names its own inode, birth time and reserved room, and whether the node had stopped | any copy of a running or crashed gateway's files, however fresh |
-| A copy of a stopped gateway meets a later slot than any that it voted in, from a peer or the inbox, and [its peers do not bear it out](bug-new-moved-gateways-go-blank.md) | a cold backup, and those of every gateway once the inbox has a later slot |
+| A copy of a stopped gateway meets a later slot than any that it voted in, from a peer or the inbox ([a move can look the same](bug-new-moved-gateways-go-blank.md)) | a cold backup, and those of every gateway once the inbox has a later slot |
 | A certificate has a signature of the gateway's that its disk lacks | most snapshots of a whole disk that are over a second old, with no peer having stayed up |
 
 The second rests on the horizon: a later run signs only above the last slot that the copy has voted in. We first gave up every copy that the log had passed, and wrote here that this cost nothing

@@ -6,7 +6,7 @@
 
 **Cause.** Every copy waited for the ledger, though only one whose peers may all be on copies needs it.
 
-**Fix.** A copy only withholds its answers to others until the inbox has spoken or [its peers bear it out](bug-new-moved-gateways-go-blank.md). It takes its own horizon as soon as it has enough answers.
+**Fix.** A copy only withholds its answers to others until the inbox has spoken. It takes its own horizon as soon as it has enough answers.
 Those come from gateways that are no such copies, and include an honest holder of every checkpoint, so they show as much as the ledger would. The witnesses then seal, and no sign-off is needed.
 
 **Left.** If too few can answer, the copies wait for the ledger. The others are then short of a quorum, so they cannot sign off alone.

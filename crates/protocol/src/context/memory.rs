@@ -2,8 +2,8 @@
 //!
 //! A snapshot of a whole disk looks like the disk itself, but a certificate may have a signature that it does not show.
 //! The copy of a stopped gateway's folder is complete unless the gateway ran again. It then signed only in later slots
-//! than any that the copy has voted in, so the copy is believed while the log has not reached such a slot. After that
-//! it takes peers that have stayed up, and have heard no wish from the gateway that the copy lacks.
+//! than any that the copy has voted in, so the copy is believed while the log has not reached such a slot. That peers
+//! have heard nothing more from the gateway proves nothing, since a witness gives receipts without a word to them.
 
 use std::collections::BTreeMap;
 
@@ -25,20 +25,10 @@ pub(crate) struct Memory {
 }
 
 struct Copied {
-    /// The last slot that it has voted in, and the last that it has wished for.
+    /// The last slot that it has voted in.
     voted_in: Slot,
-    wished: Slot,
     /// The log is known to have come this far.
     reached: Slot,
-    /// Peers bear out that the gateway has wished for nothing since.
-    was_silent: bool,
-}
-
-impl Copied {
-    /// A later run can have voted up to `wished` without a new wish, which matters until the log has left those slots.
-    fn is_doubted(&self) -> bool {
-        self.reached > self.voted_in && !(self.was_silent && self.reached > self.wished)
-    }
 }
 
 #[derive(Default)]
@@ -63,7 +53,7 @@ impl Disk {
             root: chain.root().position,
             held: chain.held.position(),
             receipts,
-            copy: copied.then_some(Copied { voted_in, wished: votes.wished, reached: Slot(0), was_silent: false }),
+            copy: copied.then_some(Copied { voted_in, reached: Slot(0) }),
         })
     }
 
@@ -75,16 +65,9 @@ impl Disk {
         if let Disk::Unrefuted(memory) = self { memory.copy.as_ref() } else { None }
     }
 
-    /// Whether it is a copy that the log has passed, and that nothing bears out so far.
+    /// Whether it is a copy that the log has passed.
     pub fn is_doubted(&self) -> bool {
-        self.copy().is_some_and(Copied::is_doubted)
-    }
-
-    /// Enough peers have listened since before the copy was made, and have heard no wish that it lacks.
-    pub fn bear_out(&mut self) {
-        if let Disk::Unrefuted(Memory { copy: Some(copy), .. }) = self {
-            copy.was_silent = true;
-        }
+        self.copy().is_some_and(|copy| copy.reached > copy.voted_in)
     }
 
     /// The gateway votes from `slot` on.
@@ -99,7 +82,7 @@ impl Context {
     /// Whether the disk is a copy that nothing has been compared with. All peers may be on copies too, so it gives them no horizon.
     /// It can take its own, since the answers for that include a holder of every checkpoint.
     pub fn awaits_ledger(&self) -> bool {
-        self.disk.copy().is_some_and(|copy| !copy.was_silent) && self.ledger.0.posted_slot.is_none()
+        self.disk.copy().is_some() && self.ledger.0.posted_slot.is_none()
     }
 
     /// The log has reached `slot`.

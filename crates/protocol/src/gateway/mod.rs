@@ -300,7 +300,7 @@ impl Gateway {
         let (Standing::Rejoining { rejoin, votes, signed_off_below }, Some(me)) = (&mut self.standing, ctx.me) else {
             return;
         };
-        rejoin.weigh_disks(ctx, chain.running(), votes.as_ref().map(|votes| votes.wished));
+        rejoin.weigh_disks(ctx, votes.as_ref().map(|votes| votes.wished));
         let Some(horizon) = rejoin.poll(ctx, &self.roster, chain.running()) else { return };
         let stale = votes.as_ref().is_some_and(|votes| rejoin.exposes(votes.wished));
         let votes = votes.take().filter(|_| !stale);

@@ -123,12 +123,7 @@ impl Rejoin {
     }
 
     /// Compares the answers with the highest wish on its own disk, and with the ledger.
-    pub fn weigh_disks(&mut self, ctx: &mut Context, running: Slot, own: Option<Slot>) {
-        // A peer that has seen a wish from this gateway has been up since, and would have heard a later run.
-        let saw_no_more = |id| self.answers.get(&id).is_some_and(|(_, seen)| *seen > Slot(0) && Some(*seen) <= own);
-        if is_remembered(ctx, running, saw_no_more) {
-            ctx.disk.bear_out();
-        }
+    pub fn weigh_disks(&mut self, ctx: &mut Context, own: Option<Slot>) {
         // A quorum has wished for each slot that ran. If too many deny that, they are on old folders, which need not be copies.
         let Some(posted) = ctx.ledger.0.posted_slot else { return };
         let Ok(epoch) = ctx.schedule.epoch(posted) else { return };
@@ -164,8 +159,7 @@ impl Rejoin {
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
         // Each further answer can only lower the horizon.
         let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));
-        // One may also bear out a copy.
-        let is_enough = heard_all || (horizon <= running + 1 && !ctx.disk.is_doubted());
+        let is_enough = heard_all || horizon <= running + 1;
         (waited || rank > MAX_LIARS && is_enough).then_some(horizon)
     }
 

@@ -427,6 +427,19 @@ fn a_moved_gateway_needs_no_ledger_if_enough_peers_answer() {
     assert_eq!(rejoin.poll(ctx, &rig.gateway.roster, Slot(0)), Some(Slot(0)));
 }
 
+/// It may have run again and given receipts behind a partition.
+#[test]
+fn peers_that_have_heard_no_later_wish_do_not_bear_a_copy_out() {
+    let mut rig = Rig::rejoining();
+    let (ctx, own) = (&mut rig.base.ctx, tidewater_rules::Votes { wished: Slot(2), ..Default::default() });
+    ctx.disk = crate::context::memory::Disk::recall(&mut Some(own), true, &rig.base.chain, &[]);
+    ctx.check_copy(Slot(7));
+    let mut rejoin = Rejoin::new(ctx, 7);
+    (0..8).filter(|peer| *peer != rig.me).for_each(|peer| rejoin.answer(peer, 7, Slot(7), Slot(2)));
+    rejoin.weigh_disks(ctx, Some(Slot(2)));
+    assert!(ctx.disk.is_doubted());
+}
+
 /// Two liars and two gateways that were away can deny a slot that ran. Five cannot, unless they are on old folders.
 #[test]
 fn a_disk_is_given_up_if_too_many_gateways_lack_a_wish_for_the_inboxs_slot() {
@@ -437,7 +450,7 @@ fn a_disk_is_given_up_if_too_many_gateways_lack_a_wish_for_the_inboxs_slot() {
         ctx.ledger.0.posted_slot = Some(Slot(5));
         let mut rejoin = Rejoin::new(ctx, 7);
         (0..6).for_each(|peer| rejoin.answer(peer, 7, Slot(if peer < denials { 2 } else { 5 }), Slot(0)));
-        rejoin.weigh_disks(ctx, Slot(2), Some(Slot(2)));
+        rejoin.weigh_disks(ctx, Some(Slot(2)));
         assert_eq!((ctx.disk.is_stale(), rejoin.has_answer(0)), (is_stale, !is_stale));
     }
 }
