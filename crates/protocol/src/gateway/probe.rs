@@ -98,7 +98,10 @@ impl Probe {
             trial.next_at = later.min(ctx.now + ECHO_MARGIN / 4);
             return;
         }
-        self.failures = if trial.was_held_up() { self.failures.saturating_add(1) } else { 0 };
+        // A transport that has cut its rate holds the pings up itself, and serves some links first.
+        let is_paced = ctx.line.limit_bytes_per_s.is_some_and(|limit| limit < needed_bytes_per_s);
+        let has_failed = trial.was_held_up() || (is_paced && 2 * trial.prompt_echoes() <= trial.witnesses.len());
+        self.failures = if has_failed { self.failures.saturating_add(1) } else { 0 };
         if (1..FAILURES_TO_BE_SURE).contains(&self.failures) {
             trial.pings.clear();
         } else {
@@ -139,9 +142,13 @@ impl Trial {
 
     /// Its own line holds up or drops the pings to all. So prompt echoes clear it, whatever the other witnesses do.
     fn was_held_up(&self) -> bool {
-        let [first, .., last] = &self.pings[..] else { return false };
+        self.prompt_echoes() <= MAX_LIARS
+    }
+
+    fn prompt_echoes(&self) -> usize {
+        let [first, .., last] = &self.pings[..] else { return self.witnesses.len() };
         let is_prompt =
             |(id, trip): &(&GatewayId, &Span)| last.trips.get(id).is_some_and(|long| *long < **trip + HELD_UP);
-        first.trips.iter().filter(is_prompt).count() <= MAX_LIARS
+        first.trips.iter().filter(is_prompt).count()
     }
 }

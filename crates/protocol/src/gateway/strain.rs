@@ -26,6 +26,8 @@ const AMPLE_BYTES_PER_S: u64 = 20_000_000;
 #[derive(Default)]
 pub(super) struct Strain {
     pub probe: Probe,
+    /// The probe has found the line thin since the transport met its limit.
+    is_limit_confirmed: bool,
     lateness: Span,
     worked_at: Moment,
     /// The shortest time from one turn of work to the next since the last timer, if it has been busy.
@@ -70,7 +72,11 @@ impl Strain {
         let stutters = self.lateness > if declines { STUTTER / 4 } else { STUTTER }
             && self.lateness > usual_lateness * if declines { 2 } else { 4 };
         let needed = log_bytes_per_s * (LEADER_BYTES_PER_BYTE + u64::from(declines));
-        let is_thin = ctx.line.bytes_per_s.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
+        // A line that is spared from its first cut on may never run full again, so the transport never gets sure of it.
+        let limit = ctx.line.limit_bytes_per_s;
+        self.is_limit_confirmed = limit.is_some() && (self.is_limit_confirmed || self.probe.finds_line_thin());
+        let rate = ctx.line.bytes_per_s.or(limit.filter(|_| self.is_limit_confirmed));
+        let is_thin = rate.is_some_and(|rate| rate < needed.min(AMPLE_BYTES_PER_S));
         let is_too_slow = is_thin || self.probe.finds_line_thin();
         let reason =
             if is_too_slow { Some("its line is too slow") } else { stutters.then_some("its machine stutters") };
