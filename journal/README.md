@@ -274,11 +274,15 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [TypeScript's `balance` always threw with a fast clock and one node](bug-new-balance-with-a-fast-clock.md)
 - [A node that was behind on a slow line never caught up](bug-new-behind-on-a-slow-line.md)
 - [`tidewater claim` gave up if its only node restarted](bug-new-claim-ends-at-a-restart.md)
+- [Cold backups go unnoticed until the next block](bug-new-cold-backups-between-blocks.md)
 - [A node whose final log is contradicted does not stop](bug-new-contradicted-final-log.md)
 - [A gateway that heard nobody asked to rejoin](bug-new-deaf-gateway-rejoins.md)
+- [A defragmented folder is taken for a copy](bug-new-defragmented-folders.md)
 - [Disks that are lost before the genesis time stop saving until a minute after it](bug-new-disks-lost-before-the-start-time.md)
 - [A distant gateway without users declines every turn](bug-new-distant-gateway-declines.md)
+- [Distant users wait for seconds after two attempts at a takeover](bug-new-distant-users-wait-after-two-attempts.md)
 - [Five places where the documents on the API contradicted each other](bug-new-documents-contradict-the-api.md)
+- [The folder that a move leaves behind is never noticed](bug-new-folders-left-behind.md)
 - [`log --follow` exited on one node's bad signature](bug-new-follow-exits-on-a-bad-signature.md)
 - [A replica forwarded along a way that lost the answers](bug-new-forwarded-answers-lost.md)
 - [A gateway did not get through its claims in the first window](bug-new-gateway-claims-too-slowly.md)
@@ -289,6 +293,9 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
 - [Links that got longer were taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
 - [`lookup` gave the lost promise of a node that was cut off](bug-new-lookup-gives-a-lost-promise.md)
+- [A gateway that is moved off a full disk loses its votes](bug-new-moved-from-a-full-disk.md)
+- [Gateways that are moved while the chain goes on give up their votes (open)](bug-new-moved-gateways-go-blank.md)
+- [A sign-off loses what moved witnesses in reach hold](bug-new-moved-witnesses-wait-for-the-ledger.md)
 - [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bug-new-newcomers-seal-spoils-takeovers.md)
 - [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
 - [In a ledger outage, a client could not verify entries that the node still held](bug-new-old-entries-unverifiable-in-an-outage.md)
@@ -306,11 +313,20 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [In a ledger outage `send` waited behind balance calls](bug-new-send-waits-behind-balance-calls.md)
 - [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
 - [Settlement fell behind under 20% loss](bug-new-settlement-under-heavy-loss.md)
+- [A sign-off of lost disks refuses the slot that the statuses name](bug-new-sign-off-refuses-the-named-slot.md)
 - [A sign-off of lost disks is refused when only the ledger's clock is off](bug-new-sign-off-waits-for-the-ledgers-clock.md)
 - [A disk that is slower than the log freezes the API](bug-new-slow-disk-freezes-the-api.md)
+- [Sound leaders are deposed in a row after two attempts at a takeover](bug-new-sound-leaders-deposed-after-two-attempts.md)
+- [After the upgrade from 0.2.0, a stale replica hides a slashing](bug-new-stale-replica-hides-a-slashing.md)
+- [A subscription stayed with two slow nodes, though it knew six fast ones](bug-new-subscription-stays-with-two-slow-nodes.md)
+- [A gateway on a thin line leads, since its transport never gets sure of the line](bug-new-thin-gateway-leads-after-one-cut.md)
 - [One trickling node held a TypeScript subscription for minutes](bug-new-trickling-node-holds-a-subscription.md)
+- [TypeScript took a block from before the genesis time for overdue](bug-new-typescript-takes-an-early-block-for-overdue.md)
 - [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)
+- [A user deposes sound leaders with repeats](bug-new-user-deposes-leaders-with-repeats.md)
 - [`verify` took a forged sender from a leader's promise](bug-new-verify-takes-a-forged-sender.md)
+- [`vouch` fails after a second move (open)](bug-new-vouch-after-a-second-move.md)
+- [`vouch` run as root leaves a gateway unable to vote](bug-new-vouch-as-root.md)
 - [A wait never noticed a promise that lost on a quiet chain](bug-new-wait-misses-a-vacant-index.md)
 - [`TidewaterDiskStalled` could not fire for a replica](bug-replica-has-no-disk-stalled-metric.md)
 - [A replica never started with one unreadable sector in its Raft journal](bug-replica-never-starts-with-an-unreadable-raft-journal.md)
@@ -318,3 +334,4 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [A gateway that was slashed under 0.2.0 led after the upgrade](bug-slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md)
 - [W13: tests of the transport that were loosened](bug-w13-loosened-transport-tests.md)
 - [W6: a connection's order is promised only through an honest gateway](bug-w6-order-through-a-lying-gateway.md)
+- [W8: simulated nodes never read the settled log from the ledger](bug-w8-simulated-nodes-never-read-the-ledger.md)
