@@ -23,4 +23,4 @@ The tests with 25 of 64 gateways dead use chosen seeds and times, because others
 The hog's least rate is a speed, and is asserted in virtual time. The third liar's test shows a limit and no promise, so more seeds do not weaken it.
 
 `gateways_keep_up_while_25_of_64_die` then failed on seed 1, with "only 4 witnesses of slot 4". It looked as if a slot had been armed 1.6 s after its witnesses' death. But the cluster gets ready a slot sooner than it did,
-so the same 25 died in slot 4 and not in slot 5, and six of them witness slot 4. The warm-up of that seed is a slot longer, which gives the fault as it was, and the test asserts the slot of each fault.
+so the same 25 died in slot 4 and not in slot 5, and six of them witness slot 4. A later change to the start moved seeds 1 and 7 again. Their warm-ups are longer by as much, which gives the faults as they were, and the test asserts the slot of each.

@@ -186,8 +186,8 @@ fn kill_25_of_64_gateways([seed, warmup]: [&str; 2], slot: u64, takeovers: u64, 
 
 #[test]
 fn gateways_keep_up_while_25_of_64_die() {
-    kill_25_of_64_gateways(["seed=1", "warmup_s=4"], 5, 0, 90.0);
-    kill_25_of_64_gateways(["seed=7", "warmup_s=2"], 4, 0, 90.0);
+    kill_25_of_64_gateways(["seed=1", "warmup_s=6"], 5, 0, 90.0);
+    kill_25_of_64_gateways(["seed=7", "warmup_s=4"], 4, 0, 90.0);
 }
 
 #[test]

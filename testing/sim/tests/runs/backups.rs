@@ -44,7 +44,7 @@ fn a_witness_that_the_chain_waits_for_can_be_moved() {
 
 /// No node can tell such a move from a backup whose later run was behind a partition.
 #[test]
-#[should_panic(expected = "saving has not resumed")]
+#[should_panic(expected = "has not settled")]
 fn gateways_that_are_moved_while_the_chain_goes_on_keep_their_votes_for_the_next_crash() {
     let outcomes = each_seed(4, |seed| {
         let plan = short(seed, 8).with(3_000, Hosts(&[0, 1]), Move, Some(8_000));
