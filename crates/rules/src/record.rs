@@ -21,6 +21,13 @@ pub struct Votes {
     pub signed_off_below: Slot,
 }
 
+impl Votes {
+    /// False for those that only say that the disk is out of date.
+    pub fn is_record(&self) -> bool {
+        self.covers_from != Slot::MAX
+    }
+}
+
 /// One entry of a node's append-only journal.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Record {

@@ -168,9 +168,18 @@ impl Recovery<'_> {
     /// The mark of a journal that ends at `end`, unless the node may have cast votes that are not in it.
     fn trusted_mark(&self, end: Address, votes: Option<&Votes>) -> Result<Option<Mark>, Setback> {
         let folder = self.folder;
-        match folder.read_mark()? {
-            Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced == Address::MAX => return Ok(None),
-            Some(Found::Original(mark) | Found::Copy(mark)) if mark.synced > end => return Err(Setback::Lost(end)),
+        let found = folder.read_mark()?;
+        match (&found, votes) {
+            (Some(Found::Original(mark) | Found::Copy(mark)), _) if mark.synced == Address::MAX => return Ok(None),
+            (Some(Found::Original(mark) | Found::Copy(mark)), _) if mark.synced > end => {
+                return Err(Setback::Lost(end));
+            }
+            (Some(Found::Original(mark) | Found::Copy(mark)), Some(votes)) if !mark.copied => {
+                folder.review_copied_votes(votes)?;
+            }
+            _ => {}
+        }
+        match found {
             Some(Found::Original(mark)) => return Ok(Some(mark)),
             Some(Found::Copy(mark)) if mark.stopped && mark.synced == end => {
                 tracing::info!(dir = %folder.dir.display(), "the folder is a copy that was made while the node was stopped");

@@ -171,7 +171,7 @@ impl View {
         let old = std::mem::replace(self, View::new(segment, start));
         self.needed_before_origin = old.least_to_recover();
         (self.staged, self.witnessed, self.generation) = (old.staged, old.witnessed, old.generation + 1);
-        (self.rewinds, self.rewound_to) = (old.rewinds, old.rewound_to);
+        (self.rewinds, self.rewound_to, self.copied_until) = (old.rewinds, old.rewound_to, old.copied_until);
         self.forget_final();
         let certified = self.staged.iter().filter_map(|(hash, fresh)| Some((fresh.row.receipts?, *hash)));
         for hash in certified.collect::<BTreeMap<_, _>>().into_values() {

@@ -42,6 +42,27 @@ impl Site {
         Store::vouch_for(&self.data, &owner(), &Options::default(), Arc::new(OsDisk)).unwrap()
     }
 
+    fn relocate(&self) {
+        self.sh(&format!("cp -a data copy && {}", WAYS_BACK[0]));
+    }
+
+    fn votes(&self) -> Option<Votes> {
+        Rig::open(&self.data, &Options::default()).1.votes
+    }
+
+    /// Starts the node and has it arm `slot`, as a gateway does. It gives up the votes that it finds if it `doubts` them.
+    fn arm(&self, slot: u64, doubts: bool) -> Rig {
+        let (rig, recovered) = Rig::open(&self.data, &Options::default());
+        rig.disk.set_volatile(false);
+        let blank = Votes { covers_from: Slot(slot), ..Votes::default() };
+        let mut votes = recovered.votes.filter(|_| !doubts).unwrap_or(blank);
+        votes.armed.push(Slot(slot));
+        rig.writer.append(Record::Votes(votes));
+        rig.writer.sync(slot);
+        assert_eq!(rig.notice(), Notice::Synced(slot));
+        rig
+    }
+
     /// The slot that a start finds wished for, and whether it takes the folder for a copy.
     fn found(&self) -> (Option<u64>, bool) {
         let (_, recovered) = Rig::open(&self.data, &Options::default());
@@ -146,7 +167,7 @@ fn vouching_gives_back_the_votes_that_a_start_on_the_copy_has_given_up() {
         rig.writer.sync(2);
         assert_eq!(rig.notice(), Notice::Synced(2));
         stop(rig);
-        site.sh(&format!("cp -a data copy && {}", WAYS_BACK[0]));
+        site.relocate();
         let (rig, _) = Rig::open(&site.data, &Options::default());
         since.iter().for_each(|since| rig.writer.append(Record::Votes(since.clone())));
         drop(rig);
@@ -154,6 +175,72 @@ fn vouching_gives_back_the_votes_that_a_start_on_the_copy_has_given_up() {
         let expected = since.map_or(votes(5, 2), |_| Votes { armed: vec![Slot(5), Slot(9)], ..votes(9, 2) });
         assert_eq!(Rig::open(&site.data, &Options::default()).1.votes, Some(expected));
     }
+}
+
+/// Whatever a start or `vouch` had done when the power went, the next one carries on from there.
+fn cut_short(site: &Site, changes: u64, vouches: bool) {
+    let disk = tidewater_faultdisk::FaultDisk::new();
+    disk.set_volatile(true);
+    disk.cut_power_after(changes);
+    if vouches {
+        _ = Store::vouch_for(&site.data, &owner(), &Options::default(), disk.clone());
+    } else {
+        _ = Store::open(&site.data, &owner(), Options::default(), disk.clone());
+    }
+    disk.cut_power(changes).unwrap();
+}
+
+#[test]
+fn vouching_gives_back_all_votes_after_any_moves_starts_and_power_cuts() {
+    for seed in seeds().start..seeds().end * 2 {
+        let (site, mut rng, mut armed) = (Site::new(), StdRng::seed_from_u64(seed), Vec::new());
+        for slot in 1..12 {
+            match rng.random_range(0..7) {
+                0 | 1 => site.relocate(),
+                2 => drop(site.votes()),
+                3 => cut_short(&site, rng.random_range(0..24), rng.random()),
+                _ => {
+                    // Only a copy is ever doubted.
+                    let rig = site.arm(slot, site.found().1 && rng.random_bool(0.7));
+                    if rng.random() {
+                        kill(rig)
+                    } else {
+                        drop(rig)
+                    }
+                    armed.push(Slot(slot));
+                }
+            }
+        }
+        cut_short(&site, seed % 24, true);
+        site.vouch();
+        assert_eq!(site.votes(), Some(Votes { armed, ..Votes::default() }), "seed {seed}");
+        assert!(!site.vouch());
+    }
+}
+
+#[test]
+fn vouching_gives_back_nothing_once_votes_are_given_up_for_another_reason() {
+    for doubts_the_copy in [false, true] {
+        let site = Site::new();
+        drop(site.arm(1, false));
+        site.relocate();
+        drop(site.arm(2, doubts_the_copy));
+        drop(site.arm(3, true));
+        assert!(!site.vouch());
+        assert_eq!(site.votes().unwrap().covers_from, Slot(3));
+    }
+}
+
+#[test]
+fn a_copy_that_skips_ahead_still_says_that_it_is_one() {
+    let site = Site::new();
+    drop(site.run(1));
+    site.relocate();
+    let (rig, _) = Rig::open(&site.data, &Options::default());
+    let far = fragment(&mut StdRng::seed_from_u64(0), &Model::new().origin, Slot(1000), 1);
+    assert!(rig.writer.start_from(certificate(VoteKind::Checkpoint, &far)).unwrap().copied);
+    drop(rig);
+    assert_eq!(site.found(), (Some(1), true));
 }
 
 #[test]
@@ -173,7 +260,7 @@ fn a_node_that_is_stopped_on_a_full_disk_can_be_moved() {
             rig.writer.append(Record::Votes(Votes { armed: (0..100_000).map(Slot).collect(), ..Votes::default() }));
             drop(rig);
         }
-        site.sh(&format!("cp -a data copy && {}", WAYS_BACK[0]));
+        site.relocate();
         assert_eq!(site.found(), (Some(1), true), "{crashes_first}");
     }
 }
