@@ -1,4 +1,7 @@
 //! The writer's thread, which encodes, writes and syncs.
+//!
+//! The last sync before a power cut may have been torn or been damaged afterwards, and the disk does not show which. So a sync
+//! is reported only once another has followed it, whose frames say how far the journal was synced.
 
 use std::{
     io,
@@ -98,11 +101,13 @@ impl Flusher {
 
     pub fn run(mut self) {
         let (journal, mut wanted, mut stalled, mut streaming) = (self.journal.clone(), None, false, false);
+        // The number of a sync that is done, and waits for the next.
+        let (mut unconfirmed, mut is_last) = (None, false);
         loop {
             let mut state = journal.state.lock();
             let deadline = if stalled { Instant::now() + RETRY_INTERVAL } else { self.last_sync + SYNC_INTERVAL };
             let (mut due, mut write_at) = (false, None);
-            let is_awaited = |state: &State| state.wanted.is_some() || journal.is_full(state);
+            let is_awaited = |state: &State| unconfirmed.or(state.wanted).is_some() || journal.is_full(state);
             while !(due || state.closing || state.health.fatal.is_some() || (!stalled && is_awaited(&state))) {
                 if write_at.is_some_and(|at| Instant::now() >= at) {
                     break;
@@ -119,8 +124,12 @@ impl Flusher {
             }
             wanted = state.wanted.take().or(wanted);
             let closing = state.closing;
-            let sync =
-                wanted.is_some() || due || closing || journal.is_full(&state) || state.unsynced_bytes >= SYNC_BYTES;
+            let is_asked = unconfirmed.or(wanted).is_some() || closing;
+            let sync = is_asked || due || journal.is_full(&state) || state.unsynced_bytes >= SYNC_BYTES;
+            if unconfirmed.is_some() || is_last {
+                state.confirm();
+            }
+            let is_confirmed = state.is_confirmed();
             let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
@@ -130,10 +139,13 @@ impl Flusher {
             journal.flushed(failure.map(|error| error.to_string()));
             if stalled {
                 self.tail.iter_mut().for_each(Tail::rewind);
-            } else if let Some(number) = wanted.take() {
-                journal.notify(Notice::Synced(number));
+            } else {
+                let done = if is_confirmed { wanted.take().or(unconfirmed) } else { unconfirmed };
+                unconfirmed = wanted.take();
+                done.into_iter().for_each(|number| journal.notify(Notice::Synced(number)));
             }
-            if closing {
+            is_last = closing;
+            if closing && (stalled || is_confirmed) {
                 // Without it, a copy of this folder only counts for less.
                 if stalled {
                     _ = self.drop_unsynced();

@@ -43,6 +43,8 @@ pub struct State {
     pub end: Address,
     frames: u32,
     pub synced: Address,
+    /// The end of the last block that was added only to confirm a sync.
+    confirmed_to: Address,
     /// `None` until the first sync since the start.
     pub last_synced_frame: Option<Address>,
     /// The number of the latest sync that the writer's thread has not taken up yet.
@@ -66,6 +68,7 @@ impl State {
             end,
             frames: 0,
             synced: end,
+            confirmed_to: end,
             last_synced_frame: None,
             wanted: None,
             writer_pausing: false,
@@ -93,13 +96,29 @@ impl State {
     ///
     /// A power cut can garble a block that is being written, so no later frame may share one with a synced frame.
     pub fn end_block(&mut self) -> (Address, usize) {
-        let end = self.end.offset as usize;
-        if !end.is_multiple_of(BLOCK_BYTES) {
-            let least = Item::Padding(Vec::new()).frame_bytes();
-            let frame_bytes = (end + least).next_multiple_of(BLOCK_BYTES) - end;
-            self.push(frame_bytes, Item::Padding(vec![0; frame_bytes - least]));
+        if !(self.end.offset as usize).is_multiple_of(BLOCK_BYTES) {
+            self.pad();
         }
         (self.end, self.unwritten_bytes)
+    }
+
+    fn pad(&mut self) {
+        let (end, least) = (self.end.offset as usize, Item::Padding(Vec::new()).frame_bytes());
+        let frame_bytes = (end + least).next_multiple_of(BLOCK_BYTES) - end;
+        self.push(frame_bytes, Item::Padding(vec![0; frame_bytes - least]));
+    }
+
+    /// Makes sure that the next sync has a frame, which will say that all before it was synced.
+    pub fn confirm(&mut self) {
+        if self.end == self.synced && !self.is_confirmed() {
+            self.pad();
+            self.confirmed_to = self.end;
+        }
+    }
+
+    /// Whether the journal ends with a block from [`State::confirm`].
+    pub fn is_confirmed(&self) -> bool {
+        self.end == self.confirmed_to
     }
 
     pub fn mark_synced(&mut self, synced: Address) {

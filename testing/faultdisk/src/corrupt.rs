@@ -17,7 +17,7 @@ pub fn data_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
             path.extension().is_some_and(|extension| ["key", "toml", "json"].iter().any(|e| extension == *e));
         if path.is_dir() {
             files.extend(data_files(&path)?);
-        } else if !is_setting && path.metadata()?.len() > 0 {
+        } else if !is_setting && path.metadata().is_ok_and(|found| found.len() > 0) {
             files.push(path);
         }
     }

@@ -21,7 +21,8 @@ pub fn contents(dir: &Path) -> Vec<(PathBuf, Vec<u8>)> {
 
 pub fn copy_files(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
-    for file in data_files(from).unwrap() {
+    // A running store renames these.
+    for file in data_files(from).unwrap().into_iter().filter(|file| file.extension().is_none_or(|end| end != "tmp")) {
         fs::copy(&file, to.join(file.file_name().unwrap())).unwrap();
     }
 }

@@ -266,9 +266,30 @@ fn a_flipped_bit_in_the_last_sync_is_not_taken_for_a_torn_write() {
 }
 
 #[test]
-#[should_panic(expected = "a vote is forgotten")]
 fn a_lost_sector_of_the_last_sync_is_not_taken_for_a_torn_write() {
     assert_eq!(votes_after_damage_to_the_last_sync(|frame| frame[..512].fill(0)), None, "a vote is forgotten");
+}
+
+/// The power goes as soon as a sync is reported. `synced` is set back, and each block in turn is lost.
+#[test]
+fn no_lost_block_hides_a_sync_that_was_reported() {
+    for block in 0..6 {
+        let (dir, rig, model, mut rng) = filled(&Options::default(), 0);
+        let (mark, last) = (fs::read(dir.path().join("synced")).unwrap(), files(&dir, "log").pop().unwrap());
+        let votes = Votes { sealed: Slot(5), ..Votes::default() };
+        rig.writer.append(Record::Fragment(fragment(&mut rng, &model.origin, Slot(1), 40)));
+        rig.writer.append(Record::Votes(votes.clone()));
+        rig.writer.sync(1);
+        assert_eq!(rig.notice(), Notice::Synced(1));
+        rig.disk.cut_power_after(0);
+        drop(rig);
+        set_back(&dir.path().join("synced"), &mark);
+        let mut bytes = fs::read(&last).unwrap();
+        bytes.chunks_mut(tidewater_store::BLOCK_BYTES).nth(block).into_iter().for_each(|lost| lost.fill(0));
+        fs::write(last, bytes).unwrap();
+        let found = Rig::open(dir.path(), &small()).1.votes;
+        assert!(found.is_none_or(|found| found == votes), "a vote is forgotten with block {block}");
+    }
 }
 
 #[test]
