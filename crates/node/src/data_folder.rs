@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     io,
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -42,6 +42,16 @@ pub fn has_journal(config: &Config, disk: &Arc<dyn Disk>) -> Result<bool> {
     look().with_context(|| format!("cannot open {}", dir.display()))
 }
 
+/// See [`Options::runs_note`].
+pub fn runs_note(config: &Config) -> PathBuf {
+    config.key.with_added_extension("runs")
+}
+
+pub fn store_options(config: &Config) -> Options {
+    let gateway = config.role == Role::Gateway;
+    Options { check_replay: gateway, runs_note: gateway.then(|| runs_note(config)), ..config.storage.clone() }
+}
+
 /// Takes the operator's word that the copy in the data folder lacks no vote. Says whether there was such a copy.
 pub fn vouch(config: &Config) -> Result<bool> {
     let disk: Arc<dyn Disk> = Arc::new(OsDisk);
@@ -49,7 +59,7 @@ pub fn vouch(config: &Config) -> Result<bool> {
     if !has_journal(config, &disk)? {
         return Ok(false);
     }
-    let vouched = Store::vouch_for(&config.data_dir, &owner, &config.storage, disk);
+    let vouched = Store::vouch_for(&config.data_dir, &owner, &store_options(config), disk);
     give_roots_files_to_owner(&config.data_dir)
         .with_context(|| format!("cannot hand back {}", config.data_dir.display()))?;
     Ok(vouched?)

@@ -68,6 +68,11 @@ impl FirstBoot<'_> {
     fn mark(self) -> Result<()> {
         let FirstBoot { config, genesis, key, note, chains } = self;
         let chain = genesis.chain();
+        // What an earlier chain of the same genesis has left would speak against the new folder.
+        let runs = data_folder::runs_note(config);
+        if runs.exists() {
+            OsDisk.remove(&runs)?;
+        }
         let prepared = match config.role {
             Role::Ledger => Replica::init(&genesis, key, &config.data_dir, Arc::new(OsDisk)).map_err(Error::from),
             Role::Gateway | Role::Follower => {

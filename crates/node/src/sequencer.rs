@@ -10,7 +10,7 @@ use tidewater_protocol::RecentIds;
 use tidewater_rules::{Genesis, SecretKey};
 use tidewater_runtime::Runtime;
 use tidewater_settle::{Settler, Update};
-use tidewater_store::{Log, Options};
+use tidewater_store::Log;
 use tokio::{
     sync::mpsc,
     task::spawn_blocking,
@@ -91,7 +91,7 @@ fn start(
 ) -> Result<(Core, Arc<AnswerQueue>)> {
     let Environment { socket, network: on_network, disk, clock, ledger_gate, machine, relayed } = environment;
     let (me, gateway, dir) = (key.public(), config.role == Role::Gateway, config.data_dir.clone());
-    let options = Options { check_replay: gateway, ..config.storage.clone() };
+    let options = data_folder::store_options(config);
     let (writer, log, recovered) = data_folder::open_journal(&dir, me, &genesis, options, disk.clone())?;
     if gateway && recovered.votes.is_none() {
         tracing::warn!(

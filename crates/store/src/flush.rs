@@ -16,6 +16,7 @@ use crate::{
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
     mark::{Found, Mark, MarkFile},
+    runs::Runs,
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -91,12 +92,21 @@ pub struct Flusher {
     mark: Option<MarkFile>,
     marked: Option<Mark>,
     last_sync: Instant,
+    has_counted_run: bool,
 }
 
 impl Flusher {
     pub fn new(journal: Arc<Journal>) -> Flusher {
         let first = journal.state.lock().synced;
-        Flusher { journal, tail: None, first, mark: None, marked: None, last_sync: Instant::now() }
+        Flusher {
+            journal,
+            tail: None,
+            first,
+            mark: None,
+            marked: None,
+            last_sync: Instant::now(),
+            has_counted_run: false,
+        }
     }
 
     pub fn run(mut self) {
@@ -133,8 +143,9 @@ impl Flusher {
             let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
+            let is_voting = state.has_voted && wanted.is_some();
             drop(state);
-            let failure = self.flush(end, sync).err();
+            let failure = self.flush(end, sync).and_then(|()| if is_voting { self.count_run() } else { Ok(()) }).err();
             stalled = failure.is_some();
             journal.flushed(failure.map(|error| error.to_string()));
             if stalled {
@@ -154,6 +165,18 @@ impl Flusher {
                 return;
             }
         }
+    }
+
+    /// A run that never votes is not counted, so a start on the wrong folder need not cost the right one its votes.
+    fn count_run(&mut self) -> io::Result<()> {
+        let journal = &self.journal;
+        if let Some(note) = journal.options.runs_note.as_ref().filter(|_| !self.has_counted_run) {
+            let runs = Runs { folder: &journal.folder, note, owner: journal.state.lock().view.owner };
+            journal.busy_with(runs.own_file());
+            runs.count()?;
+            self.has_counted_run = true;
+        }
+        Ok(())
     }
 
     /// Cuts off what a failing disk has taken since the last sync. No vote rests on that.

@@ -19,6 +19,7 @@ mod mark;
 mod presence;
 mod recover;
 mod retention;
+mod runs;
 mod types;
 mod upkeep;
 mod view;

@@ -16,6 +16,7 @@ use crate::{
     index::Span,
     journal::{Journal, State},
     mark::{Found, Mark},
+    runs::Runs,
     view::View,
 };
 
@@ -70,6 +71,14 @@ impl Recovery<'_> {
                 }
             }
         }
+    }
+
+    pub fn runs(&self) -> Option<Runs<'_>> {
+        Some(Runs { folder: self.folder, note: self.options.runs_note.as_ref()?, owner: self.owner.hash() })
+    }
+
+    pub fn is_superseded(&self) -> Result<bool, Error> {
+        Ok(self.runs().map_or(Ok(false), |runs| runs.is_superseded())?)
     }
 
     fn cut(&self, segments: &BTreeMap<u32, Name>, at: Address) -> Result<(), Error> {
@@ -180,6 +189,14 @@ impl Recovery<'_> {
             _ => {}
         }
         match found {
+            Some(_) if self.is_superseded()? => {
+                tracing::warn!(
+                    dir = %folder.dir.display(),
+                    "the folder is out of date: the gateway has since voted on another, which it should be given if that is left"
+                );
+                folder.keep_copied_votes(votes)?;
+                folder.mark_unknown_votes()?;
+            }
             Some(Found::Original(mark)) => return Ok(Some(mark)),
             Some(Found::Copy(mark)) if mark.stopped && mark.synced == end => {
                 tracing::info!(dir = %folder.dir.display(), "the folder is a copy that was made while the node was stopped");

@@ -35,6 +35,9 @@ pub struct Options {
     /// How long one write or sync may take before the disk counts as stalled.
     #[serde(skip)]
     pub patience: Duration,
+    /// A file outside the folder that counts a gateway's runs, and so exposes a folder from an earlier one.
+    #[serde(skip)]
+    pub runs_note: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -46,6 +49,7 @@ impl Default for Options {
             segment_bytes: 32 << 20,
             check_replay: true,
             patience: Duration::from_secs(2),
+            runs_note: None,
         }
     }
 }

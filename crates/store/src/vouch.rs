@@ -96,13 +96,17 @@ impl Recovery<'_> {
     /// Says whether that has changed anything. After a failure at any step, it can be done again.
     pub fn vouch(&self) -> Result<bool, Error> {
         let folder = self.folder;
+        let was_superseded = self.is_superseded()?;
+        if let Some(runs) = self.runs().filter(|_| was_superseded) {
+            runs.catch_up()?;
+        }
         let was_copy = match folder.read_mark()? {
             Some(Found::Copy(mark)) if mark.synced != Address::MAX => self.accept(mark).map(|()| true)?,
             Some(Found::Original(mark)) if mark.copied => self.accept(mark).map(|()| true)?,
             _ => false,
         };
         let has_given_back = !folder.copied_votes_files()?.is_empty() && self.give_back()?;
-        Ok(was_copy || has_given_back)
+        Ok(was_superseded || was_copy || has_given_back)
     }
 
     /// The votes in the journal are believed from now on.

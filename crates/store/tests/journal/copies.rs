@@ -16,6 +16,7 @@ const WAYS_BACK: [&str; 5] = [
 struct Site {
     dir: TempDir,
     data: PathBuf,
+    options: Options,
 }
 
 impl Site {
@@ -23,7 +24,12 @@ impl Site {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let data = dir.path().join("data");
         Store::init(&data, &owner(), Arc::new(OsDisk)).unwrap();
-        Site { dir, data }
+        Site { dir, data, options: Options::default() }
+    }
+
+    fn with_a_note() -> Site {
+        let site = Site::new();
+        Site { options: Options { runs_note: Some(site.dir.path().join("key.runs")), ..Options::default() }, ..site }
     }
 
     fn sh(&self, script: &str) {
@@ -32,14 +38,14 @@ impl Site {
 
     /// Starts the node, and has it wish for a slot.
     fn run(&self, slot: u64) -> Rig {
-        let (rig, _) = Rig::open(&self.data, &Options::default());
+        let (rig, _) = Rig::open(&self.data, &self.options);
         rig.disk.set_volatile(false);
         wish(&rig, slot);
         rig
     }
 
     fn vouch(&self) -> bool {
-        Store::vouch_for(&self.data, &owner(), &Options::default(), Arc::new(OsDisk)).unwrap()
+        Store::vouch_for(&self.data, &owner(), &self.options, Arc::new(OsDisk)).unwrap()
     }
 
     fn relocate(&self) {
@@ -47,12 +53,12 @@ impl Site {
     }
 
     fn votes(&self) -> Option<Votes> {
-        Rig::open(&self.data, &Options::default()).1.votes
+        Rig::open(&self.data, &self.options).1.votes
     }
 
     /// Starts the node and has it arm `slot`, as a gateway does. It gives up the votes that it finds if it `doubts` them.
     fn arm(&self, slot: u64, doubts: bool) -> Rig {
-        let (rig, recovered) = Rig::open(&self.data, &Options::default());
+        let (rig, recovered) = Rig::open(&self.data, &self.options);
         rig.disk.set_volatile(false);
         let blank = Votes { covers_from: Slot(slot), ..Votes::default() };
         let mut votes = recovered.votes.filter(|_| !doubts).unwrap_or(blank);
@@ -65,7 +71,7 @@ impl Site {
 
     /// The slot that a start finds wished for, and whether it takes the folder for a copy.
     fn found(&self) -> (Option<u64>, bool) {
-        let (_, recovered) = Rig::open(&self.data, &Options::default());
+        let (_, recovered) = Rig::open(&self.data, &self.options);
         (recovered.votes.map(|votes| votes.wished.0), recovered.copied)
     }
 }
@@ -183,9 +189,9 @@ fn cut_short(site: &Site, changes: u64, vouches: bool) {
     disk.set_volatile(true);
     disk.cut_power_after(changes);
     if vouches {
-        _ = Store::vouch_for(&site.data, &owner(), &Options::default(), disk.clone());
+        _ = Store::vouch_for(&site.data, &owner(), &site.options, disk.clone());
     } else {
-        _ = Store::open(&site.data, &owner(), Options::default(), disk.clone());
+        _ = Store::open(&site.data, &owner(), site.options.clone(), disk.clone());
     }
     disk.cut_power(changes).unwrap();
 }
@@ -193,7 +199,7 @@ fn cut_short(site: &Site, changes: u64, vouches: bool) {
 #[test]
 fn vouching_gives_back_all_votes_after_any_moves_starts_and_power_cuts() {
     for seed in seeds().start..seeds().end * 2 {
-        let (site, mut rng, mut armed) = (Site::new(), StdRng::seed_from_u64(seed), Vec::new());
+        let (site, mut rng, mut armed) = (Site::with_a_note(), StdRng::seed_from_u64(seed), Vec::new());
         for slot in 1..12 {
             match rng.random_range(0..7) {
                 0 | 1 => site.relocate(),
@@ -228,6 +234,62 @@ fn vouching_gives_back_nothing_once_votes_are_given_up_for_another_reason() {
         drop(site.arm(3, true));
         assert!(!site.vouch());
         assert_eq!(site.votes().unwrap().covers_from, Slot(3));
+    }
+}
+
+#[test]
+fn a_folder_from_an_earlier_run_gives_no_votes_though_the_node_had_stopped() {
+    let left_behind = ("mv data copy && cp -a copy data", WAYS_BACK[0]);
+    for (back_up, way) in WAYS_BACK.map(|way| ("cp -a data copy", way)).into_iter().chain([left_behind]) {
+        let site = Site::with_a_note();
+        drop(site.run(1));
+        site.sh(back_up);
+        kill(site.run(2));
+        // Written over the folder, a backup leaves the segment of the later run, which is then no loss.
+        site.sh(&format!("rm data/0000000003-* && {way}"));
+        assert_eq!([site.found(), site.found()], [(None, false); 2], "{back_up}, {way}");
+        drop(site.run(3));
+        assert_eq!(site.found(), (Some(3), false), "{back_up}, {way}");
+    }
+}
+
+#[test]
+fn a_folder_keeps_its_votes_after_a_start_on_another_that_never_voted() {
+    let site = Site::with_a_note();
+    drop(site.run(1));
+    site.sh("mv data own");
+    assert_eq!(site.found(), (None, false));
+    site.sh("rm -r data && mv own data");
+    assert_eq!(site.found(), (Some(1), false));
+}
+
+#[test]
+fn a_note_that_is_old_missing_or_out_of_reach_costs_no_votes() {
+    for harm in ["cp old key.runs", "rm key.runs", "rm key.runs && mkdir key.runs"] {
+        let site = Site::with_a_note();
+        drop(site.run(1));
+        site.sh("cp key.runs old");
+        drop(site.run(2));
+        site.sh(harm);
+        assert_eq!(site.found(), (Some(2), false), "{harm}");
+        drop(site.run(3));
+        assert_eq!(site.found(), (Some(3), false), "{harm}");
+    }
+}
+
+#[test]
+fn a_power_cut_while_a_run_is_counted_costs_no_votes() {
+    for changes in 0..30 {
+        let site = Site::with_a_note();
+        drop(site.run(1));
+        let (rig, _) = Rig::open(&site.data, &site.options);
+        rig.disk.cut_power_after(changes);
+        rig.writer.append(Record::Votes(Votes { wished: Slot(1), ..Votes::default() }));
+        rig.writer.sync(1);
+        rig.notice();
+        rig.disk.cut_power(changes).unwrap();
+        drop(rig);
+        assert_eq!(site.found(), (Some(1), false), "{changes}");
     }
 }
 
