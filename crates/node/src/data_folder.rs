@@ -1,7 +1,7 @@
 //! Keeps a node to a data folder that is its own, and that stays where a restart would look for it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     os::unix::fs::MetadataExt,
@@ -13,7 +13,9 @@ use std::{
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use tidewater_client::{keys, read_genesis};
 use tidewater_ledger::Replica;
-use tidewater_rules::{FragmentId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind};
+use tidewater_rules::{
+    FragmentId, GatewayId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind,
+};
 use tidewater_store::{Disk, Log, Options, OsDisk, Owner, Store, Writer};
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -94,7 +96,7 @@ pub fn open_journal(
     let opened = match open() {
         Err(tidewater_store::Error::NoOwner) => {
             let schedule = tidewater_settle::cached_schedule(genesis, &*disk, dir);
-            let is_own = |recovered: &Recovered| receipts_fit(recovered, key, &schedule);
+            let is_own = |recovered: &Recovered, slots: &BTreeSet<Slot>| receipts_fit(recovered, slots, key, &schedule);
             Store::adopt(dir, &owner, &options, disk.clone(), is_own).and_then(|()| open())
         }
         opened => opened,
@@ -102,9 +104,9 @@ pub fn open_journal(
     opened.with_context(|| format!("cannot open {}", dir.display()))
 }
 
-/// Whether the receipts that a journal records can be those of `key`: it was a witness of their slots, and they reach
+/// Whether the receipts that a journal records can be those of `key`: it was a witness of their `slots`, and they reach
 /// every fragment whose certificate has its signature.
-fn receipts_fit(recovered: &Recovered, key: PublicKey, schedule: &Schedule) -> bool {
+fn receipts_fit(recovered: &Recovered, slots: &BTreeSet<Slot>, key: PublicKey, schedule: &Schedule) -> bool {
     let me = schedule.id_of(&key);
     let mut last_receipts: BTreeMap<Slot, Position> = BTreeMap::new();
     let mut signed: Vec<Position> = Vec::new();
@@ -117,11 +119,12 @@ fn receipts_fit(recovered: &Recovered, key: PublicKey, schedule: &Schedule) -> b
             _ => {}
         }
     }
-    let was_witness =
-        |slot: &Slot| schedule.duty(*slot).map_or(true, |duty| me.is_some_and(|me| duty.witnesses.contains(&me)));
+    // A key that has registered again had another id in its earlier slots.
+    let is_key = |id: GatewayId| schedule.key(id).is_ok_and(|listed| listed == key);
+    let was_witness = |slot: &Slot| schedule.duty(*slot).map_or(true, |duty| duty.witnesses.into_iter().any(is_key));
     let remembered_from = recovered.votes.as_ref().map_or(Slot::MAX, |votes| votes.covers_from);
     let is_recorded = |at: &Position| at.slot < remembered_from || last_receipts.get(&at.slot) >= Some(at);
-    last_receipts.keys().all(was_witness) && signed.iter().all(is_recorded)
+    last_receipts.keys().chain(slots).all(was_witness) && signed.iter().all(is_recorded)
 }
 
 /// Returns once the folder that is at `dir` now is no longer there. Its lock has then gone with it.

@@ -26,13 +26,14 @@ mod view;
 mod vouch;
 
 use std::{
+    collections::BTreeSet,
     io,
     path::Path,
     sync::Arc,
     thread::{self, JoinHandle},
 };
 
-use tidewater_rules::{Certificate, Record, Recovered, Votes};
+use tidewater_rules::{Certificate, Record, Recovered, Slot, Votes};
 
 pub use crate::{
     claim::claim_folder,
@@ -61,13 +62,13 @@ impl Store {
         sync_new_segment(journal)
     }
 
-    /// Gives a journal that names no owner to this one, if `is_own` agrees with what is in it.
+    /// Gives a journal that names no owner to this one, if `is_own` agrees with its state and with the slots that it has receipts in.
     pub fn adopt(
         dir: &Path,
         owner: &Owner,
         options: &Options,
         disk: Arc<dyn Disk>,
-        is_own: impl FnOnce(&Recovered) -> bool,
+        is_own: impl FnOnce(&Recovered, &BTreeSet<Slot>) -> bool,
     ) -> Result<(), Error> {
         let (folder, _lock) = lock(dir, disk)?;
         let recovery = Recovery { folder: &folder, owner, options, first_votes: None };
@@ -75,7 +76,7 @@ impl Store {
             return Ok(());
         }
         let (journal, recovered) = recovery.run()?;
-        if is_own(&recovered) { sync_new_segment(journal) } else { Err(Error::Foreign) }
+        if is_own(&recovered, &recovery.witnessed_slots()?) { sync_new_segment(journal) } else { Err(Error::Foreign) }
     }
 
     /// Takes the operator's word that a copy in `dir` has all that the node ever wrote. Says whether that changed anything.

@@ -64,6 +64,11 @@ impl Log {
         self.journal.is_outrun(&self.journal.state.lock())
     }
 
+    /// Whether a write or sync has failed or hangs.
+    pub fn is_stalled(&self) -> bool {
+        self.journal.state.lock().health.is_stalled()
+    }
+
     /// Returns once [`Log::is_outrun`] is false.
     pub fn wait_for_disk(&self) {
         self.journal.wait_for_disk();

@@ -3,9 +3,12 @@
 //! Any prefix of the journal is a state that the node was once in. So recovery has one answer to damage that it
 //! cannot do without: cut the journal there, and try again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use tidewater_rules::{Certificate, Recovered, Votes};
+use tidewater_rules::{Certificate, Record, Recovered, Slot, Votes};
 
 use crate::{
     BLOCK_BYTES, Error, Mode, Options, Owner,
@@ -36,6 +39,9 @@ impl<E: Into<Error>> From<E> for Setback {
 
 const EVERYTHING: Setback = Setback::Lost(Address { segment: 0, offset: 0 });
 
+/// How much of a journal that names no owner is searched for receipts. A gateway's start reads as much at peak load.
+const SEARCHED_BYTES: u64 = 1 << 30;
+
 pub struct Recovery<'a> {
     pub folder: &'a Folder,
     pub owner: &'a Owner,
@@ -48,6 +54,26 @@ impl Recovery<'_> {
     /// Whether there is a journal that names no owner. It fails on another owner's or version's, and changes nothing.
     pub fn is_ownerless(&self) -> Result<bool, Error> {
         Ok(self.newest_start(&self.folder.segments()?)?.is_some_and(|start| start.version == OWNERLESS_VERSION))
+    }
+
+    /// The slots in which the newest segments record a receipt.
+    pub fn witnessed_slots(&self) -> Result<BTreeSet<Slot>, Error> {
+        let (mut slots, mut searched) = (BTreeSet::new(), 0);
+        for name in self.folder.segments()?.into_values().rev() {
+            let (mut reader, mut offset) = (Reader::default(), 0);
+            reader.cached = true;
+            while let Some(frame) = readable(reader.frame(self.folder, name, offset))? {
+                if let Some(Item::Record(Record::Witnessed(id))) = frame.item() {
+                    slots.insert(id.position.slot);
+                }
+                offset = frame.end;
+            }
+            searched += u64::from(offset);
+            if searched >= SEARCHED_BYTES {
+                break;
+            }
+        }
+        Ok(slots)
     }
 
     /// The journal that it returns has a new segment begun, in memory only.

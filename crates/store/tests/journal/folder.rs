@@ -39,7 +39,7 @@ fn a_locked_or_foreign_folder_is_refused_untouched() {
     for stranger in [other_chain, other_key] {
         assert!(matches!(open(stranger), Err(Error::Foreign)));
         assert!(matches!(
-            Store::adopt(dir.path(), &stranger, &small(), Arc::new(OsDisk), |_| true),
+            Store::adopt(dir.path(), &stranger, &small(), Arc::new(OsDisk), |_, _| true),
             Err(Error::Foreign)
         ));
     }

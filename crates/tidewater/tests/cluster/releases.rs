@@ -240,9 +240,8 @@ async fn an_ownerless_journal_with_other_receipts_is_refused() {
     }
 }
 
-/// Expected to fail. These two gave the same receipts in their last slots, and nothing else in such a journal tells whose it is.
+/// These two gave the same receipts in their last slots, so only earlier ones tell whose journal it is.
 #[tokio::test]
-#[should_panic(expected = "it has adopted another's journal")]
 async fn an_ownerless_journal_with_the_same_receipts_is_refused() {
     let (folder, _ports) = unpack("genesis-2").await;
     let dir = folder.path();
