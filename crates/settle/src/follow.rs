@@ -101,7 +101,7 @@ impl Tasks<'_> {
         self.learn_proofs(&head, &mut progress.proved).await?;
         slashings?;
         progress.height = block.height;
-        if peers_are_heard { self.rejoin().await } else { Ok(()) }
+        if peers_are_heard && !self.log.is_stalled() { self.rejoin().await } else { Ok(()) }
     }
 
     /// Whether the final log is about level with a block that has just come, and beyond all that the ledger has told of
@@ -212,8 +212,8 @@ impl Tasks<'_> {
         Ok(())
     }
 
-    /// A gateway that was dropped as absent asks to be scheduled again. One that hears no peers must not, since it would
-    /// just raise the quorum.
+    /// A gateway that was dropped as absent asks to be scheduled again. One that hears no peers, or whose disk takes
+    /// no vote, must not, since it would just raise the quorum.
     async fn rejoin(&self) -> Result<(), Error> {
         let (client, key) = (&self.shared.client, &self.shared.config.key);
         let schedule = self.shared.schedule();

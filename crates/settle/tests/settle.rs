@@ -66,11 +66,15 @@ fn node(cluster: &Cluster, n: u32, settings: Settings) -> Node {
 
 /// It goes on from what an earlier one has left in its folder.
 fn node_with(cluster: &Cluster, n: u32, settler: impl FnOnce(&Path) -> Settler) -> Node {
+    node_on(cluster, n, Arc::new(OsDisk), settler)
+}
+
+fn node_on(cluster: &Cluster, n: u32, disk: Arc<dyn Disk>, settler: impl FnOnce(&Path) -> Settler) -> Node {
     let (dir, owner) = (folder(cluster, n), Owner { chain: cluster.genesis.chain(), key: key(n).public() });
     if !dir.exists() {
         Store::init(&dir, &owner, Arc::new(OsDisk)).unwrap();
     }
-    let (writer, log, _) = Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
+    let (writer, log, _) = Store::open(&dir, &owner, Options::default(), disk).unwrap();
     let (settler, (sender, mut updates)) = (settler(&dir), mpsc::channel(1));
     let (writer, seen, mut tasks) = (Arc::new(writer), Arc::<Mutex<Seen>>::default(), JoinSet::new());
     let (mut schedule, store, notes) = (settler.schedule(), writer.clone(), seen.clone());

@@ -231,24 +231,45 @@ impl Gate for Barrier {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_absent_gateway_rejoins_though_every_block_has_the_newest_checkpoint() {
-    let (mut cluster, barrier) = (with_an_absent_ninth().await, Arc::new(Barrier::default()));
-    let client = Client::new(cluster.genesis.clone()).with_gate(key(GATEWAYS).public(), Some(barrier.clone()));
-    let absent =
-        node_with(&cluster, GATEWAYS, |dir| settler_on(client, GATEWAYS, dir, Settings::default(), Arc::new(OsDisk)));
+/// Between two of the blocks that the absent gateway sees, peers bring it a checkpoint, and another gateway posts that.
+async fn peers_are_faster(cluster: &mut Cluster, absent: &Node, barrier: &Barrier, is_stalled: bool) {
     until(|| absent.log.settled_position() == cluster.chain.tip.position()).await;
-    let height = absent.settler.status().height;
-    until(|| absent.settler.status().height > height + 1).await;
-
-    // Between two of the blocks that it sees, peers bring it a checkpoint, and another gateway posts that.
-    let between_blocks = barrier.0.lock().await;
+    two_blocks(absent).await;
+    let _between_blocks = barrier.0.lock().await;
     let batch = cluster.chain.extend(cluster.chain.tip.slot, [Default::default()]);
-    post_without_the_ninth(&mut cluster, &batch).await;
+    post_without_the_ninth(cluster, &batch).await;
     cluster.settled().await;
     append(&absent.writer, &batch);
     until(|| absent.log.checkpoint().position() == cluster.chain.tip.position()).await;
-    drop(between_blocks);
+    until(|| absent.log.is_stalled() == is_stalled).await;
+}
+
+async fn two_blocks(node: &Node) {
+    let height = node.settler.status().height;
+    until(|| node.settler.status().height > height + 1).await;
+}
+
+fn absent_behind(cluster: &Cluster, barrier: &Arc<Barrier>, disk: Arc<dyn Disk>) -> Node {
+    let client = Client::new(cluster.genesis.clone()).with_gate(key(GATEWAYS).public(), Some(barrier.clone()));
+    node_on(cluster, GATEWAYS, disk, |dir| settler_on(client, GATEWAYS, dir, Settings::default(), Arc::new(OsDisk)))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_gateway_does_not_rejoin_while_its_disk_takes_nothing() {
+    let (mut cluster, barrier, disk) = (with_an_absent_ninth().await, Arc::new(Barrier::default()), FaultDisk::new());
+    let absent = absent_behind(&cluster, &barrier, disk.clone());
+    disk.set_full(true);
+    peers_are_faster(&mut cluster, &absent, &barrier, true).await;
+    until(|| absent.log.settled_position() == cluster.chain.tip.position()).await;
+    two_blocks(&absent).await;
+    assert_eq!(cluster.client.nonce(key(GATEWAYS).public()).await.unwrap(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_gateway_rejoins_though_every_block_has_the_newest_checkpoint() {
+    let (mut cluster, barrier) = (with_an_absent_ninth().await, Arc::new(Barrier::default()));
+    let absent = absent_behind(&cluster, &barrier, Arc::new(OsDisk));
+    peers_are_faster(&mut cluster, &absent, &barrier, false).await;
     within(async {
         while cluster.client.nonce(key(GATEWAYS).public()).await.unwrap() == 0 {
             pause().await;
