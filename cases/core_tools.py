@@ -33,20 +33,7 @@ def background(work, *args):
 
 
 def sign(chain, expiry, size=32):
-    body = (
-        b"\1"
-        + chain.id[:8]
-        + chain.sender
-        + struct.pack("<QQI", next(chain.nonce), max(expiry, 0), size)
-        + os.urandom(size)
-    )
-    space = b"tidewater/1/transaction" + chain.id
-    k = int.from_bytes(hashlib.sha512(chain.r + chain.sender + bytes([len(space)]) + space + body).digest(), "little")
-    return (
-        body
-        + chain.r
-        + ((7654321 + k * 1234567) % (2**252 + 27742317777372353535851937790883648493)).to_bytes(32, "little")
-    )
+    return chain.sign_payload(os.urandom(size), max(expiry, 0))
 
 
 def funded_chain(gateways=8, settings={}, **more):

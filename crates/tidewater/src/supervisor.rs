@@ -65,31 +65,35 @@ impl Supervisor {
     /// Waits until every node has once said that it is ready. Fails if one ends first.
     pub async fn until_ready(&mut self, patience: Duration) -> Result<()> {
         let started = Instant::now();
-        for node in self.nodes() {
-            while !is_ready(&node).await? {
-                if let Some(ending) = self.reap().first() {
-                    bail!("{ending}");
-                }
-                if started.elapsed() > patience {
-                    bail!("{} is not ready after {patience:?}; see {}", node.name, log_file(&node).display());
-                }
-                tokio::time::sleep(POLL).await;
+        self.poll_until_ready(|supervisor, node| {
+            if let Some(ending) = supervisor.reap().first() {
+                bail!("{ending}");
             }
-        }
-        Ok(())
+            if started.elapsed() > patience {
+                bail!("{} is not ready after {patience:?}; see {}", node.name, log_file(node).display());
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Like [`Supervisor::watch`], until every node has once said that it is ready, which may be never.
     /// Fails once none is left.
     pub async fn watch_until_ready(&mut self) -> Result<()> {
+        self.poll_until_ready(|supervisor, _| {
+            let mut endings = supervisor.reap();
+            let last = endings.pop_if(|_| supervisor.running.is_empty());
+            report(endings);
+            last.map_or(Ok(()), |ending| bail!("{ending}"))
+        })
+        .await
+    }
+
+    /// Calls `meanwhile` each time that it finds a node not ready.
+    async fn poll_until_ready(&mut self, meanwhile: impl Fn(&mut Self, &NodeEntry) -> Result<()>) -> Result<()> {
         for node in self.nodes() {
             while !is_ready(&node).await? {
-                let mut endings = self.reap();
-                let last = endings.pop_if(|_| self.running.is_empty());
-                report(endings);
-                if let Some(ending) = last {
-                    bail!("{ending}");
-                }
+                meanwhile(self, &node)?;
                 tokio::time::sleep(POLL).await;
             }
         }
