@@ -26,6 +26,8 @@ I did not time the whole recovery on separate machines, since I had none.
 
 A start needs only each entry's id and expiry, a tenth of those bytes. An index that held them would serve slower disks. But the same read also finds damaged records in the window before the gateway votes, and that would be lost.
 
+A second model checked this. An index of ids would not make the case pass: most of its 32 MB lie in the last segment, which has no index and must be read to find the votes. Eight gateways need 16 s to read that much once.
+
 ## Case
 
 `cases/gateways-that-share-a-disk-start-late` is expected to fail. It scales the run down to a window of 32 MB and a disk of 16 MB a second, which a preloaded library plays. The gateways are killed, and no power is cut.

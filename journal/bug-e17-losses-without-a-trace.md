@@ -6,13 +6,24 @@
 
 **How it showed.** A power cut sets `synced` back, and the records of the last sync are then damaged. Recovery takes them for a torn write, and the gateway denies a vote.
 
-**Fix, in part.** A torn write leaves whole sectors wrong. A frame that is one bit from whole is therefore damage, and the node treats its votes as unknown. A torn frame passes for such a one about once in 2^32 divided by its bits,
-which only costs those votes. `a_flipped_bit_in_the_last_sync_is_not_taken_for_a_torn_write` was seen to fail without it.
+**Cause.** With one sync for each vote, a torn sync for which nothing was signed leaves the same bytes as a whole one that was damaged. To distrust every torn tail would make a power cut of all nodes need a sign-off.
 
-**Open.** A lost or garbled sector in that place still goes unnoticed: `a_lost_sector_of_the_last_sync_is_not_taken_for_a_torn_write` is expected to fail. The gateway then counts as one of a slot's two liars, unless a peer has a certificate with that vote.
+**Fix.** A sync is reported only once another has followed it. Every frame says how far the journal was synced when it was written, so the second sync shows that the first was complete, and recovery already looked for that.
+Under load the second sync carries the next records. Otherwise it is one block of padding. If it is torn, nothing was signed on the first. No format changes.
 
-With one sync for each receipt no fix is possible. The same bytes are left by a sync that the cut tore, for which nothing was signed. To distrust every torn tail would make a power cut of all nodes need a sign-off.
-A second sync, of `synced`, would close it. That was [built and counted](garbled-blocks.md#options) earlier, and was not tried again. It doubles the syncs that every user waits for, and makes `synced` the block that a power cut most often garbles, so it also needs two copies of that.
+| Option | Verdict |
+| --- | --- |
+| Taking a frame that is one bit from whole for damage | The first fix. It missed lost sectors, and is removed. |
+| Syncing `synced` too | The same two syncs, but that block is written in place, so a power cut would often garble it and cost all votes. |
+| A parity block in each sync | Not built. It keeps one sync, but mends only one lost block, and needs a repair step in recovery. |
+
+**Cost.** Every receipt and vote waits for one more sync, so a disk may be only half as slow for the same latency. A sync that nothing follows takes 4 KiB more. A stop takes one more sync.
+With `journal_bench` and one node, once each on a busy machine, the median wait rose from 0.9 to 1.6 ms at an idle leader's pace, and from 1.0 to 1.7 ms at 128 entries each 3.2 ms.
+The syncs doubled in both. The space doubled in the first, and grew by a sixth in the second. The virtual-time model of the disk still charges one sync, with the time of its last calibration.
+
+**Left.** Damage that takes the second sync as well as part of the first, in the same power cut, leaves what an earlier moment of the disk would. That is [a snapshot](bug-e8-backups-count-as-liars.md).
+
+**Tests.** `a_lost_sector_of_the_last_sync_is_not_taken_for_a_torn_write` was expected to fail before, and is otherwise unchanged. `no_lost_block_hides_a_sync_that_was_reported` cuts the power as soon as a sync is reported. Both were seen to fail with the second sync switched off.
 
 ## Damage that costs all votes
 

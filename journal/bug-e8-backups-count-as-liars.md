@@ -28,9 +28,10 @@ A crashed gateway's files, rescued to another disk, look like a backup. `tidewat
 
 **No fix is possible** for a fresh snapshot of a whole disk whose receipts nobody in reach has seen. Take two runs. In one, the leader and its witnesses are cut off and restart at time t. In the other they go on to save a fragment,
 answer its user, and are then put back on snapshots from t. Every disk and every message after that is the same in both. The first chain must go on, so the second does too. Only a write to more nodes before the answer could tell them apart, and those can be put back as well.
+A second model checked this argument, and found no hole for snapshots from the present run. One from an earlier run is [noticed](bug-new-cold-backups-between-blocks.md) if the key is on another disk.
 For the same reason nothing helps against three witnesses that lie on purpose: the seals that a takeover needs share only three with a fragment's receipts.
 
-**Also left.** A backup that release 0.2.0 or earlier wrote names no identity. A cold backup passes if the gateway ran again only in a slot of which no peer in reach knows a saved fragment, and no three remember its wish.
+**Also left**, if the count of runs beside the key is put back too. A backup that release 0.2.0 or earlier wrote names no identity. A cold backup passes if the gateway ran again only in a slot of which no peer in reach knows a saved fragment, and no three remember its wish.
 On a file system without `fallocate`, a copy written over the same files passes the first sign.
 
 **Cost.** `synced` grows from 12 to 43 bytes and reserves 128 KiB. Earlier programs take that for damage and give up their votes. A stop takes one more sync. After a move of most gateways, the chain waits for the ledger.
