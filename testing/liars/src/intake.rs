@@ -37,6 +37,16 @@ impl Intake {
             self.censored.push(input);
             return None;
         }
+        if stage.is_on(Lie::Overtake)
+            && let Input::Message(checked) = &input
+            && let Message::Forward { slot, entries, copied: true, .. } = checked.message()
+            && let Some(last) = entries.transactions().last().filter(|_| !stage.leads(*slot))
+        {
+            stage.report(Lie::Overtake, *slot, Vec::new());
+            // Its node takes up an appeal without a user to answer.
+            let appeal = Message::Appeal { slot: *slot, entries: [&last].into_iter().collect() };
+            return check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), appeal)]).pop()?.ok().map(Input::Message);
+        }
         if stage.is_on(Lie::Censor) {
             input = self.censor(stage, input)?;
         }

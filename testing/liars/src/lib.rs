@@ -62,6 +62,8 @@ pub enum Lie {
     FalseAppeals,
     /// As leader, leaves out all that one gateway forwards, and orders what that appeals.
     CensorOneGateway,
+    /// As witness, forwards the last transaction of each copy as if its own user had sent it.
+    Overtake,
 }
 
 /// Something that the honest node did not sign.

@@ -35,8 +35,6 @@ pub struct Justice {
     pub liars: Vec<(usize, Action, u64)>,
     /// When each lie was on.
     pub lies: Vec<(Action, Range<u64>)>,
-    /// The transactions that a gateway has forwarded while it was damaging what it forwards.
-    pub forwarded_wildly: HashSet<Hash>,
     sighted: HashSet<Signature>,
     sightings: BTreeMap<Slot, Vec<Sighting>>,
     /// The first two conflicting headers of each equivocator.
@@ -96,6 +94,7 @@ impl World<'_> {
             (Lie::Lie, _) => "false vote",
             (Lie::Censor, _) => "censor",
             (Lie::CensorOneGateway, _) => "censor at one gateway",
+            (Lie::Overtake, _) => "copy passed off as its own",
             (Lie::Junk, _) => "junk",
             (Lie::FloodProposals, _) => "flood of proposals",
             (Lie::FloodHeaders, _) => "flood of headers",

@@ -193,7 +193,6 @@ impl World<'_> {
         let repeated: HashSet<Hash> = ids.filter(|id| !sent.insert(*id)).collect();
         let end = settled.last().map_or(0, |last| last.header().end_index());
         let fragment_at = |index: u64| settled[settled.partition_point(|f| f.header().end_index() <= index)].header();
-        let mut overtaken_through_liars = 0;
         let mut highest_index: HashMap<(usize, u32), u64> = HashMap::default();
         for (ticket, Submission { transaction, connection, answer, at, .. }) in oracle.submissions.iter().enumerate() {
             let (place, is_repeated) = (places.get(&transaction.id()).copied(), repeated.contains(&transaction.id()));
@@ -210,10 +209,7 @@ impl World<'_> {
             }
             if let Some(index) = place.filter(|_| !is_repeated) {
                 let highest = highest_index.entry(*connection).or_default();
-                let overtook = index < *highest && !self.was_misordered_by_a_liar(fragment_at(index), connection.0);
-                if overtook && self.justice.forwarded_wildly.contains(&transaction.id()) {
-                    overtaken_through_liars += 1;
-                } else if overtook {
+                if index < *highest && !self.was_misordered_by_a_liar(fragment_at(index), connection.0) {
                     let (gateway, at_ms) = (connection.0, at / 1_000);
                     let [own, other] = [index, *highest].map(|index| fragment_at(index).position());
                     found.push(format!(
@@ -224,7 +220,6 @@ impl World<'_> {
             }
         }
         self.oracle.outcome.violations.extend(found);
-        self.oracle.add("overtaking through another gateway's lie", overtaken_through_liars);
         self.oracle.add("transactions settled", end);
     }
 }

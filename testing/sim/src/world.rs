@@ -395,9 +395,6 @@ impl<'a> World<'a> {
                     *most_reported =
                         seal.reports.iter().flat_map(|report| report.headers()).count().max(*most_reported);
                 }
-                if let (Message::Forward { entries, .. }, true) = (&message, host.has(Action::Lie(Lie::Wild))) {
-                    self.justice.forwarded_wildly.extend(entries.transactions().map(|transaction| transaction.id()));
-                }
                 if delivery == Delivery::Parity && matches!(message, Message::Lend { .. }) {
                     self.oracle.count("copy mirrored");
                 }

@@ -73,6 +73,10 @@ impl Item {
     fn is_adopted(&self) -> bool {
         matches!(self.client, Client::Gateway(_))
     }
+
+    fn needs_leader(&self, running: Slot) -> bool {
+        matches!(self.state, State::Waiting { .. }) && self.transaction.fields().expiry() >= running
+    }
 }
 
 fn has_lost(id: &FragmentId, chain: &Chain, seen: &Seen) -> bool {
@@ -176,11 +180,8 @@ impl Outbox {
 
     /// Moves `first_waiting` up to a transaction that a leader can order.
     fn skip_what_no_leader_needs(&mut self) {
-        let needs_leader = |item: &Item| {
-            matches!(item.state, State::Waiting { .. }) && item.transaction.fields().expiry() >= self.running
-        };
         let rest = self.queue.range((self.first_waiting - self.front) as usize..);
-        self.first_waiting += rest.take_while(|item| !needs_leader(item)).count() as u64;
+        self.first_waiting += rest.take_while(|item| !item.needs_leader(self.running)).count() as u64;
     }
 
     pub fn follow_slot(&mut self, running: Slot) {

@@ -4,11 +4,11 @@
 //! sees some ignored appeals: it hands them to the others, who forward them too. Each gives up on the leader only if it is passed
 //! over in its own stream. So an appeal asks for no trust, and against a sound leader it only gets transactions ordered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_rules::{Entries, GatewayId, Position, Slot, Transaction};
 
-use super::{Outbox, State, Stream};
+use super::{Item, Outbox, Stream};
 use crate::{Client, Delivery, Message, Moment, Span, chain::Chain, context::Context, message::APPEAL_BYTES};
 
 /// Answers can overtake each other by two trips and this.
@@ -91,10 +91,13 @@ impl Outbox {
         self.appeals.censored == Some(slot)
     }
 
-    /// An appeal's worth of its own clients' transactions that wait below offset `end`, in order.
+    /// An appeal's worth of its own clients' transactions that wait below offset `end`. Each client has only its oldest
+    /// there, since a liar that is handed two can forward the second alone.
     fn oldest_own(&self, end: u64) -> Entries {
         let items = self.queue.range((self.first_waiting - self.front) as usize..(end - self.front) as usize);
-        let own = items.filter(|item| matches!(item.state, State::Waiting { .. }) && !item.is_adopted());
+        let mut clients = BTreeSet::new();
+        let is_next = |item: &&Item| item.needs_leader(self.running) && !item.is_adopted() && clients.insert(item.client);
+        let own = items.filter(is_next);
         let mut bytes = 0;
         let fits = |transaction: &&Transaction| {
             let is_first = bytes == 0;

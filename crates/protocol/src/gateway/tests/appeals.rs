@@ -2,12 +2,18 @@
 
 use super::*;
 
-/// A gateway that has forwarded three transactions to the leader of slot 1.
+/// A gateway that has forwarded three clients' transactions to the leader of slot 1.
 fn forwarding() -> (Rig, Vec<Transaction>) {
+    forwarding_for([0, 1, 2])
+}
+
+fn forwarding_for(clients: [u64; 3]) -> (Rig, Vec<Transaction>) {
     let mut rig = Rig::voting();
     save(&mut rig, &[]);
     let all = rig.transactions(3, 0);
-    all.iter().for_each(|transaction| rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction.clone()));
+    for (transaction, client) in all.iter().zip(clients) {
+        rig.gateway.outbox.push(&rig.base.ctx, Client::Trusted(client), None, transaction.clone());
+    }
     rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
     rig.base.ctx.outputs.clear();
     (rig, all)
@@ -115,4 +121,19 @@ fn only_what_the_running_leader_must_order_is_adopted_and_only_for_that_leader()
     assert_eq!(rig.gateway.outbox.clients.waiting(), 1, "a second appeal is heeded at once");
     rig.gateway.outbox.follow_slot(Slot(2));
     assert_eq!(rig.gateway.outbox.clients.waiting(), 0);
+}
+
+#[test]
+fn an_appeal_shows_no_transaction_before_the_earlier_ones_of_its_client_are_saved() {
+    let (mut rig, all) = forwarding_for([0, 0, 1]);
+    let appealed = |rig: &mut Rig| {
+        let Base { ctx, chain, .. } = &mut rig.base;
+        ctx.now += 1_000 * MS;
+        rig.gateway.outbox.watch_leader(ctx, chain, &[rig.leader], Span::MAX);
+        let ids = |sent| if let Message::Appeal { entries, .. } = sent { entries.ids().to_vec() } else { Vec::new() };
+        Vec::from_iter(rig.sent().flat_map(ids))
+    };
+    assert_eq!(appealed(&mut rig), [all[0].id(), all[2].id()]);
+    save(&mut rig, &all[..1]);
+    assert_eq!(appealed(&mut rig), [all[1].id(), all[2].id()]);
 }
