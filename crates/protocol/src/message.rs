@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_FRAGMENT_BYTES,
+    ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Header, Invalid, MAX_FRAGMENT_BYTES,
     MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedEpoch, SignedHeader, SignedSeal,
     Slot, Verify, Vote, VoteKind,
 };
@@ -230,6 +230,16 @@ pub enum Message {
     Holding {
         tip: FragmentId,
     },
+    /// Gateway to leader: a transaction seems to be passed over, so how far is this stream taken?
+    Query {
+        slot: Slot,
+        stream: u64,
+    },
+    /// The answer: up to this offset, by the fragment with this header.
+    Taken {
+        header: Header,
+        taken: u64,
+    },
 }
 
 impl Message {
@@ -237,6 +247,8 @@ impl Message {
     pub(crate) fn round(&self) -> Option<Slot> {
         match self {
             Message::Forward { slot, .. } | Message::Gap { slot, .. } => Some(*slot),
+            Message::Query { slot, .. } => Some(*slot),
+            Message::Taken { header, .. } => Some(header.slot),
             Message::Armed { slot } | Message::Working { slot } | Message::Behind { slot } => Some(*slot),
             Message::Appeal { slot, .. }
             | Message::Deal { slot, .. }
@@ -351,6 +363,8 @@ impl Verify for Message {
             Message::Offence(offence) => offence.collect(schedule, batch),
             Message::Epoch(epoch) => epoch.collect(schedule, batch),
             Message::Gap { .. }
+            | Message::Query { .. }
+            | Message::Taken { .. }
             | Message::Presence(_)
             | Message::Armed { .. }
             | Message::Working { .. }

@@ -344,7 +344,7 @@ impl Gateway {
             self.stirred = false;
             let ctx = &base.ctx;
             let health = Health {
-                starved_for: self.outbox.starved_for(ctx),
+                starved_for: self.outbox.neglected_for(ctx),
                 passed_over,
                 unfit,
                 declines: self.strain.reason(),

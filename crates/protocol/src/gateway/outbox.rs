@@ -123,8 +123,8 @@ pub(super) struct Outbox {
     /// The offsets of the first item, and of the first one that is waiting and can still be ordered.
     front: u64,
     first_waiting: u64,
-    /// The highest offset of an item that has been saved.
-    newest_saved: u64,
+    /// The end of the newest item that has been saved.
+    saved_end: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
     /// The fragment and index of each item that a collector or a repeat has shown to be saved, until the final log has passed it.
@@ -157,7 +157,7 @@ impl Outbox {
             running: Slot(0),
             front: 0,
             first_waiting: 0,
-            newest_saved: 0,
+            saved_end: 0,
             waiting: HashMap::default(),
             placed: HashMap::default(),
             further_repeats: 0,
@@ -367,7 +367,7 @@ impl Outbox {
                 self.progress_at = ctx.now;
                 self.rely_on(fragment);
             }
-            self.newest_saved = self.newest_saved.max(offset);
+            self.saved_end = self.saved_end.max(offset + 1);
             let state = if self.item(offset).is_adopted() { State::Done } else { State::Saved(fragment) };
             let tickets = self.resolve(id, state);
             answered.add(place, &self.item(offset).transaction, tickets);
@@ -376,11 +376,15 @@ impl Outbox {
     }
 
     /// The quick way to an answer: a fragment of which only this gateway's part is known, with or without receipts.
-    pub fn placed(&mut self, ctx: &mut Context, message: &Message) {
+    pub fn placed(&mut self, ctx: &mut Context, message: &Message, from_leader: bool) {
         let Message::Placed { header, first, ids, path, taken, .. } = message else { return };
-        self.taken(ctx, header, *taken);
         let tree = Tree::from_run(header.count as usize, *first as usize, ids, path);
         let Some(tree) = tree.filter(|tree| tree.root() == header.entries_root).map(Arc::new) else { return };
+        if from_leader {
+            self.taken(ctx, header, *taken);
+        } else {
+            self.said_to_be_taken(ctx, header.slot, *taken, ids);
+        }
         if let backing @ Backing::Certificate { .. } = message.placed_backing() {
             let (fragment, indexes) = (header.id(), header.first_index + u64::from(*first)..);
             let own = ids.iter().zip(indexes).filter(|(id, _)| self.waiting.contains_key(id));

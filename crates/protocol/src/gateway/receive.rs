@@ -107,12 +107,19 @@ impl Gateway {
                 round.gathering.passed(ctx, &round.duty, from, shard)
             }
             Message::Gap { from: start, to, .. } if from_leader => self.outbox.fill_gap(ctx, slot, start, to),
+            Message::Query { stream, .. } => {
+                if let Some(leader) = &round.leader {
+                    let answer = Message::Taken { header: leader.tip, taken: round.intake.taken(from, stream) };
+                    ctx.send([from], Delivery::Fleeting, answer);
+                }
+            }
+            Message::Taken { header, taken } if from_leader => self.outbox.taken(ctx, &header, taken),
             Message::Behind { .. } if ctx.leads(slot) => round.grant.hear_behind(ctx, &round.duty, from),
             Message::Appeal { entries, .. } if slot == chain.running() => {
                 return self.hear_appeal(base, from, &entries);
             }
             Message::Placed { .. } if round.duty.involves(from) => {
-                self.outbox.placed(ctx, &message);
+                self.outbox.placed(ctx, &message, from_leader);
                 if let Some(receipts) = message.placed_certificate() {
                     chain.certify(ctx, receipts);
                 }

@@ -32,13 +32,17 @@ struct Suspicion {
     /// The length of the log there. A tail that a takeover adopted is in the log, but answers nobody until a checkpoint.
     due_length: u64,
     /// A sound leader has ordered it by this position and length. The later one may be a repeat, which another gateway got
-    /// saved sooner, so no time proves anything until the log is saved that far.
+    /// saved sooner, so no time proves anything until the log is saved that far. Only the leader's own word counts.
     taken_in: Option<(Position, u64)>,
+    /// When the leader was last asked for that, or the suspicion began.
+    asked_at: Moment,
 }
 
 #[derive(Default)]
 pub(super) struct Appeals {
     suspicion: Option<Suspicion>,
+    /// How long its transaction has been overdue.
+    overdue_for: Span,
     /// The last slot whose leader has passed one over. To give way on an appeal does not clear it.
     censored: Option<Slot>,
     /// When this gateway may next appeal, and when it next heeds each of the others.
@@ -57,7 +61,7 @@ impl Outbox {
         growing_for: Span,
     ) -> bool {
         let (slot, offset) = (self.running, self.first_waiting);
-        let passed_below = self.streams.get(&slot).map_or(0, Stream::taken).min(self.newest_saved);
+        let passed_below = self.streams.get(&slot).map_or(0, Stream::taken).min(self.saved_end.saturating_sub(1));
         let is_passed = offset < passed_below;
         let known = self.appeals.suspicion.filter(|known| known.offset == offset && known.due_by.slot == slot);
         let new = Suspicion {
@@ -65,9 +69,11 @@ impl Outbox {
             since: ctx.now,
             due_by: chain.best.position(),
             due_length: chain.best.header.end_index(),
-            taken_in: self.streams.get(&slot).and_then(Stream::taken_in),
+            taken_in: None,
+            asked_at: ctx.now,
         };
         self.appeals.suspicion = is_passed.then(|| known.unwrap_or(new));
+        self.question_leader(ctx);
 
         let patience = 2 * self.credit.trip() + MARGIN;
         let has_log_to = |(position, length)| chain.held.position() >= position && chain.saved_len() >= length;
@@ -76,6 +82,7 @@ impl Outbox {
                 && has_log_to((suspicion.due_by, suspicion.due_length))
         };
         let overdue = self.appeals.suspicion.filter(is_overdue);
+        self.appeals.overdue_for = overdue.map_or(Span::ZERO, |overdue| ctx.since(overdue.since).min(growing_for));
         let is_shut_out = self.starved_for(ctx).min(growing_for) > patience + SHUT_OUT;
         // Without the slot's opening, it cannot tell whether an earlier transaction has lost and must go first.
         if (overdue.is_some() || is_shut_out) && chain.held.header.slot == slot && ctx.now >= self.appeals.next_at {
@@ -89,6 +96,24 @@ impl Outbox {
             self.appeals.censored = Some(slot);
         }
         self.appeals.censored == Some(slot)
+    }
+
+    /// Gets the leader's own word on a suspicion, which a witness may have raised.
+    fn question_leader(&mut self, ctx: &mut Context) {
+        let Some(suspicion) = self.appeals.suspicion.as_mut().filter(|suspicion| suspicion.taken_in.is_none()) else {
+            return;
+        };
+        let slot = self.running;
+        suspicion.taken_in = self.streams.get(&slot).and_then(|stream| stream.taken_in(suspicion.offset));
+        if suspicion.taken_in.is_none() && ctx.since(suspicion.asked_at) > self.credit.trip() + MARGIN {
+            suspicion.asked_at = ctx.now;
+            ctx.send(ctx.leader(slot), Delivery::Fleeting, Message::Query { slot, stream: self.stream_id });
+        }
+    }
+
+    /// How long nothing has been saved, or the oldest has been overtaken. So a censor gains little by admitting nothing.
+    pub fn neglected_for(&self, ctx: &Context) -> Span {
+        self.starved_for(ctx).max(self.appeals.overdue_for)
     }
 
     /// An appeal's worth of its own clients' transactions that wait below offset `end`. Each client has only its oldest

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_rules::{Header, Position, Purpose, Slot};
+use tidewater_rules::{Hash, Header, Position, Purpose, Slot};
 
 use super::{Outbox, State};
 use crate::{
@@ -25,8 +25,9 @@ pub(super) struct Stream {
     /// The offset up to which the queue has been sent, and up to which the leader has taken it.
     sent: u64,
     taken: u64,
-    /// The fragment with which the leader took it that far, and the length of the log there. It may be only signed.
-    taken_in: Option<(Position, u64)>,
+    /// How far it is taken by the leader's own word, with which fragment, and the length of the log there. That may be only signed.
+    admitted: u64,
+    admitted_in: (Position, u64),
     /// The end and the size of each piece between the two.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
@@ -43,8 +44,9 @@ impl Stream {
         self.taken
     }
 
-    pub fn taken_in(&self) -> Option<(Position, u64)> {
-        self.taken_in
+    /// The position and length by which a sound leader has ordered the item at `offset`, if it has said so itself.
+    pub fn taken_in(&self, offset: u64) -> Option<(Position, u64)> {
+        (offset < self.admitted).then_some(self.admitted_in)
     }
 }
 
@@ -58,11 +60,25 @@ enum Copying {
 }
 
 impl Outbox {
-    /// With this fragment, its leader has taken the stream up to this offset.
+    /// The leader says that it has taken the stream up to this offset, with this fragment.
     pub fn taken(&mut self, ctx: &Context, header: &Header, taken: u64) {
         let stream = self.streams.get_mut(&header.slot);
+        if let Some(stream) = stream.filter(|stream| taken > stream.admitted && taken <= stream.sent) {
+            (stream.admitted, stream.admitted_in) = (taken, (header.position(), header.end_index()));
+        }
+        self.advance(ctx, header.slot, taken);
+    }
+
+    /// A witness says so, and shows `ids` in a fragment. It is believed only as far as transactions have been ordered, or it
+    /// could keep a lost piece from being sent again.
+    pub(super) fn said_to_be_taken(&mut self, ctx: &Context, slot: Slot, taken: u64, ids: &[Hash]) {
+        let newest = ids.iter().rev().find_map(|id| self.waiting.get(id).copied());
+        self.advance(ctx, slot, taken.min(newest.map_or(0, |offset| offset + 1).max(self.saved_end)));
+    }
+
+    fn advance(&mut self, ctx: &Context, slot: Slot, taken: u64) {
+        let stream = self.streams.get_mut(&slot);
         if let Some(stream) = stream.filter(|stream| taken > stream.taken && taken <= stream.sent) {
-            stream.taken_in = Some((header.position(), header.end_index()));
             (stream.taken, stream.progress_at, stream.probes) = (taken, ctx.now, 0);
         }
     }

@@ -38,8 +38,9 @@ struct Stream {
     /// It left out something that the log lacks, so what follows would overtake that.
     broken: bool,
     wants_signed: bool,
-    /// The offset up to which the stream is whole.
+    /// The offsets up to which the stream is whole, and taken.
     received: u64,
+    taken: u64,
     /// Pieces in order, each with the offsets of its start and its end.
     queue: VecDeque<(Range<u64>, Piece)>,
     /// Pieces beyond a gap, by the offset of their start.
@@ -142,6 +143,11 @@ impl Intake {
         gaps
     }
 
+    /// The offset up to which a stream has been taken.
+    pub fn taken(&self, origin: GatewayId, id: u64) -> u64 {
+        self.streams.get(&origin).filter(|stream| stream.id == id).map_or(0, |stream| stream.taken)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.streams.values().all(|stream| stream.queue.is_empty())
     }
@@ -180,6 +186,7 @@ impl Intake {
             stream.ready_bytes -= piece.entries.bytes().len();
             stream.bytes -= cost(&piece);
             stream.served += cost(&piece);
+            stream.taken = span.end;
             share.pieces.push((span, piece));
             share.wants_signed = stream.wants_signed;
         }

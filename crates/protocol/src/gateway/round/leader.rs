@@ -77,7 +77,7 @@ pub(in crate::gateway) struct Leader {
     duty: Duty,
     pub routes: Routes,
     pub outliner: Outliner,
-    tip: Header,
+    pub tip: Header,
     /// Goes into the first fragment.
     opening: Option<Opening>,
     /// Takeovers have been failing. Each adds its fragments to the tail that the next must fetch, and they crowd out its opening

@@ -99,7 +99,7 @@ fn a_transaction_in_an_adopted_tail_is_not_taken_for_left_out() {
     let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), tail.header(), opening, all[2..].iter().collect(), false);
     let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: rig.leader };
-    rig.gateway.outbox.placed(ctx, &Message::placed(&first, &origin, receipts.signatures.clone(), Vec::new()).unwrap());
+    rig.gateway.outbox.placed(ctx, &Message::placed(&first, &origin, receipts.signatures.clone(), Vec::new()).unwrap(), true);
     let receipts = Arc::new(Certificate { header: *first.header(), ..Certificate::clone(&receipts) });
     [tail, Arc::new(first)].into_iter().for_each(|fragment| chain.insert(ctx, fragment, false));
     chain.certify(ctx, receipts);
@@ -136,4 +136,50 @@ fn an_appeal_shows_no_transaction_before_the_earlier_ones_of_its_client_are_save
     assert_eq!(appealed(&mut rig), [all[0].id(), all[2].id()]);
     save(&mut rig, &all[..1]);
     assert_eq!(appealed(&mut rig), [all[1].id(), all[2].id()]);
+}
+
+/// A witness that says that all is taken, and shows the last transaction, which a user has also sent through another gateway.
+fn misled() -> (Rig, Vec<Transaction>) {
+    let (mut rig, all) = forwarding();
+    let (repeat, receipts) = rig.saved(&rig.base.chain.held.header, &all[2..]);
+    let witness = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[1];
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: witness };
+    rig.hear(witness, Message::placed(&repeat, &origin, receipts.signatures.clone(), Vec::new()).unwrap());
+    save(&mut rig, &all[2..]);
+    (rig, all)
+}
+
+#[test]
+fn a_witness_and_a_user_together_cannot_make_a_slow_leader_look_like_a_censor() {
+    for (taken, is_censor) in [(0, false), (3, true)] {
+        let (mut rig, _) = misled();
+        assert!(!watch(&mut rig, 400).0);
+        rig.hear(rig.leader, Message::Taken { header: rig.base.chain.held.header.header, taken });
+        assert_eq!(watch(&mut rig, 100).0, is_censor);
+    }
+}
+
+#[test]
+fn a_leader_that_admits_nothing_is_asked_and_counts_as_ordering_nothing() {
+    let (mut rig, all) = misled();
+    for _ in 0..10 {
+        let Base { ctx, chain, .. } = &mut rig.base;
+        rig.gateway.outbox.watch_leader(ctx, chain, &[], Span::MAX);
+        ctx.now += 100 * MS;
+    }
+    assert!(rig.sent().any(|sent| matches!(sent, Message::Query { .. })));
+    save(&mut rig, &all[1..2]);
+    assert_eq!(rig.gateway.outbox.neglected_for(&rig.base.ctx), 900 * MS);
+}
+
+#[test]
+fn a_witness_cannot_keep_a_lost_piece_from_being_asked_after() {
+    let (mut rig, _) = forwarding();
+    let witness = rig.base.ctx.duty(Slot(1)).unwrap().witnesses[1];
+    let (other, _) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 9));
+    let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: witness };
+    rig.hear(witness, Message::placed(&other, &origin, Vec::new(), Vec::new()).unwrap());
+    rig.base.ctx.now += 300 * MS;
+    rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
+    assert!(rig.sent().any(|sent| matches!(sent, Message::Forward { from: 3, to: 3, .. })));
 }

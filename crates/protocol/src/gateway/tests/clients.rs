@@ -272,7 +272,7 @@ fn a_gateway_stands_by_an_answer_that_its_log_lacks() {
         receipts: receipts.signatures.clone(),
         later: Vec::new(),
     };
-    rig.gateway.outbox.placed(&mut rig.base.ctx, &placed);
+    rig.gateway.outbox.placed(&mut rig.base.ctx, &placed, false);
     assert!(!rig.gateway.outbox.holds(&all[1].id()) && rig.base.chain.saved_len() == 0);
     let (screened, answer) = answers_when_closed(&mut rig, &all[1]);
     assert!(screened.is_empty() && matches!(answer, Some(Output::Found { index: 1, .. })), "{answer:?}");
