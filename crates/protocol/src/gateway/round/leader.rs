@@ -39,6 +39,8 @@ const BEAT: Span = Span::from_ms(25);
 const SLOW_AFTER: Span = Span::from_ms(10_000);
 const SLOW_BEAT: Span = Span::from_ms(400);
 const STOP_AFTER: Span = Span::from_ms(600_000);
+/// However long it has waited for receipts, it asks again this often.
+const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -321,7 +323,7 @@ impl Leader {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
         // On a narrow line, repeats at a steady pace would keep the first copies from arriving.
         let backoff = if ctx.line.is_narrow() { ctx.since(oldest.signed_at) / 2 } else { Span::ZERO };
-        if ctx.since(oldest.signed_at.max(self.resent_at)) > (2 * self.save_time + BEAT).max(backoff) {
+        if ctx.since(oldest.signed_at.max(self.resent_at)) > (2 * self.save_time + BEAT).max(backoff).min(MAX_RESEND_WAIT) {
             self.resent_at = ctx.now;
             let overdue = self.duty.witnesses.into_iter().filter(|id| !receipts.has_vote(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());

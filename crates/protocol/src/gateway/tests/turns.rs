@@ -270,3 +270,21 @@ fn neither_a_chain_s_first_attempt_nor_a_dead_successor_puts_the_lines_in_doubt(
         assert_eq!(detector.is_struggling(), is_in_doubt, "after {attempts}");
     }
 }
+
+#[test]
+fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it_has_waited() {
+    let mut rig = Rig::voting();
+    let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
+    (base.ctx.me, base.ctx.key, base.ctx.line.is_in_doubt) = (Some(*me), key(*me), true);
+    let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
+    let opening = Opening { votes: Vec::new(), basis: Basis::Closing(parent) };
+    let mut leader = Leader::new(base, Slot(1), duty, parent, opening, 16 * MS);
+    leader.extend(base, seen, &mut Intake::default(), &mut Grant::new(0), 0);
+    let receipts = round::tally::Tally::new(VoteKind::Receipt, duty.rule.receipts);
+    for _ in 0..60 {
+        base.ctx.outputs.clear();
+        base.ctx.now += 5_000 * MS;
+        leader.resend(&mut base.ctx, &receipts);
+        assert!(!base.ctx.outputs.is_empty(), "nothing is repeated at {:?}", base.ctx.now);
+    }
+}
