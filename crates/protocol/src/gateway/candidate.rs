@@ -15,7 +15,6 @@ use super::{
 };
 use crate::{
     Delivery, Event, Message, Moment, Span,
-    chain::Chain,
     context::{Context, Every, MS},
     node::Base,
     repair::GAP_WAIT,
@@ -48,6 +47,8 @@ pub(super) struct Candidate {
     wanted: BTreeMap<Hash, Moment>,
     /// The slot that it could open but for the seals that it still hopes for, and since when.
     patient_since: Option<(Slot, Moment)>,
+    /// The running slot, and when it last grew before this gateway sealed it. Its leader may have kept receipts back, to show later.
+    last_grown: (Slot, Moment),
     /// The gateways whose seals it has done without, for which slot, and why.
     set_aside: BTreeMap<GatewayId, (Slot, &'static str)>,
     pub waiting_for: Option<String>,
@@ -118,6 +119,9 @@ impl Candidate {
         closing: Option<Header>,
     ) -> Option<(Slot, Header, Opening)> {
         let (slot, running) = (self.armed, base.chain.running());
+        if voter.votes.sealed <= running || self.last_grown.0 != running {
+            self.last_grown = (running, base.chain.progress_at);
+        }
         if !self.is_due(running) || !voter.may_sign_in(slot) {
             self.waiting_for = None;
             self.wanted.clear();
@@ -168,7 +172,6 @@ impl Candidate {
     fn awaits_last_seals(
         &mut self,
         ctx: &Context,
-        chain: &Chain,
         floor: &Header,
         seals: &[&Seal],
         outcome: &Outcome,
@@ -189,7 +192,7 @@ impl Candidate {
         } else {
             (RESTARTED_WAIT, rests_on_restarted() && in_reach.iter().any(is_missing))
         };
-        let is_undecided = ctx.since(chain.progress_at) < UNDECIDED_WAIT
+        let is_undecided = ctx.since(self.last_grown.1) < UNDECIDED_WAIT
             && Loser::find(&ctx.schedule, floor, seals, &outcome.parent).is_some_and(|loser| loser.can_win(is_missing));
         self.patient_since.take_if(|(of, _)| *of != slot);
         if hopes_for_more || is_undecided {
@@ -235,7 +238,7 @@ impl Candidate {
                     "it reports a sign-off that leaves out a witness in reach"
                 }
                 Validity::Valid => {
-                    if self.awaits_last_seals(ctx, chain, &floor.header, &plain, &outcome, &in_reach) {
+                    if self.awaits_last_seals(ctx, &floor.header, &plain, &outcome, &in_reach) {
                         self.waiting_for = Some("the last seals of a takeover".into());
                         return None;
                     }

@@ -1,6 +1,6 @@
 //! Which seals a successor opens with, when the last leader has signed two branches.
 
-use tidewater_rules::{Report, Seal, SignedSeal, walk::walk};
+use tidewater_rules::{ArmVote, Report, Seal, SignedSeal, walk::walk};
 
 use super::*;
 
@@ -41,4 +41,52 @@ fn a_branch_that_cannot_have_been_saved_gives_way_to_a_shorter_one_that_can() {
         let can_win = loser.is_some_and(|loser| loser.can_win(|id| *id == witnesses[6]));
         assert_eq!((found, can_win), (parent.id(), may_change), "{hold_short} against {hold_long}");
     }
+}
+
+/// Four witnesses hold one branch, two a longer one, and the seventh never seals. Below the fork are fragments whose receipts
+/// only their leader has, and it shows one more every 3 s.
+#[test]
+fn a_liar_cannot_prolong_the_wait_for_a_deciding_seal_with_old_receipts() {
+    let mut rig = Rig::among(10).into_voting();
+    let floor = rig.base.chain.held.clone();
+    let (mut common, mut hoard, mut fragments) = (Vec::new(), Vec::new(), Vec::new());
+    for _ in 0..8 {
+        let (fragment, receipts) = rig.saved(common.last().unwrap_or(&floor.header.header), &[]);
+        common.push(fragment.header().header);
+        hoard.push(receipts);
+        fragments.push(fragment);
+    }
+    let short = rig.saved(&common[7], &rig.transactions(1, 0)).0;
+    let fork = rig.saved(&common[7], &[]).0;
+    let long = rig.saved(fork.header(), &[]).0;
+    let reports = [
+        Report { ancestors: common.clone(), tip: *short.header() },
+        Report { ancestors: [common, vec![fork.header().header]].concat(), tip: *long.header() },
+    ];
+    let Rig { base, gateway: Gateway { candidate, seen, standing: Standing::Voting(voter), .. }, .. } = &mut rig else {
+        panic!("it was voting")
+    };
+    for fragment in fragments.into_iter().chain([short, fork, long]) {
+        base.chain.insert(&mut base.ctx, fragment.clone(), false);
+        base.chain.mark_valid(&fragment.id().hash);
+    }
+    base.ctx.me = base.ctx.leader(Slot(2));
+    voter.seal(&mut base.ctx, Slot(2));
+    let (witnesses, signature) = (base.ctx.duty(Slot(1)).unwrap().witnesses, Signature([0; 64]));
+    for signer in (0..10).filter(|id| *id != witnesses[6]) {
+        let held = witnesses.iter().position(|id| *id == signer).map(|place| reports[place / 4].clone());
+        let (armed, reports) = (vec![Slot(1)], Vec::from_iter(held));
+        let seal = Seal { armed, reports, ..Seal::blank(Slot(2), signer, floor.clone()) };
+        candidate.vote(&base.ctx, ArmVote { slot: Slot(2), previous: Slot(1), signer, signature });
+        candidate.seal(&mut base.ctx, Arc::new(SignedSeal { seal, signature }));
+    }
+    let opened_after_s = (0..24).find(|second| {
+        if second % 3 == 0 {
+            base.chain.certify(&mut base.ctx, hoard[second / 3].clone());
+        }
+        let opened = candidate.poll(base, seen, voter, std::iter::empty(), None);
+        base.ctx.now += 1_000 * MS;
+        opened.is_some()
+    });
+    assert_eq!(opened_after_s, Some(4));
 }
