@@ -240,6 +240,10 @@ pub enum Message {
         header: Header,
         taken: u64,
     },
+    /// With [`Message::Restarted`], since the sender has no presence yet: its wall clock.
+    Clock {
+        unix_ms: u64,
+    },
 }
 
 impl Message {
@@ -363,6 +367,7 @@ impl Verify for Message {
             Message::Offence(offence) => offence.collect(schedule, batch),
             Message::Epoch(epoch) => epoch.collect(schedule, batch),
             Message::Gap { .. }
+            | Message::Clock { .. }
             | Message::Query { .. }
             | Message::Taken { .. }
             | Message::Presence(_)

@@ -30,9 +30,7 @@ pub fn furthest_wish(genesis: &Genesis, unix_ms: u64) -> Slot {
 /// That word gives the time too, since this gateway's clock may be slow.
 pub(super) fn credible(ctx: &Context, roster: &Roster, mut wishes: Vec<Slot>) -> Slot {
     wishes.sort_unstable();
-    let mut times = Vec::from_iter(roster.alive(ctx.now).map(|(_, said)| said.chain_ms));
-    times.sort_unstable();
-    let unix_ms = times.into_iter().nth_back(MAX_LIARS).unwrap_or(0).max(ctx.unix_ms);
+    let unix_ms = roster.times_ms(ctx).get(MAX_LIARS).copied().unwrap_or(0).max(ctx.unix_ms);
     let by_the_clock = furthest_wish(ctx.schedule.genesis(), unix_ms);
     wishes.into_iter().nth_back(MAX_LIARS).unwrap_or(Slot(0)).max(by_the_clock)
 }
@@ -154,6 +152,11 @@ impl Rejoin {
             let again = self.ask_all.due(ctx.now, 500 * MS);
             let silent = audience.iter().copied().filter(|id| again || !self.answers.contains_key(id));
             ctx.send_keys(ctx.keys(silent), Delivery::Gossip, Message::Restarted { nonce: self.nonce });
+            // Only a gateway whose start drags on can come to need a sign-off.
+            if again && ctx.since(self.started_at) >= WAIT_FOR_MORE {
+                let clock = Message::Clock { unix_ms: ctx.unix_ms };
+                ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Gossip, clock);
+            }
         }
         let (horizon, rank) = horizon.filter(|_| !self.awaits_ledger(ctx) && !ctx.schedule.has_forgotten_slashed())?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;

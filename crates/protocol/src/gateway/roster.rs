@@ -58,6 +58,8 @@ pub(super) struct Roster {
     peers: BTreeMap<GatewayId, Peer>,
     /// Those that have asked for their horizon and not spoken since: the question's number, and when it first and last came.
     starting: BTreeMap<GatewayId, (u64, Moment, Moment)>,
+    /// What the clock of each of those showed, and when.
+    starting_clocks: BTreeMap<GatewayId, (u64, Moment)>,
     clock: Clock,
 }
 
@@ -71,6 +73,7 @@ impl Roster {
         self.audience.dedup();
         self.peers.retain(|id, _| self.audience.binary_search(id).is_ok());
         self.starting.retain(|id, _| self.audience.binary_search(id).is_ok());
+        self.starting_clocks.retain(|id, _| self.audience.binary_search(id).is_ok());
     }
 
     /// Notes a presence, and says whether it bears on the next handoff.
@@ -83,6 +86,7 @@ impl Roster {
             return false;
         }
         self.starting.remove(&from);
+        self.starting_clocks.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
         let age_ms = self.clock_ms(ctx).saturating_sub(presence.chain_ms);
@@ -101,6 +105,33 @@ impl Roster {
         self.starting.insert(gateway, (nonce, asked.map_or(ctx.now, |(_, first, _)| *first), ctx.now));
     }
 
+    pub fn hear_clock(&mut self, ctx: &Context, gateway: GatewayId, unix_ms: u64) {
+        if self.audience.binary_search(&gateway).is_ok() && Some(gateway) != ctx.me {
+            self.starting_clocks.insert(gateway, (unix_ms, ctx.now));
+        }
+    }
+
+    /// The times of the gateways in reach, latest first. Each has one, whether it votes or is starting.
+    pub fn times_ms(&self, ctx: &Context) -> Vec<u64> {
+        let voting = self.peers.iter().filter(|(_, peer)| !peer.restarted);
+        let voting = voting.map(|(id, peer)| (id, (peer.presence.chain_ms, peer.heard_at)));
+        let said = self.starting_clocks.iter().map(|(id, said)| (id, *said)).chain(voting);
+        let fresh = said.filter(|(_, (_, at))| ctx.since(*at) <= ALIVE_FOR);
+        let mut times = BTreeMap::from_iter(fresh.map(|(id, (ms, at))| (*id, ms.saturating_add(ctx.since(at) / MS))));
+        times.extend(ctx.me.map(|me| (me, self.clock_ms(ctx))));
+        let mut times = Vec::from_iter(times.into_values());
+        times.sort_unstable_by(|a, b| b.cmp(a));
+        times
+    }
+
+    /// The latest time that more gateways than can lie have reached, or its own if that is near or too few are heard.
+    /// So gateways that have no chain to keep time by still agree, and one fast clock moves nothing.
+    fn common_ms(&self, ctx: &Context) -> u64 {
+        let (own_ms, times) = (self.clock_ms(ctx), self.times_ms(ctx));
+        let common_ms = times.get(MAX_LIARS).filter(|_| times.len() > 2 * MAX_LIARS);
+        common_ms.copied().filter(|unix_ms| unix_ms.abs_diff(own_ms) > SLOT_MS).unwrap_or(own_ms)
+    }
+
     /// Whether a gateway is in reach, and still asks for its horizon.
     pub fn is_starting(&self, ctx: &Context, gateway: GatewayId) -> bool {
         self.starting.get(&gateway).is_some_and(|(.., last)| ctx.since(*last) <= ALIVE_FOR)
@@ -115,7 +146,7 @@ impl Roster {
     /// the ledger's time counts if that is later.
     pub fn furthest_wish_at(&self, ctx: &Context, then: Moment) -> Slot {
         let (word, heard_at) = ctx.ledger;
-        let now_ms = self.clock_ms(ctx).max(word.unix_ms.map_or(0, |ms| ms.saturating_add(ctx.since(heard_at) / MS)));
+        let now_ms = self.common_ms(ctx).max(word.unix_ms.map_or(0, |ms| ms.saturating_add(ctx.since(heard_at) / MS)));
         let (genesis, unix_ms) = (ctx.schedule.genesis(), now_ms.saturating_sub(ctx.since(then) / MS));
         // Until the genesis time a chain may run any distance ahead of the clock.
         let by_the_clock =

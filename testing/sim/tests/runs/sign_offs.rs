@@ -18,6 +18,18 @@ fn a_sign_off_keeps_what_a_witness_in_reach_holds_though_the_next_leader_lacks_i
     }
 }
 
+/// The operators sign off the highest slot that any status names.
+#[test]
+fn one_fast_clock_among_empty_gateways_does_not_raise_the_slot_to_sign_off() {
+    let outcomes = each_seed(3, |seed| {
+        Plan { heal_ms: 30_000, bursts_per_s: 1, ..Plan::calm(seed, 8) }
+            .with(5_000, Hosts(&[0, 1, 2, 3, 4, 5]), Wipe, Some(500))
+            .with(5_000, Hosts(&[0]), ClockJump(200), Some(20_000))
+            .with(9_000, All, SignOffHighest, None)
+    });
+    assert!(count(&outcomes, "takeover") >= 3);
+}
+
 /// A quorum starts on clocks that are a minute ahead, and loses its disks before the ledger has heard of that leap.
 #[test]
 #[should_panic(expected = "contradicted")]
