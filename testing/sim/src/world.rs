@@ -235,10 +235,11 @@ impl<'a> World<'a> {
         let behind = behind.map(|host| format!("node {host} has not caught up"));
         let dropped = self.claims.lost.iter().find(|(ticket, lost_in)| {
             let submission = &self.oracle.submissions[*ticket as usize];
-            let had_a_turn =
-                self.had_a_turn(submission.connection.0, *lost_in, submission.transaction.fields().expiry());
             let holds = |fragment: &Arc<Fragment>| fragment.entries().ids().contains(&submission.transaction.id());
-            submission.lasting && had_a_turn && is_open(submission) && !self.ledger.log.iter().any(holds)
+            submission.lasting
+                && is_open(submission)
+                && !self.ledger.log.iter().any(holds)
+                && self.had_a_turn(submission.connection.0, *lost_in, submission.transaction.fields().expiry())
         });
         let dropped = dropped.map(|(ticket, lost_in)| {
             let Submission { connection: (host, _), transaction, .. } = &self.oracle.submissions[*ticket as usize];
