@@ -8,7 +8,7 @@ use std::{
 use foldhash::HashSet;
 use tidewater_liars::{Deed, Lie, Signed};
 use tidewater_protocol::Message;
-use tidewater_rules::{FragmentId, GatewayId, Hash, Offence, SLOT_MS, Schedule, Signature, SignedHeader, Slot};
+use tidewater_rules::{FragmentId, GatewayId, Offence, SLOT_MS, Schedule, Signature, SignedHeader, Slot};
 
 use crate::{
     Action,

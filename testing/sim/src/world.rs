@@ -10,7 +10,7 @@ use tidewater_protocol::{Delivery, Event, Input, Loss, Machine, Message, Output,
 use tidewater_rules::{Fragment, Genesis, Hash, Member, PublicKey, Record, Replica, SecretKey, Transaction, encode};
 
 use crate::{
-    Action, Fault, Lie, Outcome, Plan,
+    Action, Fault, Outcome, Plan,
     agenda::Agenda,
     claims::Claims,
     disk::Disk,

@@ -98,3 +98,13 @@ fn a_lying_gateway_cannot_change_the_order_of_another_ones_connection() {
 fn a_lying_witness_cannot_change_the_order_of_a_connection() {
     each_seed(4, |seed| short(seed, 10).with(2_100, Witnesses(1), Lie(L::Overtake), Some(4_000)));
 }
+
+/// Expected to fail. The others are no quorum without the liars, who say what gateways say after a leap on wrong clocks.
+#[test]
+#[should_panic = "ahead of the clock"]
+fn ten_liars_cannot_drive_the_chain_far_ahead_of_the_clock() {
+    each_seed(8, |seed| {
+        let plan = Plan::calm(seed, 24).with(2_100, Gateways(10), Lie(L::Wild), Some(15_000));
+        plan.with(3_000, Leader, PowerLoss, Some(500)).with(7_000, Leader, PowerLoss, Some(500))
+    });
+}

@@ -163,7 +163,7 @@ fn the_saved_branch_beats_a_longer_one_though_a_holder_seals_seconds_late() {
             let plan = busy(seed, gateways).with(3_000, Leader, Lie(L::EquivocateSaved), Some(2_000));
             plan.with(3_030 + 4 * seed, Holders(1 + gateways / 16), Pause, Some(late_ms))
         };
-        let outcomes = each_seed(8, plan);
+        let outcomes = each_seed(32, plan);
         assert_eq!(count(&outcomes, "saved fragment lost to its signer's other one"), 0, "{gateways} gateways");
         assert!(longest_gap(&outcomes) > late_ms, "no takeover among {gateways} gateways waited for a holder");
     }
