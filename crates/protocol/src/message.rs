@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Header, Invalid, MAX_FRAGMENT_BYTES,
-    MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedEpoch, SignedHeader, SignedSeal,
-    Slot, Verify, Vote, VoteKind,
+    ArmVote, Backing, Batch, Certificate, Entries, Fragment, FragmentId, GatewayId, Hash, Header, Invalid,
+    MAX_FRAGMENT_BYTES, MAX_GATEWAYS, Offence, Position, PublicKey, Schedule, Segment, Signature, SignedEpoch,
+    SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
 };
 
 use crate::{Headroom, Outline, ShardList, Stretch, Testimony, Vouched, parity};

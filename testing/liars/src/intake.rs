@@ -45,7 +45,10 @@ impl Intake {
             stage.report(Lie::Overtake, *slot, Vec::new());
             // Its node takes up an appeal without a user to answer.
             let appeal = Message::Appeal { slot: *slot, entries: [&last].into_iter().collect() };
-            return check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), appeal)]).pop()?.ok().map(Input::Message);
+            return check(&stage.schedule, &stage.key.public(), vec![(checked.sender(), appeal)])
+                .pop()?
+                .ok()
+                .map(Input::Message);
         }
         if stage.is_on(Lie::Censor) {
             input = self.censor(stage, input)?;

@@ -149,7 +149,8 @@ impl World<'_> {
             (is_well(host) && is_well(leader)).then_some(tick)
         };
         let ids = self.ledger.log.iter().map(|fragment| fragment.id());
-        BTreeSet::from_iter(ids.filter(|id| (lost_in + 1..=expiry).contains(&id.position.slot)).filter_map(tick_of)).len()
+        BTreeSet::from_iter(ids.filter(|id| (lost_in + 1..=expiry).contains(&id.position.slot)).filter_map(tick_of))
+            .len()
     }
 
     /// Whether the host, the leader and enough witnesses were under no fault through one of those slots, however short.
@@ -233,7 +234,8 @@ mod tests {
     #[test]
     fn a_short_fault_in_every_slot_excuses_no_lost_transaction() {
         for (pause_ms, had_a_turn) in [(20, true), (2_000, false)] {
-            let pause = |plan: Plan, slot| plan.with(slot * SLOT_MS - 10, Target::Hosts(&[0]), Action::Pause, Some(pause_ms));
+            let pause =
+                |plan: Plan, slot| plan.with(slot * SLOT_MS - 10, Target::Hosts(&[0]), Action::Pause, Some(pause_ms));
             let plan = (1..8).fold(Plan::calm(0, 8), pause);
             let mut world = World::new(&plan, false);
             world.play_faults();

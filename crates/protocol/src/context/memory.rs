@@ -65,6 +65,10 @@ impl Disk {
         if let Disk::Unrefuted(memory) = self { memory.copy.as_ref() } else { None }
     }
 
+    pub fn is_copy(&self) -> bool {
+        self.copy().is_some()
+    }
+
     /// Whether it is a copy that the log has passed.
     pub fn is_doubted(&self) -> bool {
         self.copy().is_some_and(|copy| copy.reached > copy.voted_in)
@@ -79,12 +83,6 @@ impl Disk {
 }
 
 impl Context {
-    /// Whether the disk is a copy that nothing has been compared with. All peers may be on copies too, so it gives them no horizon.
-    /// It can take its own, since the answers for that include a holder of every checkpoint.
-    pub fn awaits_ledger(&self) -> bool {
-        self.disk.copy().is_some() && self.ledger.0.posted_slot.is_none()
-    }
-
     /// The log has reached `slot`.
     pub fn check_copy(&mut self, slot: Slot) {
         if let Disk::Unrefuted(Memory { copy: Some(copy), .. }) = &mut self.disk {

@@ -233,10 +233,7 @@ impl Gateway {
         let wished = match &self.standing {
             Standing::Voting(voter) => Some(voter.votes.wished),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
-                let is_doubted = |wished: &Slot| {
-                    rejoin.exposes(*wished) || ctx.disk.is_stale() || ctx.disk.is_doubted() || ctx.awaits_ledger()
-                };
-                let believed = votes.as_ref().map(|votes| votes.wished).filter(|wished| !is_doubted(wished));
+                let believed = rejoin.believed(ctx, &self.roster, chain.running(), votes.as_ref());
                 let signed_off = signed_off_below.checked_sub(1);
                 believed.map_or_else(
                     || signed_off.map(|slot| rejoin.stand_in(ctx, &self.roster, chain.running(), slot)),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot};
+use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
 
 use super::{roll_call::blocking, roster::Roster};
 use crate::{
@@ -85,6 +85,20 @@ impl Rejoin {
     /// Whether its disk is [refuted](crate::context::memory), or more peers than can lie have seen a wish above `wished` from it.
     pub fn exposes(&self, wished: Slot) -> bool {
         self.is_refuted || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
+    }
+
+    /// The highest wish in `votes`, if others may rely on that.
+    ///
+    /// A copy must first have been compared with the ledger, and with enough peers that no quorum can have run without them,
+    /// or else with all. It can take its own horizon sooner, since the answers for that include a holder of every checkpoint.
+    pub fn believed(&self, ctx: &Context, roster: &Roster, running: Slot, votes: Option<&Votes>) -> Option<Slot> {
+        let is_heard = |id: &GatewayId| ctx.me == Some(*id) || self.has_answer(*id) || roster.is_starting(ctx, *id);
+        let is_compared = || {
+            ctx.ledger.0.posted_slot.is_some()
+                && (is_remembered(ctx, running, |id| self.has_answer(id)) || roster.audience.iter().all(is_heard))
+        };
+        let is_sound = !ctx.disk.is_stale() && !ctx.disk.is_doubted() && (!ctx.disk.is_copy() || is_compared());
+        votes.map(|votes| votes.wished).filter(|wished| is_sound && !self.exposes(*wished))
     }
 
     /// The highest wish that each peer knows of.

@@ -37,10 +37,11 @@ impl Gateway {
                 (self.hears_quorum || rejoin::is_remembered(ctx, chain.running(), is_up), None)
             }
             Standing::Rejoining { rejoin, votes, .. } => {
-                let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && votes.is_some());
+                let has_votes = rejoin.believed(ctx, &self.roster, chain.running(), votes.as_ref()).is_some();
+                let remembers = |id| rejoin.has_answer(id) || (Some(id) == ctx.me && has_votes);
                 (
                     rejoin::is_remembered(ctx, chain.running(), remembers),
-                    votes.is_none().then(|| rejoin.furthest(ctx, &self.roster)),
+                    (!has_votes).then(|| rejoin.furthest(ctx, &self.roster)),
                 )
             }
         };
@@ -55,7 +56,10 @@ impl Gateway {
         let running = chain.running();
         let (votes, own) = match &self.standing {
             Standing::Voting(voter) => (Some(&voter.votes), None),
-            Standing::Rejoining { rejoin, votes, .. } => (votes.as_ref(), Some(rejoin.furthest(ctx, &self.roster))),
+            Standing::Rejoining { rejoin, votes, .. } => {
+                let is_believed = rejoin.believed(ctx, &self.roster, running, votes.as_ref()).is_some();
+                (votes.as_ref().filter(|_| is_believed), Some(rejoin.furthest(ctx, &self.roster)))
+            }
         };
         let has_record = |id| {
             (Some(id) == ctx.me && votes.is_some_and(|votes| votes.covers_from <= running))

@@ -10,6 +10,7 @@ use tidewater_rules::{
 mod abuses;
 mod appeals;
 mod attendance;
+mod backups;
 mod carrying;
 mod clients;
 mod clocks;

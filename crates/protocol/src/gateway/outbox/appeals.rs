@@ -121,7 +121,8 @@ impl Outbox {
     fn oldest_own(&self, end: u64) -> Entries {
         let items = self.queue.range((self.first_waiting - self.front) as usize..(end - self.front) as usize);
         let mut clients = BTreeSet::new();
-        let is_next = |item: &&Item| item.needs_leader(self.running) && !item.is_adopted() && clients.insert(item.client);
+        let is_next =
+            |item: &&Item| item.needs_leader(self.running) && !item.is_adopted() && clients.insert(item.client);
         let own = items.filter(is_next);
         let mut bytes = 0;
         let fits = |transaction: &&Transaction| {

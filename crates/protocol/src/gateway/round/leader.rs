@@ -323,7 +323,9 @@ impl Leader {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
         // On a narrow line, repeats at a steady pace would keep the first copies from arriving.
         let backoff = if ctx.line.is_narrow() { ctx.since(oldest.signed_at) / 2 } else { Span::ZERO };
-        if ctx.since(oldest.signed_at.max(self.resent_at)) > (2 * self.save_time + BEAT).max(backoff).min(MAX_RESEND_WAIT) {
+        if ctx.since(oldest.signed_at.max(self.resent_at))
+            > (2 * self.save_time + BEAT).max(backoff).min(MAX_RESEND_WAIT)
+        {
             self.resent_at = ctx.now;
             let overdue = self.duty.witnesses.into_iter().filter(|id| !receipts.has_vote(newest.fragment.id(), *id));
             let (fragment, origins) = (newest.fragment.clone(), newest.origins.clone());

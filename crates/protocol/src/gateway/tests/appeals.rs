@@ -99,7 +99,11 @@ fn a_transaction_in_an_adopted_tail_is_not_taken_for_left_out() {
     let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), tail.header(), opening, all[2..].iter().collect(), false);
     let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: rig.leader };
-    rig.gateway.outbox.placed(ctx, &Message::placed(&first, &origin, receipts.signatures.clone(), Vec::new()).unwrap(), true);
+    rig.gateway.outbox.placed(
+        ctx,
+        &Message::placed(&first, &origin, receipts.signatures.clone(), Vec::new()).unwrap(),
+        true,
+    );
     let receipts = Arc::new(Certificate { header: *first.header(), ..Certificate::clone(&receipts) });
     [tail, Arc::new(first)].into_iter().for_each(|fragment| chain.insert(ctx, fragment, false));
     chain.certify(ctx, receipts);

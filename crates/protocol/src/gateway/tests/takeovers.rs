@@ -537,7 +537,8 @@ fn a_peers_stand_in_that_is_too_high_to_believe_lowers_no_horizon() {
 /// It is 1 s after the genesis, and all eight disks are empty. Some clocks are 200 s fast, its own perhaps among them.
 #[test]
 fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
-    for (is_fast, fast_peers, named) in [(true, 0, 18), (true, 1, 18), (false, 2, 18), (true, 2, 118), (false, 3, 118)] {
+    for (is_fast, fast_peers, named) in [(true, 0, 18), (true, 1, 18), (false, 2, 18), (true, 2, 118), (false, 3, 118)]
+    {
         let mut rig = Rig::rejoining();
         let time_ms = |is_fast| if is_fast { 201_000 } else { 1_000 };
         rig.base.ctx.unix_ms = time_ms(is_fast);
