@@ -1,4 +1,4 @@
-# A third gateway can change a connection's order (open)
+# A third gateway can change a connection's order (open for those on duty)
 
 **Found by** the simulator's first campaign with long faults, `sim --mix liars --seed 100001131`, which a model ran. It has not been shown on real processes.
 
@@ -11,18 +11,32 @@ The first guess was that an honest gateway skips a transaction of an appeal. Mar
 
 ## Cause
 
-A transaction does not name the one before it. So whoever sees the second before the first is saved can submit it alone.
+A transaction does not name the one before it. So whoever sees the second before the first is saved can submit it alone. An appeal showed both to every gateway.
 
-## Why the leader cannot help
+## The fix, for appeals
 
-Take two runs. In one, a user sends B to gateway G and nothing else. In the other, G has seen A and B of another gateway's connection, passes B off as its user's, and that gateway's stream is late. The leader gets the same messages in both,
-and must order B in the first.
+An appeal has only the oldest waiting transaction of each client. So a gateway that is not on duty sees none before its predecessors are saved.
+We had first called the whole bug unfixable. A second model noticed that the argument below needs a witness, and that the liar in the runs had learnt everything from appeals.
 
-So only keeping B from every third node until A is saved would do. Witnesses must see B to save it, and a leader can die before either is saved. That leaves one unsaved transaction for each connection: about 100 a second on a local network, and 20 at the brief's
-50 ms. It would end streams, batches and the brief's load from few connections. It was not built. Naming the predecessor in the transaction would also do, with a new format that every client signs.
+**Cost.** A client whose gateway does not reach the leader, or is censored there alone, gets four transactions a second until that slot ends. Before, its gateway's clients shared 32 KiB a second. A censor is exposed by one transaction as well as by many.
 
-An application that needs its order against liars has the nonce, which the sender signs.
+## What is left
 
-## Test
+A witness gets copies and fragments before they are saved, and so does a leader that then fails. Take two runs. In one, a user sends B to gateway G and nothing else. In the other, G has seen A and B on duty, passes B off as its user's, and the stream of their gateway is late.
+The leader gets the same messages in both, and must order B in the first.
 
-`sim::a_lying_gateway_cannot_change_the_order_of_another_ones_connection` is expected to fail: 21 transactions overtook in its first 24 runs. Since the changes to [appeals](bug-e32-censor-that-gives-way.md) and failing takeovers none does there, so it has 50 runs, in which 7 do. In campaigns the oracle counts such an overtaking only if a gateway forwarded that very transaction while it was lying. Any other is still a violation.
+| Idea | Why not |
+| --- | --- |
+| The leader prefers the stream that has A before B | A liar can send B and then A, and the honest stream may not have arrived. |
+| No copies, or copies that only the leader's outline unlocks | Witnesses must still see A and B to save them. If the leader dies first, a lying one gives B to the next. |
+| The gateway refuses A once B is ordered | The liar has A too, and can have it ordered afterwards. |
+| One unsaved transaction for each connection | It would do. It leaves about 100 a second on a local network and 20 at the brief's 50 ms, and so ends streams, batches and the brief's load from few connections. |
+| The transaction names its predecessor | It would do, with a new format that every client signs. Programs that exist would gain nothing. |
+
+None was built. An application that needs its order against liars has the nonce, which the sender signs.
+
+## Tests
+
+- `sim::a_lying_gateway_cannot_change_the_order_of_another_ones_connection` failed before the fix. The oracle no longer excuses any overtaking by a third gateway.
+- `protocol::an_appeal_shows_no_transaction_before_the_earlier_ones_of_its_client_are_saved`. The other tests of appeals give their three transactions to three clients, where they had one.
+- `sim::a_lying_witness_cannot_change_the_order_of_a_connection` shows what is left, and is expected to fail. Campaigns do not draw that lie.

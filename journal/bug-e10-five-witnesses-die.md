@@ -21,3 +21,5 @@ A leader that is up changes nothing, since it may have lied. With seven witnesse
 | Send to fewer witnesses at a time | Then one slow witness stops saving, and those few can still die together. |
 
 The wait ends as soon as one of the five is back with its disk, or operators sign off. The case stays on the list of expected failures.
+
+A second model checked this argument. Skipping the position is no way out either, since the fragment must settle there.

@@ -17,3 +17,5 @@ Among witnesses alone the same count gives eight seals of ten. The loss of one z
 So a design must name the nodes whose copies count, and choose between [deaths that it bears](bug-e10-five-witnesses-die.md) and liars among five holders. Users lose nothing by the choice here: they are told "saved" only at seven receipts, of which five are honest.
 
 **Test.** `a_fragment_with_five_copies_is_found_though_two_are_on_liars` gives the shipped takeover rule such seals, and is expected to fail. With five honest holders the same takeover finds the fragment.
+
+A second model checked this argument, and found no hole.

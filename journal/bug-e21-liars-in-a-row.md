@@ -12,3 +12,5 @@ Sixteen convicted leaders in a row leave no slot that may start. The choices the
 That seed has no stall of over 5 s today, but its course has changed. No code changed for this.
 
 **Test.** `successors_that_lie_in_a_row_stop_saving_for_under_ten_seconds` in the simulator is expected to fail: seven that open on false seals stop saving for 14.1 s. Among 32 gateways, six took 11.5 s, eight 16.7 s and ten 22 s.
+
+A second model checked this argument. A liar that opens on false seals could be passed over sooner, but one that only says that it is working leaves no evidence and costs as much.

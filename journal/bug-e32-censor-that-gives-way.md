@@ -17,3 +17,5 @@ Such a leader's victims are ordered at the rate of appeals, and in full by the n
 
 `a_leader_that_censors_at_one_gateway_delays_nobody_for_long` in the simulator shows what is left, and is expected to fail. The liar keeps its turn, and its victims wait for up to 1.3 s.
 A first liar that only dropped that gateway's messages delayed nobody, presumably because it took the witnesses' copies.
+
+A second model checked what is left, and found no hole. Appeals have since [become slower](bug-a-third-gateway-changes-a-connections-order.md), so the 1.3 s are from before that.

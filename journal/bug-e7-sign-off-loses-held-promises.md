@@ -20,6 +20,7 @@
 - *The charge.* A witness that was cut off and one that stayed away on purpose leave the same evidence, and a late seal proves nothing, since either can sign one. To spare them would make it free to lose a saved promise, and leave its holder unpaid.
 
 `cases/sign-off-loses-a-promise-that-cut-off-witnesses-hold` passes `--yes`, so it is still expected to fail. Nine other cases make a promise lose in just that way.
+A second model checked these three arguments, and found no hole in them. The first holds whatever is built for the second.
 
 **Not built.** Passing the cut-off tail through the ledger: the witnesses' seals would have to travel that way too, for each attempt. Counting a blank gateway's report would change which openings are valid.
 

@@ -16,8 +16,8 @@ That also left a hole, which I found by reading. The others' own answers lacked 
   It does not ask whether the log is ahead of the time, since that depends on when each gateway started. Later slots are refused as before.
 - An empty gateway counts an answer that is too high to believe as its own bound, and does not leave it out.
 
-**What stays.** The tester of the backups saw an empty gateway with a clock 300 s fast name a slot that the others refused. By my reading that has another cause: the gateway cannot know that its clock is wrong, and the others are right to refuse.
-The manual says to leave that status out. I did not run it. A gateway that first starts after the genesis time may likewise refuse the slot named by one that started before it, until three have signed that off.
+**What stays.** The tester of the backups saw an empty gateway with a clock 300 s fast name a slot that the others refused. That had [another cause](bug-new-fast-clock-names-a-slot-that-others-refuse.md).
+A gateway that first starts after the genesis time may refuse the slot named by one that started before it, until three have signed that off.
 
 **Cost.** While disks are lacking or most gateways are out of reach, a mistyped slot is refused from 36 past the settled log, if that is more than 17 past the clock. A liar can raise the named slot as far.
 

@@ -10,11 +10,10 @@ and the later one was a repeat that another gateway had got saved sooner. Only a
 
 **Fix.** A gateway keeps the position of the fragment with which the leader took its stream, and gives no verdict until it has the saved log that far. A sound leader has ordered A by then, however long that takes.
 
-**What is left.** We found these by reading, and ran none of them.
+**What is left.** We found these by reading.
 
 - The repeat still shrinks the measured trip, so the user can cause an appeal. That only gets A ordered.
-- How far a stream is taken is not signed, and a witness may bring the news. A lying witness that also sends such repeats can name an earlier fragment, and then only the wait guards the verdict, as before.
-- A censor can name a fragment that is never saved, and so put off the verdict, though not the appeal. It could already do so by understating what it took.
+- A lying witness could name an earlier fragment, and a censor one that is never saved. [Both are mended](bug-new-witness-gets-a-leader-taken-for-a-censor.md).
 
 **Cost.** A censor is given up on no sooner than its fragment is saved and held.
 

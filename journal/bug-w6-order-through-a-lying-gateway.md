@@ -10,4 +10,6 @@ something else, since one lost transaction would then block all later ones.
 
 A user who cannot trust its gateway sends the second transaction once the first is saved.
 
-An honest gateway's connection can also be reordered by [a third gateway](bug-a-third-gateway-changes-a-connections-order.md), for the same reason.
+An honest gateway's connection can also be reordered by [a liar on duty](bug-a-third-gateway-changes-a-connections-order.md), for the same reason.
+
+A second model checked this argument, and found no hole.
