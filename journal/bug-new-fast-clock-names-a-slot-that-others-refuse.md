@@ -10,6 +10,6 @@
 
 **Options that lost.** The ledger's time alone: it can be the slow one. The median: too high a slot costs time, and too low a one stakes.
 
-**Cost.** One message, `Clock`, twice a second from a gateway that cannot finish its start.
+**Cost.** One message, `Starting`, twice a second from a gateway that cannot finish its start.
 
 **Tests.** `protocol::empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast` and `sim::one_fast_clock_among_empty_gateways_does_not_raise_the_slot_to_sign_off`.

@@ -240,9 +240,11 @@ pub enum Message {
         header: Header,
         taken: u64,
     },
-    /// With [`Message::Restarted`], since the sender has no presence yet: its wall clock.
-    Clock {
+    /// With [`Message::Restarted`], since the sender has no presence yet: its wall clock, and whether its log has all that it
+    /// may have voted to make final.
+    Starting {
         unix_ms: u64,
+        has_log: bool,
     },
 }
 
@@ -367,7 +369,7 @@ impl Verify for Message {
             Message::Offence(offence) => offence.collect(schedule, batch),
             Message::Epoch(epoch) => epoch.collect(schedule, batch),
             Message::Gap { .. }
-            | Message::Clock { .. }
+            | Message::Starting { .. }
             | Message::Query { .. }
             | Message::Taken { .. }
             | Message::Presence(_)

@@ -301,6 +301,7 @@ impl Gateway {
             return;
         };
         rejoin.weigh_disks(ctx, votes.as_ref().map(|votes| votes.wished));
+        rejoin.speak(ctx, &self.roster, chain, votes.as_ref());
         let Some(horizon) = rejoin.poll(ctx, &self.roster, chain.running()) else { return };
         let stale = votes.as_ref().is_some_and(|votes| rejoin.exposes(votes.wished));
         let votes = votes.take().filter(|_| !stale);

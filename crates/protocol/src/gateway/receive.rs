@@ -205,7 +205,7 @@ impl Gateway {
                 self.roster.hear_restart(ctx, from, nonce);
                 self.tell_horizon(ctx, chain, from, nonce);
             }
-            Message::Clock { unix_ms } => self.roster.hear_clock(ctx, from, unix_ms),
+            Message::Starting { unix_ms, has_log } => self.roster.hear_start(ctx, from, unix_ms, has_log),
             Message::Horizon { nonce, wished, seen, .. } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.answer(from, nonce, wished, seen);

@@ -43,6 +43,12 @@ pub(super) fn is_remembered(ctx: &Context, running: Slot, remembers: impl Fn(Gat
         && epochs.all(|epoch| epoch.members.iter().filter(|member| remembers(member.id)).count() >= blocking(epoch))
 }
 
+/// Whether a gateway holds all that it may have voted to make final. One that has lost its disk does so once its log has passed
+/// the slots of which it has no record.
+pub(super) fn has_log(covers_from: Slot, held: Position) -> bool {
+    covers_from <= held.slot
+}
+
 pub(super) struct Rejoin {
     nonce: u64,
     started_at: Moment,
@@ -58,6 +64,7 @@ pub(super) struct Rejoin {
     enough_since: Option<Moment>,
     ask: Every,
     ask_all: Every,
+    speak: Every,
 }
 
 impl Rejoin {
@@ -73,6 +80,7 @@ impl Rejoin {
             enough_since: None,
             ask: Every::default(),
             ask_all: Every::default(),
+            speak: Every::default(),
         }
     }
 
@@ -99,6 +107,20 @@ impl Rejoin {
         };
         let is_sound = !ctx.disk.is_stale() && !ctx.disk.is_doubted() && (!ctx.disk.is_copy() || is_compared());
         votes.map(|votes| votes.wished).filter(|wished| is_sound && !self.exposes(*wished))
+    }
+
+    /// Whether it believes its disk, and [has the log](has_log).
+    pub fn has_log(&self, ctx: &Context, roster: &Roster, chain: &Chain, votes: Option<&Votes>) -> bool {
+        self.believed(ctx, roster, chain.running(), votes).is_some()
+            && votes.is_some_and(|votes| has_log(votes.covers_from, chain.held.position()))
+    }
+
+    /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
+    pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, chain: &Chain, votes: Option<&Votes>) {
+        if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, 500 * MS) {
+            let said = Message::Starting { unix_ms: ctx.unix_ms, has_log: self.has_log(ctx, roster, chain, votes) };
+            ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);
+        }
     }
 
     /// The highest wish that each peer knows of.
@@ -166,11 +188,6 @@ impl Rejoin {
             let again = self.ask_all.due(ctx.now, 500 * MS);
             let silent = audience.iter().copied().filter(|id| again || !self.answers.contains_key(id));
             ctx.send_keys(ctx.keys(silent), Delivery::Gossip, Message::Restarted { nonce: self.nonce });
-            // Only a gateway whose start drags on can come to need a sign-off.
-            if again && ctx.since(self.started_at) >= WAIT_FOR_MORE {
-                let clock = Message::Clock { unix_ms: ctx.unix_ms };
-                ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Gossip, clock);
-            }
         }
         let (horizon, rank) = horizon.filter(|_| !self.awaits_ledger(ctx) && !ctx.schedule.has_forgotten_slashed())?;
         let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;

@@ -6,7 +6,7 @@ use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, Position, SL
 
 use super::{
     clock::{Clock, Reading},
-    rejoin::furthest_wish,
+    rejoin::{furthest_wish, has_log},
 };
 use crate::{
     Moment, Presence, Span,
@@ -39,6 +39,13 @@ impl Peer {
     }
 }
 
+/// A [`crate::Message::Starting`].
+struct Start {
+    unix_ms: u64,
+    has_log: bool,
+    heard_at: Moment,
+}
+
 /// How long a presence that seems `age_ms` old has lain unread through a pause. It shows nothing of its sender since.
 fn waited_ms(ctx: &Context, age_ms: u64) -> u64 {
     let may_have_waited = !ctx.pause.is_empty() && ctx.since(ctx.pause.end) <= ALIVE_FOR && age_ms > MAX_LAG_MS;
@@ -58,8 +65,8 @@ pub(super) struct Roster {
     peers: BTreeMap<GatewayId, Peer>,
     /// Those that have asked for their horizon and not spoken since: the question's number, and when it first and last came.
     starting: BTreeMap<GatewayId, (u64, Moment, Moment)>,
-    /// What the clock of each of those showed, and when.
-    starting_clocks: BTreeMap<GatewayId, (u64, Moment)>,
+    /// What each of those has last said of itself.
+    starts: BTreeMap<GatewayId, Start>,
     clock: Clock,
 }
 
@@ -73,7 +80,7 @@ impl Roster {
         self.audience.dedup();
         self.peers.retain(|id, _| self.audience.binary_search(id).is_ok());
         self.starting.retain(|id, _| self.audience.binary_search(id).is_ok());
-        self.starting_clocks.retain(|id, _| self.audience.binary_search(id).is_ok());
+        self.starts.retain(|id, _| self.audience.binary_search(id).is_ok());
     }
 
     /// Notes a presence, and says whether it bears on the next handoff.
@@ -86,7 +93,7 @@ impl Roster {
             return false;
         }
         self.starting.remove(&from);
-        self.starting_clocks.remove(&from);
+        self.starts.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());
         let highest_wish = old.map_or(Slot(0), |old| old.highest_wish).max(presence.wish);
         let age_ms = self.clock_ms(ctx).saturating_sub(presence.chain_ms);
@@ -105,9 +112,18 @@ impl Roster {
         self.starting.insert(gateway, (nonce, asked.map_or(ctx.now, |(_, first, _)| *first), ctx.now));
     }
 
-    pub fn hear_clock(&mut self, ctx: &Context, gateway: GatewayId, unix_ms: u64) {
+    pub fn hear_start(&mut self, ctx: &Context, gateway: GatewayId, unix_ms: u64, has_log: bool) {
         if self.audience.binary_search(&gateway).is_ok() && Some(gateway) != ctx.me {
-            self.starting_clocks.insert(gateway, (unix_ms, ctx.now));
+            self.starts.insert(gateway, Start { unix_ms, has_log, heard_at: ctx.now });
+        }
+    }
+
+    /// Whether a gateway is in reach, and says that it [has the log](has_log).
+    pub fn has_log(&self, ctx: &Context, gateway: GatewayId) -> bool {
+        let since = ctx.now.saturating_sub(ALIVE_FOR);
+        match self.peers.get(&gateway).filter(|peer| peer.heard_since(since)) {
+            Some(peer) => has_log(peer.presence.covers_from, peer.presence.held),
+            None => self.starts.get(&gateway).is_some_and(|start| start.heard_at >= since && start.has_log),
         }
     }
 
@@ -115,7 +131,7 @@ impl Roster {
     pub fn times_ms(&self, ctx: &Context) -> Vec<u64> {
         let voting = self.peers.iter().filter(|(_, peer)| !peer.restarted);
         let voting = voting.map(|(id, peer)| (id, (peer.presence.chain_ms, peer.heard_at)));
-        let said = self.starting_clocks.iter().map(|(id, said)| (id, *said)).chain(voting);
+        let said = self.starts.iter().map(|(id, start)| (id, (start.unix_ms, start.heard_at))).chain(voting);
         let fresh = said.filter(|(_, (_, at))| ctx.since(*at) <= ALIVE_FOR);
         let mut times = BTreeMap::from_iter(fresh.map(|(id, (ms, at))| (*id, ms.saturating_add(ctx.since(at) / MS))));
         times.extend(ctx.me.map(|me| (me, self.clock_ms(ctx))));

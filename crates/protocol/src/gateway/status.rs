@@ -74,6 +74,16 @@ impl Gateway {
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
 
+    /// Whether every quorum that can have made a checkpoint has a member in reach that still holds it.
+    fn hears_enough_logs(&self, Base { ctx, chain, .. }: &Base) -> bool {
+        let own = match &self.standing {
+            Standing::Voting(voter) => rejoin::has_log(voter.votes.covers_from, chain.held.position()),
+            Standing::Rejoining { rejoin, votes, .. } => rejoin.has_log(ctx, &self.roster, chain, votes.as_ref()),
+        };
+        let has_log = |id| if Some(id) == ctx.me { own } else { self.roster.has_log(ctx, id) };
+        rejoin::is_remembered(ctx, chain.running(), has_log)
+    }
+
     /// What a chain that has stopped waits for, if no takeover can succeed without it.
     fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
         match self.voter().filter(|_| self.hears_quorum) {
@@ -89,7 +99,7 @@ impl Gateway {
         status.forgettable = self.forgettable(base).unwrap_or_default();
         status.highest_wish =
             self.highest_wish(ctx, status.forgettable).max(running).max(forgotten.unwrap_or_default());
-        status.hears_too_few_disks = forgotten.is_some();
+        status.hears_too_few_disks = forgotten.is_some() || !self.hears_enough_logs(base);
         status.pending = self.outbox.clients.waiting();
         status.gateways_alive =
             ctx.schedule.epoch(running).map_or(0, |epoch| self.roster.members_alive(ctx.now, epoch));

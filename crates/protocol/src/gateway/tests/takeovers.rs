@@ -546,7 +546,7 @@ fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
         rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
         for (place, peer) in (0..8).filter(|id| *id != me).enumerate() {
             rig.hear(peer, Message::Restarted { nonce: 1 });
-            rig.hear(peer, Message::Clock { unix_ms: time_ms(place < fast_peers) });
+            rig.hear(peer, Message::Starting { unix_ms: time_ms(place < fast_peers), has_log: false });
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
