@@ -31,10 +31,18 @@ Holding answers back until the opening has come would have stopped a gateway tha
 `a_saved_promise_for_which_the_gateway_finds_no_culprit_goes_to_its_signers_in_each_round` shows the handing on, and I saw it fail without. The tests in `losses.rs` show what `tw_claim` does with it.
 The two were not run together on real processes. It costs up to seven calls for each such slot and block, for a day at most.
 
+## After the witnesses' restarts
+
+A witness had the votes of a dropped opening only in memory, so once every signer had restarted, nobody could prove who hid the slot. But each had synced that opening before its receipt. `tw_claim` now looks for it in the journal,
+between the last fragment before the slot and the checkpoint that passed it. That needs no further write, and so leaves no moment at which a crash loses the votes.
+It costs a read of a few segments for each claim of a saved promise whose slot the log has left out, and for which no stake is open.
+
+`a_claim_convicts_those_who_hid_a_slot_at_a_witness_that_has_restarted` claims at a node that has the opening only on disk. It was not run on real processes.
+
 ## What is left
 
-A witness has the votes of a dropped opening only in memory. If the gateway never had them and every signer has restarted since the checkpoint that passed the slot over, nobody can prove who hid it.
-`a_claim_convicts_those_who_hid_a_slot_though_no_node_has_its_opening` claims at a node that has no such votes, and is expected to fail. It does not play the restarts.
+The gateway never had the opening, and every signer has lost its disk or pruned that far. No fix is possible then. Of the quorum whose seals say that they did not arm the slot, some are honest, and only the votes tell which.
+`a_claim_convicts_those_who_hid_a_slot_though_no_node_has_its_opening` is expected to fail.
 
 ## Tests
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_client::wire::{At, Cause, ClaimFor, Conviction, Evidence, Judgement, RpcError};
 use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request};
 use tidewater_rules::{
-    GatewayId, Invalid, Level, MAX_PROOF_EPOCHS, Offence, Position, Promise, Scene, Schedule, SignedBlock,
+    ArmVote, GatewayId, Invalid, Level, MAX_PROOF_EPOCHS, Offence, Position, Promise, Scene, Schedule, SignedBlock,
     SignedHeader, Verify,
 };
 use tidewater_store::Log;
@@ -174,7 +174,18 @@ impl Peer {
         {
             scene.add(&fragment, backing);
         }
-        let arms = self.backend.dropped_arms(promise.fragment.slot);
+        let arms = self.arms_for(&promise).await;
         self.checked(move |schedule| scene.proofs(schedule, &promise, winner.as_ref(), &block, &arms)).await
+    }
+
+    /// The votes that armed the slot of a lost promise. After a restart only the journal has them.
+    async fn arms_for(&self, promise: &Promise) -> Vec<ArmVote> {
+        let slot = promise.fragment.slot;
+        let in_memory = self.backend.dropped_arms(slot);
+        if !in_memory.is_empty() || promise.level() < Level::Saved {
+            return in_memory;
+        }
+        let first = self.read_store(move |log| log.skipped_opening(slot).ok().flatten()).await;
+        first.and_then(|first| Some(first.opening()?.votes.clone())).unwrap_or_default()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -191,6 +192,28 @@ impl Cursor {
         readable(self.reader.frame(&self.journal.folder, name, address.offset))?
             .map(drop)
             .ok_or(Fault::BadFrame(address))
+    }
+
+    /// The first fragment on disk in these segments that is `wanted`, whether or not the log has it.
+    pub fn search(
+        &mut self,
+        segments: RangeInclusive<u32>,
+        wanted: impl Fn(&Fragment) -> bool,
+    ) -> Result<Option<Arc<Fragment>>, Fault> {
+        self.may_wait()?;
+        let names = Vec::from_iter(self.journal.state.lock().segments.range(segments).map(|(_, name)| *name));
+        for name in names {
+            let mut offset = 0;
+            while let Some(frame) = readable(self.reader.frame(&self.journal.folder, name, offset))? {
+                offset = frame.end;
+                if let Some(Item::Record(Record::Fragment(fragment))) = frame.item()
+                    && wanted(&fragment)
+                {
+                    return Ok(Some(fragment));
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn record(&mut self, address: Address) -> Result<Record, Fault> {

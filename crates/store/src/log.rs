@@ -177,6 +177,26 @@ impl Log {
         self.reading(|cursor| find(cursor, id))
     }
 
+    /// The opening of a slot that the final log has left out, if this node has synced one. It reads the journal from before the
+    /// fragment that precedes the slot up to the checkpoint that has passed it.
+    pub fn skipped_opening(&self, slot: Slot) -> Result<Option<Arc<Fragment>>, ReadError> {
+        self.reading(|cursor| {
+            let mut number = cursor.seek(|header| header.slot >= slot)?;
+            let mut next = cursor.row(number)?;
+            if next.header.slot == slot {
+                return Ok(None);
+            }
+            let before = number.checked_sub(1).and_then(|before| cursor.row(before).ok());
+            let first = before.map_or(next.fragment, |row| row.fragment).segment.saturating_sub(1);
+            while next.checkpoint.is_none() && number + 1 < cursor.saved.rows {
+                number += 1;
+                next = cursor.row(number)?;
+            }
+            let last = next.checkpoint.unwrap_or(next.fragment).segment.max(first);
+            cursor.search(first..=last, |fragment| fragment.header().slot == slot && fragment.opening().is_some())
+        })
+    }
+
     /// A share of the final fragments of the last `VALIDITY_SLOTS + 1` slots up to the checkpoint, oldest first. The shares
     /// make up the whole only while nothing is appended.
     pub fn replay(&self, share: Share) -> impl Iterator<Item = Result<Arc<Fragment>, ReadError>> + Send + use<> {

@@ -33,7 +33,7 @@ pub fn pass_over(
     change: impl Fn(Seal, Option<Report>) -> Option<Seal>,
 ) -> (Promise, FinalOpening, Transaction) {
     let ((first, floor), victim) = (world.save(&world.transactions(1, 0)), world.transactions(1, 0));
-    let dropped = world.fragment(first.header(), slot, &victim);
+    let dropped = world.witnessed(first.header(), slot, &victim);
     let certificate = world.certify(VoteKind::Receipt, dropped.header());
     let seal = |signer| {
         let plain = Seal {
@@ -121,6 +121,13 @@ async fn a_claim_convicts_restarted_gateways_whose_seals_made_an_armed_slot_pass
     for (slot, denying, convicted) in [(2, 8, 4), (2, 7, 0), (1, 8, 0)] {
         assert_eq!(proofs_after_hiding(&World::new(), slot, denying).await, vec!["denied_arm"; convicted]);
     }
+}
+
+#[tokio::test]
+async fn a_claim_convicts_those_who_hid_a_slot_at_a_witness_that_has_restarted() {
+    let world = World::new();
+    (*world.arms_are_forgotten.lock().unwrap(), *world.is_witness.lock().unwrap()) = (true, true);
+    assert_eq!(proofs_after_hiding(&world, 2, 8).await, ["denied_arm"; 4]);
 }
 
 /// Expected to fail: the proof needs the arming votes, which neither the promise nor the ledger has.

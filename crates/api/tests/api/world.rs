@@ -79,6 +79,8 @@ pub struct World {
     pub outage: tokio::sync::RwLock<()>,
     /// Whether its nodes have restarted since they saw any arming votes.
     pub arms_are_forgotten: Mutex<bool>,
+    /// Whether their journal has the fragment that a takeover passes over.
+    pub is_witness: Mutex<bool>,
     writer: Writer,
     inner: Mutex<Inner>,
     _folder: TempDir,
@@ -96,13 +98,14 @@ impl World {
         let (unsettled, blocks, epochs) = Default::default();
         let inner =
             Inner { state, schedule, tip: Header::genesis(&chain), time_ms, nonce: 0, unsettled, blocks, epochs };
-        let (pages_read, outage, arms_are_forgotten) = Default::default();
+        let (pages_read, outage, arms_are_forgotten, is_witness) = Default::default();
         Arc::new(World {
             chain,
             log,
             pages_read,
             outage,
             arms_are_forgotten,
+            is_witness,
             writer,
             inner: Mutex::new(inner),
             _folder,
@@ -131,6 +134,23 @@ impl World {
         let opening =
             (slot > parent.slot).then(|| (slot, Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
         Arc::new(Fragment::sign(&self.chain, &leader, parent, opening, transactions.iter().collect(), false))
+    }
+
+    /// Like [`World::fragment`], armed by the first four gateways. A witness syncs it, and never hears that it is saved.
+    pub fn witnessed(&self, parent: &Header, slot: Slot, transactions: &[Transaction]) -> Arc<Fragment> {
+        if !*self.is_witness.lock().unwrap() {
+            return self.fragment(parent, slot, transactions);
+        }
+        let leader = gateway_key(self.schedule().duty(slot).unwrap().leader);
+        let votes = (0..4).map(|id| ArmVote::sign(&self.chain, &gateway_key(id), id, slot, Slot(0))).collect();
+        let (opening, entries) = (Opening { votes, basis: Basis::Closing(*parent) }, transactions.iter().collect());
+        let fragment = Arc::new(Fragment::sign(&self.chain, &leader, parent, Some((slot, opening)), entries, false));
+        self.writer.append(Record::Fragment(fragment.clone()));
+        let (notify, notices) = std::sync::mpsc::channel();
+        self.writer.on_notice(move |notice| _ = notify.send(notice));
+        self.writer.sync(1);
+        assert_eq!(notices.recv(), Ok(tidewater_store::Notice::Synced(1)));
+        fragment
     }
 
     pub fn sign_votes(&self, kind: VoteKind, header: &SignedHeader, mut signers: Vec<GatewayId>) -> Arc<Certificate> {
