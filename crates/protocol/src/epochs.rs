@@ -48,7 +48,8 @@ impl Epochs {
 
     pub fn serve(&mut self, ctx: &mut Context, to: PublicKey, slot: Slot) {
         self.served.retain(|_, last| last.next(SERVE_EVERY) > ctx.now);
-        if ctx.schedule.epoch(slot).is_ok()
+        // The node keeps far older epochs than its schedule does.
+        if slot < ctx.schedule.end_slot()
             && self.served.entry(ctx.schedule.id_of(&to)).or_default().due(ctx.now, SERVE_EVERY)
         {
             ctx.outputs.push(Output::ServeEpoch { to, slot });

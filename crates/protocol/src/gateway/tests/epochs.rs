@@ -53,3 +53,14 @@ fn strangers_that_ask_for_epochs_get_few_and_take_none_from_a_gateway() {
         .filter_map(|output| if let Output::ServeEpoch { to, .. } = output { Some(*to) } else { None });
     assert_eq!(Vec::from_iter(served), [key(100).public(), key(leader).public()]);
 }
+
+#[test]
+fn an_epoch_that_has_left_the_schedule_is_still_asked_of_the_node() {
+    let Rig { base: Base { mut ctx, .. }, leader, .. } = Rig::voting();
+    let first = ctx.schedule.epoch(Slot(0)).unwrap().clone();
+    let old = first.end_slot;
+    ctx.schedule.insert(Epoch { number: 2, first_slot: old + 9, end_slot: old + 18, ..first });
+    ctx.outputs.clear();
+    Epochs::default().serve(&mut ctx, key(leader).public(), old);
+    assert!(matches!(ctx.outputs[..], [Output::ServeEpoch { slot, .. }] if slot == old));
+}
