@@ -6,12 +6,11 @@
 
 **Cause.** A node that [has forgotten the slashings](bug-slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md) took any block that names none as the ledger's word, however old it was.
 
-**Fix.** A block whose tip is below the node's own settled log is no such word. The node asks the ledger's leader, and if there is none it waits for a later block, which any replica may serve.
-Any leader's answer ends the wait, so the check cannot stop a chain whose ledger runs.
+**First fix.** A block whose tip was below the node's own settled log was no such word. The third independent test of the operator's tools, which a model ran, got past that with a chain that was waiting, whose blocks all have one tip.
 
-**What stays.** The age is judged by the tip. If nothing settled between the replica's last block and the upgrade, that block still passes, though a later one may have a slashing.
+**Fix.** No block is such a word. The node asks the ledger's leader, and if there is none it asks again at the next block. Any leader's answer ends the wait, so the check cannot stop a chain whose ledger runs.
 
-**Cost.** At the first start after the upgrade, saving waits while only stale replicas are up.
+**Cost.** At the first start after the upgrade from 0.2.0, saving waits until the ledger has a leader, even if nobody is slashed.
 
-**Tests.** `a_block_below_the_nodes_settled_log_is_no_word_on_forgotten_slashings` in `crates/settle/tests/settle/memory.rs`, which was seen to fail without the fix.
-The tester's case, `cases/slashed-gateway-leads-after-an-upgrade-beside-a-stale-replica`, is right, and so is the one in which the replicas wait. Each ran once, without its control.
+**Tests.** `only_the_ledgers_leader_has_the_word_on_forgotten_slashings` in `crates/settle/tests/settle/memory.rs`. It replaces the first fix's test, which let a block with the node's own tip pass.
+The cases are `slashed-gateway-leads-after-an-upgrade-beside-a-stale-replica` and `slashed-gateway-leads-after-upgrading-a-waiting-chain`.

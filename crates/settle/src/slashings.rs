@@ -12,23 +12,21 @@ impl Tasks<'_> {
     /// A block's head names the slashed gateways without a signature, so it only prompts a look at the signed state.
     pub async fn learn_slashings(&self, head: &Head) -> Result<(), Error> {
         let (shared, known) = (self.shared, self.shared.schedule());
-        let mut slashed = BTreeSet::new();
-        // A replica that was away may serve a block from before a slashing that the node has forgotten.
-        let is_old = known.has_forgotten_slashed() && head.block.value.tip.position < self.log.settled_position();
-        if is_old || head.slashed.iter().any(|gateway| !known.slashed().contains(gateway)) {
-            if !shared.config.gateway {
-                scatter(0..1_000).await;
-            }
-            let page = match shared.client.query(Query::SLASHINGS).await {
-                Ok(Some((_, page))) => page,
-                Err(error) if !is_old => return Err(error),
-                // The node moves on to later blocks, which another replica may serve with no leader.
-                _ => return Ok(()),
-            };
-            slashed.extend(page.slashings.iter().map(|slashing| slashing.gateway));
-        } else if !known.has_forgotten_slashed() {
+        // A replica that was away may serve a block from before a slashing, and only the leader knows that it is old.
+        let has_forgotten = known.has_forgotten_slashed();
+        if !has_forgotten && head.slashed.iter().all(|gateway| known.slashed().contains(gateway)) {
             return Ok(());
         }
+        if !shared.config.gateway {
+            scatter(0..1_000).await;
+        }
+        let page = match shared.client.query(Query::SLASHINGS).await {
+            Ok(Some((_, page))) => page,
+            Err(error) if !has_forgotten => return Err(error),
+            // The node moves on to later blocks, which another replica may serve with no leader.
+            _ => return Ok(()),
+        };
+        let mut slashed = BTreeSet::from_iter(page.slashings.iter().map(|slashing| slashing.gateway));
         slashed.extend(known.slashed().iter().filter(|gateway| known.member(**gateway).is_some()));
         shared.epochs.lock().schedule.set_slashed(slashed);
         shared.record(head.block.value);

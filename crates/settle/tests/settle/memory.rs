@@ -103,7 +103,7 @@ async fn a_folder_with_epochs_and_no_word_on_slashings_awaits_the_ledger_unless_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_block_below_the_nodes_settled_log_is_no_word_on_forgotten_slashings() {
+async fn only_the_ledgers_leader_has_the_word_on_forgotten_slashings() {
     let mut cluster = Cluster::plan(3, 120, short).started().await;
     for number in 1..=2 {
         let epoch = cluster.epoch(number).await;
@@ -125,7 +125,12 @@ async fn a_block_below_the_nodes_settled_log_is_no_word_on_forgotten_slashings()
     let upgraded = start(&cluster, 20);
     until(|| upgraded.settler.status().height > 0).await;
     assert!(upgraded.settler.schedule().has_forgotten_slashed());
+    let stale = upgraded.settler.status().height;
     cluster.start(1).await;
+    // This block has the node's own tip, and may be old all the same.
+    until(|| upgraded.settler.status().height > stale).await;
+    assert!(upgraded.settler.schedule().has_forgotten_slashed());
+    cluster.start(2).await;
     until(|| !upgraded.settler.schedule().has_forgotten_slashed()).await;
 }
 
