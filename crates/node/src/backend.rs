@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewater_api::{Backend, Ledger};
 use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_protocol::{Client, Input, LedgerWord, Message, Status, Submission};
-use tidewater_rules::{ArmVote, Offence, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{ArmVote, Offence, Position, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
@@ -26,8 +26,8 @@ pub struct NodeBackend {
     pub registration: OwnRegistration,
     /// The height of the first block that it has seen. A batch that the inbox took before its start is in the next at the latest.
     pub first_height: OnceLock<u64>,
-    /// See [`LedgerWord::posted_slot`].
-    pub posted_slot: OnceLock<Slot>,
+    /// Where the inbox's log ended when the ledger's leader first answered. See [`LedgerWord::posted_slot`].
+    pub posted: OnceLock<Position>,
     /// The last one, and until when it is given out.
     pub status: Mutex<(u64, Status)>,
 }
@@ -46,11 +46,11 @@ pub async fn watch_ledger(backend: Arc<NodeBackend>) {
     }
 }
 
-/// Fills in [`NodeBackend::posted_slot`]. The last block can be many slots older than the inbox.
+/// Fills in [`NodeBackend::posted`]. The last block can be many slots older than the inbox.
 pub async fn ask_inbox(backend: Arc<NodeBackend>, ledger: tidewater_ledger_client::Client) {
     loop {
         if let Ok(tip) = ledger.tip().await {
-            backend.posted_slot.get_or_init(|| tip.slot);
+            backend.posted.get_or_init(|| tip.position());
             return backend.tell_of_ledger();
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
@@ -64,8 +64,8 @@ impl NodeBackend {
         let word = LedgerWord {
             unix_ms: ahead_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms)),
             settled_slot: (status.height > 0).then_some(status.settled_slot),
-            posted_slot: self.posted_slot.get().copied(),
-            is_asking: self.posted_slot.get().is_none(),
+            posted_slot: self.posted.get().map(|posted| posted.slot),
+            is_asking: self.posted.get().is_none(),
         };
         self.core.shared.protocol.inspect(|driver| driver.machine().hear_ledger(now, word));
     }
@@ -133,7 +133,7 @@ impl Backend for NodeBackend {
 
     fn has_caught_up_with_ledger(&self) -> bool {
         let (ledger, own) = (self.settler.status(), self.log.checkpoint().header);
-        self.first_height.get().is_some_and(|first| ledger.height > *first)
+        holds_all_posted(own.position(), self.posted.get().copied(), self.first_height.get().copied(), ledger.height)
             && !ledger.behind
             && self.settler.clock_offsets().ledger_ms.is_some()
             && (own.slot, own.end_index()) >= (ledger.settled_slot, ledger.settled)
@@ -149,5 +149,23 @@ impl Backend for NodeBackend {
 
     fn unix_ms(&self) -> u64 {
         self.core.shared.clocks.now().unix_ms
+    }
+}
+
+/// Whether a final log that ends at `own`, and has all that the block at `height` settles, has all that was posted before the start.
+/// A higher block than the first need not be a new one, since any replica may serve an old one.
+fn holds_all_posted(own: Position, posted: Option<Position>, first_height: Option<u64>, height: u64) -> bool {
+    first_height.is_some_and(|first| height > first) && posted.is_some_and(|posted| own >= posted)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_old_block_does_not_stand_for_the_inbox() {
+        let at = |sequence| Position { slot: Slot(9), sequence };
+        let verdicts = [None, Some(at(5)), Some(at(4))].map(|posted| holds_all_posted(at(4), posted, Some(1), 2));
+        assert_eq!(verdicts, [false, false, true]);
     }
 }

@@ -168,7 +168,7 @@ fn start(
         ledger: ledger.clone().with_timeout(CLIENT_LEDGER_WAIT).with_max_calls(CLIENT_LEDGER_CALLS),
         registration,
         first_height: Default::default(),
-        posted_slot: Default::default(),
+        posted: Default::default(),
         status: Default::default(),
     });
     tokio::spawn(watch_ledger(backend.clone()));
