@@ -17,3 +17,6 @@ If only the archive's writes fail, Raft starts again every 500 ms, and the metri
 ## Test
 
 `a_disk_that_fails_for_a_while_needs_no_word_from_a_replica_that_is_down` in `crates/ledger/tests/ledger/faults.rs` also checks the flag behind the metric. That cannot be built without the fix, so it was not seen to fail.
+
+A later reading, which a model did, found that the metric stayed 0 while all disks hung, since it showed only a replica that gives way to another. It is 1 whenever the replica applies nothing.
+`a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way` asserts that too, and was seen to fail without.

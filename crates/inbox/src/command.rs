@@ -45,12 +45,16 @@ pub enum Command {
     /// The verdict of the check on each claim of a request.
     Claims(Vec<Result<Loss, Rejection>>),
     NamedOrder(NamedOrder),
-    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
-    Seal {
+    /// [`Command::Seal`] as later programs before 0.3.0 have stored it. They counted the lookahead from the clock alone.
+    SealWithoutLead {
         entropy: Hash,
     },
-    /// [`Command::Seal`] before the genesis time, for a chain whose restarts have used up much of the schedule.
-    SealAhead {
+    /// [`Command::Seal`] before the genesis time, as those programs have stored it.
+    SealAheadWithoutLead {
+        entropy: Hash,
+    },
+    /// Ends the block. `entropy` is drawn at random by the replica that proposes this, and seeds new epochs.
+    Seal {
         entropy: Hash,
     },
 }

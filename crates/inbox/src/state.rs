@@ -24,8 +24,8 @@ use crate::{
     rejection::ensure,
 };
 
-/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, and 3 before the dates.
-const VERSION: u8 = 4;
+/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, 3 before the dates, and 4 before the lead.
+const VERSION: u8 = 5;
 /// The least balance that a transfer may leave is one part in this many of the stake.
 const DUST_PARTS: u64 = 10_000;
 
@@ -43,6 +43,8 @@ pub struct State {
     verdicts: Verdicts,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
     period: u64,
+    /// How many slots the chain was ahead of the clock at the genesis time. The schedule follows it that far ahead, and no further.
+    lead_slots: u64,
     last: Option<(Block, Arc<View>)>,
 }
 
@@ -62,6 +64,7 @@ impl State {
             horizon: Horizon::default(),
             verdicts: Verdicts::default(),
             period: 0,
+            lead_slots: 0,
             last: None,
         }
     }
@@ -74,8 +77,18 @@ impl State {
     /// Carries out a command. `time_ms` is the clock of the replica that proposed it, and may go back.
     pub fn apply(&mut self, command: Command, time_ms: u64) -> Result<Outcome, Rejection> {
         match command {
-            Command::Seal { entropy } => self.seal_if_due(entropy, time_ms, Sealer::Current),
-            Command::SealAhead { entropy } => {
+            Command::Seal { entropy } => {
+                ensure(self.block_due(time_ms) || self.block_due_ahead(time_ms), Rejection::NotDue)?;
+                let now = self.genesis().slot_at(time_ms);
+                let ahead = self.inbox.tip.slot.since(now);
+                if self.period == 0 {
+                    self.lead_slots = ahead;
+                }
+                let reached = now + ahead.min(self.lead_slots);
+                Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, reached))))
+            }
+            Command::SealWithoutLead { entropy } => self.seal_if_due(entropy, time_ms, Sealer::Current),
+            Command::SealAheadWithoutLead { entropy } => {
                 ensure(self.block_due_ahead(time_ms), Rejection::NotDue)?;
                 Ok(Outcome::Sealed(Box::new(self.seal(entropy, time_ms, Sealer::Current, self.inbox.tip.slot))))
             }
@@ -262,13 +275,13 @@ impl State {
         time_ms.saturating_sub(self.genesis().time_ms) / self.genesis().block_ms
     }
 
-    /// Whether [`Command::Seal`] would be accepted: once in each block time, or when a clock that ran ahead is corrected.
+    /// Whether a [`Command::Seal`] is due: once in each block time, or when a clock that ran ahead is corrected.
     pub fn block_due(&self, time_ms: u64) -> bool {
         let period = self.period_at(time_ms);
         period > self.period || period + 1 < self.period
     }
 
-    /// Whether [`Command::SealAhead`] would be accepted. No other block comes until the genesis time.
+    /// Whether one is due before the genesis time, since restarts have used up much of the schedule.
     pub fn block_due_ahead(&self, time_ms: u64) -> bool {
         let genesis = self.genesis();
         time_ms < genesis.time_ms && self.inbox.tip.slot + genesis.lookahead_slots / 2 >= self.schedule.end_slot()
@@ -368,7 +381,7 @@ impl BorshSerialize for State {
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
         (&self.penalties.v2, self.horizon).serialize(writer)?;
         (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
-        (&self.registry.doubt.dates, &self.accounts.floors).serialize(writer)
+        (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)
     }
 }
 
@@ -380,8 +393,9 @@ impl BorshDeserialize for State {
         }
         let schedule = read_schedule(reader)?;
         let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;
-        let (horizon, verdicts) = Default::default();
-        let mut state = State { schedule, inbox, registry, accounts, penalties, horizon, verdicts, period, last };
+        let (horizon, verdicts, lead_slots) = Default::default();
+        let mut state =
+            State { schedule, inbox, registry, accounts, penalties, horizon, verdicts, period, lead_slots, last };
         if version > 1 {
             (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
         }
@@ -391,6 +405,9 @@ impl BorshDeserialize for State {
         }
         if version > 3 {
             (state.registry.doubt.dates, state.accounts.floors) = BorshDeserialize::deserialize_reader(reader)?;
+        }
+        if version > 4 {
+            state.lead_slots = u64::deserialize_reader(reader)?;
         }
         Ok(state)
     }

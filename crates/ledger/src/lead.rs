@@ -34,16 +34,24 @@ async fn step(shared: &Shared) -> io::Result<bool> {
     let Some(time_ms) = shared.now().filter(|_| status.is_leader && status.ready) else { return Ok(false) };
     let (unsigned, seal) = {
         let (state, entropy) = (shared.views.state.borrow(), Hash(rand::random()));
-        let ahead = state.inbox.block_due_ahead(time_ms).then_some(tidewater_inbox::Command::SealAhead { entropy });
-        let usual = state.inbox.block_due(time_ms).then_some(tidewater_inbox::Command::Seal { entropy });
-        (state.unsigned.front().cloned(), usual.or(ahead))
+        let is_due = state.inbox.block_due(time_ms) || state.inbox.block_due_ahead(time_ms);
+        (state.unsigned.front().cloned(), is_due.then_some(tidewater_inbox::Command::Seal { entropy }))
     };
     let command = match (unsigned, seal) {
         (Some(unsigned), _) => endorse(shared, &unsigned).await?,
         (None, Some(seal)) => Command::Inbox { command: seal.into(), time_ms, pieces: Vec::new() },
         (None, None) => return Ok(false),
     };
-    shared.propose(&command).await.map(|_| true)
+    // On slow disks each further try would seal one more block, and all that is posted would wait behind those.
+    let term_is_over = async {
+        while shared.status().term == status.term {
+            sleep(Duration::from_millis(POLL_MS)).await;
+        }
+    };
+    tokio::select! {
+        outcome = shared.propose_without_limit(&command) => outcome.map(|_| true),
+        () = term_is_over => Err(io::Error::other("its term is over")),
+    }
 }
 
 async fn endorse(shared: &Shared, unsigned: &Unsigned) -> io::Result<Command> {

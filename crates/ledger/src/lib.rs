@@ -7,6 +7,7 @@ mod admission;
 mod answer;
 mod archive;
 mod clock;
+mod copied;
 #[cfg(test)]
 mod damage;
 mod evidence;

@@ -62,6 +62,8 @@ pub enum Message {
     Probe(usize),
     /// The ids of the synced pieces that begin after this position.
     PiecesAfter(Position),
+    /// The leader's [`Standing`](crate::raft::rejoin::Standing), once it has committed a new entry.
+    Fence,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,7 +127,7 @@ impl Peers {
         let head = postcard::to_stdvec(message).map_err(invalid)?;
         let way = Duration::from_secs((head.len() + body.len()) as u64 / LEAST_BYTES_PER_S);
         let more = |silence: Duration| (silence + way).min(BULK_PATIENCE);
-        (link.link.max_busy, link.link.patience) = (limit + way, more(PATIENCE));
+        (link.link.max_busy, link.link.patience) = (limit.saturating_add(way), more(PATIENCE));
         link.send(&head, body).await?;
         // An answer that has begun may be a file, and takes as long as the line needs.
         if matches!(message, Message::Fetch(_) | Message::Image) {
@@ -195,6 +197,7 @@ async fn answer(shared: &Shared, message: Message, body: Bytes) -> io::Result<(V
         }
         Message::Stand if body[..] == [RULES] => reply_in_body((RULES, shared.standing())),
         Message::Stand => Err(io::Error::other(OTHER_RULES)),
+        Message::Fence => reply(shared.fence().await?),
         Message::Image => {
             let image = shared.journal.image().clone();
             reply_in_body(image)

@@ -30,6 +30,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     archive::{Archive, Key, Record, blocking},
     clock::LedgerClock,
+    copied,
     gateway_clocks::GatewayClocks,
     heal::{self, Healing},
     lead,
@@ -215,7 +216,7 @@ impl Replica {
     }
 
     pub fn disk_is_stalled(&self) -> bool {
-        self.shared.stalled.load(Relaxed)
+        self.shared.stuck.load(Relaxed) || self.shared.stalled.load(Relaxed)
     }
 
     pub fn clock_offsets(&self) -> ClockOffsets {
@@ -259,6 +260,9 @@ impl Shared {
         let journal = Journal::open(disk.clone(), dir.join(JOURNAL), claim.clone())?;
         if journal.image().owner.is_some_and(|found| found != owner) {
             return Err(invalid(format!("{} belongs to another chain or another replica", dir.display())));
+        }
+        if let Err(error) = copied::adopt(&*disk, &dir, copied::sync_file_system) {
+            tracing::warn!(%error, "cannot make sure that the folder's files are on disk, and will try at the next start");
         }
         let archive = Archive::open(disk, &dir, claim)?;
         let found_height = archive.highest_block();
@@ -378,8 +382,12 @@ impl Shared {
 
     /// Has Raft commit a command, and gives what came of it. After an error that is unknown.
     pub async fn propose(&self, command: &Command) -> io::Result<Response> {
+        timeout(COMMIT_TIMEOUT, self.propose_without_limit(command)).await?
+    }
+
+    pub async fn propose_without_limit(&self, command: &Command) -> io::Result<Response> {
         let raft = self.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"))?;
-        let written = timeout(COMMIT_TIMEOUT, raft.client_write(Encoded(encode(command).into()))).await?;
+        let written = raft.client_write(Encoded(encode(command).into())).await;
         Response::try_from_slice(&written.map_err(io::Error::other)?.data.0)
     }
 

@@ -49,8 +49,15 @@ impl PieceSize {
 }
 
 impl Tasks<'_> {
-    /// The slot whose leader posts now.
+    fn is_before_genesis(&self) -> bool {
+        self.ledger_ms() < self.shared.client.genesis().time_ms
+    }
+
+    /// The slot whose leader posts now. No slot comes due before the genesis time, so until then it is the checkpoint's.
     fn slot(&self) -> Slot {
+        if self.is_before_genesis() {
+            return self.log.checkpoint().position().slot;
+        }
         self.shared.client.genesis().slot_at(self.ledger_ms()).saturating_sub(1)
     }
 
@@ -65,7 +72,8 @@ impl Tasks<'_> {
             let slot = self.slot();
             if !self.leads(slot) || *self.shared.declined.lock() == Some(slot) {
                 let next = self.shared.client.genesis().slot_start_ms(slot + 2);
-                sleep(Duration::from_millis(next.saturating_sub(self.ledger_ms()).min(SLOT_MS))).await;
+                let wait = Duration::from_millis(next.saturating_sub(self.ledger_ms()).min(SLOT_MS));
+                sleep(if self.is_before_genesis() { RETRY } else { wait }).await;
             } else if let Err(error) = self.post_during(slot, &mut size).await {
                 self.shared.status.lock().failed_posts += 1;
                 if warned.replace(slot) != Some(slot) {

@@ -113,7 +113,7 @@ fn blocks_and_batches_go_on_after_a_clock_that_jumped_is_corrected() {
 fn before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain() {
     let mut world = World::new(8);
     let (early_ms, end) = (world.time_ms() - 60_000, world.schedule().end_slot());
-    let seal = |world: &mut World, time_ms| world.state.apply(Command::SealAhead { entropy: Hash::ZERO }, time_ms);
+    let seal = |world: &mut World, time_ms| world.state.apply(Command::Seal { entropy: Hash::ZERO }, time_ms);
     assert_eq!(seal(&mut world, early_ms), Err(Rejection::NotDue));
     let far = world.fragment(end - 2, &world.head(), &[]);
     world.post(&[far]).unwrap();
@@ -122,4 +122,37 @@ fn before_the_genesis_time_the_schedule_is_kept_ahead_of_the_chain() {
     assert_eq!(seal(&mut world, early_ms), Err(Rejection::NotDue));
     world.idle(2);
     assert_eq!(world.state.height(), 2);
+}
+
+#[test]
+fn the_schedule_follows_the_chain_as_far_ahead_of_the_clock_as_it_was_at_the_genesis_time() {
+    let mut world = World::new(8);
+    let (early_ms, lookahead) = (world.time_ms() - 60_000, world.state.genesis().lookahead_slots);
+    let go_to = |world: &mut World, slot| {
+        let fragment = world.fragment(slot, &world.head(), &[]);
+        world.post(std::slice::from_ref(&fragment)).unwrap();
+        world.log.push(fragment);
+    };
+    for _ in 0..3 {
+        let near_end = world.schedule().end_slot() - 2;
+        go_to(&mut world, near_end);
+        world.state.apply(Command::Seal { entropy: Hash::ZERO }, early_ms).unwrap();
+    }
+    let lead = world.head().slot.0;
+    for _ in 0..40 {
+        world.idle(2);
+        world.restart();
+        assert!(world.schedule().end_slot() > world.head().slot + lookahead);
+        let next = world.now + lead - 2;
+        go_to(&mut world, next);
+    }
+    // A chain that takes every slot that is published gets no further for that.
+    for _ in 0..40 {
+        let last = world.schedule().end_slot() - 1;
+        if last > world.head().slot {
+            go_to(&mut world, last);
+        }
+        world.idle(2);
+        assert!(world.schedule().end_slot() <= world.now + lead + lookahead + world.state.genesis().epoch_slots);
+    }
 }

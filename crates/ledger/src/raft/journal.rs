@@ -51,23 +51,32 @@ pub struct Journal {
     image: Arc<Mutex<Image>>,
     /// Raft has a bounded number of writes outstanding, which bounds this queue.
     jobs: mpsc::Sender<Job>,
+    disk: Arc<dyn Disk>,
+    /// The file that gave a read error at the start.
+    unreadable: Option<Arc<Path>>,
 }
 
-/// A journal that is missing or damaged, in more than its last frame, reads as blank.
-fn read(disk: &dyn Disk, path: &Path) -> io::Result<Image> {
-    match disk.read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Default::default()),
-        Err(error) if is_damage(&error) => {
-            tracing::warn!(%error, "part of the Raft journal is unreadable");
-            let image = replay(path, &readable_blocks(disk, path)?)?;
-            if image.owner.is_none() {
+/// A journal that is missing or damaged, in more than its last frame, reads as blank. Also gives the file that could not be
+/// read in full, if any.
+fn read(disk: &dyn Disk, path: &Path) -> io::Result<(Image, Option<PathBuf>)> {
+    let aside = path.with_added_extension("unreadable");
+    for file in [path, &aside] {
+        match disk.read(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, "part of the Raft journal is unreadable");
+                let image = replay(file, &readable_blocks(disk, file)?)?;
                 // The fault may pass, and this may be the last copy.
-                disk.rename(path, &path.with_added_extension("unreadable"))?;
+                let kept = if image.owner.is_none() { &aside } else { file };
+                if kept != file {
+                    disk.rename(file, kept)?;
+                }
+                return Ok((image, Some(kept.into())));
             }
-            Ok(image)
+            bytes => return Ok((replay(file, &bytes?)?, None)),
         }
-        bytes => replay(path, &bytes?),
     }
+    Ok(Default::default())
 }
 
 /// The file, with zeros for each block that cannot be read. So a bad last frame costs no more than a torn one.
@@ -119,14 +128,22 @@ impl Journal {
     ///
     /// `keep` is dropped once every handle is gone and the last write has ended.
     pub fn open(disk: Arc<dyn Disk>, path: PathBuf, keep: impl Send + 'static) -> io::Result<Journal> {
-        let image = read(&*disk, &path)?;
+        let (image, unreadable) = read(&*disk, &path)?;
         let (jobs, queue) = mpsc::channel();
-        let writer = Writer::new(disk, path);
+        let writer = Writer::new(disk.clone(), path);
         thread::Builder::new().name("ledger-journal".into()).spawn(move || {
             writer.run(queue);
             drop(keep);
         })?;
-        Ok(Journal { image: Arc::new(Mutex::new(image)), jobs })
+        Ok(Journal { image: Arc::new(Mutex::new(image)), jobs, disk, unreadable: unreadable.map(Arc::from) })
+    }
+
+    /// Takes in what a read error at the start has hidden, if that error has passed. It is for before the first change.
+    pub fn read_again(&self, owner: Hash) {
+        let found = self.unreadable.as_ref().and_then(|path| replay(path, &self.disk.read(path).ok()?).ok());
+        if let Some(found) = found.filter(|found| found.owner == Some(owner)) {
+            *self.image() = found;
+        }
     }
 
     pub fn image(&self) -> MutexGuard<'_, Image> {
@@ -286,7 +303,7 @@ mod tests {
 
     fn vote_in(path: &Path, bytes: &[u8]) -> Option<Vote> {
         std::fs::write(path, bytes).unwrap();
-        read(&OsDisk, path).unwrap().vote
+        read(&OsDisk, path).unwrap().0.vote
     }
 
     #[tokio::test]
@@ -315,7 +332,7 @@ mod tests {
             disk.cut_power_after(1);
             assert!(journal.save_vote(&Vote::new(3, 0)).await.is_err());
             disk.cut_power(seed).unwrap();
-            assert!(read(&OsDisk, &path).unwrap().vote >= Some(Vote::new(2, 0)), "seed {seed}");
+            assert!(read(&OsDisk, &path).unwrap().0.vote >= Some(Vote::new(2, 0)), "seed {seed}");
         }
     }
 
@@ -333,7 +350,7 @@ mod tests {
             harm(&path, &older);
             assert!(journal.save_vote(&Vote::new(2, 0)).await.is_err());
             journal.rewrite(|_| {}).await.unwrap();
-            assert_eq!(read(&OsDisk, &path).unwrap().vote, Some(Vote::new(2, 0)));
+            assert_eq!(read(&OsDisk, &path).unwrap().0.vote, Some(Vote::new(2, 0)));
         }
     }
 

@@ -4,13 +4,17 @@
 //! shows that it is old. So before a replica takes part, it asks the others where they stand. It adopts the highest vote
 //! and copies the highest log.
 //!
-//! It must hear from everyone, however long that takes. One that is out of reach may be the only other member of a
-//! majority that this replica has forgotten. Or it may still be counting what this replica told it earlier, and complete
-//! that majority after the others have answered.
+//! A majority's answers are not enough. One that is out of reach may be the only other member of a majority that this replica
+//! has forgotten. Or it may still be counting what this replica told it earlier, and complete that majority after the others
+//! have answered. So it waits for one of two things, however long that takes:
+//!
+//! - Everyone has answered.
+//! - The others have committed an entry without it, which their leader made after this start. That log holds all that it can
+//!   have helped to commit. And the entry's majority refuses every candidate that can have a forgotten vote, whose log is older.
 //!
 //! Only a replica with the same rules is answered or believed, so none meets a kind of entry that it does not know.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use borsh::BorshDeserialize;
 use futures_util::future::join_all;
@@ -86,25 +90,31 @@ impl Shared {
         Standing { vote: image.vote, reach: image.reach(), height, has_journal: image.owner.is_some() }
     }
 
-    /// Waits until all the others have answered. Gives the highest vote, with the highest log if that is not its own.
+    /// Gives the highest vote, with the highest log if that is not its own.
     pub async fn rejoin(&self) -> Image {
         loop {
-            let (why, pause) = match self.ask_standings().await {
-                Ok(standings) => match self.take_highest(standings).await {
-                    Ok(image) => return image,
-                    Err(why) => (why, RETRY_REFUSED),
-                },
-                Err(why) => (why, RETRY),
+            let Some(standings) = self.ask_standings().await else {
+                sleep(RETRY).await;
+                continue;
             };
-            if self.wait_for(why.clone()) {
-                tracing::info!(why, "waiting to rejoin");
+            match self.take_highest(standings).await {
+                Ok(image) => return image,
+                Err(why) => self.wait_to_rejoin(why),
             }
-            sleep(pause).await;
+            sleep(RETRY_REFUSED).await;
+        }
+    }
+
+    fn wait_to_rejoin(&self, why: String) {
+        if self.wait_for(why.clone()) {
+            tracing::info!(why, "waiting to rejoin");
         }
     }
 
     async fn take_highest(&self, standings: Vec<(usize, Standing)>) -> Result<Image, String> {
         let (replicas, others): (Vec<usize>, Vec<Standing>) = standings.into_iter().unzip();
+        let (journal, owner) = (self.journal.clone(), self.owner);
+        blocking(move || journal.read_again(owner)).await;
         let own = self.standing();
         let Rejoin { vote, reach } = decide(&own, &others)?;
         let mut image = Image::default();
@@ -125,8 +135,8 @@ impl Shared {
         Ok(image)
     }
 
-    /// Gives the standing of every other replica, or says whose is missing.
-    async fn ask_standings(&self) -> Result<Vec<(usize, Standing)>, String> {
+    /// Gives standings that cover all that it may have forgotten, or says whose is missing.
+    async fn ask_standings(&self) -> Option<Vec<(usize, Standing)>> {
         let ask = async |replica| (replica, self.peers.call::<()>(replica, &Message::Stand, &[RULES]).await);
         let (mut standings, mut silent, mut unlike) = (Vec::new(), Vec::new(), Vec::new());
         for (replica, answer) in join_all(self.peers.others().map(ask)).await {
@@ -139,12 +149,34 @@ impl Shared {
                 _ => unlike.push(name),
             }
         }
-        for (names, fault) in [(unlike, "run a program with other rules"), (silent, "have not answered")] {
-            if !names.is_empty() {
-                return Err(format!("a start needs every other replica, and these {fault}: {}", names.join(", ")));
-            }
+        let (names, fault) = if unlike.is_empty() {
+            (&silent, "have not answered")
+        } else {
+            (&unlike, "run a program with other rules")
+        };
+        if names.is_empty() {
+            return Some(standings);
         }
-        Ok(standings)
+        self.wait_to_rejoin(format!("a start needs every other replica, and these {fault}: {}", names.join(", ")));
+        (unlike.is_empty() && self.have_fenced(&mut standings).await.is_some()).then_some(standings)
+    }
+
+    /// Has the leader among those that have answered commit an entry, and notes where it stands then.
+    async fn have_fenced(&self, standings: &mut [(usize, Standing)]) -> Option<()> {
+        let is_majority = standings.len() >= self.base.genesis().ledger_majority();
+        let votes = standings.iter().filter_map(|(_, standing)| standing.vote).filter(|vote| vote.committed);
+        let leader = votes.map(|vote| vote.leader_id).max().filter(|_| is_majority)?.node_id as usize;
+        let (_, standing) = standings.iter_mut().find(|(replica, _)| *replica == leader)?;
+        *standing = self.peers.call(leader, &Message::Fence, &[]).await.ok()?.0;
+        Some(())
+    }
+
+    /// Commits an entry for a replica that is starting, and so has no part in that.
+    pub async fn fence(&self) -> io::Result<Standing> {
+        let raft =
+            self.raft().filter(|_| self.leading().is_ok()).ok_or_else(|| io::Error::other("it does not lead"))?;
+        raft.write_blank().await.map_err(io::Error::other)?;
+        Ok(self.standing())
     }
 
     async fn image_of(&self, replica: usize) -> Option<Image> {

@@ -1,17 +1,22 @@
 //! Having a majority sync each piece, and Raft commit each run of them that reaches a checkpoint.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
 use tidewater_ledger_client::wire::Response;
 use tidewater_rules::PublicKey;
-use tokio::sync::{Mutex, Semaphore, mpsc};
+use tokio::{
+    sync::{Mutex, Semaphore, mpsc},
+    time::timeout,
+};
 
 use super::stage::Part;
 use crate::{
@@ -26,6 +31,8 @@ use crate::{
 const WRITES_PER_REPLICA: usize = 16;
 /// On a lossy line a new connection often gets through where one has stalled.
 const WRITE_ATTEMPTS: usize = 3;
+/// While a disk is still at work, the replicas that have failed are tried again this often, since it may hang for good.
+const RETRY_FAILED: Duration = Duration::from_secs(5);
 
 pub struct Copies {
     writes: Vec<Semaphore>,
@@ -43,17 +50,21 @@ impl Copies {
             committing: Mutex::new(()),
         }
     }
-
-    pub fn starts_of(&self, replica: usize) -> u64 {
-        self.starts[replica].load(SeqCst)
-    }
-
-    fn count(&self, part: &Part) -> usize {
-        part.holders.lock().iter().filter(|(replica, starts)| self.starts_of(**replica) == **starts).count()
-    }
 }
 
 impl Shared {
+    /// It rises whenever that replica may have started. One that has not told this replica so has rejoined under another leader.
+    pub(super) fn starts_of(&self, replica: usize) -> u64 {
+        let term = self.journal.image().vote.map_or(0, |vote| vote.leader_id.term);
+        self.uploads.copies.starts[replica].load(SeqCst) + term
+    }
+
+    /// The replicas that have synced a part, and cannot have started since.
+    fn holders(&self, part: &Part) -> BTreeSet<usize> {
+        let holders = part.holders.lock().clone().into_iter();
+        holders.filter(|(replica, starts)| self.starts_of(*replica) == *starts).map(|(replica, _)| replica).collect()
+    }
+
     /// What this replica has synced so far counts no more. Once this returns, every batch that has counted it is in Raft's
     /// log, where the replica learns that it must fetch the pieces.
     pub async fn note_start(&self, key: &PublicKey) {
@@ -90,7 +101,7 @@ impl Shared {
                 return Ok(());
             }
             let run = self.stage(|stage| stage.batch()).ok_or_else(|| unavailable("an earlier piece is lost"))?;
-            let short: Vec<_> = run.iter().filter(|part| copies.count(part) < majority).collect();
+            let short: Vec<_> = run.iter().filter(|part| self.holders(part).len() < majority).collect();
             if short.is_empty() {
                 if let Response::Rejected(rejection) = self.propose(&batch(&run)).await? {
                     return Err(unavailable(&format!("another batch came between: {rejection}")));
@@ -104,45 +115,63 @@ impl Shared {
         }
     }
 
-    /// Sends a piece to every replica, this one included, and returns once a majority has synced it.
+    /// Sends a piece to every replica, this one included, and returns once a majority has synced it, however long the disks take.
     async fn replicate(self: &Arc<Self>, part: &Arc<Part>, bytes: Bytes) -> io::Result<()> {
         let genesis = self.base.genesis();
         let (report, mut reports) = mpsc::channel(genesis.ledger.len());
-        for replica in 0..genesis.ledger.len() {
-            let (own, part, bytes, report) = (self.clone(), part.clone(), bytes.clone(), report.clone());
-            self.spawn(async move {
-                let _permit = tokio::select! {
-                    biased;
-                    permit = own.uploads.copies.writes[replica].acquire() => permit,
-                    () = report.closed() => return,
-                };
-                let mut stored = own.write_to(replica, &part, &bytes).await;
-                for _ in 1..WRITE_ATTEMPTS {
-                    if stored.is_err() && !report.is_closed() {
-                        stored = own.write_to(replica, &part, &bytes).await;
-                    }
+        let (mut writing, mut failure) = (BTreeSet::new(), "too many replicas are starting".to_string());
+        let send_to_the_rest = |writing: &mut BTreeSet<usize>| {
+            let holders = self.holders(part);
+            for replica in (0..genesis.ledger.len()).filter(|replica| !holders.contains(replica)) {
+                if writing.insert(replica) {
+                    self.spawn(self.clone().keep_writing(replica, part.clone(), bytes.clone(), report.clone()));
                 }
-                report.send(stored).await.ok();
-            });
-        }
-        drop(report);
-        let mut failure = "too many replicas are starting".to_string();
-        while let Some(stored) = reports.recv().await {
-            match stored {
-                Ok(()) if self.uploads.copies.count(part) >= genesis.ledger_majority() => return Ok(()),
-                Ok(()) => {}
-                Err(error) => failure = error.to_string(),
+            }
+        };
+        send_to_the_rest(&mut writing);
+        while self.holders(part).len() < genesis.ledger_majority() {
+            if writing.is_empty() {
+                return Err(io::Error::other(format!("no majority has stored a piece: {failure}")));
+            }
+            match timeout(RETRY_FAILED, reports.recv()).await.ok().flatten() {
+                Some((replica, stored)) => {
+                    writing.remove(&replica);
+                    failure = stored.err().map_or(failure, |error| error.to_string());
+                }
+                None => send_to_the_rest(&mut writing),
             }
         }
-        Err(io::Error::other(format!("no majority has stored a piece: {failure}")))
+        Ok(())
+    }
+
+    async fn keep_writing(
+        self: Arc<Self>,
+        replica: usize,
+        part: Arc<Part>,
+        bytes: Bytes,
+        report: mpsc::Sender<(usize, io::Result<()>)>,
+    ) {
+        let _permit = tokio::select! {
+            biased;
+            permit = self.uploads.copies.writes[replica].acquire() => permit,
+            () = report.closed() => return,
+        };
+        let mut stored = self.write_to(replica, &part, &bytes).await;
+        for _ in 1..WRITE_ATTEMPTS {
+            if stored.is_err() && !report.is_closed() {
+                stored = self.write_to(replica, &part, &bytes).await;
+            }
+        }
+        report.send((replica, stored)).await.ok();
     }
 
     async fn write_to(&self, replica: usize, part: &Part, bytes: &Bytes) -> io::Result<()> {
-        let (id, starts) = (part.piece.id, self.uploads.copies.starts_of(replica));
+        let (id, starts) = (part.piece.id, self.starts_of(replica));
         if replica == self.me {
             self.archive.store(Key::Piece(id), bytes.clone()).await?;
         } else {
-            self.peers.call::<()>(replica, &Message::Store(id), bytes).await?;
+            // It shows that it is alive, and sending the piece again would make its disk no faster.
+            self.peers.call_within::<()>(Duration::MAX, replica, &Message::Store(id), bytes).await?;
         }
         part.holders.lock().insert(replica, starts);
         Ok(())

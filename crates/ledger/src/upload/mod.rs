@@ -219,7 +219,10 @@ async fn drain(link: &mut Link) -> io::Result<()> {
 
 impl Upload {
     async fn admit(shared: &Arc<Shared>, posting: Posting) -> Result<(Upload, Running<'_>), Failure> {
-        let admitted_ms = shared.leading()?;
+        let (genesis, now_ms) = (shared.base.genesis(), shared.leading()?);
+        // Before the genesis time the clock stays with one leader, which may be down. So the chain's own slot counts too.
+        let is_early = now_ms < genesis.time_ms && posting.slot > Slot(1);
+        let admitted_ms = if is_early { genesis.slot_start_ms(posting.checkpoint.position().slot) } else { now_ms };
         let schedule = {
             let state = shared.views.state.borrow();
             state.inbox.wants(&posting, admitted_ms)?;

@@ -1,19 +1,13 @@
 //! Giving a new leader the stage of those before it. Its pieces are files on the replicas, which outlast leaders and restarts.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use borsh::BorshDeserialize;
 use futures_util::{StreamExt, future::join_all, stream};
 use tidewater_inbox::BatchCheck;
-use tidewater_rules::{Position, Schedule, Segment};
+use tidewater_rules::{Position, Schedule};
 use tokio::time::{sleep, timeout};
 
-use super::{describe, stage::Part};
+use super::{decode, describe, stage::Part};
 use crate::{
     archive::{Key, PieceId, blocking},
     peer::Message,
@@ -49,7 +43,7 @@ impl Shared {
     async fn listed(&self, tip: Position) -> BTreeMap<PieceId, BTreeMap<usize, u64>> {
         let genesis = self.base.genesis();
         let list = async |replica| {
-            let starts = self.uploads.copies.starts_of(replica);
+            let starts = self.starts_of(replica);
             let ids = if replica == self.me {
                 self.pieces_after(tip).await
             } else {
@@ -76,8 +70,12 @@ impl Shared {
             let inbox = &self.views.state.borrow().inbox;
             (inbox.tip().position(), inbox.schedule().clone())
         };
-        let staged: BTreeSet<_> = self.stage(|stage| stage.pieces().map(|piece| piece.id).collect());
-        let wanted = Vec::from_iter(self.listed(tip).await.into_iter().filter(|(id, _)| !staged.contains(id)));
+        let mut listed = self.listed(tip).await;
+        // What it has counted in an earlier term counts no more.
+        for part in self.stage(|stage| Vec::from_iter(stage.parts().cloned())) {
+            part.holders.lock().extend(listed.remove(&part.piece.id).unwrap_or_default());
+        }
+        let wanted = Vec::from_iter(listed);
         for pieces in wanted.chunks(PARALLEL_READS) {
             let parts = join_all(pieces.iter().map(|(id, _)| self.read_part(*id, schedule.clone()))).await;
             for (part, (_, holders)) in parts.into_iter().zip(pieces) {
@@ -97,7 +95,7 @@ impl Shared {
             None => self.fetch(Key::Piece(id)).await?.0,
         };
         blocking(move || {
-            let segment = Segment::try_from_slice(&bytes)?;
+            let segment = decode(&bytes).map_err(io::Error::other)?;
             let last = segment.fragments.last().ok_or(io::ErrorKind::InvalidData)?.header().header;
             // Its poster is unknown. Only a fragment's signer can have forked the log, so that one answers for it.
             let signer = schedule.duty(last.slot).map_err(io::Error::other)?.leader;

@@ -84,8 +84,8 @@ impl Stage {
         self.tip.into_iter().chain(ends.into_values()).collect()
     }
 
-    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
-        self.parts.values().map(|part| &part.piece)
+    pub fn parts(&self) -> impl Iterator<Item = &Arc<Part>> {
+        self.parts.values()
     }
 
     /// Gives the part that stands for it on the stage, and whether that is this one.

@@ -48,6 +48,7 @@ async fn a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way() {
     let leader = cluster.by_rank().await[0];
     cluster.nodes.iter().for_each(|node| node.disk.set_sync_time(Duration::from_millis(1_200)));
     until(|| cluster.status(leader).waiting_for.is_some_and(|why| why.contains("disk"))).await;
+    assert!(cluster.nodes[leader].replica.as_ref().unwrap().disk_is_stalled());
     let refusal = why_no_poster(&cluster, leader).await;
     cluster.nodes.iter().for_each(|node| node.disk.set_slow(false));
     assert!(refusal.is_none_or(|why| !why.contains("disk")), "it has given way");
@@ -63,4 +64,23 @@ async fn why_no_poster(cluster: &Cluster, n: usize) -> Option<String> {
         Response::Unavailable { why, .. } => Some(why),
         _ => None,
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_pile_of_blocks_is_sealed_while_a_commit_takes_long() {
+    let cluster = Cluster::plan(1, 1, |genesis| genesis.block_ms = 2_000).started().await;
+    until(|| cluster.status(0).height > 1).await;
+    let disk = &cluster.nodes[0].disk;
+    disk.set_hung(true);
+    let began_ms = tidewater_ledger_client::system_clock()();
+    tokio::time::sleep(Duration::from_secs(17)).await;
+    disk.set_hung(false);
+    let height = cluster.status(0).height;
+    until(|| cluster.status(0).height > height + 4).await;
+    let mut sealed_meanwhile = 0;
+    for height in height + 1..=height + 4 {
+        let time_ms = cluster.client.block(height).await.unwrap().unwrap().value.time_ms;
+        sealed_meanwhile += u32::from((began_ms..began_ms + 17_000).contains(&time_ms));
+    }
+    assert!(sealed_meanwhile <= 1, "{sealed_meanwhile}");
 }

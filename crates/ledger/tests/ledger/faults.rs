@@ -18,9 +18,9 @@ use tokio::time::sleep;
 
 use crate::common::*;
 
-const SEVERAL_ELECTIONS: Duration = Duration::from_secs(5);
+pub const SEVERAL_ELECTIONS: Duration = Duration::from_secs(5);
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         let to = to.join(entry.file_name());
@@ -33,7 +33,7 @@ fn copy(from: &Path, to: &Path) {
 }
 
 /// Waits until a replica votes again and holds every file.
-async fn mended(cluster: &Cluster, n: usize) {
+pub async fn mended(cluster: &Cluster, n: usize) {
     let height = (0..cluster.nodes.len()).map(|n| cluster.status(n).height).max().unwrap();
     until(|| cluster.status(n).ready && cluster.status(n).whole_height >= height).await;
 }
@@ -88,24 +88,6 @@ async fn a_replica_on_a_new_disk_is_not_ready_until_it_has_the_batches() {
     // Blocks come four times as fast as that disk takes them, so it would never hold them all.
     cluster.nodes[wiped].disk.set_slow(false);
     until(|| cluster.status(wiped).ready).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn one_of_five_that_has_lost_its_disk_waits_for_all_the_others() {
-    let mut cluster = Cluster::running(5).await;
-    let [first, second, ..] = cluster.by_rank().await[..] else { unreachable!() };
-    for n in [first, second] {
-        cluster.stop(n).await;
-        fs::remove_dir_all(cluster.data(n)).unwrap();
-    }
-    cluster.start(second).await;
-    cluster.settle().await;
-    sleep(Duration::from_secs(3)).await;
-    assert!(cluster.status(second).waiting_for.unwrap().contains("have not answered"));
-    cluster.start(first).await;
-    mended(&cluster, first).await;
-    mended(&cluster, second).await;
-    cluster.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,5 +9,6 @@ mod late;
 mod network;
 mod partitions;
 mod reach;
+mod rejoining;
 mod service;
 mod uploads;

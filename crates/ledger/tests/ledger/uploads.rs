@@ -172,3 +172,31 @@ async fn a_liar_has_one_place_however_many_uploads_it_leaves_open() {
     cluster.chain.post(&cluster.client, &batch).await;
     cluster.settled().await;
 }
+
+/// The followers' disks answer only after a piece's call would have been made three times.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_is_kept_however_long_the_disks_take() {
+    let mut cluster = Cluster::plan(3, 1, |genesis| genesis.block_ms = 200_000).started().await;
+    let (client, followers) = (cluster.client.clone(), cluster.by_rank().await.split_off(1));
+    let batch = cluster.chain.small(Slot(1));
+    followers.iter().for_each(|&n| cluster.nodes[n].disk.set_hung(true));
+    begin(&client, &cluster.chain, &batch, |now| now + 1).await.send(&batch).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    followers.iter().for_each(|&n| cluster.nodes[n].disk.set_hung(false));
+    until(|| (0..3).all(|n| cluster.status(n).posted == cluster.chain.tip.end_index())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn before_the_genesis_time_the_leader_of_a_checkpoints_slot_may_post_it() {
+    let mut cluster = Cluster::plan(1, 0, |genesis| genesis.time_ms += 3_600_000).started().await;
+    let end = cluster.chain.schedule.end_slot();
+    let batch = cluster.chain.small(end - 20);
+    let post = async |slot| {
+        let (chain, checkpoint) = (&cluster.chain, batch.certificates[0].clone());
+        let posting = Posting::sign(chain.schedule.chain(), &chain.leader(slot), slot, checkpoint);
+        cluster.client.post(&posting, &batch.fragments).await
+    };
+    assert!(post(end - 30).await.unwrap_err().to_string().contains("but the ledger is in slot"));
+    post(end - 20).await.unwrap();
+    assert_eq!(cluster.epoch(1).await.value.first_slot, end);
+}

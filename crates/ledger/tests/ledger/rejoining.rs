@@ -1,0 +1,106 @@
+//! Starts at which a replica is silent, or a journal cannot be read.
+
+use std::fs;
+
+use tokio::time::sleep;
+
+use crate::{
+    common::*,
+    faults::{SEVERAL_ELECTIONS, copy, mended},
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_of_five_can_restart_and_lose_their_disks_in_turn_while_one_is_dead() {
+    let mut cluster = Cluster::running(5).await;
+    let ranks = cluster.by_rank().await;
+    cluster.stop(ranks[0]).await;
+    for &n in &ranks[1..] {
+        cluster.stop(n).await;
+        if n % 2 == 0 {
+            fs::remove_dir_all(cluster.data(n)).unwrap();
+        }
+        cluster.start(n).await;
+        mended(&cluster, n).await;
+        cluster.settle().await;
+        cluster.check().await;
+    }
+    cluster.start(ranks[0]).await;
+    mended(&cluster, ranks[0]).await;
+    cluster.check().await;
+}
+
+/// A block is on three of five. One of those falls silent and two forget it, so the four that answer know nothing of it.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_old_disks_of_five_undo_no_block_while_its_third_holder_is_silent() {
+    let mut cluster = Cluster::running(5).await;
+    let [knowing, restored, wiped, a, b] = cluster.by_rank().await[..] else { unreachable!() };
+    let backup = cluster.dir.path().join("backup");
+    cluster.stop(restored).await;
+    copy(&cluster.data(restored), &backup);
+    cluster.start(restored).await;
+    cluster.all_ready().await;
+    [a, b].into_iter().for_each(|n| cluster.cut(n, true));
+    cluster.settle().await;
+    cluster.check().await;
+    for n in [knowing, restored, wiped] {
+        cluster.stop(n).await;
+    }
+    [restored, wiped].into_iter().for_each(|n| fs::remove_dir_all(cluster.data(n)).unwrap());
+    copy(&backup, &cluster.data(restored));
+    [a, b].into_iter().for_each(|n| cluster.cut(n, false));
+    for n in [restored, wiped] {
+        cluster.start(n).await;
+    }
+    sleep(SEVERAL_ELECTIONS).await;
+    for n in [restored, wiped] {
+        assert!(cluster.status(n).waiting_for.unwrap().contains("have not answered"));
+    }
+    assert_eq!([a, b].map(|n| cluster.status(n).leader), [None, None]);
+    cluster.start(knowing).await;
+    cluster.settle().await;
+    mended(&cluster, restored).await;
+    mended(&cluster, wiped).await;
+    cluster.check().await;
+}
+
+/// A majority answers and has a leader, but one of its disks takes nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_five_waits_for_all_the_others_unless_they_commit_without_it() {
+    let mut cluster = Cluster::plan(5, 1, |genesis| genesis.block_ms = 200_000).started().await;
+    let [_, hung, _, dead, starting] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(dead).await;
+    cluster.stop(starting).await;
+    cluster.nodes[hung].disk.set_hung(true);
+    cluster.start(starting).await;
+    sleep(SEVERAL_ELECTIONS).await;
+    let why = cluster.status(starting).waiting_for;
+    cluster.nodes[hung].disk.set_hung(false);
+    assert!(why.unwrap().contains("have not answered"));
+    mended(&cluster, starting).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_error_in_every_journal_stops_the_ledger_only_while_it_lasts() {
+    for restarts_meanwhile in [false, true] {
+        let mut cluster = Cluster::running(3).await;
+        for n in 0..3 {
+            cluster.stop(n).await;
+        }
+        for n in 0..3 {
+            cluster.nodes[n].disk.set_unreadable(&cluster.data(n).join("raft"), 0..512);
+            cluster.start(n).await;
+        }
+        until(|| (0..3).all(|n| cluster.status(n).waiting_for.is_some_and(|why| why.contains("would fork")))).await;
+        for n in 0..3 {
+            if restarts_meanwhile {
+                cluster.stop(n).await;
+            }
+            cluster.nodes[n].disk.set_unreadable(&cluster.data(n).join("raft.unreadable"), 0..0);
+            if restarts_meanwhile {
+                cluster.start(n).await;
+            }
+        }
+        cluster.settle().await;
+        cluster.check().await;
+    }
+}

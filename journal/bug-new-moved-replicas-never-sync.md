@@ -1,0 +1,14 @@
+# Moved replicas were ready on files that were never synced
+
+**Found by** the third independent test of the operator's tools, which a model ran.
+
+**How it showed.** All three folders were copied in turn, and the old ones deleted. A power cut within the kernel's 30 s of write-back left every earlier piece empty on all three.
+
+**Cause.** A start counted the files that it found, from the page cache, and synced none.
+
+**Fix.** The file `home` holds its own inode and time of birth. A start that finds an archive without that syncs the whole file system, before it answers anyone. To sync at every start would make each wait for all other programs' writes, and
+to sync file by file would take hours on an old chain.
+
+**Cost.** One such sync after a move or a restore, and at the first start of this release. If it fails the replica warns and goes on, since a full disk must not stop it from serving.
+
+**Test.** `a_copy_is_synced_until_that_has_worked_and_a_replicas_own_folder_never` checks when it syncs, and does not build without the fix. Only the case, `moved-replicas-lose-the-settled-log-in-a-power-cut`, shows the loss.
