@@ -14,3 +14,5 @@ A published schedule does end, so the ledger could stop extending it and wait un
 **What stands against it.** Twelve stakes stay locked for as long as the chain waits, since a stake unlocks only after a later set's checkpoint has settled.
 
 **Test.** `a_majority_that_shows_life_and_then_stops_leaves_a_quorum` in `crates/inbox/tests/ledger/membership.rs` is expected to fail.
+
+A second model checked both arguments, and found no hole.

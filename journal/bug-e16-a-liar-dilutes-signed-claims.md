@@ -19,3 +19,5 @@ nobody but its leader, so the liar can make as many as it likes, and a stake is 
 What bounds the harm is in place: half of the stake is burnt before any claim, and a promise that others have signed for is paid first.
 
 **Test.** `a_signed_promise_is_paid_however_many_the_liar_has_signed_to_itself` in `crates/inbox/tests/ledger/slashing.rs` is expected to fail. It also asserts that the saved promise is still taken.
+
+A second model checked the argument, and found no hole. A share for each gateway that countersigns a claim fails too: the liar sends its own transactions through the honest ones.

@@ -18,3 +18,5 @@ The entries are a leader's, so adopting them is as safe as receiving them by Raf
 
 `an_entry_that_a_failed_disk_never_took_stalls_no_election` in `crates/ledger/tests/ledger/faults.rs` fills the leader's disk, restarts the other two, and settles a batch
 while the disk stays full. It passed without any change to the code.
+
+A second model checked this against the code, and agrees.

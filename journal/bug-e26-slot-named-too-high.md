@@ -10,3 +10,5 @@
 - *Nobody holds the last saved fragment.* The signers must then be a quorum by themselves, and a single blank one with a high horizon [has stopped a chain](sign-off.md#a-blank-signer-that-rejoins-late). A liar can say the same of itself.
 
 The clock bounds both, as `two_liars_cannot_make_the_status_name_a_slot_far_ahead` shows.
+
+A second model checked the argument, and found no hole.

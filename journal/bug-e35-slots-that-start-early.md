@@ -14,3 +14,5 @@ So a slot of over 2 s or a pause is unavoidable. We also thought of letting lead
 until it met the schedule's end and the transactions' expiry.
 
 An early leader gains time and no power. It is still the scheduled leader of the slot that it signs for, and is deposed like any other if it stalls or [censors](bug-e32-censor-that-gives-way.md).
+
+A second model checked the argument, and found no hole.

@@ -8,3 +8,5 @@ The requirement is that only the scheduled leader posts. Every batch is signed b
 [a stop of that kind](bug-03-backlog-never-settles.md) was a bug. The window could be narrower than four, at the cost of such lines. No width makes the sender's turn and the ledger's coincide.
 
 **The width gives a poster no say.** A batch must continue the accepted log and end on a quorum's checkpoint, so every poster can only bring the same final log. `only_the_leader_of_the_current_slot_may_post` tests the signer and the window. Nothing new was run for this.
+
+A second model checked the argument, and found no hole. Before the genesis time the window also lies [around the checkpoint's slot](bug-48-restarts-before-the-start-time.md#while-the-first-leader-is-down).
