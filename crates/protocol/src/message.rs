@@ -246,6 +246,11 @@ pub enum Message {
         unix_ms: u64,
         has_log: bool,
     },
+    /// With [`Message::Horizon`]: the first slot of the asker's last run. The sender has heard that run, and no other start since.
+    LastRun {
+        nonce: u64,
+        run_from: Slot,
+    },
 }
 
 impl Message {
@@ -385,6 +390,7 @@ impl Verify for Message {
             | Message::Ping { .. }
             | Message::Echo { .. }
             | Message::Fetch { .. }
+            | Message::LastRun { .. }
             | Message::Restarted { .. } => Ok(()),
         }
     }

@@ -2,8 +2,8 @@
 //!
 //! A snapshot of a whole disk looks like the disk itself, but a certificate may have a signature that it does not show.
 //! The copy of a stopped gateway's folder is complete unless the gateway ran again. It then signed only in later slots
-//! than any that the copy has voted in, so the copy is believed while the log has not reached such a slot. That peers
-//! have heard nothing more from the gateway proves nothing, since a witness gives receipts without a word to them.
+//! than any that the copy has voted in, so the copy is believed while the log has not reached such a slot. After that,
+//! peers must bear out that no run has begun. Their silence would not do, since a witness gives receipts without a word to them.
 
 use std::collections::BTreeMap;
 
@@ -69,9 +69,20 @@ impl Disk {
         self.copy().is_some()
     }
 
-    /// Whether it is a copy that the log has passed.
+    /// If it is a copy that the log has passed, the last slot that it has voted in.
+    pub fn doubted_above(&self) -> Option<Slot> {
+        self.copy().filter(|copy| copy.reached > copy.voted_in).map(|copy| copy.voted_in)
+    }
+
     pub fn is_doubted(&self) -> bool {
-        self.copy().is_some_and(|copy| copy.reached > copy.voted_in)
+        self.doubted_above().is_some()
+    }
+
+    /// No run has begun since the copy was made.
+    pub fn bear_out(&mut self) {
+        if let Disk::Unrefuted(memory) = self {
+            memory.copy = None;
+        }
     }
 
     /// The gateway votes from `slot` on.

@@ -26,6 +26,7 @@ mod rejoin;
 mod roll_call;
 mod roster;
 mod round;
+mod runs;
 mod seen;
 mod standby;
 mod status;
@@ -74,6 +75,7 @@ const CALM_TICK: Span = Span::from_ms(60);
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
 
+#[expect(clippy::large_enum_variant, reason = "a gateway has only one")]
 enum Standing {
     /// Just started, with what its disk says if that can be believed.
     Rejoining {
@@ -181,7 +183,7 @@ impl Gateway {
         let (votes, signed_off_below) = match &mut self.standing {
             Standing::Voting(voter) => (Some(voter.votes.clone()), Slot(0)),
             Standing::Rejoining { rejoin, votes, signed_off_below } => {
-                (votes.take().filter(|votes| !rejoin.exposes(votes.wished)), *signed_off_below)
+                (votes.take().filter(|votes| !rejoin.exposes(ctx, votes.wished)), *signed_off_below)
             }
         };
         let nonce = ctx.random();
@@ -303,7 +305,7 @@ impl Gateway {
         rejoin.weigh_disks(ctx, votes.as_ref().map(|votes| votes.wished));
         rejoin.speak(ctx, &self.roster, chain, votes.as_ref());
         let Some(horizon) = rejoin.poll(ctx, &self.roster, chain.running()) else { return };
-        let stale = votes.as_ref().is_some_and(|votes| rejoin.exposes(votes.wished));
+        let stale = votes.as_ref().is_some_and(|votes| rejoin.exposes(ctx, votes.wished));
         let votes = votes.take().filter(|_| !stale);
         let blank = votes.is_none();
         let voter = Voter::new(ctx, me, votes, horizon, *signed_off_below);

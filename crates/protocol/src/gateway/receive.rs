@@ -203,9 +203,17 @@ impl Gateway {
             Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
             Message::Restarted { nonce } => {
                 self.roster.hear_restart(ctx, from, nonce);
+                if let Some(run_from) = self.roster.runs.hear_question(from, nonce) {
+                    ctx.send([from], Delivery::Gossip, Message::LastRun { nonce, run_from });
+                }
                 self.tell_horizon(ctx, chain, from, nonce);
             }
             Message::Starting { unix_ms, has_log } => self.roster.hear_start(ctx, from, unix_ms, has_log),
+            Message::LastRun { nonce, run_from } => {
+                if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
+                    rejoin.hear_last_run(from, nonce, run_from);
+                }
+            }
             Message::Horizon { nonce, wished, seen, .. } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.answer(from, nonce, wished, seen);

@@ -18,6 +18,8 @@ use crate::{
 const WAIT_FOR_MORE: Span = Span::from_ms(300);
 /// How long it waits for the ledger if no peer has stayed up.
 const WAIT_FOR_LEDGER: Span = Span::from_ms(1_000);
+/// How long a copy that is doubted waits for peers to bear it out. That is enough to ask them all again.
+const WAIT_FOR_LAST_RUNS: Span = Span::from_ms(1_000);
 /// The relay takes about this long, so a log that trails the others' by no more has caught up.
 const SHORT_LAP: Span = Span::from_ms(200);
 
@@ -60,7 +62,8 @@ pub(super) struct Rejoin {
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     /// Lower answers come from disks that are out of date.
     least_answer: Slot,
-    is_refuted: bool,
+    /// From each peer that has heard no start but this one since, the first slot of the last run.
+    last_runs: BTreeMap<GatewayId, Slot>,
     enough_since: Option<Moment>,
     ask: Every,
     ask_all: Every,
@@ -76,7 +79,7 @@ impl Rejoin {
             at_least: Slot(0),
             answers: BTreeMap::new(),
             least_answer: Slot(0),
-            is_refuted: false,
+            last_runs: BTreeMap::new(),
             enough_since: None,
             ask: Every::default(),
             ask_all: Every::default(),
@@ -90,9 +93,27 @@ impl Rejoin {
         }
     }
 
+    pub fn hear_last_run(&mut self, from: GatewayId, nonce: u64, run_from: Slot) {
+        if nonce == self.nonce {
+            self.last_runs.insert(from, run_from);
+        }
+    }
+
+    /// Whether a run after the one that voted in `voted_in` would have been answered by an honest peer that says it was not.
+    /// If such a run signed anything, it took its horizon in an epoch from that slot up to the present `horizon`.
+    fn is_borne_out(&self, ctx: &Context, voted_in: Slot, horizon: Slot) -> bool {
+        let bears_out = |id| Some(id) == ctx.me || self.last_runs.get(&id).is_some_and(|from| *from <= voted_in);
+        let mut epochs = ctx.schedule.epochs().filter(|epoch| epoch.end_slot > voted_in && epoch.first_slot <= horizon);
+        voted_in <= horizon
+            && ctx.schedule.epoch(voted_in).is_ok()
+            && epochs.all(|epoch| epoch.members.iter().filter(|member| bears_out(member.id)).count() >= epoch.quorum())
+    }
+
     /// Whether its disk is [refuted](crate::context::memory), or more peers than can lie have seen a wish above `wished` from it.
-    pub fn exposes(&self, wished: Slot) -> bool {
-        self.is_refuted || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
+    pub fn exposes(&self, ctx: &Context, wished: Slot) -> bool {
+        ctx.disk.is_stale()
+            || ctx.disk.is_doubted()
+            || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
     /// The highest wish in `votes`, if others may rely on that.
@@ -105,8 +126,8 @@ impl Rejoin {
             ctx.ledger.0.posted_slot.is_some()
                 && (is_remembered(ctx, running, |id| self.has_answer(id)) || roster.audience.iter().all(is_heard))
         };
-        let is_sound = !ctx.disk.is_stale() && !ctx.disk.is_doubted() && (!ctx.disk.is_copy() || is_compared());
-        votes.map(|votes| votes.wished).filter(|wished| is_sound && !self.exposes(*wished))
+        let is_sound = !ctx.disk.is_copy() || is_compared();
+        votes.map(|votes| votes.wished).filter(|wished| is_sound && !self.exposes(ctx, *wished))
     }
 
     /// Whether it believes its disk, and [has the log](has_log).
@@ -179,7 +200,6 @@ impl Rejoin {
     /// Once it is known, the last slot in which the gateway may have signed anything.
     pub fn poll(&mut self, ctx: &mut Context, roster: &Roster, running: Slot) -> Option<Slot> {
         let audience = &roster.audience;
-        self.is_refuted = ctx.disk.is_stale() || ctx.disk.is_doubted();
         // A higher horizon would be safe, but a liar could name one that keeps this gateway out for minutes.
         let credible = credible(ctx, roster, self.answers.values().map(|(wished, _)| *wished).collect());
         let horizon = self.horizon(ctx, running).filter(|(horizon, _)| *horizon <= credible.max(running));
@@ -190,7 +210,13 @@ impl Rejoin {
             ctx.send_keys(ctx.keys(silent), Delivery::Gossip, Message::Restarted { nonce: self.nonce });
         }
         let (horizon, rank) = horizon.filter(|_| !self.awaits_ledger(ctx) && !ctx.schedule.has_forgotten_slashed())?;
-        let waited = ctx.since(*self.enough_since.get_or_insert(ctx.now)) >= WAIT_FOR_MORE;
+        let enough_for = ctx.since(*self.enough_since.get_or_insert(ctx.now));
+        match ctx.disk.doubted_above() {
+            Some(voted_in) if self.is_borne_out(ctx, voted_in, horizon) => ctx.disk.bear_out(),
+            Some(_) if enough_for < WAIT_FOR_LAST_RUNS => return None,
+            _ => {}
+        }
+        let waited = enough_for >= WAIT_FOR_MORE;
         // Each further answer can only lower the horizon.
         let heard_all = audience.iter().all(|id| ctx.me == Some(*id) || self.answers.contains_key(id));
         let is_enough = heard_all || horizon <= running + 1;
@@ -209,7 +235,9 @@ impl Rejoin {
             let rank = (wishes.len() + epoch.quorum()).checked_sub(epoch.members.len() + MAX_LIARS)?;
             let horizon = wishes[rank.checked_sub(1)?];
             if horizon < epoch.end_slot {
-                return Some((horizon.max(lowest), rank));
+                // Its own answer does not count here, so that these and any quorum share three peers that know of this start.
+                let own = ctx.me.filter(|me| self.has_answer(*me) && epoch.member(*me).is_some());
+                return (rank > usize::from(own.is_some())).then_some((horizon.max(lowest), rank));
             }
             lowest = epoch.end_slot;
         }

@@ -7,6 +7,7 @@ use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, Position, SL
 use super::{
     clock::{Clock, Reading},
     rejoin::{furthest_wish, has_log},
+    runs::Runs,
 };
 use crate::{
     Moment, Presence, Span,
@@ -67,6 +68,7 @@ pub(super) struct Roster {
     starting: BTreeMap<GatewayId, (u64, Moment, Moment)>,
     /// What each of those has last said of itself.
     starts: BTreeMap<GatewayId, Start>,
+    pub runs: Runs,
     clock: Clock,
 }
 
@@ -79,6 +81,7 @@ impl Roster {
         self.audience.sort_unstable();
         self.audience.dedup();
         self.peers.retain(|id, _| self.audience.binary_search(id).is_ok());
+        self.runs.keep_only(&self.audience);
         self.starting.retain(|id, _| self.audience.binary_search(id).is_ok());
         self.starts.retain(|id, _| self.audience.binary_search(id).is_ok());
     }
@@ -92,6 +95,7 @@ impl Roster {
         if overtaken || self.audience.binary_search(&from).is_err() {
             return false;
         }
+        self.runs.hear_run(from, presence.arms_from);
         self.starting.remove(&from);
         self.starts.remove(&from);
         let news = old.is_none_or(|old| old.restarted || old.presence.stance() != presence.stance());

@@ -19,6 +19,7 @@ mod dealing;
 mod epochs;
 mod fitness;
 mod links;
+mod moves;
 mod probes;
 mod proofs;
 mod rounds;

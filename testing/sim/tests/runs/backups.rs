@@ -42,9 +42,8 @@ fn a_witness_that_the_chain_waits_for_can_be_moved() {
     });
 }
 
-/// No node can tell such a move from a backup whose later run was behind a partition.
+/// The five that have stayed up have heard no other start.
 #[test]
-#[should_panic(expected = "has not settled")]
 fn gateways_that_are_moved_while_the_chain_goes_on_keep_their_votes_for_the_next_crash() {
     let outcomes = each_seed(4, |seed| {
         let plan = short(seed, 8).with(3_000, Hosts(&[0, 1]), Move, Some(8_000));
@@ -61,6 +60,17 @@ fn a_backup_is_not_taken_for_a_move_while_the_chain_goes_on() {
         plan.with(7_000, Hosts(&[0]), RestoreBackup, Some(3_000))
     });
     assert_eq!(count(&outcomes, "stale disk"), 4);
+}
+
+/// The later run is cut off before it has wished for anything, so only its question shows it.
+#[test]
+fn a_backup_is_not_borne_out_by_peers_that_have_answered_a_later_start() {
+    let outcomes = each_seed(8, |seed| {
+        let plan = Plan { heal_ms: 12_000, ..Plan::calm(seed, 8) }.with(3_000, Hosts(&[0]), BackUp, Some(200));
+        let plan = plan.with(3_205 + 20 * seed, Hosts(&[0]), Isolate, Some(4_000));
+        plan.with(7_000, Hosts(&[0]), RestoreBackup, Some(3_000))
+    });
+    assert_eq!(count(&outcomes, "stale disk"), 8);
 }
 
 /// No node can tell these from disks on which nothing more was saved.
