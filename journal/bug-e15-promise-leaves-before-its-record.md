@@ -50,7 +50,7 @@ Each answer waits for one more sync, and for a second at the start of a slot. Wi
 | Before | 4.2 to 5.2 | 7.1 to 9.3 | 9.7 to 11 |
 | After | 6.5 to 7.5 | 11 to 14 | 28 to 63 |
 
-A gateway with a slow disk is slow for its own users too, and stays ready: with syncs of 300 ms they waited 316 to 623 ms at the median. The simulators do not model this wait.
+A gateway with a slow disk is slow for its own users too, which was [a bug of its own](bug-slow-disk-delays-a-ready-gateway.md). The simulators do not model this wait.
 
 ## Tests
 

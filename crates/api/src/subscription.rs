@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tidewater_client::wire::{At, Cause, Notice, Notification, Subscribe};
+use tidewater_protocol::Hindrance;
 use tidewater_rules::{Hash, Header, Level};
 use tokio::{
     sync::{mpsc, watch::error::RecvError},
@@ -90,7 +91,10 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
                 let now = log.lengths();
                 // After a rewind that has yet to be announced, the final log would vouch for entries that have lost.
                 if now.rewinds == rewinds {
-                    let idle = Notice::Idle { ready: peer.backend.status().ready, finalized: now.finalized };
+                    let status = peer.backend.status();
+                    // That delays only its promises.
+                    let ready = status.ready || status.hindrance == Some(Hindrance::DiskSlow);
+                    let idle = Notice::Idle { ready, finalized: now.finalized };
                     slot.send((number, small(idle)));
                 }
                 continue;

@@ -1,6 +1,7 @@
 //! Holds each promise back until the gateway's disk has what a claim for it would need.
 //!
-//! The protocol's thread only queues. Another stores and syncs all that has come meanwhile, and then gives out the answers.
+//! The protocol's thread only queues. Another writes all that has come meanwhile as one batch, whose answers leave once it
+//! and all before it are synced. A slow sync is not waited for: the next batch starts its own beside it.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -8,17 +9,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidewater_claimant::{Book, Given};
 use tidewater_protocol::{Output, Promised};
 use tidewater_rules::{ArmVote, Level, Slot};
 use tidewater_store::Log;
 
-use crate::promises::Promises;
+use crate::{
+    promises::{Promises, Unsynced},
+    slowness::Slowness,
+};
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// A disk that takes longer counts as broken. Withholding the promises would protect nobody, since they hold all the same.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
+/// A batch has the disk to itself for this long.
+const OVERLAP_AFTER: Duration = Duration::from_millis(20);
+const MAX_BATCHES: usize = 64;
 
 /// What the protocol has answered, on its way to the book and then to the clients.
 pub struct AnswerQueue {
@@ -26,6 +33,21 @@ pub struct AnswerQueue {
     has_work: Condvar,
     /// Locked before `state`, so that answers leave in order.
     deliver: Mutex<Box<dyn Fn(Output) + Send>>,
+    pub slowness: Mutex<Slowness>,
+}
+
+/// Records that are written and wait for their syncs.
+struct Batch {
+    number: u64,
+    began: Instant,
+    open_syncs: usize,
+    last_answer: u64,
+}
+
+/// A sync for [`AnswerQueue::sync`].
+pub struct Job {
+    batch: u64,
+    unsynced: Unsynced,
 }
 
 #[derive(Default)]
@@ -34,9 +56,15 @@ struct State {
     /// Each with its number, and the time at which it came.
     answers: VecDeque<(u64, Instant, Output)>,
     last_number: u64,
+    /// The last answer whose records have been taken for writing.
+    last_taken: u64,
+    batches: VecDeque<Batch>,
+    last_batch: u64,
+    /// Of a sync, and not reported yet.
+    failure: Option<io::Error>,
     /// Answers do not wait until the disk has finished what it hangs on.
     disk_hangs: bool,
-    /// The slots whose records have gone into the book meanwhile.
+    /// The slots whose records have gone into the book meanwhile, or whose sync has failed.
     unstored: BTreeSet<Slot>,
 }
 
@@ -70,7 +98,8 @@ impl Records {
 
 impl AnswerQueue {
     pub fn new(deliver: impl Fn(Output) + Send + 'static) -> AnswerQueue {
-        AnswerQueue { state: Mutex::default(), has_work: Condvar::new(), deliver: Mutex::new(Box::new(deliver)) }
+        let (state, has_work, slowness) = Default::default();
+        AnswerQueue { state, has_work, deliver: Mutex::new(Box::new(deliver)), slowness }
     }
 
     /// Takes `Promised`, `Arms`, and the answers that hold a promise.
@@ -107,21 +136,75 @@ impl AnswerQueue {
         self.state.lock().answers.is_empty()
     }
 
-    /// Waits up to `idle` for an answer, stores what has come, and gives the answers out. Also gives how many records were
-    /// dropped for want of room.
-    pub fn store(&self, log: &Log, promises: &mut Promises, idle: Duration) -> (io::Result<()>, u64) {
-        let mut state = self.state.lock();
-        state.disk_hangs = false;
-        if state.answers.is_empty() {
-            self.has_work.wait_for(&mut state, idle);
-        }
-        let (records, last_number) = (std::mem::take(&mut state.records), state.last_number);
+    /// Waits up to `idle` for an answer, writes what has come, and has `start` run its syncs. Also gives how many records
+    /// were dropped for want of room.
+    pub fn store(
+        &self,
+        log: &Log,
+        promises: &mut Promises,
+        idle: Duration,
+        start: impl FnMut(Job),
+    ) -> (io::Result<()>, u64) {
+        let mut state = self.await_turn(idle);
+        let (records, last_answer, failure) =
+            (std::mem::take(&mut state.records), state.last_number, state.failure.take());
+        state.last_taken = last_answer;
         std::mem::take(&mut state.unstored).into_iter().for_each(|slot| promises.note_unstored(slot));
         drop(state);
-        let dropped = records.dropped;
-        let stored = promises.hold(records.into_given(&promises.book.clone(), |found| from_log(log, found)));
-        self.release(last_number);
-        (stored, dropped + promises.take_dropped())
+        let (dropped, mut syncs) = (records.dropped, Vec::new());
+        let given = records.into_given(&promises.book.clone(), |found| from_log(log, found));
+        let written = promises.write(given, &mut syncs);
+        let mut state = self.state.lock();
+        state.last_batch += 1;
+        let number = state.last_batch;
+        match state.batches.back_mut() {
+            Some(batch) if syncs.is_empty() => batch.last_answer = last_answer,
+            _ => state.batches.push_back(Batch { number, began: Instant::now(), open_syncs: syncs.len(), last_answer }),
+        }
+        self.release_synced(state);
+        syncs.into_iter().map(|unsynced| Job { batch: number, unsynced }).for_each(start);
+        (failure.map_or(written, Err), dropped + promises.take_dropped())
+    }
+
+    fn await_turn(&self, idle: Duration) -> MutexGuard<'_, State> {
+        let (mut state, idle_until) = (self.state.lock(), Instant::now() + idle);
+        loop {
+            state.disk_hangs &= !state.batches.is_empty();
+            if state.disk_hangs || state.batches.len() >= MAX_BATCHES {
+                self.has_work.wait(&mut state);
+                continue;
+            }
+            let turn = match state.batches.back() {
+                Some(batch) if state.last_taken < state.last_number => batch.began + OVERLAP_AFTER,
+                None if state.last_taken < state.last_number => return state,
+                _ => idle_until,
+            };
+            if Instant::now() >= turn {
+                return state;
+            }
+            self.has_work.wait_until(&mut state, turn);
+        }
+    }
+
+    /// Runs a sync, and gives out the answers that have waited for it, even if it fails.
+    pub fn sync(&self, Job { batch, unsynced }: Job) {
+        let synced = (unsynced.sync)();
+        let mut state = self.state.lock();
+        if let Err(error) = synced {
+            state.unstored.insert(unsynced.slot);
+            state.failure = Some(error);
+        }
+        state.batches.iter_mut().filter(|held| held.number == batch).for_each(|held| held.open_syncs -= 1);
+        self.release_synced(state);
+    }
+
+    fn release_synced(&self, mut state: MutexGuard<'_, State>) {
+        let synced = std::iter::from_fn(|| state.batches.pop_front_if(|batch| batch.open_syncs == 0)).last();
+        drop(state);
+        if let Some(batch) = synced {
+            self.has_work.notify_one();
+            self.release(batch.last_answer);
+        }
     }
 
     /// Keeps the book while the thread that stores hangs, so that the gateway still claims.
@@ -157,7 +240,10 @@ impl AnswerQueue {
     fn release(&self, last_number: u64) {
         let deliver = self.deliver.lock();
         let next = || self.state.lock().answers.pop_front_if(|(number, ..)| *number <= last_number);
-        std::iter::from_fn(next).for_each(|(.., answer)| deliver(answer));
+        std::iter::from_fn(next).for_each(|(_, came_at, answer)| {
+            self.slowness.lock().note_answer(came_at.elapsed());
+            deliver(answer);
+        });
     }
 }
 
@@ -216,10 +302,46 @@ mod tests {
             let mut promises = Promises::open(disk.clone(), dir.path());
             let queue = AnswerQueue::new(move |_| sent.send(disk.cut_power(seed)).unwrap());
             promise(&queue, Slot(7));
-            _ = queue.store(&log, &mut promises, Duration::ZERO);
+            _ = queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job));
             answers.try_recv().unwrap().unwrap();
             assert_eq!(Promises::open(Arc::new(OsDisk), dir.path()).book.lock().held_in(Slot(7)).len(), 1);
         }
+    }
+
+    #[test]
+    fn an_answer_starts_all_its_syncs_beside_a_slow_one_and_leaves_after_all_earlier_ones() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((_writer, log), (sent, answers)) = (journal(dir.path()), mpsc::channel());
+        let mut promises = Promises::open(Arc::new(OsDisk), dir.path());
+        let (queue, mut jobs) = (AnswerQueue::new(move |answer| sent.send(answer).unwrap()), Vec::new());
+        // The repeat writes nothing, since its record is on its way.
+        for slot in [6, 7, 6] {
+            promise(&queue, Slot(slot));
+            queue.store(&log, &mut promises, Duration::ZERO, |job| jobs.push(job)).0.unwrap();
+        }
+        assert_eq!(jobs.len(), 4, "each new file and its name");
+        for job in jobs.into_iter().rev() {
+            assert_eq!(answers.try_iter().count(), 0);
+            queue.sync(job);
+        }
+        assert_eq!(answers.try_iter().count(), 3);
+    }
+
+    #[test]
+    fn a_record_whose_sync_has_failed_is_written_again() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), FaultDisk::new());
+        let ((_writer, log), queue) = (journal(dir.path()), AnswerQueue::new(drop));
+        disk.set_volatile(true);
+        let mut promises = Promises::open(disk.clone(), dir.path());
+        disk.set_failing_syncs(true);
+        promise(&queue, Slot(7));
+        _ = queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job));
+        assert!(queue.is_empty());
+        disk.set_failing_syncs(false);
+        assert!(queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job)).0.is_err());
+        promises.tidy().unwrap();
+        disk.cut_power(1).unwrap();
+        assert_eq!(Promises::open(Arc::new(OsDisk), dir.path()).book.lock().held_in(Slot(7)).len(), 1);
     }
 
     #[test]
@@ -238,10 +360,12 @@ mod tests {
         assert_eq!(promises.book.lock().transactions().len(), 2, "it can claim while the disk hangs");
 
         disk.set_full(true);
-        assert!(queue.store(&log, &mut promises, Duration::ZERO).0.and(promises.tidy()).is_err());
+        assert!(
+            queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job)).0.and(promises.tidy()).is_err()
+        );
         promise(&queue, Slot(8));
         assert_eq!(answers.try_iter().count(), 0);
-        assert!(queue.store(&log, &mut promises, Duration::ZERO).0.is_err());
+        assert!(queue.store(&log, &mut promises, Duration::ZERO, |job| queue.sync(job)).0.is_err());
         assert_eq!(answers.try_iter().count(), 1);
 
         disk.set_full(false);

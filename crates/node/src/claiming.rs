@@ -61,17 +61,24 @@ impl Claiming {
                 watched.hold_in_memory(&watched_log, &watched_book);
             }
         })?;
-        thread::Builder::new().name("promises".into()).spawn(move || keep(&core.shared, &log, &answered, promises))?;
+        let syncers = tokio::runtime::Builder::new_current_thread().thread_name("promise-syncs").build()?;
+        thread::Builder::new()
+            .name("promises".into())
+            .spawn(move || keep(&core.shared, &log, &answered, promises, &syncers))?;
         thread::Builder::new().name("claims".into()).spawn(move || claim(remote, &book, &settler))?;
         Ok(())
     }
 }
 
-fn keep(shared: &Shared, log: &Log, answered: &AnswerQueue, mut promises: Promises) {
+fn keep(shared: &Shared, log: &Log, answered: &Arc<AnswerQueue>, mut promises: Promises, syncers: &Runtime) {
     let mut reviewed_at = Instant::now();
     let mut warned = false;
+    let start = |job| {
+        let answered = answered.clone();
+        syncers.spawn_blocking(move || answered.sync(job));
+    };
     loop {
-        let (mut stored, dropped) = answered.store(log, &mut promises, REVIEW_EVERY);
+        let (mut stored, dropped) = answered.store(log, &mut promises, REVIEW_EVERY, start);
         (0..dropped).for_each(|_| shared.metrics.overflowed("promises"));
         if reviewed_at.elapsed() >= REVIEW_EVERY {
             reviewed_at = Instant::now();

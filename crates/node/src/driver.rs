@@ -9,7 +9,9 @@ use std::{
 
 use anyhow::Result;
 use tidewater_net::{Class, Entropy, UsualLoss};
-use tidewater_protocol::{Config, Delivery, Event, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span};
+use tidewater_protocol::{
+    Config, Delivery, Event, Hindrance, Input, LedgerWord, Loss, Machine, Message, Node, Now, Output, Span, Status,
+};
 use tidewater_rules::{Certificate, MAX_FRAGMENT_BYTES, Recovered};
 use tidewater_runtime::{Priority, Work};
 
@@ -109,6 +111,14 @@ impl Driver {
 
     pub fn machine(&mut self) -> &mut dyn Machine {
         &mut *self.machine
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        let status = self.machine.status(now);
+        if status.ready && self.outlets.audience.is_served_slowly() {
+            return Status { ready: false, hindrance: Some(Hindrance::DiskSlow), ..status };
+        }
+        status
     }
 
     fn obey(&mut self, now: Now, command: Command) {

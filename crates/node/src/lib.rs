@@ -40,6 +40,7 @@ mod replica;
 mod sequencer;
 mod serving;
 mod shared;
+mod slowness;
 mod starvation;
 mod wire;
 mod wiring;

@@ -1,9 +1,12 @@
 //! Where the core's outputs go, apart from the network. A node has a store and an API there, and a simulator its models.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tidewater_api::Answers;
-use tidewater_protocol::{Event, Output};
+use tidewater_protocol::{Event, Output, Span};
 use tidewater_rules::{Certificate, Offence, Position, Record, Recovered, Segment, SignedEpoch, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::{Error, Log, Notice, ReadError, Writer};
@@ -45,6 +48,10 @@ pub trait Audience: Send {
     fn wants_signed(&self) -> bool;
     fn gather_for(&self, micros: u64);
     fn event(&self, event: &Event);
+    /// Whether answers wait for a disk that is slower than the others'.
+    fn is_served_slowly(&self) -> bool {
+        false
+    }
     fn offence(&self, offence: Arc<Offence>);
     fn signed_epoch(&self, slot: Slot) -> Option<Arc<SignedEpoch>>;
     /// See [`Output::Epoch`].
@@ -111,9 +118,19 @@ impl Audience for ApiAndLedger {
 
     fn event(&self, event: &Event) {
         self.answers.event(event);
-        if let Event::LostTurn { slot, declined: true, .. } = event {
-            self.settler.leave_posting(*slot);
+        let duration = |took: &Span| Duration::from_micros(took.micros());
+        match event {
+            Event::LostTurn { slot, declined: true, .. } => self.settler.leave_posting(*slot),
+            Event::Stage { stage: "trip", took } => self.answered.slowness.lock().note_trip(duration(took)),
+            Event::Stage { stage: "sync", took } => {
+                self.answered.slowness.lock().note_sync(duration(took), Instant::now())
+            }
+            _ => {}
         }
+    }
+
+    fn is_served_slowly(&self) -> bool {
+        self.answered.slowness.lock().is_slow()
     }
 
     fn offence(&self, offence: Arc<Offence>) {

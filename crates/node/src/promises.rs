@@ -30,6 +30,12 @@ struct SlotFile {
     is_torn: bool,
 }
 
+/// A sync that records of `slot` still need. Any number can run at once.
+pub struct Unsynced {
+    pub slot: Slot,
+    pub sync: Box<dyn FnOnce() -> io::Result<()> + Send>,
+}
+
 pub struct Promises {
     pub book: Arc<Mutex<Book>>,
     disk: Arc<dyn Disk>,
@@ -77,10 +83,15 @@ impl Promises {
         self.dir.join(slot.to_string())
     }
 
-    /// Returns once they are on disk. The book has them even if that fails.
-    pub fn hold(&mut self, records: impl IntoIterator<Item = Given>) -> io::Result<()> {
+    /// They are on disk once `syncs` have run. The book has them even if anything fails.
+    pub fn write(&mut self, records: impl IntoIterator<Item = Given>, syncs: &mut Vec<Unsynced>) -> io::Result<()> {
         let new = records.into_iter().map(Arc::new).filter(|given| self.book.lock().hold(given.clone())).collect();
-        self.store(new)
+        self.store(new, syncs)
+    }
+
+    fn sync(&mut self, syncs: Vec<Unsynced>) -> io::Result<()> {
+        let run = |Unsynced { slot, sync }| sync().inspect_err(|_| self.note_unstored(slot));
+        syncs.into_iter().map(run).fold(Ok(()), Result::and)
     }
 
     /// The book has records of `slot` that its file lacks. [`Promises::tidy`] writes them.
@@ -89,7 +100,7 @@ impl Promises {
     }
 
     /// Each file also gets its slot's arming votes, once the book has those.
-    fn store(&mut self, new: Vec<Arc<Given>>) -> io::Result<()> {
+    fn store(&mut self, new: Vec<Arc<Given>>, syncs: &mut Vec<Unsynced>) -> io::Result<()> {
         let mut appended: BTreeMap<Slot, Vec<u8>> = BTreeMap::new();
         for given in new {
             appended.entry(given.slot()).or_default().extend(encode(&given));
@@ -103,19 +114,23 @@ impl Promises {
         }
         let mut outcome = self.aside.take_evicted(&self.book);
         for (slot, bytes) in appended {
-            let stored = if self.files[&slot].is_torn { self.rewrite(slot) } else { self.append(slot, &bytes) };
+            let stored = if self.files[&slot].is_torn { self.rewrite(slot) } else { self.append(slot, &bytes, syncs) };
             self.files.entry(slot).and_modify(|file| file.is_torn = stored.is_err());
             outcome = outcome.and(stored);
         }
         outcome
     }
 
-    fn append(&self, slot: Slot, bytes: &[u8]) -> io::Result<()> {
+    fn append(&self, slot: Slot, bytes: &[u8], syncs: &mut Vec<Unsynced>) -> io::Result<()> {
         let file = self.disk.open(&self.path(slot), Mode::Write)?;
         let size = file.size()?;
         file.write_at(size, bytes)?;
-        file.sync()?;
-        if size == 0 { self.disk.sync_dir(&self.dir) } else { Ok(()) }
+        syncs.push(Unsynced { slot, sync: Box::new(move || file.sync()) });
+        if size == 0 {
+            let (disk, dir) = (self.disk.clone(), self.dir.clone());
+            syncs.push(Unsynced { slot, sync: Box::new(move || disk.sync_dir(&dir)) });
+        }
+        Ok(())
     }
 
     /// Deletes what the book no longer needs, writes again what has failed, and brings back what was set aside.
@@ -138,7 +153,8 @@ impl Promises {
         let Some(part) = self.aside.next(&self.book.lock()) else { return Ok(()) };
         let file = self.aside.read(&part)?;
         let new = self.book.lock().restore(part.slot, &file);
-        self.store(new)?;
+        let mut syncs = Vec::new();
+        self.store(new, &mut syncs).and(self.sync(syncs))?;
         self.aside.remove(&part)
     }
 

@@ -59,7 +59,7 @@ impl Shared {
 
     /// Not ready while the protocol has not started, or waits for the disk.
     pub fn status(&self) -> Status {
-        let status = self.protocol.inspect(|driver| driver.machine().status(self.clocks.now())).unwrap_or_default();
+        let status = self.protocol.inspect(|driver| driver.status(self.clocks.now())).unwrap_or_default();
         if self.log.is_outrun() {
             // The protocol hears nobody meanwhile, so it would blame its peers.
             return Status { ready: false, hindrance: Some(Hindrance::DiskStuck), waiting_for: None, ..status };

@@ -21,6 +21,7 @@ pub enum Hindrance {
     Unheard,
     BacklogFull,
     SlotOverdue,
+    DiskSlow,
 }
 
 impl Hindrance {
@@ -34,6 +35,7 @@ impl Hindrance {
             Hindrance::Starting => "it is starting, and has yet to hear from enough gateways",
             Hindrance::Stopping => "it is stopping",
             Hindrance::DiskStuck => "its disk is stuck or full",
+            Hindrance::DiskSlow => "its disk is slower than the others', which delays each of its answers",
             Hindrance::CatchingUp => "it is catching up",
             Hindrance::PastSchedule => "its schedule has ended",
             Hindrance::NoQuorum => "it hears no quorum of gateways",

@@ -9,6 +9,13 @@ use tidewater_store::OsDisk;
 
 use super::Promises;
 
+impl Promises {
+    fn hold(&mut self, records: impl IntoIterator<Item = Given>) -> std::io::Result<()> {
+        let mut syncs = Vec::new();
+        self.write(records, &mut syncs).and(self.sync(syncs))
+    }
+}
+
 /// Two promises out of five entries, from the fragment of `slot` at `sequence`.
 fn given(slot: Slot, sequence: u32, saved: bool) -> Given {
     let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));

@@ -1,0 +1,92 @@
+//! Tells whether a gateway's users wait for its own disk, and would be served sooner elsewhere.
+//!
+//! A transaction's trip includes the witnesses' syncs, so it is the measure: disks that are all alike are never slow by it.
+
+use std::time::{Duration, Instant};
+
+/// How much longer than a trip a sync may take.
+const MARGIN: Duration = Duration::from_millis(50);
+/// A disk is slow after so many late syncs, which span at least that long, with none on time in between.
+const LATE_SYNCS: u32 = 3;
+const LATE_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Slowness {
+    /// The last trip since the last sync.
+    trip: Option<Duration>,
+    /// How long the last answer has waited for the disk.
+    held: Duration,
+    spell: Option<Spell>,
+}
+
+struct Spell {
+    began: Instant,
+    late_syncs: u32,
+    /// A sync within this time ends it. The journal syncs each second, so that needs no users.
+    on_time: Duration,
+    is_proved: bool,
+}
+
+impl Slowness {
+    pub fn note_trip(&mut self, took: Duration) {
+        self.trip = Some(took);
+    }
+
+    pub fn note_answer(&mut self, held: Duration) {
+        self.held = held;
+    }
+
+    /// Takes a sync of the journal.
+    pub fn note_sync(&mut self, took: Duration, now: Instant) {
+        if let Some(on_time) = self.trip.take().map(|trip| trip + MARGIN)
+            && took.min(self.held) > on_time
+        {
+            let spell = self.spell.get_or_insert(Spell { began: now, late_syncs: 0, on_time, is_proved: false });
+            spell.late_syncs = spell.late_syncs.saturating_add(1);
+            spell.on_time = on_time;
+            spell.is_proved |= spell.late_syncs >= LATE_SYNCS && now >= spell.began + LATE_FOR;
+        }
+        self.spell.take_if(|spell| took <= spell.on_time);
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.spell.as_ref().is_some_and(|spell| spell.is_proved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether it is slow after each second. One has a trip or none, an answer's wait and a sync, in milliseconds.
+    fn verdicts(seconds: &[(Option<u64>, u64, u64)]) -> Vec<bool> {
+        let (mut slowness, began, ms) = (Slowness::default(), Instant::now(), Duration::from_millis);
+        let second = |(number, &(trip, held, sync)): (u64, &(Option<u64>, u64, u64))| {
+            trip.into_iter().for_each(|trip| slowness.note_trip(ms(trip)));
+            slowness.note_answer(ms(held));
+            slowness.note_sync(ms(sync), began + Duration::from_secs(number));
+            slowness.is_slow()
+        };
+        (0..).zip(seconds).map(second).collect()
+    }
+
+    #[test]
+    fn a_disk_that_is_slower_than_the_chain_stays_slow_without_users_until_it_heals() {
+        let (slow, shunned, healed) = ((Some(10), 300, 300), (None, 300, 300), (None, 300, 2));
+        let expected = [false, false, true, true, true, false, false];
+        assert_eq!(verdicts(&[slow, slow, slow, shunned, shunned, healed, slow]), expected);
+    }
+
+    #[test]
+    fn no_disk_is_slow_if_all_are_or_if_no_answer_waits_for_it() {
+        let (sound, all_slow, idle) = ((Some(10), 2, 2), (Some(310), 320, 600), (None, 320, 600));
+        let (just_slowed, just_healed, busy_journal) = ((Some(10), 300, 300), (Some(10), 320, 600), (Some(10), 5, 300));
+        for run in [
+            [sound, just_slowed, all_slow, all_slow, all_slow, just_healed, sound],
+            [sound, just_slowed, idle, idle, idle, idle, idle],
+            [busy_journal; 7],
+        ] {
+            assert!(!verdicts(&run).contains(&true), "{run:?}");
+        }
+    }
+}
