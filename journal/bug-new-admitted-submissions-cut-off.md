@@ -19,8 +19,7 @@ everything else, those that wait for `final` or `settled` are refused past seven
 Enough addresses could then fill seven eighths of the limit, and everybody's large transactions and waiting calls were `rate_limited`, since those stop at three quarters. So for a client that holds little,
 the three quarters are of what submissions leave. And a client's only submission may wait for a block until 15/16 is full. `submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call` shows both, and I saw it fail without the first.
 
-Some 2,400 more addresses can fill that sixteenth too. No limit can tell them from as many users. Those who are refused can still wait for `saved`, and then for the entry, as both clients do.
-`thousands_of_addresses_leave_a_newcomer_room_to_wait_for_a_block` is expected to fail.
+Some 2,400 more addresses could fill that sixteenth too, which is [a bug of its own](bug-crowd-leaves-no-room-to-wait.md).
 
 ## Cost
 

@@ -9,6 +9,7 @@ use super::{
     MODEST_BYTES, Quota, Resource,
     usage::{FIRST_PATIENT, HOARDED, LARGE, PATIENT, WHOLE},
 };
+use crate::buffer::FREE_BYTES;
 
 /// Part of a quota, given back when dropped.
 pub(crate) struct Lease {
@@ -88,7 +89,13 @@ impl Lease {
         let is_first = self.quota.own.submitted(Resource::InFlight) == 0;
         let patient = if is_first { FIRST_PATIENT } else { PATIENT };
         let parts = if level >= Level::Final && !self.quota.trusted { patient } else { WHOLE };
-        self.hold_with(bytes, |lease, resource, bytes| lease.grow_up_to(resource, bytes, parts))?;
+        let bytes = match self.hold_with(bytes, |lease, resource, bytes| lease.grow_up_to(resource, bytes, parts)) {
+            // It takes the room that came with its connection, so `connections` bounds these.
+            Err(_) if parts == FIRST_PATIENT && bytes <= FREE_BYTES => {
+                self.grow(Resource::InFlight, 1).then_some(0).ok_or_else(|| Resource::InFlight.exhausted())?
+            }
+            held => held.map(|()| bytes)?,
+        };
         if !self.quota.trusted {
             for (resource, amount) in [(Resource::InFlight, 1), (Resource::InFlightBytes, bytes as u64)] {
                 self.submitted[resource as usize] += amount;
@@ -116,7 +123,7 @@ impl Lease {
         Ok(())
     }
 
-    /// Undoes [`Lease::hold_submission`].
+    /// Undoes [`Lease::hold_submission`] at the saved level.
     pub fn release(&mut self, bytes: usize) {
         self.shrink(Resource::InFlight, 1);
         self.shrink(Resource::InFlightBytes, bytes);

@@ -103,11 +103,21 @@ fn submissions_that_wait_to_settle_leave_a_newcomer_room_for_every_kind_of_call(
     lease(1_000).hold_waiting(3_500).unwrap();
 }
 
-/// Expected to fail: no limit can tell so many addresses from as many users.
 #[test]
-#[should_panic(expected = "the newcomer has no room")]
 fn thousands_of_addresses_leave_a_newcomer_room_to_wait_for_a_block() {
     let quotas = Quotas::new(Limits::default());
     let _crowd = waiting_to_settle(&quotas, 3_000);
     assert!(lease_of(&quotas, 3_000).hold_submission(3_500, Level::Settled).is_ok(), "the newcomer has no room");
+}
+
+#[test]
+fn a_client_of_each_connection_has_one_small_submission_wait_for_a_block_and_no_more() {
+    let (limits, quotas) = (Limits::default(), Quotas::new(Limits::default()));
+    let crowd = waiting_to_settle(&quotas, limits.connections as u32);
+    assert!(crowd.iter().all(|lease| lease.held(Resource::InFlight) > 0));
+    assert!(crowd[3_000..].iter().all(|lease| lease.held(Resource::InFlight) == 1));
+    assert!(lease_of(&quotas, 20_000).hold_submission(9_000, Level::Settled).is_err());
+    lease_of(&quotas, 20_000).hold_submission(3_500, Level::Saved).unwrap();
+    drop(crowd);
+    assert_eq!([Resource::InFlight, Resource::InFlightBytes].map(|resource| quotas.used(resource)), [0, 0]);
 }
