@@ -17,8 +17,7 @@ to a client whose clock is 20 s fast. But it cannot have a *new* transaction sav
 it sends an empty transaction from a new key, and judges the block by the slot of the saved promise. Comparing the block's time with that slot alone would refuse
 a chain that runs ahead of the clock, so the block's own tip counts too.
 
-That costs one empty entry in the log each minute, for a client with a fast clock and one node. Calls at once each wrote one at first, and share it since a model's test found that. If that node is a follower, `balance` throws, where it took the node's word:
-with no way to write, the two runs above are the same to the client. "expected to fail: a client with a fast clock gets its balance from one follower" shows that.
+That costs one empty entry in the log each minute, for a client with a fast clock and one node. Calls at once each wrote one at first, and share it since a model's test found that. If that node is a follower, [the gateways take the transaction](bug-balance-from-one-follower.md).
 
 The test is "a client of one node tells its own fast clock from a node that replays the past". It replaces "a fast clock does not keep the balance from a client of one node",
 which demanded that the node's clock be believed, and keeps its two assertions. I saw it fail on the code before.

@@ -19,8 +19,7 @@ It does not: the budget counts 256 bytes for each header, which is more than a h
 Both clients use it above 1,000 links, and the live page above 1 MiB. Claiming without the backing would have paid a hundredth. The test is
 `a_lost_final_promise_that_is_larger_than_a_request_is_paid_as_saved`, which I saw fail with the claim sent to `/`.
 
-**Left.** Over some 25,000 links a claim still does not fit, and the ledger takes no request over 8 MiB either. That needs ten idle minutes without a checkpoint, and then a final promise that is lost.
-The bound depends on the digits in the headers: on a young chain 30,000 links took 7.3 MB, and that claim was taken. `a_claim_for_a_final_promise_with_40_000_links_fits_a_request` is expected to fail.
+**Left.** Past 20,000 links a claim [may still not fit](bug-final-promise-too-long-to-claim.md).
 
 **Cost.** None.
 

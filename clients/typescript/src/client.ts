@@ -9,6 +9,7 @@ import {
   type Item,
   Judgement,
   LedgerAnswer,
+  Lengths,
   Level,
   Query,
   Stages,
@@ -17,13 +18,13 @@ import {
 } from "./formats.js";
 import { reaches } from "./fragment.js";
 import { deriveFate, type Fate, verifyAnswer } from "./ledger.js";
-import { Nodes, type Patience } from "./nodes.js";
+import { Nodes, type Patience, shared } from "./nodes.js";
 import { Inquiry, type Outcome } from "./outcome.js";
-import type { Peer } from "./peer.js";
+import { type Peer, uploadMs } from "./peer.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { Present } from "./present.js";
 import { type AsOf, Recency } from "./recency.js";
-import { isVacated, standing } from "./standing.js";
+import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { sleep, within } from "./time.js";
 import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
@@ -36,6 +37,8 @@ const POLL_MS = 5000;
 const REPORT_BLOCKS = 3;
 /** More would bring a request near its limit. A node needs no backing to gather the evidence of a fate. */
 const MAX_SENT_LINKS = 1000;
+/** With more, a claim may not fit a request. */
+const MAX_CLAIMED_LINKS = 20_000;
 
 export interface CallOptions {
   timeoutMs?: number;
@@ -53,8 +56,8 @@ function patience({ timeoutMs = TIMEOUT_MS.call, signal }: CallOptions): Patienc
   return { timeoutMs, hedgeMs: HEDGE_MS, signal };
 }
 
-function isLong({ backing }: Evidence): boolean {
-  return backing !== "none" && "certificate" in backing && backing.certificate.links.length > MAX_SENT_LINKS;
+function isLong({ backing }: Evidence, most = MAX_SENT_LINKS): boolean {
+  return backing !== "none" && "certificate" in backing && backing.certificate.links.length > most;
 }
 
 /** A client of one chain. All that it returns, except `status`, `stages` and a null `lookup`, is verified from the genesis file. */
@@ -68,9 +71,9 @@ export class Client {
   /** `genesis` is the text of the genesis file. `nodes` are API URLs, by default those of its gateways. */
   constructor(genesis: string, nodes?: readonly string[]) {
     this.verifier = new Verifier(genesis);
-    const gateways = this.verifier.genesis.gateways.map(({ api }) => api);
-    const turn = Math.floor(Math.random() * gateways.length);
-    this.#nodes = new Nodes(nodes ?? [...gateways.slice(turn), ...gateways.slice(0, turn)], this.verifier);
+    this.#nodes = nodes
+      ? new Nodes(nodes, this.verifier)
+      : Nodes.ofGateways(this.verifier.genesis.gateways, this.verifier);
     this.#clock = new Clock(this.#nodes, this.verifier);
     this.#recency = new Recency(this.#nodes, this.verifier.genesis);
     this.#present = new Present(this.#nodes, this.#clock, this.verifier);
@@ -88,10 +91,11 @@ export class Client {
    * A signal that fires after the signing gives that error too, since the caller has no other way to the bytes.
    */
   async send(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Preconfirmation> {
+    const left = shared(patience(options));
     const transaction = await this.sign(key, payload, options);
     options.signal?.throwIfAborted();
     const progress: { held?: Preconfirmation } = {};
-    return this.#submit(transaction, options, progress).catch((error: unknown) => {
+    return this.#submit(transaction, options, left, progress).catch((error: unknown) => {
       if (!options.signal?.aborted || error !== options.signal.reason) throw error;
       const interrupted = new Error("the send was interrupted", { cause: error });
       throw new UnconfirmedError(
@@ -106,12 +110,13 @@ export class Client {
   async submit(bytes: Uint8Array, options: SendOptions = {}): Promise<Preconfirmation> {
     const transaction = parseTransaction(bytes);
     checkTransaction(this.verifier.chain, transaction);
-    return this.#submit(transaction, options);
+    return this.#submit(transaction, options, shared(patience(options)));
   }
 
   async #submit(
     transaction: Transaction,
     options: SendOptions,
+    left: () => Patience,
     progress: { held?: Preconfirmation } = {},
   ): Promise<Preconfirmation> {
     const { bytes } = transaction;
@@ -119,11 +124,15 @@ export class Client {
     const params = {
       transaction: bytesToHex(bytes),
       wait: level === "signed" ? level : "saved",
-      timeout_ms: POLL_MS,
     } as const;
+    const [sendingMs, probed] = [uploadMs(params.transaction.length), new Set<string>()];
     const promised = await this.#nodes
-      .ask(patience(options), async (peer) => {
-        const evidence = await peer.call("tw_submit", params, Evidence);
+      .ask({ ...left(), uploadMs: sendingMs }, async (peer) => {
+        // A small call tells a slow line from a silent node, and the node itself says when its second is over.
+        const probes = sendingMs > 0 && !probed.has(peer.url);
+        probed.add(peer.url);
+        if (probes) peer.call("tw_lengths", {}, Lengths).catch(() => undefined);
+        const evidence = await peer.call("tw_submit", { ...params, timeout_ms: probes ? HEDGE_MS : POLL_MS }, Evidence);
         const proved = await peer.verify((verifier) => preconfirmation(verifier, evidence, transaction));
         check(reaches(proved.level, params.wait), "the promise's level is too low");
         return proved;
@@ -131,7 +140,7 @@ export class Client {
       .catch((error: unknown) => {
         this.#clock.forget();
         if (!(error instanceof NoAnswerError)) throw error;
-        return this.#recover(transaction, error, options);
+        return this.#recover(transaction, error, options, left());
       });
     if (reaches(promised.level, level)) return promised;
     progress.held = promised;
@@ -141,10 +150,19 @@ export class Client {
   }
 
   /** After no gateway gave a promise: finds one from an earlier submission, or throws the error that says what to do. */
-  async #recover(transaction: Transaction, failed: NoAnswerError, options: CallOptions): Promise<Preconfirmation> {
-    const isForGood = (failure: Error) => failure instanceof NodeError && failure.retryAfterMs === null;
-    if (![...failed.failures.values()].some(isForGood)) throw new UnconfirmedError(transaction.bytes, failed);
-    const inquiry = new Inquiry(this.#nodes.fork(), patience(options), transaction);
+  async #recover(
+    transaction: Transaction,
+    failed: NoAnswerError,
+    options: CallOptions,
+    left: Patience,
+  ): Promise<Preconfirmation> {
+    const causes = [...failed.failures.values()].flatMap((failure) =>
+      failure instanceof NodeError && failure.retryAfterMs === null ? [failure.reason] : [],
+    );
+    if (causes.length === 0) throw new UnconfirmedError(transaction.bytes, failed);
+    // Only the search for one that has expired may outlast the timeout.
+    const isLate = causes.includes("expired") || causes.includes("unknown");
+    const inquiry = new Inquiry(this.#nodes.fork(), isLate ? patience(options) : left, transaction);
     const found = await inquiry.settle({ wait: false }).catch((error: unknown) => {
       throw error instanceof NoAnswerError ? new UnconfirmedError(transaction.bytes, failed) : error;
     });
@@ -171,10 +189,15 @@ export class Client {
       hedgeMs: POLL_MS + HEDGE_MS,
     };
     const winner = await this.#nodes.ask(limits, async (peer) => {
-      const promise = await peer.promiseAt(held.index, lasting, POLL_MS);
-      if (!promise && !(await isVacated(peer, held)))
-        throw new NodeError(`the entry is not ${lasting} yet`, "unknown", 0);
-      return promise;
+      let promise = await peer.promiseAt(held.index, lasting, POLL_MS);
+      // The promise in hand is not traded for one that could not be claimed.
+      if (promise?.id === held.id && isLong(promise, MAX_CLAIMED_LINKS))
+        promise = await peer.promiseAt(held.index, "settled", POLL_MS);
+      if (promise) return promise;
+      // On a quiet chain, no other entry takes the index of a promise that has lost.
+      const best = await verdict(peer, held);
+      if (!best || (reaches(best.level, "final") && best.index !== held.index)) return null;
+      throw new NodeError(`the entry is not ${lasting} yet`, "unknown", 0);
     });
     if (winner?.id !== held.id) throw new BrokenPromiseError(held, transactionOf(held)?.bytes);
     return preconfirmation(this.verifier, winner, transactionOf(held));
@@ -191,13 +214,14 @@ export class Client {
    */
   async lookup(id: string, options: CallOptions = {}): Promise<Preconfirmation | null> {
     const params = { id: bytes32.read(plainHex(id)) };
+    const left = shared(patience(options));
     const found = await this.#find(options, async (peer) => {
       const evidence = await peer.call("tw_lookup", params, option(Evidence));
       if (!evidence) return null;
       check(evidence.id === params.id, "the promise is for another transaction");
       return peer.verify((verifier) => preconfirmation(verifier, evidence));
     });
-    return found && standing(this.#nodes.fork(), patience(options), found);
+    return found && standing(this.#nodes.fork(), left, found);
   }
 
   /** When a transaction reached each stage, by the word of the gateway that took it. Empty if no node remembers it. */
@@ -306,9 +330,9 @@ export class Client {
    * chain's proof that this machine's clock is fast.
    */
   async balance(publicKey: string, options: CallOptions = {}): Promise<bigint> {
-    const account = plainHex(publicKey);
+    const [account, left] = [plainHex(publicKey), shared(patience(options))];
     const { answer, answers, block } = await this.#query({ first: { account }, last: { account } }, options);
-    const isRecent = async () => this.#nodes.count === 1 && (await this.#present.isNear(block, patience(options)));
+    const isRecent = async () => this.#nodes.count === 1 && (await this.#present.isNear(block, left()));
     if (answer.stale && answers < 2 && !(await isRecent())) {
       const old = new Error(`only one node answers, from block ${answer.height}, which is old by this machine's clock`);
       throw new NoAnswerError(new Map([[this.#nodes.first, old]]));

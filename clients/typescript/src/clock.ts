@@ -1,6 +1,6 @@
 import { check, NodeError } from "./errors.js";
 import { Status } from "./formats.js";
-import type { Nodes, Patience } from "./nodes.js";
+import { type Nodes, type Patience, shared } from "./nodes.js";
 import { SLOT_MS, slotAt } from "./schedule.js";
 import type { Verifier } from "./verifier.js";
 
@@ -40,10 +40,14 @@ export class Clock {
   async #slot(patience: Patience): Promise<number> {
     const ownClock = slotAt(this.verifier.genesis, Date.now());
     const opinions = new Map([["", ownClock]]);
+    const left = shared(patience);
+    // A second opinion may take half of the time, which leaves some for the node that has none, and for a send.
     const ask = (once: boolean) =>
-      this.nodes.ask({ ...patience, once }, async (peer) => {
+      this.nodes.ask({ ...patience, timeoutMs: left().timeoutMs / (once ? 2 : 1), once }, async (peer) => {
         const status = await peer.call("tw_status", {}, Status);
         if (status.chain !== this.verifier.chain) throw new NodeError("it serves another chain", "wrong_chain", null);
+        // It may still answer, but slowly.
+        if (!status.ready) this.nodes.demote(peer.url);
         // The node's log bears out this machine's clock, so the node's own clock is not needed.
         if (agree(status.slot, ownClock)) return Math.max(status.slot, ownClock);
         // A running chain goes by its own time, also while every wall clock has leapt ahead.

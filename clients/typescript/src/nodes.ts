@@ -12,9 +12,17 @@ export interface Patience {
   timeoutMs: number;
   /** How long one node may be silent before the next is asked as well. */
   hedgeMs: number;
+  /** How much longer a node has once it has sent anything, since the request may still be leaving. */
+  uploadMs?: number;
   /** Ask no node twice. */
   once?: boolean;
   signal?: AbortSignal;
+}
+
+/** For the steps of one call, each of which gets what the earlier ones have left of its time. */
+export function shared(patience: Patience): () => Patience {
+  const began = performance.now();
+  return () => ({ ...patience, timeoutMs: Math.max(0, patience.timeoutMs - (performance.now() - began)) });
 }
 
 /** Failover among nodes, none of which is trusted. */
@@ -29,6 +37,13 @@ export class Nodes {
     const bad = this.#urls.find((url) => !URL.canParse(url) || !/^https?:/.test(url));
     if (bad !== undefined) throw new TypeError(`${JSON.stringify(bad)} is not an http or https URL`);
     if (urls.length === 0) throw new TypeError("a client needs at least one node");
+  }
+
+  /** From a random one on. */
+  static ofGateways(gateways: readonly { api: string }[], verifier: Verifier): Nodes {
+    const urls = gateways.map(({ api }) => api);
+    const turn = Math.floor(Math.random() * urls.length);
+    return new Nodes([...urls.slice(turn), ...urls.slice(0, turn)], verifier);
   }
 
   /** The same nodes, with an order of their own. */
@@ -86,26 +101,36 @@ export class Nodes {
    * the earlier ones keep trying. A second download would slow the first on a slow line, so a node that is sending has a
    * quarter of the time to itself, and all such nodes half. Rejects with `NoAnswerError` when time is up or every node has refused for good.
    */
-  ask<T>({ timeoutMs, hedgeMs, once, signal: outer }: Patience, attempt: (peer: Peer) => Promise<T>): Promise<T> {
+  ask<T>(patience: Patience, attempt: (peer: Peer) => Promise<T>): Promise<T> {
+    const { timeoutMs, hedgeMs, uploadMs = 0, once, signal: outer } = patience;
     const [waiting, failures] = [[...this.#urls], new Map<string, Error>()];
     return within(timeoutMs, outer, (signal) => {
       return new Promise<T>((resolve, reject) => {
         let [left, hedge] = [waiting.length, undefined as ReturnType<typeof setTimeout> | undefined];
         const [attempts, received] = [[] as AbortController[], new Map<string, number>()];
         const [began, graceMs] = [performance.now(), Math.min(timeoutMs / 4, MAX_GRACE_MS)];
+        const alive = new Set<string>();
         const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
         const startNext = () => {
           clearTimeout(hedge);
           const url = waiting.shift();
           if (url === undefined) return;
           failures.set(url, new Error("no answer in time"));
-          watch(url, Math.min(performance.now() + graceMs, began + 2 * graceMs));
+          watch(
+            url,
+            Math.min(performance.now() + graceMs, began + 2 * graceMs),
+            performance.now() + Math.min(uploadMs, (timeoutMs * 2) / 3),
+          );
           persist(url).catch(fail);
         };
-        const watch = (url: string, graceEnd: number) => {
+        const watch = (url: string, graceEnd: number, uploadEnd: number) => {
           received.set(url, 0);
           const isSending = () => (received.get(url) ?? 0) >= SENDING_BYTES && performance.now() < graceEnd;
-          hedge = setTimeout(() => (isSending() ? watch(url, graceEnd) : passOver(url)), hedgeMs);
+          const isUploading = () => alive.has(url) && performance.now() < uploadEnd;
+          hedge = setTimeout(
+            () => (isSending() || isUploading() ? watch(url, graceEnd, uploadEnd) : passOver(url)),
+            hedgeMs,
+          );
         };
         const passOver = (url: string) => {
           this.demote(url);
@@ -115,7 +140,7 @@ export class Nodes {
           // Each node has a signal of its own, since Node.js warns of a leak when more than ten listen to one.
           const own = new AbortController();
           attempts.push(own);
-          const heard = (bytes: number) => received.set(url, (received.get(url) ?? 0) + bytes);
+          const heard = (bytes: number) => (alive.add(url), received.set(url, (received.get(url) ?? 0) + bytes));
           for (let tries = 0; ; tries++) {
             try {
               return resolve(await attempt(new Peer(url, this.verifier, own.signal, heard)));

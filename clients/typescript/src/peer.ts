@@ -8,6 +8,12 @@ import type { Verifier } from "./verifier.js";
 const MAX_RESPONSE_CHARS = 64 << 20;
 /** How long a node may be silent, beyond any wait that a call asks for. */
 const SILENCE_MS = 5000;
+
+/** How long a slow line may take to send a request. Any sends a small one at once, and no node waits for over 10 s. */
+export function uploadMs(bytes: number): number {
+  return bytes <= 8 << 10 ? 0 : Math.min(bytes / 24, 10_000);
+}
+
 const Failure = struct(
   { message: text, data: struct({ cause: text, retry_after_ms: option(u64) }, "ignore") },
   "ignore",
@@ -49,7 +55,7 @@ export class Peer {
         signal,
         redirect: "error",
       });
-      const answer = await promptly(head, SILENCE_MS + Number(params.timeout_ms ?? 0), signal);
+      const answer = await promptly(head, SILENCE_MS + uploadMs(body.length) + Number(params.timeout_ms ?? 0), signal);
       const response = parseJson(await readText(answer, signal, this.heard));
       check(isObject(response) && ("error" in response || "result" in response), "the response is not JSON-RPC");
       if ("result" in response) return result.read(response.result);

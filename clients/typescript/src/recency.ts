@@ -1,6 +1,6 @@
 import { check, NoAnswerError, NodeError } from "./errors.js";
 import type { Block } from "./formats.js";
-import type { Nodes, Patience } from "./nodes.js";
+import { type Nodes, type Patience, shared } from "./nodes.js";
 import type { Peer } from "./peer.js";
 
 /** The latest block is at most one block time old. This is room for its signing, and for the clocks. */
@@ -26,7 +26,7 @@ export class Recency {
     patience: Patience,
     attempt: (peer: Peer) => Promise<[Block, T]>,
   ): Promise<{ answer: T & AsOf; answers: number; block: Block }> {
-    const [seen, began, answers] = [this.#height, performance.now(), [] as { answer: T & AsOf; block: Block }[]];
+    const [seen, left, answers] = [this.#height, shared(patience), [] as { answer: T & AsOf; block: Block }[]];
     const collect = async (peer: Peer) => {
       const [block, value] = await attempt(peer);
       const { height, time_ms } = block;
@@ -41,9 +41,8 @@ export class Recency {
         if ((await collect(peer)).stale) throw new NodeError("its block is old", "stale", null);
       })
       .catch(async (error: unknown) => {
-        const timeoutMs = patience.timeoutMs - (performance.now() - began);
-        if (!(error instanceof NoAnswerError) || (answers.length === 0 && timeoutMs < 1)) throw error;
-        if (answers.length === 0) await this.nodes.ask({ ...patience, timeoutMs }, collect);
+        if (!(error instanceof NoAnswerError) || (answers.length === 0 && left().timeoutMs < 1)) throw error;
+        if (answers.length === 0) await this.nodes.ask(left(), collect);
       });
     const newest = answers.reduce((best, other) => (other.answer.height > best.answer.height ? other : best));
     this.#height = Math.max(this.#height, newest.answer.height);

@@ -3,15 +3,20 @@ import { check } from "./errors.js";
 import { type Level, Page } from "./formats.js";
 import type { Nodes } from "./nodes.js";
 import { Peer } from "./peer.js";
-import { sleep } from "./time.js";
+import { sleep, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 /** How long a step may take before other nodes are asked as well. It is more than the least for one that rests. */
 const HEAD_START_MS = { least: 1500, most: 480_000 };
 /** A rival rests this many times as long as it has fetched in vain, which bounds what races take of a slow line. */
 const REST_PER_WASTE = 64;
+/** While so many rest, the line is taken to be the cause, and the others wait too. So that bound holds for any number of nodes. */
+const MAX_RESTING = 7;
 /** The time from asking one rival to asking the next. */
 const STAGGER_MS = 1000;
+/** How often a rival's download is compared with that of the node in use, once that has sent so much beside it. */
+const TRIAL_MS = 1500;
+const SENDING_BYTES = 16 << 10;
 
 /** What a reader waits for: the entry at `index`, and the final log's verdict on the one at `open`. */
 export interface Wanted {
@@ -37,21 +42,31 @@ export class Rivals {
   readonly #fetchers = new Map<string, number>();
   /** Only one does at a time, or the copies would split a slow line until none ends. */
   #isFetching = false;
+  /** One has been dropped during this step, which leaves the line to the node in use. */
+  #isOutdone = false;
+
+  #received = 0;
 
   constructor(private readonly nodes: Nodes) {}
+
+  /** Counts what the node in use sends. */
+  readonly heard = (bytes: number) => void (this.#received += bytes);
 
   /** Resolves once another node has brought what is wanted, and rejects when the signal fires. */
   race(verifier: Verifier, wanted: () => Wanted, outer: AbortSignal): Promise<Lead> {
     const [urls, busy] = [this.nodes.others, new Set<string>()];
     this.#fetchers.clear();
+    this.#isOutdone = false;
     for (const [url, { until }] of this.#rests) if (until <= performance.now()) this.#rests.delete(url);
+    const resting = Array.from(this.#rests.values(), ({ headStartMs }) => headStartMs);
+    const usualMs = resting.length >= MAX_RESTING ? Math.min(...resting) : 0;
     return new Promise((resolve, reject) => {
       const attempts = new Set<AbortController>();
       outer.addEventListener("abort", () => attempts.forEach((own) => own.abort(outer.reason)));
       const askInTurn = async () => {
         await sleep(HEAD_START_MS.least, outer);
         for (let ms = HEAD_START_MS.least; ; ms += STAGGER_MS, await sleep(STAGGER_MS, outer)) {
-          const due = urls.filter((url) => !busy.has(url) && (this.#rests.get(url)?.headStartMs ?? 0) <= ms);
+          const due = urls.filter((url) => !busy.has(url) && (this.#rests.get(url)?.headStartMs ?? usualMs) <= ms);
           const [url] = due.sort((one, other) => (this.#turns.get(one) ?? 0) - (this.#turns.get(other) ?? 0));
           if (url === undefined) continue;
           this.#turns.set(url, ++this.#asked);
@@ -92,12 +107,29 @@ export class Rivals {
       check(open !== undefined && (await peer.promiseAt(open, "final")), "it has nothing new");
       return { url: peer.url };
     }
-    check(!this.#isFetching, "another rival is sending the page");
+    check(!this.#isFetching && !this.#isOutdone, "another rival is sending the page, or was no faster");
     this.#isFetching = true;
     this.#fetchers.set(peer.url, performance.now());
-    const page = await peer.call("tw_read", { index, level }, option(Page)).finally(() => (this.#isFetching = false));
+    const page = await this.#fetch(peer, index, level).finally(() => (this.#isFetching = false));
     check(page, "it withholds a page");
     await peer.verify((verifier) => verifier.page(page, index, level));
     return { url: peer.url, page };
+  }
+
+  /** Rejects once the node in use is sending, and the rival has not sent twice as much meanwhile, as on a line that they share. */
+  #fetch({ url, verifier, signal }: Peer, index: number, level: Level): Promise<Page | null> {
+    return within(Infinity, signal, (signal) => {
+      const [before, own] = [this.#received, { bytes: 0 }];
+      const compare = async (): Promise<never> => {
+        for (;;) {
+          await sleep(TRIAL_MS, signal);
+          const inUse = this.#received - before;
+          this.#isOutdone = inUse >= SENDING_BYTES && own.bytes < 2 * inUse;
+          check(!this.#isOutdone, "it is no faster");
+        }
+      };
+      const rival = new Peer(url, verifier, signal, (bytes) => (own.bytes += bytes));
+      return Promise.race([rival.call("tw_read", { index, level }, option(Page)), compare()]);
+    });
   }
 }

@@ -11,12 +11,12 @@ import { type Preconfirmation, preconfirmation } from "./preconfirmation.js";
  */
 export async function standing(
   nodes: Nodes,
-  patience: Patience,
+  patience: () => Patience,
   held: Preconfirmation,
 ): Promise<Preconfirmation | null> {
   if (reaches(held.level, "final")) return held;
   const better = await nodes
-    .ask({ ...patience, hedgeMs: 0, once: true }, (peer) => verdict(peer, held))
+    .ask({ ...patience(), hedgeMs: 0, once: true }, (peer) => verdict(peer, held))
     .catch((error: unknown) => {
       if (error instanceof NoAnswerError) return held;
       throw error;
@@ -25,7 +25,7 @@ export async function standing(
 }
 
 /** A final promise, one of a later slot, or null if `held` has lost. Throws if the node proves none of these. */
-async function verdict(peer: Peer, held: Preconfirmation): Promise<Preconfirmation | null> {
+export async function verdict(peer: Peer, held: Preconfirmation): Promise<Preconfirmation | null> {
   const { promise, checkpoint } = await peer.call("tw_outcome", { id: held.id }, Progress);
   if (promise) {
     check(promise.id === held.id, "the promise is for another transaction");
@@ -35,19 +35,9 @@ async function verdict(peer: Peer, held: Preconfirmation): Promise<Preconfirmati
   const [end, fragment] = [checkpoint.header.header, held.evidence.fragment.header];
   const winner = isLater(fragment, end) ? null : await peer.promiseAt(held.index, "final");
   if (winner) return winner.id === held.id ? preconfirmation(peer.verifier, winner) : null;
-  if (!outruns(end, fragment)) throw new NodeError("its final log has not come that far", "unknown", null);
+  // Below its end the final log has an entry, which may be this transaction's, so the node must show that.
+  if (!outruns(end, fragment) || held.index < endOf(end))
+    throw new NodeError("its final log has not come that far", "unknown", 0);
   await peer.verify((verifier) => verifier.checkpoint(checkpoint));
   return null;
-}
-
-/** Whether the node's final log has passed the promise and left its index vacant, as it does on a quiet chain. */
-export async function isVacated(peer: Peer, held: Preconfirmation): Promise<boolean> {
-  const { promise, checkpoint } = await peer.call("tw_outcome", { id: held.id }, Progress);
-  const fragment = held.evidence.fragment.header;
-  // The next leader may just have given it the same index.
-  const isBack = promise?.index === held.index && isLater(promise.fragment.header, fragment);
-  if (isBack || !outruns(checkpoint.header.header, fragment) || held.index < endOf(checkpoint.header.header))
-    return false;
-  await peer.verify((verifier) => verifier.checkpoint(checkpoint));
-  return true;
 }

@@ -18,6 +18,14 @@ const FINALITY_MS = 5000;
 const MAX_TRAIL = 65_536;
 /** How long a node may take over one update while it keeps sending. On a slow line that doubles, until a page fits. */
 const ALLOWANCE_MS = { least: 15_000, most: 480_000 };
+/**
+ * The next try after so many in a row have run out of time, at any nodes, gets this many times the least. Short tries lie
+ * between, so that nodes that trickle cost about as much as a slow line does.
+ */
+const LONG_TRIES = new Map([
+  [1, 6],
+  [8, 32],
+]);
 
 export type Update =
   /**
@@ -51,6 +59,8 @@ export class Reader {
   readonly #allowances = new Map<string, number>();
   /** The nodes whose last step ran out of time. */
   readonly #overdue = new Set<string>();
+  /** What all nodes have shown of this machine's line. */
+  #line = { neededMs: 0, overdue: 0 };
   readonly #rivals: Rivals;
   /** The node that has overtaken the one in use. */
   #lead?: Lead;
@@ -126,15 +136,21 @@ export class Reader {
   async #pacedStep(peer: Peer, ahead?: Page): Promise<Update | undefined> {
     const { least, most } = this.allowanceMs;
     const [began, { url }] = [performance.now(), peer];
-    const allowance = this.#allowances.get(url) ?? least;
+    const own = this.#allowances.get(url) ?? least;
+    // Only another node's slowness points at the line.
+    const longMs = [...this.#overdue].some((other) => other !== url)
+      ? least * (LONG_TRIES.get(this.#line.overdue) ?? 1)
+      : least;
+    const allowance = Math.min(Math.max(own, longMs, this.#line.neededMs), most);
     const isLineSlow = this.#overdue.size === this.nodes.count;
     this.#overdue.delete(url);
     const limited = <T>(ms: number, work: (peer: Peer) => Promise<T>) =>
       within(ms, peer.signal, (signal) =>
-        work(new Peer(url, peer.verifier, signal)).catch((error: unknown) => {
+        work(new Peer(url, peer.verifier, signal, this.#rivals.heard)).catch((error: unknown) => {
           if (signal.aborted && !peer.signal.aborted) {
             this.#overdue.add(url);
-            this.#allowances.set(url, Math.min(2 * ms, most));
+            this.#allowances.set(url, Math.min(2 * Math.min(ms, own), most));
+            this.#line.overdue++;
           }
           throw error;
         }),
@@ -143,6 +159,8 @@ export class Reader {
       const update = await this.#step(peer, ahead);
       const enough = Math.max(least, 4 * (performance.now() - began));
       if (update) for (const [other, ms] of this.#allowances) this.#allowances.set(other, Math.min(ms, enough));
+      if (update?.kind === "entries" && update.entries.length > 0)
+        this.#line = { neededMs: Math.min(Math.max(enough, (this.#line.neededMs * 7) / 8), allowance), overdue: 0 };
       return update;
     };
     if (allowance > least && !isLineSlow) {

@@ -8,6 +8,7 @@ import { vectorText } from "@tidewater/testing";
 
 import { tagged } from "#internal/crypto";
 import { Epoch, type Header } from "#internal/formats";
+import { headerHash } from "#internal/fragment";
 import { preconfirmation } from "#internal/preconfirmation";
 
 import {
@@ -20,6 +21,7 @@ import {
   reads,
   refuse,
   serve,
+  signHeader,
   statusAt,
   transaction,
   user,
@@ -147,6 +149,73 @@ test("a wait throws if the final log leaves the position vacant", async (context
   await assert.rejects(client.wait(held, "final", { timeoutMs: 30_000 }), BrokenPromiseError);
 });
 
+test("a wait calls no promise broken whose index a node withholds", async (context) => {
+  const winner = Object.assign(new Branch("|a"), { final: 1 });
+  const client = new Client(genesis, [await serve(context, { ...reads(() => winner), tw_promise: () => null })]);
+  const held = preconfirmation(client.verifier, new Branch("(ab)").promise(0, "saved") ?? assert.fail());
+  await assert.rejects(client.wait(held, "final", { timeoutMs: 1000 }), { name: "NoAnswerError" });
+});
+
+test("a wait for final gives no promise that is too long to claim", async (context) => {
+  const branch = new Branch("a");
+  const saved = branch.promise(0, "saved") ?? assert.fail();
+  const links = [saved.fragment.header];
+  for (let last = saved.fragment.header; links.length < 20_003; links.push(last))
+    last = { ...last, sequence: last.sequence + 1, first_index: 1, parent: headerHash(last), count: 0, opening: null };
+  const certificate = branch.certificate("checkpoint", signHeader(links.pop() ?? assert.fail()));
+  const final = { ...saved, backing: { certificate: { links: links.slice(1), certificate } } };
+  const tw_promise = ({ level }: Params) => (level === "final" ? final : refuse("not_settled", null));
+  const client = new Client(genesis, [await serve(context, { tw_promise })]);
+  await assert.rejects(client.wait(preconfirmation(client.verifier, saved), "final"), /not_settled/);
+});
+
+test("a send leaves a gateway that is not ready", async (context) => {
+  const slow = { ...gateway(new Branch("ab")), tw_status: () => ({ ...statusAt(1), ready: false }) };
+  const client = new Client(
+    genesis,
+    await Promise.all([slow, gateway(new Branch())].map((node) => serve(context, node))),
+  );
+  context.mock.method(Date, "now", () => client.verifier.genesis.time_ms);
+  assert.equal((await client.send(user, "hello")).index, 0);
+});
+
+test("the steps of a call share its timeout", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  let [now, method, result] = [0, "", undefined as unknown];
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "fetch", (_: string, { body }: { body: string }) => {
+    const answer = (resolve: (response: Response) => void) => setTimeout(() => resolve(Response.json(result)), 2000);
+    return new Promise<Response>((resolve) => {
+      if (body.includes(`"${method}"`)) answer(resolve);
+    });
+  });
+  /** How long a call takes when the node answers one method, after 2 s. */
+  const timeOf = async (call: (client: Client) => Promise<unknown>, answered: [string, unknown]) => {
+    [now, [method, result]] = [0, answered];
+    const state = { hasEnded: false };
+    void call(new Client(genesis, ["http://a.invalid"]))
+      .catch(() => undefined)
+      .then(() => (state.hasEnded = true));
+    for (await setImmediate(); !state.hasEnded; await setImmediate()) {
+      now += 100;
+      context.mock.timers.tick(100);
+    }
+    return Math.floor(now / 1000);
+  };
+  const [options, { bytes, id }] = [{ timeoutMs: 5000 }, transaction("a")];
+  const error = { code: 1, message: "", data: { cause: "not_a_gateway", retry_after_ms: null } };
+  const seconds = [
+    await timeOf((client) => client.sign(user, "x", options), ["none", null]),
+    await timeOf((client) => client.send(user, "x", options), ["tw_status", { result: statusAt(1) }]),
+    await timeOf((client) => client.submit(bytes, options), ["tw_submit", { error }]),
+    await timeOf(
+      (client) => client.lookup(id, options),
+      ["tw_lookup", { result: new Branch("a").promise(0, "saved") }],
+    ),
+  ];
+  assert.deepEqual(seconds, [5, 5, 5, 5]);
+});
+
 test("a submission that is saved and gets no further gives its promise", async (context) => {
   const branch = new Branch("a");
   const tw_promise = () => refuse("ledger_unavailable", null);
@@ -186,6 +255,27 @@ test("a node that is sending has a quarter of the time before the next is asked"
   stop.abort();
   await assert.rejects(asking);
   assert.deepEqual(askedAt, [0, 4000, 8000, 9000]);
+});
+
+test("a large transaction has time to leave for a gateway that answers, and none for a silent one", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  const offeredAt: number[] = [];
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "fetch", (url: string, { body }: { body: string }) => {
+    if (body.includes("tw_submit")) offeredAt.push(now);
+    else if (url === "http://b.invalid") return Promise.resolve(Response.json({ result: statusAt(1) }));
+    return new Promise(() => undefined);
+  });
+  const [urls, stop] = [Array.from("abc", (name) => `http://${name}.invalid`), new AbortController()];
+  const sending = new Client(genesis, urls).submit(transaction("x".repeat(128 << 10)).bytes, { signal: stop.signal });
+  for (await setImmediate(); offeredAt.length < 3 && now < 9000; await setImmediate()) {
+    now += 1000;
+    context.mock.timers.tick(1000);
+  }
+  stop.abort();
+  await assert.rejects(sending);
+  assert.deepEqual(offeredAt, [0, 1000, 8000]);
 });
 
 test("a lookup gives null only if no node has the transaction", async (context) => {

@@ -84,7 +84,17 @@ test("a fate comes from the newest block, says if that is stale, and never goes 
   await assert.rejects(client.fate(held, { timeoutMs: 1000 }), NoAnswerError);
 });
 
+/** Sends the calls for the genesis file's gateways to the URL that `to` gives. With none, they are out of reach. */
+function redirectGateways(context: TestContext, to: () => string | undefined = () => undefined) {
+  const [real, apis] = [fetch, verifier.genesis.gateways.map(({ api }) => api)];
+  context.mock.method(globalThis, "fetch", (url: string, options: RequestInit) => {
+    const target = apis.includes(url) ? to() : url;
+    return target === undefined ? Promise.reject(new TypeError("out of reach")) : real(target, options);
+  });
+}
+
 test("a balance from an old block needs a second node", async (context) => {
+  redirectGateways(context);
   const { query, result } = ledger.valid.find(({ query }) => query.first.account) ?? assert.fail();
   const key = query.first.account ?? "";
   const tw_status = () => statusAt(slotAt(verifier.genesis, Date.now()));
@@ -112,6 +122,7 @@ function answerOfSlotOne(context: TestContext) {
 test("a client of one node tells its own fast clock from a node that replays the past", async (context) => {
   const { key, answer } = answerOfSlotOne(context);
   let probes = 0;
+  redirectGateways(context);
   /** It shows that block and a clock to match, and has transactions saved in `slot`. */
   const node = (slot?: number) =>
     serve(context, {
@@ -135,18 +146,24 @@ test("a client of one node tells its own fast clock from a node that replays the
   await assert.rejects(balance(node(1), down), NoAnswerError);
 });
 
-// With no way to write, the client cannot tell this follower from one that replays the past.
-test("expected to fail: a client with a fast clock gets its balance from one follower", async (context) => {
+test("a client of one follower has the gateways tell its fast clock from a replay", async (context) => {
   const { key, answer } = answerOfSlotOne(context);
   const follower = await serve(context, {
     tw_ledger: () => answer,
     tw_status: () => statusAt(1),
     tw_submit: () => refuse("not_a_gateway", null),
   });
-  const rightBehaviour = async () => {
-    assert((await new Client(mockGenesis, [follower]).balance(key)) > 0n);
-  };
-  await assert.rejects(rightBehaviour, NoAnswerError);
+  let slot = 1;
+  const gateway = await serve(context, {
+    tw_submit: ({ transaction }) => {
+      const branch = new Branch();
+      return branch.promise(branch.append(parseTransaction(hexToBytes(transaction)), slot), "saved");
+    },
+  });
+  redirectGateways(context, () => gateway);
+  assert((await new Client(mockGenesis, [follower]).balance(key)) > 0n);
+  slot = 20;
+  await assert.rejects(new Client(mockGenesis, [follower]).balance(key), NoAnswerError);
 });
 
 test("a block from before the genesis time is not overdue until after that time", async (context) => {

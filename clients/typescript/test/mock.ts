@@ -45,6 +45,11 @@ export function ledgerSignatures(purpose: "epoch" | "block", forChain: string, h
   return [0, 1].map((n) => [n, bytesToHex(new Key(hexToBytes(seedOf(n))).sign(purpose, forChain, hexToBytes(hash)))]);
 }
 
+export function signHeader(header: SignedHeader["header"]): SignedHeader {
+  const leader = keyOf(verifier.duty(header.slot).leader.id);
+  return { header, signature: bytesToHex(leader.sign("header", chain, fragmentId(header))) };
+}
+
 /** One log, in slot 1 unless told otherwise, of one or two transactions a fragment, with its first `final` entries final. */
 export class Branch {
   final = 0;
@@ -86,8 +91,7 @@ export class Branch {
     const place = tip?.slot === slot ? { sequence: tip.sequence + 1, opening: null } : { sequence: 0, opening: chain };
     const link = tip ? { first_index: endOf(tip), parent: headerHash(tip) } : { first_index: 0, parent: chain };
     const header = { slot, count: ids.length, entries_root: merkleRoot(ids), closing: false, ...place, ...link };
-    const signature = bytesToHex(keyOf(verifier.duty(slot).leader.id).sign("header", chain, fragmentId(header)));
-    this.#tip = { header, signature };
+    this.#tip = signHeader(header);
     for (const transaction of all) this.#entries.push({ fragment: this.#tip, transaction, all });
     return header.first_index;
   }

@@ -379,6 +379,56 @@ test("a node gets more time only for an entry that it proves, or if all nodes ar
   assert.equal(tries[3].at(-1), 1000);
 });
 
+test("a slow line is learnt once for all nodes, with short tries between the long ones", async (context) => {
+  const full = finalized("a");
+  const endless = { ...reads(() => full), tw_read: () => new Promise(() => undefined) };
+  const urls = await Promise.all(Array.from({ length: 16 }, () => serve(context, endless)));
+  const [stop, given] = [new AbortController(), [] as number[]];
+  const onError = ({ message }: Error) => void given.push(Number(/in (\d+) ms/.exec(message)?.[1]));
+  const reader = new Reader(new Nodes(urls, new Verifier(genesis)), 0, "final", { least: 200, most: 1400 });
+  const reading = reader.updates({ signal: stop.signal, onError }).next();
+  await until("ten tries", () => given.length >= 10, 60_000).finally(() => stop.abort());
+  await reading;
+  assert.deepEqual(given.slice(0, 10), [200, 1200, 200, 200, 200, 200, 200, 200, 1400, 200]);
+});
+
+test("a rival that sends no faster than the node in use is dropped before its page is whole", async (context) => {
+  const [full, stop, seen] = [finalized("a"), new AbortController(), { isDropped: false }];
+  context.mock.method(globalThis, "fetch", (_: string, { body, signal }: { body: string; signal: AbortSignal }) => {
+    if (!body.includes("tw_read")) return Promise.resolve(Response.json({ result: full.promise(0, "saved") }));
+    const pull = async (page: ReadableStreamDefaultController) => {
+      await sleep(50);
+      rivals.heard(8192);
+      if (!signal.aborted) page.enqueue(new Uint8Array(8192).fill(32));
+    };
+    return Promise.resolve(new Response(new ReadableStream({ pull, cancel: () => void (seen.isDropped = true) })));
+  });
+  const verifier = new Verifier(genesis);
+  const rivals = new Rivals(new Nodes(["http://a.invalid", "http://b.invalid"], verifier));
+  const race = assert.rejects(rivals.race(verifier, () => ({ index: 0, level: "saved" }), stop.signal));
+  await until("the rival is dropped", () => seen.isDropped, 30_000).finally(() => stop.abort());
+  await race;
+});
+
+test("once seven rivals have fetched in vain, the others wait too", async (context) => {
+  const [full, seen] = [finalized("a"), { stop: new AbortController(), reads: 0 }];
+  const slow = { ...reads(() => full), tw_read: () => (seen.reads++, seen.stop.abort(), new Promise(() => undefined)) };
+  const verifier = new Verifier(genesis);
+  const rivals = new Rivals(
+    new Nodes(await Promise.all(Array.from({ length: 16 }, () => serve(context, slow))), verifier),
+  );
+  const race = (signal: AbortSignal) => rivals.race(verifier, () => ({ index: 0, level: "saved" }), signal);
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  for (let lost = 0; lost < 7; lost++) {
+    await assert.rejects(race((seen.stop = new AbortController()).signal));
+    now += 10_000;
+    rivals.delivered(10_000);
+  }
+  await assert.rejects(race(AbortSignal.timeout(2500)));
+  assert.equal(seen.reads, 7);
+});
+
 test("a node that trickles is overtaken, however much time it has left", async (context) => {
   const [branch, forEver] = [new Branch("a"), { least: 1e9, most: 1e9 }];
   const honest = reads(() => branch);

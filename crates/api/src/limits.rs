@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// The largest HTTP body or WebSocket message. The largest transaction takes a quarter of it as hex.
 pub(crate) const MAX_REQUEST_BYTES: usize = 1 << 20;
-/// The largest claim that comes by itself. Its promise can have some 25,000 links.
+/// The largest claim that comes by itself. Its promise can have the links that [`tidewater_client::wire::fits_a_claim`] allows.
 pub(crate) const MAX_CLAIM_BYTES: usize = 8 << 20;
 
 /// A client is one IPv4 address or one IPv6 /64.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::wire::{At, Cause, RpcError};
+use tidewater_client::wire::{At, Cause, RpcError, fits_a_claim};
 use tidewater_protocol::{Client, Submission, Ticket};
 use tidewater_rules::{Level, Promise, Refusal, Transaction};
 use tokio::{
@@ -163,7 +163,11 @@ impl Waiting {
             return Ok(promise);
         }
         let at = At { index: promise.index, level: self.level, timeout_ms: MAX_WAIT_MS };
-        match Box::pin(peer.await_promise(at)).await {
+        let mut winner = Box::pin(peer.await_promise(at)).await;
+        if matches!(&winner, Ok(Some(winner)) if !fits_a_claim(winner)) {
+            winner = Box::pin(peer.await_promise(At { level: Level::Settled, ..at })).await;
+        }
+        match winner {
             Ok(Some(winner)) if winner.id == id => Ok(winner),
             Ok(Some(_)) => Err(unknown("another entry has taken its position, and it may be ordered again")),
             _ => Err(unknown("it was saved, but the evidence for more is not at hand")),

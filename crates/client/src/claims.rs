@@ -5,14 +5,14 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use futures_util::StreamExt;
 use tidewater_inbox::{Fate, Key, Page, Query};
 use tidewater_rules::{Backing, Block, Promise, PublicKey, Transaction};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Client, Error, Rpc,
     error::require,
     rpc::CALL_TIME,
     unix_ms,
-    wire::{Cause, ClaimFor, FateOf, Hex, Judgement, LedgerQuery, LedgerState},
+    wire::{Cause, ClaimFor, FateOf, Hex, Judgement, LedgerQuery, LedgerState, link_count},
 };
 
 /// A node that asks the ledger on the client's behalf may have to wait for it several times.
@@ -109,14 +109,21 @@ impl Client {
     /// open one. Calling it twice is safe.
     pub async fn claim(&self, promise: &Promise, transaction: &Transaction) -> Result<Fate, Error> {
         require(promise.id == transaction.id(), "the promise is for another transaction")?;
-        self.checked(|verifier| verifier.promise(promise)).await?;
-        let claim = &ClaimFor { promise: promise.clone(), transaction: Hex(transaction.bytes().clone()) };
+        let claim = ClaimFor { promise: promise.clone(), transaction: Hex(transaction.bytes().clone()) };
         let block_time = Duration::from_millis(self.verifier().genesis().block_ms);
-        let deadline = Instant::now() + self.timeout + (REPORT_BLOCKS as u32 + 1) * block_time;
+        let (limit, mut failure) = (self.timeout + (REPORT_BLOCKS as u32 + 1) * block_time, None);
+        let fate = timeout(limit, self.press(&claim, POLL.max(block_time / 6), &mut failure)).await;
+        fate.unwrap_or_else(|_| Err(failure.unwrap_or_else(|| Error::timed_out("no block shows the claim yet"))))
+    }
+
+    /// Hands a claim in until a block decides it. `failure` is that of the last round.
+    async fn press(&self, claim: &ClaimFor, pause: Duration, failure: &mut Option<Error>) -> Result<Fate, Error> {
+        let promise = &claim.promise;
+        self.checked(|verifier| verifier.promise(promise)).await?;
         // Once most nodes have tried the claim in vain, the height of the first block that was seen afterwards.
         let (mut is_tried, mut tried_at) = (false, None::<u64>);
         loop {
-            let failure = match self.fate_as_of(promise).await {
+            *failure = match self.fate_as_of(promise).await {
                 Ok((_, fate @ (Fate::Claimed { .. } | Fate::Paid { .. } | Fate::Settled))) => return Ok(fate),
                 Ok((_, Fate::Lost)) if !is_tried => {
                     let offered = self.offer_to_all(claim).await;
@@ -132,10 +139,7 @@ impl Client {
                 }
                 Err(error) => Some(error),
             };
-            if Instant::now() >= deadline {
-                return Err(failure.unwrap_or_else(|| Error::timed_out("no block shows the claim yet")));
-            }
-            sleep(POLL.max(block_time / 6)).await;
+            sleep(pause).await;
         }
     }
 
@@ -156,14 +160,8 @@ impl Client {
 
     /// Whether a claim that the block at `closes_height` pays has missed the first window, and so waits for up to a day.
     pub async fn is_late(&self, closes_height: Option<u64>) -> Result<bool, Error> {
-        let deadline = Instant::now() + self.timeout;
-        let block = loop {
-            match self.ledger(Query { first: Key::Totals, last: Key::Totals }).await {
-                Ok((block, _)) => break block,
-                Err(error) if Instant::now() + POLL >= deadline => return Err(error),
-                Err(_) => sleep(POLL).await,
-            }
-        };
+        let totals = || async { Ok(Some(self.ledger(Query { first: Key::Totals, last: Key::Totals }).await?.0)) };
+        let block = poll(self.timeout, "no node shows a block", totals).await?;
         let first_window_ends_by = block.height + self.verifier().genesis().claim_blocks;
         Ok(closes_height.is_some_and(|height| height > first_window_ends_by))
     }
@@ -171,17 +169,32 @@ impl Client {
     /// Waits for an accepted claim to be paid, and gives the amount. It does not wait for [a late one](Client::is_late).
     pub async fn payment(&self, promise: &Promise) -> Result<u64, Error> {
         let genesis = self.verifier().genesis();
-        let deadline =
-            Instant::now() + self.timeout + Duration::from_millis(genesis.block_ms * (genesis.claim_blocks + 2));
-        while Instant::now() < deadline {
-            match self.fate(promise).await {
-                Ok(Fate::Paid { amount, .. }) => return Ok(amount),
-                Err(error) if Instant::now() + POLL >= deadline => return Err(error),
-                _ => sleep(POLL).await,
-            }
-        }
-        Err(Error::timed_out("no block shows a payment yet"))
+        let limit = self.timeout + Duration::from_millis(genesis.block_ms * (genesis.claim_blocks + 2));
+        let paid = || async {
+            Ok(if let Fate::Paid { amount, .. } = self.fate(promise).await? { Some(amount) } else { None })
+        };
+        poll(limit, "no block shows a payment yet", paid).await
     }
+}
+
+/// Asks until there is an answer. After `limit` it gives the last round's error, or else `why`.
+async fn poll<T, F: Future<Output = Result<Option<T>, Error>>>(
+    limit: Duration,
+    why: &str,
+    question: impl Fn() -> F,
+) -> Result<T, Error> {
+    let (deadline, mut failure) = (Instant::now() + limit, None);
+    while let Ok(answer) = timeout_at(deadline, question()).await {
+        match answer {
+            Ok(Some(answer)) => return Ok(answer),
+            other => failure = other.err(),
+        }
+        if Instant::now() + POLL >= deadline {
+            break;
+        }
+        sleep(POLL).await;
+    }
+    Err(failure.unwrap_or_else(|| Error::timed_out(why)))
 }
 
 async fn hand_in(node: Rpc, claim: &ClaimFor) -> Result<bool, Error> {
@@ -189,5 +202,5 @@ async fn hand_in(node: Rpc, claim: &ClaimFor) -> Result<bool, Error> {
 }
 
 fn is_long(promise: &Promise) -> bool {
-    matches!(&promise.backing, Backing::Certificate { links, .. } if links.len() > MAX_SENT_LINKS)
+    link_count(promise) > MAX_SENT_LINKS
 }

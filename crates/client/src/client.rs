@@ -14,6 +14,7 @@ use tidewater_rules::{Genesis, Hash, Invalid, Level, Promise, SignedBlock, Signe
 
 use crate::{
     Error, Preconfirmation, Rpc, Subscription, Verifier,
+    allowance::Allowance,
     clock::Reading,
     error::require,
     rpc::CALL_TIME,
@@ -47,6 +48,8 @@ impl Client {
             nodes = genesis.gateways.iter().map(|gateway| Rpc::new(&gateway.api)).collect::<io::Result<_>>()?;
             nodes.rotate_left(rand::random_range(0..genesis.gateways.len()));
         }
+        let line = Allowance::default();
+        nodes.iter_mut().for_each(|node| node.allowance = line.beside());
         Ok(Client {
             verifier: Arc::new(Verifier::new(genesis)),
             nodes: nodes.into(),
@@ -63,7 +66,8 @@ impl Client {
         Client { patience, ..self }
     }
 
-    /// How long a submission or a claim may take in all, and each step of [`Client::outcome`]. One minute by default.
+    /// How long a signing or a submission may take, a claim beyond its blocks, and each step of [`Client::outcome`].
+    /// One minute by default.
     pub fn with_timeout(self, timeout: Duration) -> Client {
         Client { timeout, ..self }
     }

@@ -41,10 +41,15 @@ impl Client {
         let genesis = self.verifier().genesis();
         let own_clock = || genesis.slot_at(unix_ms());
         let mut opinions: Vec<(String, Slot)> = Vec::new();
-        let mut wrong_chain = None;
+        let (mut wrong_chain, deadline) = (None, Instant::now() + self.timeout);
         for (place, node) in self.round() {
             let url = node.url();
-            match self.status_of(node, self.patience).await {
+            let status = self.status_of(node, self.patience).await;
+            if status.as_ref().is_ok_and(|status| !status.ready) {
+                // It may still answer, but slowly.
+                self.leave(place);
+            }
+            match status {
                 // The node's log bears out this machine's clock, so the node's own clock is not needed.
                 Ok(status) if agree(status.slot, own_clock()) => return Ok(status.slot.max(own_clock())),
                 Ok(status) => {
@@ -61,6 +66,9 @@ impl Client {
                 Err(_) => {}
             }
             self.leave(place);
+            if Instant::now() >= deadline {
+                break;
+            }
         }
         match (opinions.first(), wrong_chain) {
             (Some(&(_, slot)), _) => {

@@ -59,7 +59,7 @@ impl Error {
     /// How long to wait before the same call is worth making again, if ever.
     pub fn retry_after_ms(&self) -> Option<u64> {
         match self {
-            Error::Refused(refusal) => refusal.retry_after_ms(),
+            Error::Refused(refusal) => Cause::Refused(*refusal).retry_after_ms(),
             Error::Rpc(error) => error.data.retry_after_ms,
             Error::Unknown { .. } | Error::NoAnswer { .. } => Some(0),
             _ => None,

@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -17,8 +20,13 @@ const LEAST_HEAD_START: Duration = Duration::from_secs(2);
 const MOST_HEAD_START: Duration = Duration::from_secs(480);
 /// A rival rests this many times as long as it has fetched in vain, which bounds what races take of a slow line.
 const REST_PER_WASTE: u32 = 64;
+/// While so many rest, the line is taken to be the cause, and the others wait too. So that bound holds for any number of nodes.
+const MAX_RESTING: usize = 7;
 /// The time from asking one rival to asking the next.
 const STAGGER: Duration = Duration::from_secs(1);
+/// How often a rival's download is compared with that of the node in use, once that has sent so much beside it.
+const TRIAL: Duration = Duration::from_millis(1_500);
+const SENDING_BYTES: usize = 16 << 10;
 
 /// What a reader waits for: the entry at `index`, and the final log's verdict on the one at `open`.
 #[derive(Clone, Copy)]
@@ -59,18 +67,23 @@ impl Rivals {
     }
 
     /// Ends once a node other than the one at `slow` has brought what is wanted.
-    pub fn race(&mut self, client: Client, slow: usize, wanted: Wanted) -> impl Future<Output = Lead> + use<> {
+    pub fn race(
+        &mut self,
+        client: Client,
+        (slow, in_use): (usize, Rpc),
+        wanted: Wanted,
+    ) -> impl Future<Output = Lead> + use<> {
         let (starts, fetcher) = (self.begin(slow, Instant::now()), self.fetcher.clone());
         async move {
             sleep(LEAST_HEAD_START).await;
-            let (round, client, fetcher) = (STAGGER * starts.len() as u32, &client, &*fetcher);
+            let (round, client, fetcher, in_use) = (STAGGER * starts.len() as u32, &client, &*fetcher, &in_use);
             let mut attempts = FuturesUnordered::new();
             for (place, node) in client.round() {
                 let Some(&(_, start)) = starts.iter().find(|(rival, _)| *rival == place) else { continue };
                 attempts.push(async move {
                     sleep(start - LEAST_HEAD_START).await;
                     loop {
-                        match attempt(client, (place, &node), wanted, fetcher).await {
+                        match attempt(client, (place, &node), in_use, wanted, fetcher).await {
                             Some(page) => return Lead { place, page },
                             None => sleep(round).await,
                         }
@@ -87,7 +100,10 @@ impl Rivals {
         self.fetcher = Arc::default();
         self.rests.retain(|_, rest| now < rest.until);
         let places = (0..self.nodes).map(|turn| (slow + self.slow_steps + turn) % self.nodes);
-        let head_start = |place| self.rests.get(&place).map_or(LEAST_HEAD_START, |rest| rest.head_start);
+        let shortest =
+            self.rests.values().map(|rest| rest.head_start).min().filter(|_| self.rests.len() >= MAX_RESTING);
+        let usual = shortest.unwrap_or(LEAST_HEAD_START);
+        let head_start = |place| self.rests.get(&place).map_or(usual, |rest| rest.head_start);
         let mut starts = Vec::from_iter(places.filter(|place| *place != slow).map(|place| (place, head_start(place))));
         starts.sort_by_key(|(_, head_start)| *head_start);
         starts.iter_mut().zip(0..).for_each(|((_, start), turn)| *start += STAGGER * turn);
@@ -96,7 +112,7 @@ impl Rivals {
 
     /// The node in use has ended a step. A rival that was no faster rests, and says nothing of the others.
     pub fn kept_up(&mut self, took: Duration, now: Instant) {
-        self.slow_steps += usize::from(took > LEAST_HEAD_START);
+        self.slow_steps += usize::from(took > LEAST_HEAD_START && self.rests.len() < MAX_RESTING);
         if let Some(&(place, since)) = self.fetcher.get() {
             self.rest(place, took * 3 / 2, now + (now - since) * REST_PER_WASTE);
         }
@@ -120,6 +136,7 @@ impl Rivals {
 async fn attempt(
     client: &Client,
     (place, node): (usize, &Rpc),
+    in_use: &Rpc,
     wanted: Wanted,
     fetcher: &Fetcher,
 ) -> Option<Option<Page>> {
@@ -127,16 +144,32 @@ async fn attempt(
         return client.promise_from(node, wanted.open?, Level::Final, Duration::ZERO).await.ok()?.map(|_| None);
     }
     fetcher.set((place, Instant::now())).ok()?;
-    client.page_from(node, wanted.index, wanted.level).await.ok()?.map(Some)
+    tokio::select! {
+        page = client.page_from(node, wanted.index, wanted.level) => page.ok()?.map(Some),
+        () = is_no_faster(&node.received, &in_use.received) => None,
+    }
+}
+
+/// Ends once the node in use is sending, and the rival has not sent twice as much meanwhile, as on a line that they share.
+async fn is_no_faster(rival: &AtomicUsize, in_use: &AtomicUsize) {
+    let before = [rival, in_use].map(|bytes| bytes.load(Relaxed));
+    loop {
+        sleep(TRIAL).await;
+        let (rival, in_use) =
+            (rival.load(Relaxed).wrapping_sub(before[0]), in_use.load(Relaxed).wrapping_sub(before[1]));
+        if in_use >= SENDING_BYTES && rival / 2 < in_use {
+            return;
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Takes steps of 5 s from node 0 of eight, and gives the rival that has fetched in vain in each, if any.
-    fn fetchers(steps: usize, is_up: impl Fn(usize) -> bool) -> Vec<Option<usize>> {
-        let (mut rivals, mut now, took) = (Rivals::new(8), Instant::now(), Duration::from_secs(5));
+    /// Takes steps of 5 s from node 0, and gives the rival that has fetched in vain in each, if any.
+    fn fetchers(nodes: usize, steps: usize, is_up: impl Fn(usize) -> bool) -> Vec<Option<usize>> {
+        let (mut rivals, mut now, took) = (Rivals::new(nodes), Instant::now(), Duration::from_secs(5));
         let step = |_| {
             let first = rivals.begin(0, now).into_iter().find(|(place, start)| *start < took && is_up(*place));
             if let Some((place, start)) = first {
@@ -151,7 +184,7 @@ mod tests {
 
     #[test]
     fn every_rival_is_tried_again_and_again_and_most_steps_have_the_line_to_themselves() {
-        let fetchers = fetchers(400, |_| true);
+        let fetchers = fetchers(8, 400, |_| true);
         for steps in [&fetchers[..7], &fetchers[350..]] {
             assert!((1..8).all(|place| steps.contains(&Some(place))), "{steps:?}");
         }
@@ -159,8 +192,33 @@ mod tests {
     }
 
     #[test]
+    fn many_nodes_share_no_more_steps_than_eight_do_and_all_get_a_turn() {
+        let fetchers = fetchers(64, 4_000, |_| true);
+        assert!(fetchers[..400].iter().flatten().count() < 80);
+        assert!((1..64).all(|place| fetchers.contains(&Some(place))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rival_goes_on_only_if_it_is_twice_as_fast_or_the_node_in_use_trickles() {
+        for (rates, is_dropped) in
+            [([90_000, 90_000], true), ([0, 90_000], true), ([300_000, 90_000], false), ([0, 10], false)]
+        {
+            let bytes = [0, 0].map(AtomicUsize::new);
+            let ten_seconds = async {
+                for _ in 0..10 {
+                    bytes.iter().zip(rates).for_each(|(bytes, rate)| _ = bytes.fetch_add(rate, Relaxed));
+                    sleep(Duration::from_secs(1)).await;
+                }
+            };
+            let dropped =
+                tokio::select! { biased; () = is_no_faster(&bytes[0], &bytes[1]) => true, () = ten_seconds => false };
+            assert_eq!(dropped, is_dropped, "{rates:?}");
+        }
+    }
+
+    #[test]
     fn nodes_that_are_down_keep_no_rival_from_its_turn() {
-        assert!(fetchers(8, |place| place == 7).contains(&Some(7)));
+        assert!(fetchers(8, 8, |place| place == 7).contains(&Some(7)));
     }
 
     #[test]

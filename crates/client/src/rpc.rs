@@ -1,6 +1,13 @@
 //! JSON-RPC over HTTP to one node. Nothing here verifies an answer.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
@@ -12,7 +19,7 @@ use hyper_util::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use tidewater_rules::{ChainId, Level, SecretKey, Slot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Error,
@@ -27,6 +34,10 @@ pub(crate) const MAX_RESPONSE_BYTES: usize = 64 * 1024 * 1024;
 pub(crate) const CALL_TIME: Duration = Duration::from_secs(5);
 /// Shorter than the time after which a node closes an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(15);
+/// Any line sends this much at once.
+const SMALL_CALL_BYTES: usize = 8 << 10;
+/// On a slower line the largest transaction would outlast a node's own patience.
+const UPLOAD_BYTES_PER_MS: usize = 24;
 
 #[derive(Serialize)]
 struct Call<'a, P> {
@@ -52,6 +63,8 @@ pub(crate) fn encode_call(method: &str, params: impl Serialize) -> io::Result<St
 pub struct Rpc {
     pub(crate) address: Address,
     pub(crate) allowance: Allowance,
+    /// How many bytes it has sent in all.
+    pub(crate) received: Arc<AtomicUsize>,
     http: legacy::Client<Connector, Full<Bytes>>,
 }
 
@@ -60,7 +73,12 @@ impl Rpc {
         let address = Address::parse(url)?;
         let mut builder = legacy::Client::builder(TokioExecutor::new());
         builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIME);
-        Ok(Rpc { http: builder.build(address.connector.clone()), address, allowance: Allowance::default() })
+        Ok(Rpc {
+            http: builder.build(address.connector.clone()),
+            address,
+            allowance: Allowance::default(),
+            received: Arc::default(),
+        })
     }
 
     pub fn url(&self) -> String {
@@ -80,6 +98,30 @@ impl Rpc {
         limit: Duration,
     ) -> Result<T, Error> {
         self.call_at("", method, params, limit).await
+    }
+
+    /// A call of `bytes`, which may take `limit` once it has left. The time to send it is given only to a node that answers
+    /// a small call meanwhile, since the kernel does not tell a slow line from a silent node.
+    pub(crate) async fn upload<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl Serialize,
+        bytes: usize,
+        limit: Duration,
+    ) -> Result<T, Error> {
+        if bytes <= SMALL_CALL_BYTES {
+            return self.call_within(method, params, limit).await;
+        }
+        let is_silent = async {
+            let (probe, ()) = tokio::join!(self.call_within::<Lengths>("tw_lengths", [(); 0], limit), sleep(limit));
+            matches!(probe, Err(Error::NoAnswer { .. } | Error::Unreachable { .. }))
+        };
+        let sending = Duration::from_millis((bytes / UPLOAD_BYTES_PER_MS) as u64);
+        tokio::select! {
+            biased;
+            true = is_silent => Err(self.silent(limit)),
+            result = self.call_within(method, params, limit + sending) => result,
+        }
     }
 
     pub(crate) async fn call_at<T: DeserializeOwned>(
@@ -114,7 +156,9 @@ impl Rpc {
         let response = timeout(3 * CALL_TIME, self.send(Request::get(url).body(Full::default()))).await;
         let response = response.map_err(|_| self.silent(3 * CALL_TIME))??;
         let status = response.status();
-        let body = self.allowance.spend(self.receive(response.into_body())).await.ok_or_else(|| self.too_slow())??;
+        let size = |body: &Result<Vec<u8>, Error>| body.as_ref().map_or(0, Vec::len);
+        let body =
+            self.allowance.spend(self.receive(response.into_body()), size).await.ok_or_else(|| self.too_slow())??;
         match status {
             StatusCode::OK => borsh::from_slice(&body).map_err(|error| self.no_answer(error)),
             _ => self.result(status, &body),
@@ -170,6 +214,7 @@ impl Rpc {
         let (mut body, mut all) = (Limited::new(body, MAX_RESPONSE_BYTES), Vec::new());
         while let Some(frame) = timeout(CALL_TIME, body.frame()).await.map_err(|_| self.silent(CALL_TIME))? {
             if let Some(bytes) = frame.map_err(|error| self.no_answer(error))?.data_ref() {
+                self.received.fetch_add(bytes.len(), Relaxed);
                 all.extend_from_slice(bytes);
             }
         }

@@ -7,12 +7,12 @@ use std::{slice, time::Duration};
 
 use futures_util::StreamExt;
 use tidewater_rules::{Level, Promise, Refusal, SecretKey, Transaction};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{
     Client, Error, Outcome, Rpc,
     error::require,
-    wire::{Cause, Hex, Submit},
+    wire::{Cause, Hex, Submit, fits_a_claim},
 };
 
 /// How far ahead of the chain an expiry is set. Of the 30 slots allowed, 10 are left for gateways that trail.
@@ -106,7 +106,7 @@ impl Client {
     }
 
     /// Gets a promise, and another whenever one is broken, until one reaches `level`.
-    async fn follow(&self, delivery: &mut Delivery<'_>, level: Level) -> Result<Promise, Failure> {
+    async fn follow(&self, delivery: &mut Delivery<'_>, mut level: Level) -> Result<Promise, Failure> {
         let (id, deadline) = (delivery.transaction.id(), delivery.deadline);
         let mut promise = self.place(delivery, level.min(Level::Saved)).await?;
         while promise.level() < level {
@@ -127,6 +127,7 @@ impl Client {
                 }
             };
             match timeout_at(deadline, look).await {
+                Ok(Some(kept)) if kept.index == promise.index && !fits_a_claim(&kept) => level = Level::Settled,
                 Ok(Some(kept)) if kept.index == promise.index && kept.level() >= level => return Ok(kept),
                 Ok(Some(kept)) if kept.index == promise.index => promise = kept,
                 // A later fragment is no proof against the earlier one until it is final.
@@ -153,7 +154,11 @@ impl Client {
             let (mut pause, mut said_expired) = (None::<u64>, false);
             for (place, node) in self.round() {
                 let wait = patience.min(deadline.saturating_duration_since(Instant::now()));
-                let error = match self.offer(&node, transaction, level, wait).await {
+                // Checking its promise can take a round of the nodes.
+                let offered =
+                    timeout_at(deadline + self.patience + 5 * PAUSE, self.offer(&node, transaction, level, wait)).await;
+                let error = match offered.unwrap_or_else(|_| Err(node.no_answer("no promise has been checked in time")))
+                {
                     Ok(promise) if delivery.may_keep(&promise) => {
                         delivery.has_left = true;
                         return Ok(promise);
@@ -201,7 +206,8 @@ impl Client {
     /// Asks all nodes at once, since no time is left for one that is silent.
     async fn last_look(&self, delivery: &Delivery<'_>) -> Option<Promise> {
         let mut lookups = self.ask_all(|node| self.lookup_at(node, delivery.transaction.id()));
-        while let Ok(Some(answer)) = timeout(self.patience, lookups.next()).await {
+        let deadline = Instant::now() + self.patience;
+        while let Ok(Some(answer)) = timeout_at(deadline, lookups.next()).await {
             if let Some(promise) = answer.ok().flatten().filter(|promise| delivery.may_keep(promise)) {
                 return Some(promise);
             }
@@ -218,7 +224,8 @@ impl Client {
     ) -> Result<Promise, Error> {
         let timeout_ms = Some(wait.as_millis() as u64);
         let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: level, timeout_ms };
-        let promise: Promise = node.call_within("tw_submit", submit, wait + 5 * PAUSE).await?;
+        let promise: Promise =
+            node.upload("tw_submit", submit, 2 * transaction.bytes().len(), wait + 5 * PAUSE).await?;
         require(promise.id == transaction.id(), "the promise is for another transaction")?;
         match self.verify_promise(&promise, level).await {
             Ok(()) => Ok(promise),

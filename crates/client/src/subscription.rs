@@ -1,6 +1,6 @@
 //! A subscription to the log that outlives its connections.
 
-use std::{pin::Pin, time::Duration};
+use std::{pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures_util::{FutureExt, SinkExt, StreamExt, future::BoxFuture};
 use serde::Deserialize;
@@ -14,6 +14,7 @@ use tokio_tungstenite::{
     WebSocketStream, client_async_with_config,
     tungstenite::{Message, protocol::WebSocketConfig},
 };
+use tokio_util::io::InspectReader;
 
 use crate::{
     Client, Error, Rpc, Update,
@@ -40,7 +41,8 @@ struct Incoming {
     error: Option<RpcError>,
 }
 
-type WebSocket = WebSocketStream<Pin<Box<TimeoutReader<Socket>>>>;
+type Tally = Box<dyn FnMut(&[u8]) + Send + Sync>;
+type WebSocket = WebSocketStream<Pin<Box<TimeoutReader<InspectReader<Socket, Tally>>>>>;
 
 struct Connection {
     socket: WebSocket,
@@ -139,7 +141,7 @@ impl Reader {
     async fn raced_step(&mut self, place: usize, node: &Rpc) -> Result<(), Error> {
         let open = self.trail.first_open().map(|open| open.first_index);
         let (began, wanted) = (Instant::now(), Wanted { index: self.trail.next(), level: self.level, open });
-        let race = self.rivals.race(self.client.clone(), place, wanted);
+        let race = self.rivals.race(self.client.clone(), (place, node.clone()), wanted);
         tokio::select! {
             biased;
             stepped = self.step(node) => {
@@ -168,17 +170,22 @@ impl Reader {
 
     /// A node that says that all is quiet may be cut off, or lie. Another gets its turn if it can prove that.
     fn seek_second_opinion(&mut self) {
-        let ahead = self.opinion.take_if(|task| task.is_finished()).and_then(|task| task.now_or_never()?.ok()?);
+        if self.page.is_some() {
+            return;
+        }
+        let (now, (_, before)) = ((self.trail.next(), self.trail.first_open()), self.look);
+        let (next, open) = ((now.0 == before.0).then_some(now.0), now.1.filter(|_| now.1 == before.1));
+        let is_stuck = next.is_some() || open.is_some();
+        let opinion = self.opinion.take_if(|task| task.is_finished()).filter(|_| is_stuck);
+        let ahead = opinion.and_then(|task| task.now_or_never()?.ok()?);
         if let Some(ahead) = self.nodes.iter().position(|(place, _)| Some(*place) == ahead).filter(|ahead| *ahead > 0) {
             self.turn_by(ahead);
         }
         if self.look.0.elapsed() < QUIET || self.opinion.is_some() {
             return;
         }
-        let now = (self.trail.next(), self.trail.first_open());
-        let (_, before) = std::mem::replace(&mut self.look, (Instant::now(), now));
-        let (next, open) = ((now.0 == before.0).then_some(now.0), now.1.filter(|_| now.1 == before.1));
-        if self.nodes.len() > 1 && (next.is_some() || open.is_some()) {
+        self.look = (Instant::now(), now);
+        if self.nodes.len() > 1 && is_stuck {
             let (place, node) = self.nodes[1 + self.opinions % (self.nodes.len() - 1)].clone();
             let has_more = has_more(self.client.clone(), node, next.map(|next| (next, self.level)), open);
             self.opinions += 1;
@@ -207,7 +214,8 @@ impl Reader {
             self.connection = Some(Connection { socket, stale_notices: 0, has_delivered: false });
             return Ok(());
         };
-        let message = node.allowance.spend(connection.socket.next()).await.ok_or_else(|| node.too_slow())?;
+        let size = |message: &Option<Result<Message, _>>| message.iter().flatten().map(Message::len).sum();
+        let message = node.allowance.spend(connection.socket.next(), size).await.ok_or_else(|| node.too_slow())?;
         let message = message.ok_or_else(|| node.no_answer("it has closed the connection"))?;
         let Message::Text(text) = message.map_err(|error| node.no_answer(error))? else { return Ok(()) };
         let incoming: Incoming = serde_json::from_str(&text).map_err(|error| node.no_answer(error))?;
@@ -301,7 +309,9 @@ async fn has_more(client: Client, node: Rpc, next: Option<(u64, Level)>, open: O
 
 async fn connect(node: &Rpc, subscribe: Subscribe) -> Result<WebSocket, Error> {
     let unreachable = |error: std::io::Error| Error::Unreachable { url: node.url(), why: error.to_string() };
-    let mut socket = TimeoutReader::new(node.address.connect().await.map_err(unreachable)?);
+    let received = node.received.clone();
+    let tally: Tally = Box::new(move |bytes| _ = received.fetch_add(bytes.len(), Relaxed));
+    let mut socket = TimeoutReader::new(InspectReader::new(node.address.connect().await.map_err(unreachable)?, tally));
     socket.set_timeout(Some(CALL_TIME));
     let url = format!("ws://{}{}/", node.address.authority, node.address.prefix);
     let config = WebSocketConfig::default().max_frame_size(Some(MAX_RESPONSE_BYTES));
@@ -310,4 +320,33 @@ async fn connect(node: &Rpc, subscribe: Subscribe) -> Result<WebSocket, Error> {
     let call = Message::text(encode_call("tw_subscribe", subscribe)?);
     socket.send(call).await.map_err(|error| node.no_answer(error))?;
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_rules::Backing;
+
+    use super::*;
+
+    /// The node in use after an opinion for the second one has come in, and whether a page is still there.
+    async fn after_an_opinion(meanwhile: impl FnOnce(&mut Reader)) -> (usize, bool) {
+        let genesis = serde_json::from_str(include_str!("../../../vectors/genesis.json")).unwrap();
+        let client = Client::new(genesis, ["http://a.invalid", "http://b.invalid"]).unwrap();
+        let (mut reader, opinion) = (Reader::new(client, 0, Level::Final), tokio::spawn(async { Some(1) }));
+        while !opinion.is_finished() {
+            tokio::task::yield_now().await;
+        }
+        reader.opinion = Some(opinion);
+        meanwhile(&mut reader);
+        reader.seek_second_opinion();
+        (reader.nodes[0].0, reader.page.is_some())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_second_opinion_moves_only_a_reader_that_has_had_nothing_since() {
+        let page = Page { fragments: Vec::new(), backing: Backing::None };
+        assert_eq!(after_an_opinion(|_| {}).await, (1, false));
+        assert_eq!(after_an_opinion(|reader| reader.page = Some(page)).await, (0, true));
+        assert_eq!(after_an_opinion(|reader| reader.trail = Trail::new(5)).await, (0, false));
+    }
 }

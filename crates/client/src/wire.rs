@@ -12,7 +12,7 @@ use std::{borrow::Cow, sync::Arc};
 pub use attendance::{LostTurn, PeerState, PeerStatus, Registration};
 use bytes::Bytes;
 pub use error::{Cause, ErrorData, RpcError};
-pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState};
+pub use ledger::{ClaimFor, FateOf, Judgement, LedgerQuery, LedgerState, fits_a_claim, link_count};
 pub use outcome::{Finding, OutcomeOf, Progress, Stage, StageTime};
 pub use page::{Entry, Page, PageFragment};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};

@@ -1,9 +1,16 @@
 //! The client against gateways that fail, stall and lie.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use tidewater_client::{Fate, Preconfirmation, Verifier};
+use tidewater_client::{Client, Fate, Preconfirmation, Verifier};
 use tidewater_rules::{Backing, Level, Promise, Refusal, Slot};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::{
     node::{Conduct, Node, client},
@@ -95,4 +102,32 @@ async fn a_promise_shown_to_one_client_alone_convicts_and_is_paid() {
     assert_eq!(client.balance(user().public()).await.unwrap().1, before + amount);
     assert_eq!(client.claim(&lost, &victim[0]).await.unwrap(), Fate::Paid { gateway, amount });
     assert_eq!(client.offences().await.unwrap()[0].offender, gateway);
+}
+
+#[tokio::test]
+async fn a_large_transaction_has_time_to_leave_for_a_gateway_that_answers_and_none_for_a_silent_one() {
+    let world = World::new();
+    let (node, transaction) = (Node::start(&world), &world.transactions(1, 128 << 10)[0]);
+    let [silent, line] =
+        [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+    let urls = [&silent, &line].map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+    let (address, uploads) = (node.address().to_owned(), Arc::new(AtomicUsize::new(0)));
+    let counted = uploads.clone();
+    // An upload is held up for twice the client's patience.
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = line.accept().await {
+            let (mut far, counted, mut head) = (TcpStream::connect(&address).await.unwrap(), counted.clone(), [0; 512]);
+            tokio::spawn(async move {
+                let length = near.peek(&mut head).await.unwrap();
+                if !String::from_utf8_lossy(&head[..length]).contains("tw_lengths") {
+                    counted.fetch_add(1, Relaxed);
+                    tokio::time::sleep(Duration::from_secs(4)).await;
+                }
+                tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
+            });
+        }
+    });
+    let client = Client::new(genesis(), urls).unwrap().with_patience(Duration::from_secs(2));
+    client.with_timeout(Duration::from_secs(12)).submit(transaction, Level::Saved).await.unwrap();
+    assert_eq!(uploads.load(Relaxed), 1);
 }

@@ -107,6 +107,15 @@ fn chain_at(slot: u64, own_slot: u64) -> (Arc<World>, Node, Client) {
     (world, node, client)
 }
 
+#[tokio::test]
+async fn a_client_leaves_a_gateway_that_is_not_ready() {
+    let (world, ready, sole) = chain_at(3, 3);
+    let unready = Node::start(&world).acting(Conduct::Ignoring);
+    let client = Client::new(sole.verifier().genesis().clone(), [&unready.url, &ready.url]).unwrap();
+    expiry(&client.clone().with_patience(Duration::from_secs(30))).await;
+    assert!(client.status().await.unwrap().ready);
+}
+
 async fn expiry(client: &Client) -> Slot {
     client.sign(&user(), 1, b"").await.unwrap().fields().expiry()
 }

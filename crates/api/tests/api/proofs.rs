@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use serde_json::{Value, json};
-use tidewater_client::wire::Hex;
+use tidewater_client::wire::{Hex, Submit, fits_a_claim};
 use tidewater_inbox::Fate;
-use tidewater_rules::{Backing, Promise, Slot, Transaction, VoteKind};
+use tidewater_rules::{Backing, Hash, Header, Level, Promise, Slot, Transaction, VoteKind};
 
 use crate::{
     calls::http,
@@ -43,6 +43,44 @@ fn lost_final_promise(headers: usize) -> (Arc<World>, Promise, Transaction) {
     world.save_in(Slot(2), &[]);
     world.settle();
     (world, promise, sent[0].clone())
+}
+
+#[tokio::test]
+async fn a_wait_for_final_gives_no_promise_that_is_too_long_to_claim() {
+    let world = World::new();
+    let (node, sent) = (Node::start(&world), world.transactions(2, 0));
+    let (client, rpc) = (client(&[&node]).with_timeout(Duration::from_secs(600)), node.rpc());
+    let submit = Submit { transaction: Hex(sent[1].bytes().clone()), wait: Level::Final, timeout_ms: Some(120_000) };
+    let waits = async {
+        let by_the_node = rpc.call_within::<Promise>("tw_submit", submit, Duration::from_secs(120));
+        let (one, other) = tokio::join!(client.submit(&sent[0], Level::Final), by_the_node);
+        [one, other].map(|promise| promise.unwrap().level())
+    };
+    let long_wait = async {
+        world.log.watch().wait_for(|now| now.saved == 2).await.unwrap();
+        let chain = world.clone();
+        let idle = move || (0..20_002).for_each(|_| chain.store(&chain.fragment(&chain.tip(), Slot(1), &[])));
+        tokio::task::spawn_blocking(idle).await.unwrap();
+        world.finalize();
+        for _ in 0..2 {
+            client.promise_at(0, Level::Final, Duration::from_secs(60)).await.ok();
+        }
+        world.settle();
+    };
+    assert_eq!(tokio::join!(waits, long_wait).0, [Level::Settled; 2]);
+}
+
+#[tokio::test]
+async fn the_longest_promise_that_a_wait_gives_fits_a_claim() {
+    let (_, mut promise, _) = lost_final_promise(5_000);
+    let Backing::Certificate { links, .. } = &mut promise.backing else { unreachable!() };
+    let (slot, first_index) = (Slot(u64::MAX), u64::MAX);
+    *links =
+        vec![
+            Header { slot, first_index, sequence: u32::MAX, count: u32::MAX, opening: Some(Hash::ZERO), ..links[0] };
+            20_000
+        ];
+    assert!(fits_a_claim(&promise) && serde_json::to_vec(&promise).unwrap().len() + (300 << 10) < 8 << 20);
 }
 
 /// Expected to fail: neither a node nor the ledger takes a request of over 8 MiB.

@@ -55,7 +55,7 @@ async fn a_refusal_after_another_gateways_silence_leaves_the_outcome_unknown() {
 async fn a_promise_that_any_node_holds_ends_a_submission() {
     let world = World::new();
     let (_writer, empty, _folder) = open_store(&world.chain);
-    let liar = Node::with(&world, empty, Limits::default()).acting(Conduct::Denying(Refusal::ExpiryTooFar));
+    let liar = Node::with(&world, empty, Limits::default()).acting(Conduct::Denying(Refusal::BadSignature));
     let follower = Node::start(&world).acting(Conduct::Refusing(Refusal::NotAGateway));
     let (client, transaction) = (client(&[&liar, &follower]).with_patience(AMPLE), &world.transactions(1, 0)[0]);
     assert_eq!(client.submit(transaction, Level::Saved).await.unwrap().index, 0);
@@ -173,6 +173,16 @@ async fn an_expiry_that_is_too_far_ahead_is_worth_another_try() {
     let call = crate::calls::submit(&world.transactions(1, 0)[0]).to_string();
     let answer = crate::calls::http(&node, "POST /", call.as_bytes()).await;
     assert!(answer.contains(r#"{"cause":"expiry_too_far","retry_after_ms":2000}"#), "{answer}");
+
+    let (client, transaction) = (client(&[&node]).with_patience(AMPLE), &world.transactions(1, 0)[0]);
+    let slots_pass = async {
+        while !crate::calls::http(&node, "GET /metrics", b"").await.contains(r#"cause="expiry_too_far"} 2"#) {
+            tokio::time::sleep(SHORT).await;
+        }
+        node.set_conduct(Conduct::Honest);
+        std::future::pending().await
+    };
+    tokio::select! { sent = client.submit(transaction, Level::Saved) => drop(sent.unwrap()), () = slots_pass => {} }
 }
 
 #[tokio::test]

@@ -44,7 +44,7 @@ impl Cause {
         }
     }
 
-    fn retry_after_ms(self) -> Option<u64> {
+    pub(crate) fn retry_after_ms(self) -> Option<u64> {
         match self {
             // It comes into range as the slots pass, which says nothing of the gateway's load.
             Cause::Refused(Refusal::ExpiryTooFar) => Some(SLOT_MS),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::{Answer, Fate, Query};
-use tidewater_rules::{Invalid, Level, Promise, Schedule, SignedBlock, Verify};
+use tidewater_rules::{Backing, Invalid, Level, Promise, Schedule, SignedBlock, Verify};
 
 use super::Hex;
 
@@ -67,4 +67,15 @@ impl Judgement {
         let claims = self.claim.clone().verify(&Query::claim(promise.id, promise.fragment.slot), block)?.claims;
         Fate::of(schedule, promise, block, self.winner.as_ref().map(|winner| winner.id), &penalties, claims.first())
     }
+}
+
+/// How many headers lie between a promise's fragment and its certificate.
+pub fn link_count(promise: &Promise) -> usize {
+    if let Backing::Certificate { links, .. } = &promise.backing { links.len() } else { 0 }
+}
+
+/// Whether a claim for it is sure to fit a request. If not, a wait for `final` goes on until the entry has settled, so
+/// that nobody trades a saved promise for one that cannot be claimed.
+pub fn fits_a_claim(promise: &Promise) -> bool {
+    link_count(promise) <= 20_000
 }

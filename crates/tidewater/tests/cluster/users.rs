@@ -171,7 +171,7 @@ async fn a_send_that_is_refused_or_interrupted_says_how_to_learn_its_outcome() {
         if let Some(signal) = interrupt {
             send.signal(signal);
         } else {
-            let body = json!({ "error": RpcError::from(Refusal::ExpiryTooFar) }).to_string();
+            let body = json!({ "error": RpcError::from(Refusal::BadSignature) }).to_string();
             let head = format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", body.len());
             socket.write_all((head + &body).as_bytes()).await.unwrap();
         }
