@@ -237,17 +237,21 @@ export class Client {
   /** Asks each node once, until one has an answer. Null if those that can be reached have none. */
   async #find<T>(options: CallOptions, ask: (peer: Peer) => Promise<T | null>): Promise<T | null> {
     const absent = new NodeError("it does not hold the transaction", "absent", null);
+    const unheard = new Set<string>();
     return this.#nodes
       .fork()
       .ask({ ...patience(options), once: true }, async (peer) => {
+        unheard.add(peer.url);
         const found = await ask(peer);
+        unheard.delete(peer.url);
         if (found === null) throw absent;
         return found;
       })
       .catch((error: unknown) => {
         if (error instanceof NoAnswerError && [...error.failures.values()].includes(absent)) return null;
         throw error;
-      });
+      })
+      .finally(() => unheard.forEach((url) => this.#nodes.demote(url)));
   }
 
   /** The log's entries in order, with no gap and no repeat, from whichever node works. */

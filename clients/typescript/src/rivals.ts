@@ -38,8 +38,8 @@ export class Rivals {
   /** How many questions there had been at each rival's last one. */
   readonly #turns = new Map<string, number>();
   #asked = 0;
-  /** The rivals that have fetched a page during the last step, and since when. */
-  readonly #fetchers = new Map<string, number>();
+  /** The rivals that have fetched a page during the last step, and when. */
+  readonly #fetchers = new Map<string, { began: number; ended?: number }>();
   /** Only one does at a time, or the copies would split a slow line until none ends. */
   #isFetching = false;
   /** One has been dropped during this step, which leaves the line to the node in use. */
@@ -84,7 +84,8 @@ export class Rivals {
 
   /** The node in use has delivered after `ms`. A rival that was no faster rests, and says nothing of the others. */
   delivered(ms: number) {
-    for (const [url, since] of this.#fetchers) this.#rest(url, 1.5 * ms, REST_PER_WASTE * (performance.now() - since));
+    for (const [url, { began, ended = performance.now() }] of this.#fetchers)
+      this.#rest(url, 1.5 * ms, REST_PER_WASTE * (ended - began));
   }
 
   /** Nobody has delivered in `ms`. The next steps get the line to themselves, if a rival has shared it. */
@@ -109,8 +110,13 @@ export class Rivals {
     }
     check(!this.#isFetching && !this.#isOutdone, "another rival is sending the page, or was no faster");
     this.#isFetching = true;
-    this.#fetchers.set(peer.url, performance.now());
-    const page = await this.#fetch(peer, index, level).finally(() => (this.#isFetching = false));
+    const fetch: { began: number; ended?: number } = { began: performance.now() };
+    this.#fetchers.set(peer.url, fetch);
+    const page = await this.#fetch(peer, index, level).finally(() => {
+      this.#isFetching = false;
+      // One that the step's end has cut short has fetched until then.
+      if (!peer.signal.aborted) fetch.ended = performance.now();
+    });
     check(page, "it withholds a page");
     await peer.verify((verifier) => verifier.page(page, index, level));
     return { url: peer.url, page };

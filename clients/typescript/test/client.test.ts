@@ -278,6 +278,15 @@ test("a large transaction has time to leave for a gateway that answers, and none
   assert.deepEqual(offeredAt, [0, 1000, 8000]);
 });
 
+test("a node that fails a lookup goes to the back of the line", async (context) => {
+  const [promise, seen] = [Object.assign(new Branch("a"), { final: 1 }).promise(0, "final"), { calls: 0 }];
+  const nodes = [{ tw_lookup: () => (seen.calls++, refuse("unavailable", 0)) }, { tw_lookup: () => promise }];
+  const client = new Client(genesis, await Promise.all(nodes.map((node) => serve(context, node))));
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  for (let lookups = 0; lookups < 3; lookups++) assert(await client.lookup(transaction("a").id));
+  assert.equal(seen.calls, 1);
+});
+
 test("a lookup gives null only if no node has the transaction", async (context) => {
   const branch = new Branch("a");
   const [lacks, holds] = await Promise.all(

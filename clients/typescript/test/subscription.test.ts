@@ -410,6 +410,26 @@ test("a rival that sends no faster than the node in use is dropped before its pa
   await race;
 });
 
+test("a rival rests only for the time that it has fetched", async (context) => {
+  const [full, seen] = [finalized("a"), { now: 0, reads: 0, proofs: 0 }];
+  const failsOnce: Methods = {
+    tw_promise: () => (seen.proofs++, seen.reads === 1 && seen.now === 0 ? null : full.promise(0, "saved")),
+    tw_read: () => (seen.reads++ === 0 ? refuse("unavailable", 0) : full.page(0, "saved")),
+  };
+  const [verifier, stops] = [new Verifier(genesis), [new AbortController(), new AbortController()] as const];
+  const rivals = new Rivals(new Nodes(["http://a.invalid", await serve(context, failsOnce)], verifier));
+  const race = (signal: AbortSignal) => rivals.race(verifier, () => ({ index: 0, level: "saved" }), signal);
+  context.mock.method(performance, "now", () => seen.now);
+  const lost = assert.rejects(race(stops[0].signal));
+  await until("its next turn", () => seen.proofs > 1, 30_000).finally(() => stops[0].abort());
+  await lost;
+  seen.now = 10_000;
+  rivals.delivered(1_000_000);
+  const won = race(stops[1].signal);
+  won.catch(() => undefined);
+  await until("its second fetch", () => seen.reads > 1, 30_000).finally(() => stops[1].abort());
+});
+
 test("once seven rivals have fetched in vain, the others wait too", async (context) => {
   const [full, seen] = [finalized("a"), { stop: new AbortController(), reads: 0 }];
   const slow = { ...reads(() => full), tw_read: () => (seen.reads++, seen.stop.abort(), new Promise(() => undefined)) };

@@ -50,7 +50,11 @@ struct Rest {
 }
 
 /// The rival that has fetched a page during a step, and since when. Only one may, or the copies would split a slow line.
-type Fetcher = OnceLock<(usize, Instant)>;
+#[derive(Default)]
+struct Fetcher {
+    began: OnceLock<(usize, Instant)>,
+    ended: OnceLock<Instant>,
+}
 
 pub(crate) struct Rivals {
     /// By the nodes' places.
@@ -113,15 +117,16 @@ impl Rivals {
     /// The node in use has ended a step. A rival that was no faster rests, and says nothing of the others.
     pub fn kept_up(&mut self, took: Duration, now: Instant) {
         self.slow_steps += usize::from(took > LEAST_HEAD_START && self.rests.len() < MAX_RESTING);
-        if let Some(&(place, since)) = self.fetcher.get() {
-            self.rest(place, took * 3 / 2, now + (now - since) * REST_PER_WASTE);
+        if let Some(&(place, since)) = self.fetcher.began.get() {
+            let waste = *self.fetcher.ended.get().unwrap_or(&now) - since;
+            self.rest(place, took * 3 / 2, now + waste * REST_PER_WASTE);
         }
     }
 
     /// Nobody has delivered. The next steps get the line to themselves, if a rival has shared it.
     pub fn failed(&mut self, took: Duration, now: Instant) {
         self.kept_up(took, now);
-        if self.fetcher.get().is_some() {
+        if self.fetcher.began.get().is_some() {
             (0..self.nodes).for_each(|place| self.rest(place, 2 * took, now + 4 * took));
         }
     }
@@ -143,11 +148,13 @@ async fn attempt(
     if client.promise_from(node, wanted.index, wanted.level, Duration::ZERO).await.ok()?.is_none() {
         return client.promise_from(node, wanted.open?, Level::Final, Duration::ZERO).await.ok()?.map(|_| None);
     }
-    fetcher.set((place, Instant::now())).ok()?;
-    tokio::select! {
-        page = client.page_from(node, wanted.index, wanted.level) => page.ok()?.map(Some),
+    fetcher.began.set((place, Instant::now())).ok()?;
+    let page = tokio::select! {
+        page = client.page_from(node, wanted.index, wanted.level) => page.ok().flatten(),
         () = is_no_faster(&node.received, &in_use.received) => None,
-    }
+    };
+    fetcher.ended.get_or_init(Instant::now);
+    page.map(Some)
 }
 
 /// Ends once the node in use is sending, and the rival has not sent twice as much meanwhile, as on a line that they share.
@@ -173,7 +180,7 @@ mod tests {
         let step = |_| {
             let first = rivals.begin(0, now).into_iter().find(|(place, start)| *start < took && is_up(*place));
             if let Some((place, start)) = first {
-                rivals.fetcher.set((place, now + start)).unwrap();
+                rivals.fetcher.began.set((place, now + start)).unwrap();
             }
             now += took;
             rivals.kept_up(took, now);
@@ -217,6 +224,15 @@ mod tests {
     }
 
     #[test]
+    fn a_rival_rests_only_for_the_time_that_it_has_fetched() {
+        let (mut rivals, now, second) = (Rivals::new(2), Instant::now(), Duration::from_secs(1));
+        rivals.fetcher.began.set((1, now)).unwrap();
+        rivals.fetcher.ended.set(now + second / 10).unwrap();
+        rivals.kept_up(12 * second, now + 10 * second);
+        assert_eq!(rivals.begin(0, now + 20 * second), [(1, LEAST_HEAD_START)]);
+    }
+
+    #[test]
     fn nodes_that_are_down_keep_no_rival_from_its_turn() {
         assert!(fetchers(8, 8, |place| place == 7).contains(&Some(7)));
     }
@@ -224,7 +240,7 @@ mod tests {
     #[test]
     fn after_a_shared_step_that_fails_all_rivals_rest_for_a_while() {
         let (mut rivals, now, took) = (Rivals::new(3), Instant::now(), Duration::from_secs(15));
-        rivals.fetcher.set((1, now)).unwrap();
+        rivals.fetcher.began.set((1, now)).unwrap();
         rivals.failed(took, now + took);
         assert!(rivals.begin(1, now + took).iter().all(|(_, start)| *start >= 2 * took));
         assert_eq!(rivals.begin(0, now + 5 * took)[0], (2, LEAST_HEAD_START));
