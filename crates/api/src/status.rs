@@ -28,7 +28,8 @@ fn next_duty(schedule: &Schedule, id: GatewayId, from: Slot, unix_ms: u64) -> Op
 
 impl Server {
     pub fn status(&self) -> Status {
-        let (node, schedule, now) = (self.backend.status(), self.backend.schedule(), self.backend.unix_ms());
+        let (node, schedule) = (self.backend.status(), self.backend.schedule());
+        let now = node.stand_in_ms.unwrap_or_else(|| self.backend.unix_ms());
         let (leader, witnesses) = SlotDuty::of(&schedule, node.slot).map(|duty| (duty.leader, duty.witnesses)).unzip();
         let (events, offences, lost_turn) = {
             let history = self.answers.history.lock().unwrap();

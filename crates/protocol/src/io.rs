@@ -349,6 +349,8 @@ pub struct Status {
     pub idle_ms: u64,
     /// Submissions that are not saved yet.
     pub pending: usize,
+    /// The chain's time in Unix milliseconds, while the ledger's stands in for wall clocks that are far ahead of it.
+    pub stand_in_ms: Option<u64>,
     /// Members of the running set that it has heard from lately, itself included.
     pub gateways_alive: usize,
     /// The gateways that decline to lead, since they cannot keep up.

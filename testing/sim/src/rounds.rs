@@ -128,12 +128,13 @@ impl World<'_> {
                 self.happen(Happening::Schedule(index));
             }
             self.tell_of_slashings(index);
-            if self.hosts[index].is_online() && self.hosts[index].disk.copied {
+            let (host, now) = (&self.hosts[index], self.hosts[index].now(self.time));
+            let is_far_ahead = now.unix_ms > unix_ms + self.plan.lookahead_slots / 2 * tidewater_rules::SLOT_MS;
+            if host.is_online() && (host.disk.copied || is_far_ahead) {
                 let settled_slot =
                     self.ledger.log[..self.ledger.settled].last().map_or(Slot(0), |last| last.header().slot);
-                let (unix_ms, settled_slot) = (Some(unix_ms), Some(settled_slot));
+                let (unix_ms, settled_slot) = (Some(unix_ms), host.disk.copied.then_some(settled_slot));
                 let word = LedgerWord { unix_ms, settled_slot, posted_slot: settled_slot, is_asking: false };
-                let now = self.hosts[index].now(self.time);
                 self.hosts[index].process.iter_mut().for_each(|process| process.machine.hear_ledger(now, word));
             }
         }

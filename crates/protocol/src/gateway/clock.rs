@@ -3,11 +3,15 @@
 //! It is the median of the gateways' wall clocks, so a minority of wrong ones moves nothing. A majority can be wrong too,
 //! as when they share a time server, and slots that were skipped cannot be had back. So when the median jumps, the chain
 //! runs on by its monotonic clocks, and follows only a jump that lasts or that brings it nearer to the running slot.
+//!
+//! The ledger publishes the schedule by its own time. Clocks that are so far ahead of that as to near the schedule's end would
+//! stop the chain, whichever side is wrong. So the ledger's time stands in for them.
 
 use crate::{Moment, Span};
 
 use tidewater_rules::{MAX_LIARS, SLOT_MS, Slot};
 
+use super::ahead;
 use crate::context::Context;
 
 /// A smaller change of the median is followed at once. It costs one slot at most.
@@ -38,6 +42,8 @@ pub(super) struct Clock {
     lead_ms: Option<i64>,
     /// Since when the wall clocks have been far from the chain's time.
     jumped_at: Option<Moment>,
+    /// The wall clocks' lead, while the ledger's time stands in for them.
+    overruled_lead_ms: Option<i64>,
 }
 
 fn median(mut values: Vec<i64>) -> i64 {
@@ -64,10 +70,30 @@ impl Clock {
         let has_jumped = wall.abs_diff(chain) > JUMP_MS && is_nearer(chain, wall);
         self.jumped_at = has_jumped.then(|| self.jumped_at.unwrap_or(ctx.now));
         let holds = self.jumped_at.is_some_and(|at| ctx.since(at) < LASTING);
-        self.lead_ms = Some(if holds { chain } else { wall });
+        let ledger = self.stand_in(ctx, wall);
+        self.overruled_lead_ms = ledger.and(Some(wall));
+        self.lead_ms = Some(if holds { chain } else { ledger.unwrap_or(wall) });
+    }
+
+    /// The ledger's lead, from when the wall clocks near the schedule's end until they are back within half a lookahead of it.
+    fn stand_in(&self, ctx: &Context, wall: i64) -> Option<i64> {
+        let ((word, heard_at), genesis) = (ctx.ledger, ctx.schedule.genesis());
+        let ledger = Reading::lead(ctx, word.unix_ms?.saturating_add(ctx.since(heard_at).ms()));
+        let is_far = wall.saturating_sub(ledger) > (genesis.lookahead_slots / 2 * SLOT_MS) as i64;
+        let is_near_end = ahead::is_near_end(ctx, genesis.slot_at(Clock::at(ctx, wall)));
+        (is_far && (is_near_end || self.overruled_lead_ms.is_some())).then_some(ledger)
+    }
+
+    fn at(ctx: &Context, lead_ms: i64) -> u64 {
+        ctx.now.ms().saturating_add_signed(lead_ms)
+    }
+
+    /// What the wall clocks show, while the ledger's time stands in for them.
+    pub fn overruled_ms(&self, ctx: &Context) -> Option<u64> {
+        self.overruled_lead_ms.map(|lead| Clock::at(ctx, lead))
     }
 
     pub fn unix_ms(&self, ctx: &Context) -> u64 {
-        self.lead_ms.map_or(ctx.unix_ms, |lead| ctx.now.ms().saturating_add_signed(lead))
+        self.lead_ms.map_or(ctx.unix_ms, |lead| Clock::at(ctx, lead))
     }
 }

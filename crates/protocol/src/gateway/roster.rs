@@ -167,6 +167,8 @@ impl Roster {
     pub fn furthest_wish_at(&self, ctx: &Context, then: Moment) -> Slot {
         let (word, heard_at) = ctx.ledger;
         let now_ms = self.common_ms(ctx).max(word.unix_ms.map_or(0, |ms| ms.saturating_add(ctx.since(heard_at) / MS)));
+        // The chain may have followed the wall clocks before the ledger's time stood in.
+        let now_ms = now_ms.max(self.clock.overruled_ms(ctx).unwrap_or(0));
         let (genesis, unix_ms) = (ctx.schedule.genesis(), now_ms.saturating_sub(ctx.since(then) / MS));
         // Until the genesis time a chain may run any distance ahead of the clock.
         let by_the_clock =
@@ -348,6 +350,11 @@ impl Roster {
     /// How long it is until `slot` ends by the clock.
     pub fn left_ms(&self, ctx: &Context, slot: Slot) -> u64 {
         ctx.schedule.genesis().slot_start_ms(slot + 1).saturating_sub(self.clock_ms(ctx))
+    }
+
+    /// The chain's time, if that is the ledger's and not the wall clocks'.
+    pub fn stand_in_ms(&self, ctx: &Context) -> Option<u64> {
+        self.clock.overruled_ms(ctx).map(|_| self.clock_ms(ctx))
     }
 
     pub fn clock_ms(&self, ctx: &Context) -> u64 {

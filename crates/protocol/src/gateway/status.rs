@@ -101,6 +101,7 @@ impl Gateway {
             self.highest_wish(ctx, status.forgettable).max(running).max(forgotten.unwrap_or_default());
         status.hears_too_few_disks = forgotten.is_some() || !self.hears_enough_logs(base);
         status.pending = self.outbox.clients.waiting();
+        status.stand_in_ms = self.roster.stand_in_ms(ctx);
         status.gateways_alive =
             ctx.schedule.epoch(running).map_or(0, |epoch| self.roster.members_alive(ctx.now, epoch));
         status.declining = self.roster.alive(ctx.now).filter(|(_, said)| said.declines).map(|(id, _)| id).collect();

@@ -86,6 +86,20 @@ fn wrong_clocks_do_not_take_the_chain_to_the_end_of_its_schedule() {
     each_seed(4, |seed| start_ahead(seed, 9, 357, 1_000).with(7_500, Leader, PowerLoss, Some(500)));
 }
 
+/// The ledger keeps the true time. The clocks jump while the gateways run, or while they are down.
+#[test]
+fn saving_goes_on_while_all_clocks_are_at_or_beyond_the_schedules_end() {
+    for seconds in [290, 330, 420, 86_400] {
+        let outcomes = each_seed(2, |seed| {
+            let running = Plan::calm(seed, 9).with(5_000, All, ClockJump(seconds), Some(70_000));
+            let plan = if seed % 2 == 0 { running } else { start_ahead(seed, 9, seconds, 70_000) };
+            let plan = Plan { heal_ms: 76_000, bursts_per_s: 1, ..plan }.with(45_000, Leader, PowerLoss, Some(500));
+            plan.with(40_000, All, ExpectReady(true), None).with(70_000, All, ExpectReady(true), None)
+        });
+        assert!(outcomes.iter().all(|outcome| outcome.longest_gap_ms < 10_000), "{seconds}: {outcomes:?}");
+    }
+}
+
 #[test]
 fn leaders_that_are_deposed_one_after_another_do_not_run_away_from_the_clock() {
     let plan = |seed| Plan { bursts_per_s: 100, heal_ms: 16_000, ..Plan::calm(seed, 8) };
