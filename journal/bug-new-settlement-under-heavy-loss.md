@@ -25,3 +25,11 @@ BBR was that machine's default, so its share is unknown. It is asked for so that
 **Case.** In `settlement-falls-behind-under-heavy-loss`, 923 of 951 a second had settled at the end. In an earlier run, at a load of 400, the users could send only 414, and 410 settled. `backlog-never-settles-on-slow-lines` and `settlement-never-resumes-after-a-ledger-outage` are still right.
 
 `settlement-falls-behind-on-an-old-kernel` is expected to fail. A preloaded library refuses the least timeout, as such a kernel does, and 401 of 849 a second settled. Without the library 826 of 845 did. No older kernel was run.
+
+## Long links with some loss (open)
+
+A model's earlier run had suggested it, and `settlement-falls-behind-on-long-lossy-links`, which is expected to fail, confirms it: with round trips of 150 ms and 5% loss, 151 of 474 KB a second settled.
+By the code, each poster begins on a cold connection, waits for each piece's answer, and shrinks a piece that takes over 0.75 s. On such a line that is five round trips, so pieces stay small.
+
+**Attempt.** A piece was allowed 4 or 10 round trips more. Then 225 and 325 KB a second settled, in one run each at a load of about 200, at which the users sent only 321 and 346. It was not kept.
+Such pieces outlast the 1.5 s for which the next poster waits, and a thin line with a full queue looks as long, so it risks [bug 3](bug-03-backlog-never-settles.md) again. A cure needs several pieces on their way at once, across turns.

@@ -485,6 +485,7 @@ impl Shared {
                 raft.runtime_config().heartbeat(!stalled && !yielding);
                 // The metrics show a vote only after its sync, when Raft may already be standing again.
                 let vote = self.journal.image().vote;
+                patience.sync_time = self.journal.sync_time();
                 let may_stand = patience.may_stand(vote, metrics.local_committed, Instant::now());
                 raft.runtime_config().elect(may_stand && !stalled && !yielding);
                 sleep(WATCH_EVERY).await;

@@ -16,6 +16,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread,
+    time::{Duration, Instant},
 };
 
 use openraft::{
@@ -54,6 +55,8 @@ pub struct Journal {
     disk: Arc<dyn Disk>,
     /// The file that gave a read error at the start.
     unreadable: Option<Arc<Path>>,
+    /// How long the last two writes took.
+    write_times: Arc<Mutex<[Duration; 2]>>,
 }
 
 /// A journal that is missing or damaged, in more than its last frame, reads as blank. Also gives the file that could not be
@@ -130,12 +133,25 @@ impl Journal {
     pub fn open(disk: Arc<dyn Disk>, path: PathBuf, keep: impl Send + 'static) -> io::Result<Journal> {
         let (image, unreadable) = read(&*disk, &path)?;
         let (jobs, queue) = mpsc::channel();
-        let writer = Writer::new(disk.clone(), path);
+        let (writer, write_times) = (Writer::new(disk.clone(), path), Arc::<Mutex<_>>::default());
+        let noted = write_times.clone();
         thread::Builder::new().name("ledger-journal".into()).spawn(move || {
-            writer.run(queue);
+            writer.run(queue, &noted);
             drop(keep);
         })?;
-        Ok(Journal { image: Arc::new(Mutex::new(image)), jobs, disk, unreadable: unreadable.map(Arc::from) })
+        Ok(Journal {
+            image: Arc::new(Mutex::new(image)),
+            jobs,
+            disk,
+            unreadable: unreadable.map(Arc::from),
+            write_times,
+        })
+    }
+
+    /// How long a write takes. One that has hung says nothing of the next.
+    pub fn sync_time(&self) -> Duration {
+        let [last, before] = *self.write_times.lock();
+        last.min(before)
     }
 
     /// Takes in what a read error at the start has hidden, if that error has passed. It is for before the first change.
@@ -184,11 +200,13 @@ impl Writer {
         Writer { disk, path, salt: rand::random(), file: None }
     }
 
-    fn run(mut self, queue: mpsc::Receiver<Job>) {
+    fn run(mut self, queue: mpsc::Receiver<Job>, write_times: &Mutex<[Duration; 2]>) {
         while let Ok(first) = queue.recv() {
             let jobs = [first].into_iter().chain(queue.try_iter());
             let (changes, waiting): (Vec<Change>, Vec<_>) = jobs.map(|job| (job.change, job.done)).unzip();
+            let (began, [last, _]) = (Instant::now(), *write_times.lock());
             let result = self.write(&changes);
+            *write_times.lock() = [began.elapsed(), last];
             for done in waiting {
                 done(result.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));
             }

@@ -14,6 +14,8 @@ use super::{LogId, Vote};
 const LEAST: Duration = Duration::from_secs(1);
 /// Bounds the wait after a long run of terms that have failed for other reasons.
 pub const MOST: Duration = Duration::from_secs(60);
+/// An election up to the second commit takes about this many syncs, so a replica waits at least for as many of its own.
+const SYNCS: u32 = 8;
 
 pub struct Patience {
     vote: Option<Vote>,
@@ -21,11 +23,13 @@ pub struct Patience {
     wait: Option<(Instant, Duration)>,
     /// The first entry of that leader that was seen committed.
     first_commit: Option<LogId>,
+    /// How long this replica's own syncs take.
+    pub sync_time: Duration,
 }
 
 impl Patience {
     pub fn new(vote: Option<Vote>) -> Patience {
-        Patience { vote, wait: None, first_commit: None }
+        Patience { vote, wait: None, first_commit: None, sync_time: Duration::ZERO }
     }
 
     /// Says whether the replica may stand for election. `vote` need not be synced yet.
@@ -41,7 +45,7 @@ impl Patience {
         if of_this_leader > self.first_commit {
             self.wait = None;
         }
-        self.wait.is_none_or(|(since, wait)| since + wait <= now)
+        self.wait.is_none_or(|(since, wait)| since + wait.max(SYNCS * self.sync_time) <= now)
     }
 }
 
@@ -67,6 +71,13 @@ mod tests {
         assert_eq!(wait(patience, new, new), Some(60));
         assert!(patience.may_stand(Some(new), Some(LogId::new(new.leader_id, 2)), Instant::now()));
         assert_eq!(wait(patience, Vote::new(10, 1), new), Some(1));
+    }
+
+    #[test]
+    fn the_wait_lasts_for_an_election_on_the_replicas_own_disk() {
+        let (old, patience) = (Vote::new_committed(1, 0), &mut Patience::new(None));
+        patience.sync_time = Duration::from_secs(20);
+        assert_eq!(wait(patience, Vote::new(2, 1), old), Some(160));
     }
 
     #[test]

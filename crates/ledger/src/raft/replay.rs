@@ -1,6 +1,6 @@
 //! The guard on replay. Stored entries are applied by today's code, and must give the blocks that were signed.
 
-use std::{fmt, io};
+use std::{fmt, io, thread};
 
 use tidewater_rules::encode;
 
@@ -8,6 +8,8 @@ use crate::{
     archive::{Archive, Key},
     state::Published,
 };
+
+const PARALLEL_WRITES: usize = 8;
 
 /// Why a replica has stopped for good: Raft's log does not give the chain that was signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,7 +43,15 @@ pub fn store(archive: &Archive, Published { record, leaves, epochs }: Published)
             Some(_) => return Err(Mismatch(format!("the archive holds another {key:?}")).into()),
         }
     }
-    missing.iter().try_for_each(|(key, bytes)| archive.write(*key, bytes))
+    // One after another, a slow disk would take so long that the next block had more epochs still. The block's file comes last.
+    let (others, block) = missing.split_at(missing.partition_point(|(key, _)| *key != Key::Block(height)));
+    others.chunks(PARALLEL_WRITES).chain([block]).try_for_each(|files| {
+        thread::scope(|scope| {
+            let write = |(key, bytes): &(Key, Vec<u8>)| archive.write(*key, bytes);
+            let threads = files.iter().map(|file| thread::Builder::new().spawn_scoped(scope, move || write(file)));
+            Vec::from_iter(threads).into_iter().try_for_each(|thread| thread?.join().expect("a write does not panic"))
+        })
+    })
 }
 
 #[cfg(test)]
