@@ -38,6 +38,9 @@ One thing did rest on every replica hearing of a start: a leader stops counting 
 | adopt a term above every trial vote | The bound has to grow with each restart, and each step costs an election. |
 | start counters in every message | It was the earlier guess, and is not needed: Raft's own check of the log does that work. |
 
+**A regression.** An independent test of this fix, which a model ran, restarted four followers together, one a moment late. The first three asked for an entry that needed themselves, and waited 30 s for it.
+A replica goes on asking everyone while that call is out, and the call ends with the leader's majority. See `a_replica_that_has_asked_for_an_entry_rejoins_once_all_have_answered` and `cases/four-followers-restarted-together-stop-settlement-for-30-s`.
+
 **Cost.** One empty entry for each such start, and a message between replicas.
 
 **Tests.** In `crates/ledger/tests/ledger/rejoining.rs`, `four_of_five_can_restart_and_lose_their_disks_in_turn_while_one_is_dead` and `one_of_five_waits_for_all_the_others_unless_they_commit_without_it` were seen to fail without the fix.

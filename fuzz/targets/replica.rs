@@ -12,6 +12,8 @@ mod answer;
 mod archive;
 #[path = "../../crates/ledger/src/clock.rs"]
 mod clock;
+#[path = "../../crates/ledger/src/copied.rs"]
+mod copied;
 #[path = "../../crates/ledger/src/damage.rs"]
 mod damage;
 #[path = "../../crates/ledger/src/evidence.rs"]

@@ -197,7 +197,8 @@ async fn poll<T, F: Future<Output = Result<Option<T>, Error>>>(
     Err(failure.unwrap_or_else(|| Error::timed_out(why)))
 }
 
-async fn hand_in(node: Rpc, claim: &ClaimFor) -> Result<bool, Error> {
+/// Calls `tw_claim` once, on the path that has room for the claim.
+pub async fn hand_in(node: Rpc, claim: &ClaimFor) -> Result<bool, Error> {
     node.call_at(if is_long(&claim.promise) { "claim" } else { "" }, "tw_claim", claim, LEDGER_TIME).await
 }
 

@@ -41,6 +41,7 @@ pub mod wire;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+pub use claims::hand_in;
 pub use client::Client;
 pub use error::Error;
 pub use files::read_genesis;

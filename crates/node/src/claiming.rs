@@ -2,7 +2,7 @@
 //! waits for a disk that hangs, and one talks to the ledger.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     sync::Arc,
     thread,
@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_claimant::{Book, Claimant, Ledger, Unavailable};
 use tidewater_client::{
-    Rpc,
+    Rpc, hand_in,
     wire::{ClaimFor, Hex},
 };
 use tidewater_inbox::{Claim, Outcome, Query, Rejection, Request};
@@ -21,7 +21,10 @@ use tidewater_protocol::{Input, Placed};
 use tidewater_rules::{ArmVote, Backing, Epoch, Fragment, Position, Promise, SignedBlock, Slot};
 use tidewater_settle::Settler;
 use tidewater_store::Log;
-use tokio::{runtime::Runtime, task::JoinSet};
+use tokio::{
+    runtime::{Handle, Runtime},
+    task::{JoinHandle, JoinSet},
+};
 
 use crate::{Core, answering::AnswerQueue, promises::Promises, shared::Shared};
 
@@ -48,8 +51,8 @@ impl Claiming {
         let Claiming { core, log, settler, answered, promises, client } = self;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let book = promises.book.clone();
-        let remote =
-            Remote { shared: core.shared.clone(), book: book.clone(), runtime, client, pages: VecDeque::new() };
+        let (pages, errands) = (VecDeque::new(), Errands { runtime: Handle::current(), running: BTreeMap::new() });
+        let remote = Remote { shared: core.shared.clone(), book: book.clone(), runtime, client, pages, errands };
         let earlier = book.lock().transactions().into_iter();
         let earlier = earlier.map(|(fragment, index, transaction)| Placed { transaction, fragment, index });
         core.shared.give(Input::Resume(earlier.collect()));
@@ -123,6 +126,20 @@ struct Remote {
     client: Client,
     /// Each with the cursor that it was read at, the last used first.
     pages: VecDeque<(Cursor, Page)>,
+    errands: Errands,
+}
+
+/// The calls to witnesses, for which no claim may wait: one round of them for each slot at most.
+struct Errands {
+    runtime: Handle,
+    running: BTreeMap<Slot, JoinHandle<()>>,
+}
+
+impl Errands {
+    fn begin(&mut self, slot: Slot, calls: impl Future<Output = ()> + Send + 'static) {
+        self.running.retain(|_, task| !task.is_finished());
+        self.running.entry(slot).or_insert_with(|| self.runtime.spawn(calls));
+    }
 }
 
 /// The claimant asks only for what a block has shown to exist.
@@ -189,13 +206,15 @@ impl Ledger for Remote {
 
     fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
         let asked = ClaimFor { promise: claim.promise.clone(), transaction: Hex(claim.transaction.clone().into()) };
-        let (asked, _context) = (Arc::new(asked), self.runtime.enter());
-        let calls = apis.iter().filter_map(|api| Rpc::new(api).ok()).map(|witness| {
-            let asked = asked.clone();
-            async move { witness.call::<bool>("tw_claim", &*asked).await }
+        let (asked, slot) = (Arc::new(asked), claim.promise.fragment.slot);
+        self.errands.begin(slot, async move {
+            let calls = apis.iter().filter_map(|api| Rpc::new(api).ok()).map(|witness| {
+                let asked = asked.clone();
+                async move { hand_in(witness, &asked).await }
+            });
+            let answers = JoinSet::from_iter(calls).join_all().await;
+            tracing::debug!(slot = slot.0, ?answers, "passed a claim on to its witnesses");
         });
-        let answers = self.runtime.block_on(JoinSet::from_iter(calls).join_all());
-        tracing::debug!(slot = claim.promise.fragment.slot.0, ?answers, "passed a claim on to its witnesses");
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
@@ -220,6 +239,20 @@ mod tests {
     use tidewater_rules::{Basis, ChainId, Entries, Hash, Header, Opening, SecretKey};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_silent_witness_holds_up_no_other_slot_and_is_not_asked_twice_at_once() {
+        let mut errands = Errands { runtime: Handle::current(), running: BTreeMap::new() };
+        let (tell, mut begun) = tokio::sync::mpsc::unbounded_channel();
+        for slot in [1, 1, 2] {
+            let tell = tell.clone();
+            errands.begin(Slot(slot), async move {
+                tell.send(slot).unwrap();
+                std::future::pending().await
+            });
+        }
+        assert_eq!([begun.recv().await, begun.recv().await], [Some(1), Some(2)]);
+    }
 
     #[test]
     fn one_page_serves_for_every_fragment_of_a_lost_tail() {

@@ -48,6 +48,9 @@ pub struct Standing {
     pub has_journal: bool,
 }
 
+/// Each with its replica's place.
+type Standings = Vec<(usize, Standing)>;
+
 #[derive(Debug, PartialEq)]
 struct Rejoin {
     vote: Option<Vote>,
@@ -111,7 +114,7 @@ impl Shared {
         }
     }
 
-    async fn take_highest(&self, standings: Vec<(usize, Standing)>) -> Result<Image, String> {
+    async fn take_highest(&self, standings: Standings) -> Result<Image, String> {
         let (replicas, others): (Vec<usize>, Vec<Standing>) = standings.into_iter().unzip();
         let (journal, owner) = (self.journal.clone(), self.owner);
         blocking(move || journal.read_again(owner)).await;
@@ -135,8 +138,29 @@ impl Shared {
         Ok(image)
     }
 
-    /// Gives standings that cover all that it may have forgotten, or says whose is missing.
-    async fn ask_standings(&self) -> Option<Vec<(usize, Standing)>> {
+    /// Gives standings that cover all that it may have forgotten.
+    async fn ask_standings(&self) -> Option<Standings> {
+        let some = match self.survey().await {
+            Ok(all) => return Some(all),
+            Err(some) => some,
+        };
+        // The entry may need replicas that are starting too, and so wait for the silent one.
+        let all_answer = async {
+            loop {
+                sleep(RETRY).await;
+                if let Ok(all) = self.survey().await {
+                    return all;
+                }
+            }
+        };
+        tokio::select! {
+            fenced = self.have_fenced(some) => fenced,
+            all = all_answer => Some(all),
+        }
+    }
+
+    /// Everyone's standing. Otherwise it says whose is missing, and gives the rest unless a replica has other rules.
+    async fn survey(&self) -> Result<Standings, Standings> {
         let ask = async |replica| (replica, self.peers.call::<()>(replica, &Message::Stand, &[RULES]).await);
         let (mut standings, mut silent, mut unlike) = (Vec::new(), Vec::new(), Vec::new());
         for (replica, answer) in join_all(self.peers.others().map(ask)).await {
@@ -155,28 +179,35 @@ impl Shared {
             (&unlike, "run a program with other rules")
         };
         if names.is_empty() {
-            return Some(standings);
+            return Ok(standings);
         }
         self.wait_to_rejoin(format!("a start needs every other replica, and these {fault}: {}", names.join(", ")));
-        (unlike.is_empty() && self.have_fenced(&mut standings).await.is_some()).then_some(standings)
+        Err(if unlike.is_empty() { standings } else { Vec::new() })
     }
 
     /// Has the leader among those that have answered commit an entry, and notes where it stands then.
-    async fn have_fenced(&self, standings: &mut [(usize, Standing)]) -> Option<()> {
+    async fn have_fenced(&self, mut standings: Standings) -> Option<Standings> {
         let is_majority = standings.len() >= self.base.genesis().ledger_majority();
         let votes = standings.iter().filter_map(|(_, standing)| standing.vote).filter(|vote| vote.committed);
         let leader = votes.map(|vote| vote.leader_id).max().filter(|_| is_majority)?.node_id as usize;
         let (_, standing) = standings.iter_mut().find(|(replica, _)| *replica == leader)?;
-        *standing = self.peers.call(leader, &Message::Fence, &[]).await.ok()?.0;
-        Some(())
+        *standing = self.peers.call_within(Duration::MAX, leader, &Message::Fence, &[]).await.ok()?.0;
+        Some(standings)
     }
 
     /// Commits an entry for a replica that is starting, and so has no part in that.
     pub async fn fence(&self) -> io::Result<Standing> {
-        let raft =
-            self.raft().filter(|_| self.leading().is_ok()).ok_or_else(|| io::Error::other("it does not lead"))?;
-        raft.write_blank().await.map_err(io::Error::other)?;
-        Ok(self.standing())
+        let raft = self.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"))?;
+        let lead_is_over = async {
+            while self.leading().is_ok() {
+                sleep(RETRY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = lead_is_over => Err(io::Error::other("it does not lead")),
+            written = raft.write_blank() => written.map(|_| self.standing()).map_err(io::Error::other),
+        }
     }
 
     async fn image_of(&self, replica: usize) -> Option<Image> {

@@ -79,6 +79,25 @@ async fn one_of_five_waits_for_all_the_others_unless_they_commit_without_it() {
     mended(&cluster, starting).await;
 }
 
+/// The entry that the leader is asked for cannot be committed, since two disks take nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_asked_for_an_entry_rejoins_once_all_have_answered() {
+    let mut cluster = Cluster::plan(5, 1, |genesis| genesis.block_ms = 200_000).started().await;
+    let [_, hung, also_hung, late, starting] = cluster.by_rank().await[..] else { unreachable!() };
+    cluster.stop(late).await;
+    cluster.stop(starting).await;
+    [hung, also_hung].into_iter().for_each(|n| cluster.nodes[n].disk.set_hung(true));
+    cluster.start(starting).await;
+    let waits =
+        |cluster: &Cluster| cluster.status(starting).waiting_for.is_some_and(|why| why.contains("not answered"));
+    until(|| waits(&cluster)).await;
+    cluster.start(late).await;
+    let rejoined = tokio::time::timeout(10 * SEVERAL_ELECTIONS, until(|| !waits(&cluster))).await;
+    [hung, also_hung].into_iter().for_each(|n| cluster.nodes[n].disk.set_hung(false));
+    rejoined.unwrap();
+    cluster.all_ready().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_error_in_every_journal_stops_the_ledger_only_while_it_lasts() {
     for restarts_meanwhile in [false, true] {
