@@ -1,10 +1,10 @@
 //! A small file that is written in the background, so that a disk which hangs holds up nothing else.
 
-use std::{io::ErrorKind, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{Hash, encode};
-use tidewater_store::{Disk, Mode};
+use tidewater_store::Disk;
 use tokio::{
     sync::watch,
     task::spawn_blocking,
@@ -32,10 +32,6 @@ impl File {
     pub fn read<T: BorshDeserialize>(&self) -> Option<T> {
         let (version, sum, bytes): (u8, Hash, Vec<u8>) = borsh::from_slice(&self.disk.read(&self.path).ok()?).ok()?;
         (version == VERSION && sum == Hash::tagged("file", &bytes)).then(|| T::try_from_slice(&bytes).ok())?
-    }
-
-    pub fn is_missing(&self) -> bool {
-        self.disk.open(&self.path, Mode::Read).is_err_and(|error| error.kind() == ErrorKind::NotFound)
     }
 
     pub fn put(&self, value: &impl BorshSerialize) {

@@ -207,9 +207,10 @@ impl Settler {
         let (mut epochs, ledger_file) =
             (Epochs::load(client.genesis(), &*config.disk, &config.dir), file(config.dir.join("ledger.state")));
         let (block, slashed) = ledger_file.read::<(Block, BTreeSet<GatewayId>)>().unzip();
+        let is_told = slashed.is_some() || ledger_file.read::<()>().is_some();
         epochs.schedule.set_slashed(slashed.unwrap_or_default());
-        // Releases up to 0.2.0 kept the epochs on disk, but not the slashings.
-        if epochs.schedule.epochs().any(|epoch| epoch.number > 0) && ledger_file.is_missing() {
+        // Releases up to 0.2.0 kept the epochs on disk, but not the slashings. A damaged file says no more.
+        if epochs.schedule.epochs().any(|epoch| epoch.number > 0) && !is_told {
             tracing::info!("the data folder does not say whom the ledger has slashed, so the node asks it");
             epochs.schedule.forget_slashed();
         }

@@ -69,7 +69,13 @@ impl Gateway {
             Attendee { id, condition, silent_for, missing: needed_for.is_some() && is_absent }
         };
         let others = self.roster.audience.iter().copied().filter(|id| Some(*id) != ctx.me);
-        Attendance { declines: self.strain.reason(), peers: others.map(attendee).collect() }
+        let mut peers = Vec::from_iter(others.map(attendee));
+        // One that is starting on a sound disk only waits for the others that are missing, if there are any.
+        let only_waits = |peer: &Attendee| self.roster.is_starting(ctx, peer.id) && self.roster.has_log(ctx, peer.id);
+        if peers.iter().any(|peer| peer.missing && !only_waits(peer)) {
+            peers.iter_mut().for_each(|peer| peer.missing &= !only_waits(peer));
+        }
+        Attendance { declines: self.strain.reason(), peers }
     }
 
     /// A slot's witnesses if only they are lacking, and otherwise its whole set.

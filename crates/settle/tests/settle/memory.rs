@@ -92,6 +92,9 @@ async fn a_folder_with_epochs_and_no_word_on_slashings_awaits_the_ledger_unless_
     let awaits = |cluster: &Cluster| settler(cluster, 0, &dir, Settings::default()).schedule().has_forgotten_slashed();
     assert!(!awaits(&cluster));
 
+    std::fs::write(dir.join("ledger.state"), "damaged").unwrap();
+    assert!(awaits(&cluster));
+
     // As 0.2.0 has left it.
     std::fs::remove_file(dir.join("ledger.state")).unwrap();
     let upgraded = start(&cluster, 0);

@@ -254,6 +254,16 @@ fn a_folder_from_an_earlier_run_gives_no_votes_though_the_node_had_stopped() {
 }
 
 #[test]
+fn a_backup_of_hard_links_that_was_made_after_a_crash_gives_no_votes() {
+    let site = Site::with_a_note();
+    kill(site.run(1));
+    site.sh("cp -al data copy");
+    kill(site.run(2));
+    site.sh(WAYS_BACK[0]);
+    assert_eq!(site.found(), (None, false));
+}
+
+#[test]
 fn a_folder_keeps_its_votes_after_a_start_on_another_that_never_voted() {
     let site = Site::with_a_note();
     drop(site.run(1));

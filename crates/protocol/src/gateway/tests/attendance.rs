@@ -38,6 +38,19 @@ fn a_stopped_chain_names_those_that_are_down_unheard_or_without_their_disks() {
 }
 
 #[test]
+fn gateways_that_start_on_sound_disks_are_not_missing_while_they_wait_for_others() {
+    let mut rig = Rig::rejoining();
+    let others: Vec<GatewayId> = (0..8).filter(|id| *id != rig.me).collect();
+    stand_still(&mut rig, 20, |_| None);
+    for (peer, has_log) in others.iter().zip([true, true, true, false]) {
+        rig.hear(*peer, Message::Restarted { nonce: 1 });
+        rig.hear(*peer, Message::Starting { unix_ms: 0, has_log });
+    }
+    let named = missing(&stand_still(&mut rig, 0, |_| None));
+    assert_eq!(Vec::from_iter(named.into_iter().map(|(id, _)| id)), others[3..]);
+}
+
+#[test]
 fn a_running_chain_shows_who_is_down_and_waits_for_nobody() {
     let mut rig = Rig::voting();
     let down = (0..8).find(|id| *id != rig.me).unwrap();
