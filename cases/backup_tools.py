@@ -13,6 +13,7 @@ def back_up(node):
 
 
 def restore(node):
+    sh(f"rm -f {node.dir}/node.key.runs")
     sh(f"rm -r {node.data} && mv {node.dir}/backup/data {node.data} && mv {node.dir}/backup/node.key* {node.dir}")
 
 

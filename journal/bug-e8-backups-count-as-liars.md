@@ -31,7 +31,7 @@ answer its user, and are then put back on snapshots from t. Every disk and every
 A second model checked this argument, and found no hole for snapshots from the present run. One from an earlier run is [noticed](bug-new-cold-backups-between-blocks.md) if the key is on another disk.
 For the same reason nothing helps against three witnesses that lie on purpose: the seals that a takeover needs share only three with a fragment's receipts.
 
-**Also left**, if the count of runs beside the key is put back too. A backup that release 0.2.0 or earlier wrote names no identity. A cold backup passes if the gateway ran again only in a slot of which no peer in reach knows a saved fragment, and no three remember its wish.
+**Also left**, if the note of runs beside the key is put back too. A backup that release 0.2.0 or earlier wrote names no identity. A cold backup passes if the gateway ran again only in a slot of which no peer in reach knows a saved fragment, and no three remember its wish.
 On a file system without `fallocate`, a copy written over the same files passes the first sign.
 
 **Cost.** `synced` grows from 12 to 43 bytes and reserves 128 KiB. Earlier programs take that for damage and give up their votes. A stop takes one more sync. After a move of most gateways, the chain waits for the ledger.

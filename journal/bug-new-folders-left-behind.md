@@ -11,7 +11,7 @@ A gateway that no peer remembers waits up to a second for the inbox.
 
 **Option that lost.** Treating every cleanly stopped folder as a copy: a plain restart of all would then need the ledger, and a gateway that had been down would go blank.
 
-**Left.** On the same machine, [the count of runs](bug-new-cold-backups-between-blocks.md) exposes it. Elsewhere, with the ledger out of reach, or nothing of the later run in the inbox, such a folder counts as a snapshot of the whole disk. So does that of a few gateways, which only peers' memories and certificates expose. The manual says to delete it.
+**Left.** On the same machine, [the note of runs](bug-new-cold-backups-between-blocks.md) exposes it. Elsewhere, with the ledger out of reach, or nothing of the later run in the inbox, such a folder counts as a snapshot of the whole disk. So does that of a few gateways, which only peers' memories and certificates expose. The manual says to delete it.
 
 **Cost.** A start of all gateways takes up to a second longer while the ledger does not answer.
 

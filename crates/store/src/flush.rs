@@ -10,13 +10,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tidewater_rules::Slot;
+
 use crate::{
     BLOCK_BYTES, Blocks, DiskFile, Mode, Notice,
     folder::{Name, optional},
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
     mark::{Found, Mark, MarkFile},
-    runs::Runs,
+    runs::{Note, Run},
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -92,7 +94,7 @@ pub struct Flusher {
     mark: Option<MarkFile>,
     marked: Option<Mark>,
     last_sync: Instant,
-    has_counted_run: bool,
+    has_noted_run: bool,
 }
 
 impl Flusher {
@@ -105,7 +107,7 @@ impl Flusher {
             mark: None,
             marked: None,
             last_sync: Instant::now(),
-            has_counted_run: false,
+            has_noted_run: false,
         }
     }
 
@@ -143,9 +145,12 @@ impl Flusher {
             let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
-            let is_voting = state.has_voted && wanted.is_some();
+            let run = state.run;
             drop(state);
-            let failure = self.flush(end, sync).and_then(|()| if is_voting { self.count_run() } else { Ok(()) }).err();
+            let failure = self.flush(end, sync).err();
+            if let (Run::TookPart(slot), true, None) = (run, sync, &failure) {
+                self.note_run(slot);
+            }
             stalled = failure.is_some();
             journal.flushed(failure.map(|error| error.to_string()));
             if stalled {
@@ -167,16 +172,14 @@ impl Flusher {
         }
     }
 
-    /// A run that never votes is not counted, so a start on the wrong folder need not cost the right one its votes.
-    fn count_run(&mut self) -> io::Result<()> {
+    fn note_run(&mut self, slot: Slot) {
         let journal = &self.journal;
-        if let Some(note) = journal.options.runs_note.as_ref().filter(|_| !self.has_counted_run) {
-            let runs = Runs { folder: &journal.folder, note, owner: journal.state.lock().view.owner };
-            journal.busy_with(runs.own_file());
-            runs.count()?;
-            self.has_counted_run = true;
+        if let Some(path) = journal.options.runs_note.as_ref().filter(|_| !self.has_noted_run) {
+            let owner = journal.state.lock().view.owner;
+            journal.busy_with(path.clone());
+            Note { disk: &*journal.folder.disk, path, owner }.write(slot);
+            self.has_noted_run = true;
         }
-        Ok(())
     }
 
     /// Cuts off what a failing disk has taken since the last sync. No vote rests on that.

@@ -14,6 +14,7 @@ use crate::{
     folder::{Folder, Name},
     frame::{Address, Item, MAX_FRAME_BYTES},
     health::{Health, may_wait},
+    runs::Run,
     view::View,
 };
 
@@ -49,8 +50,7 @@ pub struct State {
     pub last_synced_frame: Option<Address>,
     /// The number of the latest sync that the writer's thread has not taken up yet.
     pub wanted: Option<u64>,
-    /// Votes have been appended since the start.
-    pub has_voted: bool,
+    pub run: Run,
     /// The writer's thread will write soon without being woken.
     pub writer_pausing: bool,
     pub upkeep_due: bool,
@@ -73,7 +73,7 @@ impl State {
             confirmed_to: end,
             last_synced_frame: None,
             wanted: None,
-            has_voted: false,
+            run: Run::default(),
             writer_pausing: false,
             upkeep_due: false,
             closing: false,
@@ -242,7 +242,9 @@ impl Journal {
         if state.end.offset >= most - salt % (most / 2 + 1) || state.frames >= MAX_SEGMENT_FRAMES {
             state.roll(None);
         }
-        state.has_voted |= matches!(&item, Item::Record(Record::Votes(votes)) if votes.is_record());
+        if let Item::Record(record) = &item {
+            state.run = state.run.after(record);
+        }
         let final_rows = state.view.finalized.rows;
         state.push(frame_bytes, item);
         if state.view.finalized.rows != final_rows {

@@ -19,7 +19,7 @@ use crate::{
     index::Span,
     journal::{Journal, State},
     mark::{Found, Mark},
-    runs::Runs,
+    runs::Note,
     view::View,
 };
 
@@ -99,12 +99,20 @@ impl Recovery<'_> {
         }
     }
 
-    pub fn runs(&self) -> Option<Runs<'_>> {
-        Some(Runs { folder: self.folder, note: self.options.runs_note.as_ref()?, owner: self.owner.hash() })
+    /// The slot that a later run has taken part in, on another folder.
+    fn later_run(&self, view: &View) -> Option<Slot> {
+        let path = self.options.runs_note.as_ref()?;
+        Note { disk: &*self.folder.disk, path, owner: self.owner.hash() }.beyond(view)
     }
 
-    pub fn is_superseded(&self) -> Result<bool, Error> {
-        Ok(self.runs().map_or(Ok(false), |runs| runs.is_superseded())?)
+    /// Removes a note that speaks of a later run, and says whether there was one.
+    pub fn forget_later_run(&self) -> Result<bool, Error> {
+        let Some(note) = &self.options.runs_note else { return Ok(false) };
+        match self.replay(&self.folder.segments()?) {
+            Ok((view, _)) if self.later_run(&view).is_some() => Ok(self.folder.disk.remove(note).map(|()| true)?),
+            Err(Setback::Failed(error)) => Err(error),
+            _ => Ok(false),
+        }
     }
 
     fn cut(&self, segments: &BTreeMap<u32, Name>, at: Address) -> Result<(), Error> {
@@ -168,7 +176,7 @@ impl Recovery<'_> {
             (View::new(1, &Start::first(self.owner.hash(), 1, genesis, self.first_votes.clone())), Address::default())
         } else {
             let (mut view, end) = self.replay(&segments)?;
-            let mark = self.trusted_mark(end, view.votes.as_ref())?;
+            let mark = self.trusted_mark(end, &view)?;
             match mark {
                 None => view.votes = None,
                 Some(mark) if mark.copied => view.copied_until = Address::MAX,
@@ -201,8 +209,8 @@ impl Recovery<'_> {
     }
 
     /// The mark of a journal that ends at `end`, unless the node may have cast votes that are not in it.
-    fn trusted_mark(&self, end: Address, votes: Option<&Votes>) -> Result<Option<Mark>, Setback> {
-        let folder = self.folder;
+    fn trusted_mark(&self, end: Address, view: &View) -> Result<Option<Mark>, Setback> {
+        let (folder, votes) = (self.folder, view.votes.as_ref());
         let found = folder.read_mark()?;
         match (&found, votes) {
             (Some(Found::Original(mark) | Found::Copy(mark)), _) if mark.synced == Address::MAX => return Ok(None),
@@ -215,7 +223,7 @@ impl Recovery<'_> {
             _ => {}
         }
         match found {
-            Some(_) if self.is_superseded()? => {
+            Some(_) if votes.is_some_and(|votes| self.later_run(view) >= Some(votes.covers_from)) => {
                 tracing::warn!(
                     dir = %folder.dir.display(),
                     "the folder is out of date: the gateway has since voted on another, which it should be given if that is left"

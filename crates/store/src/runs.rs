@@ -1,67 +1,72 @@
-//! Counts the runs in which a gateway has voted, in the folder's file `runs` and in a note outside it.
+//! A note outside the folder, of the first slot that a gateway's latest run has taken part in.
 //!
 //! Nothing in a stopped gateway's folder can show that the gateway went on to run on another. The note does, if it was not
-//! put back too. It never speaks for a folder, since the key may have run on another machine.
+//! put back too: a run takes part only in later slots than any before it. It never speaks for a folder, since the key may have
+//! run on another machine.
 
-use std::{
-    io,
-    path::{Path, PathBuf},
-};
+use std::{io, path::Path};
 
-use tidewater_rules::Hash;
+use tidewater_rules::{Hash, Record, Slot};
 
 use crate::{
-    folder::{Folder, optional, readable},
+    Disk,
+    folder::optional,
     mark::{checked, if_whole},
+    view::View,
 };
 
-pub struct Runs<'a> {
-    pub folder: &'a Folder,
-    pub note: &'a Path,
+/// How far the present run has come.
+#[derive(Clone, Copy, Default)]
+pub enum Run {
+    #[default]
+    Starting,
+    /// Its horizon is no higher than this.
+    Voting(Slot),
+    /// It has given a receipt in this slot, or may vote for a checkpoint there. A run that only waits with the chain never
+    /// comes to that, so a start on the wrong folder need not cost the right one its votes.
+    TookPart(Slot),
+}
+
+impl Run {
+    pub fn after(self, record: &Record) -> Run {
+        match (self, record) {
+            (Run::TookPart(_), _) => self,
+            (_, Record::Witnessed(id)) => Run::TookPart(id.position.slot),
+            (Run::Starting, Record::Votes(votes)) if votes.is_record() => Run::Voting(votes.wished),
+            (Run::Voting(wished), Record::Certificate(new)) if new.header.slot > wished => {
+                Run::TookPart(new.header.slot)
+            }
+            _ => self,
+        }
+    }
+}
+
+pub struct Note<'a> {
+    pub disk: &'a dyn Disk,
+    pub path: &'a Path,
     pub owner: Hash,
 }
 
-impl Runs<'_> {
-    pub fn own_file(&self) -> PathBuf {
-        self.folder.dir.join("runs")
+impl Note<'_> {
+    /// The slot in the note, if the journal has nothing of it.
+    pub fn beyond(&self, view: &View) -> Option<Slot> {
+        let (owner, slot): (Hash, Slot) = if_whole(&or_warn(optional(self.disk.read(self.path)))?)?;
+        let staged = view.staged.values().map(|fresh| fresh.row.header.slot);
+        let witnessed = view.witnessed.iter().map(|(_, id)| id.position.slot);
+        let reached = staged.chain(witnessed).fold(view.checkpoint.header.slot, Slot::max);
+        (owner == self.owner && slot > reached).then_some(slot)
     }
 
-    fn read(&self, path: &Path) -> io::Result<u64> {
-        let found = readable(optional(self.folder.disk.read(path)))?.and_then(|bytes| if_whole::<(Hash, u64)>(&bytes));
-        Ok(found.filter(|(owner, _)| *owner == self.owner).map_or(0, |(_, count)| count))
+    /// The journal must have synced its record of that slot.
+    pub fn write(&self, slot: Slot) {
+        or_warn(self.disk.replace(self.path, &checked(&(self.owner, slot))));
     }
+}
 
-    fn write(&self, path: &Path, count: u64) -> io::Result<()> {
-        self.folder.disk.replace(path, &checked(&(self.owner, count)))
-    }
-
-    /// A note that cannot be read or written must not stop the gateway.
-    fn or_warn<T: Default>(&self, outcome: io::Result<T>) -> T {
-        outcome.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot count this gateway's runs beside its key, so a backup may go unnoticed");
-            T::default()
-        })
-    }
-
-    fn noted(&self) -> u64 {
-        self.or_warn(self.read(self.note))
-    }
-
-    /// Whether the gateway has voted on another folder since it last did on this one.
-    pub fn is_superseded(&self) -> io::Result<bool> {
-        Ok(self.read(&self.own_file())? < self.noted())
-    }
-
-    /// Lets the folder pass for the last that the gateway has voted on.
-    pub fn catch_up(&self) -> io::Result<()> {
-        self.write(&self.own_file(), self.noted())
-    }
-
-    /// The folder comes first, so that a crash in between does not speak against it.
-    pub fn count(&self) -> io::Result<()> {
-        let count = self.read(&self.own_file())?.max(self.noted()).saturating_add(1);
-        self.write(&self.own_file(), count)?;
-        self.or_warn(self.write(self.note, count));
-        Ok(())
-    }
+/// A note that cannot be read or written must not stop the gateway.
+fn or_warn<T: Default>(outcome: io::Result<T>) -> T {
+    outcome.unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot note this gateway's runs beside its key, so a backup may go unnoticed");
+        T::default()
+    })
 }

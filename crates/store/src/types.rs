@@ -35,7 +35,7 @@ pub struct Options {
     /// How long one write or sync may take before the disk counts as stalled.
     #[serde(skip)]
     pub patience: Duration,
-    /// A file outside the folder that counts a gateway's runs, and so exposes a folder from an earlier one.
+    /// A file outside the folder that notes a gateway's latest run, and so exposes a folder from an earlier one.
     #[serde(skip)]
     pub runs_note: Option<PathBuf>,
 }

@@ -96,10 +96,7 @@ impl Recovery<'_> {
     /// Says whether that has changed anything. After a failure at any step, it can be done again.
     pub fn vouch(&self) -> Result<bool, Error> {
         let folder = self.folder;
-        let was_superseded = self.is_superseded()?;
-        if let Some(runs) = self.runs().filter(|_| was_superseded) {
-            runs.catch_up()?;
-        }
+        let was_superseded = self.forget_later_run()?;
         let was_copy = match folder.read_mark()? {
             Some(Found::Copy(mark)) if mark.synced != Address::MAX => self.accept(mark).map(|()| true)?,
             Some(Found::Original(mark)) if mark.copied => self.accept(mark).map(|()| true)?,

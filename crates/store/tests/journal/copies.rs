@@ -44,6 +44,14 @@ impl Site {
         rig
     }
 
+    /// Has it give a receipt in that slot too.
+    fn witness(&self, slot: u64) -> Rig {
+        let rig = self.run(slot);
+        rig.writer.append(receipt(slot));
+        wish(&rig, slot);
+        rig
+    }
+
     fn vouch(&self) -> bool {
         Store::vouch_for(&self.data, &owner(), &self.options, Arc::new(OsDisk)).unwrap()
     }
@@ -64,6 +72,7 @@ impl Site {
         let mut votes = recovered.votes.filter(|_| !doubts).unwrap_or(blank);
         votes.armed.push(Slot(slot));
         rig.writer.append(Record::Votes(votes));
+        rig.writer.append(receipt(slot));
         rig.writer.sync(slot);
         assert_eq!(rig.notice(), Notice::Synced(slot));
         rig
@@ -80,6 +89,10 @@ fn wish(rig: &Rig, slot: u64) {
     rig.writer.append(Record::Votes(Votes { wished: Slot(slot), ..Votes::default() }));
     rig.writer.sync(slot);
     assert_eq!(rig.notice(), Notice::Synced(slot));
+}
+
+fn receipt(slot: u64) -> Record {
+    Record::Witnessed(fragment(&mut StdRng::seed_from_u64(0), &Model::new().origin, Slot(slot), 0).id())
 }
 
 fn kill(rig: Rig) {
@@ -242,13 +255,13 @@ fn a_folder_from_an_earlier_run_gives_no_votes_though_the_node_had_stopped() {
     let left_behind = ("mv data copy && cp -a copy data", WAYS_BACK[0]);
     for (back_up, way) in WAYS_BACK.map(|way| ("cp -a data copy", way)).into_iter().chain([left_behind]) {
         let site = Site::with_a_note();
-        drop(site.run(1));
+        drop(site.witness(1));
         site.sh(back_up);
-        kill(site.run(2));
+        kill(site.witness(2));
         // Written over the folder, a backup leaves the segment of the later run, which is then no loss.
         site.sh(&format!("rm data/0000000003-* && {way}"));
         assert_eq!([site.found(), site.found()], [(None, false); 2], "{back_up}, {way}");
-        drop(site.run(3));
+        drop(site.witness(3));
         assert_eq!(site.found(), (Some(3), false), "{back_up}, {way}");
     }
 }
@@ -256,45 +269,74 @@ fn a_folder_from_an_earlier_run_gives_no_votes_though_the_node_had_stopped() {
 #[test]
 fn a_backup_of_hard_links_that_was_made_after_a_crash_gives_no_votes() {
     let site = Site::with_a_note();
-    kill(site.run(1));
+    kill(site.witness(1));
     site.sh("cp -al data copy");
-    kill(site.run(2));
+    kill(site.witness(2));
     site.sh(WAYS_BACK[0]);
     assert_eq!(site.found(), (None, false));
 }
 
 #[test]
-fn a_folder_keeps_its_votes_after_a_start_on_another_that_never_voted() {
+fn a_folder_keeps_its_votes_after_a_run_on_another_that_only_waited() {
     let site = Site::with_a_note();
-    drop(site.run(1));
+    drop(site.witness(1));
     site.sh("mv data own");
-    assert_eq!(site.found(), (None, false));
+    let rig = site.run(2);
+    let waiting = Votes { wished: Slot(3), armed: vec![Slot(3)], sealed: Slot(3), ..Votes::default() };
+    rig.writer.append(Record::Votes(waiting));
+    rig.writer.sync(3);
+    assert_eq!(rig.notice(), Notice::Synced(3));
+    drop(rig);
     site.sh("rm -r data && mv own data");
     assert_eq!(site.found(), (Some(1), false));
+}
+
+#[test]
+fn a_folder_that_was_begun_on_another_machine_keeps_its_votes_on_the_first() {
+    let site = Site::with_a_note();
+    (1..4).for_each(|slot| drop(site.witness(slot)));
+    site.sh("rm -r data && mv key.runs first");
+    drop(site.arm(4, false));
+    site.sh("mv first key.runs");
+    assert_eq!(site.votes().map(|votes| votes.armed), Some(vec![Slot(4)]));
+}
+
+#[test]
+fn an_operator_can_overrule_the_note_before_or_after_a_start() {
+    for starts in [false, true] {
+        let site = Site::with_a_note();
+        drop(site.witness(1));
+        site.sh("mv data old && cp -a old data");
+        drop(site.witness(2));
+        site.sh("rm -r data && mv old data");
+        assert!(!starts || site.found() == (None, false));
+        assert!(site.vouch() && !site.vouch());
+        assert_eq!(site.found(), (Some(1), false));
+    }
 }
 
 #[test]
 fn a_note_that_is_old_missing_or_out_of_reach_costs_no_votes() {
     for harm in ["cp old key.runs", "rm key.runs", "rm key.runs && mkdir key.runs"] {
         let site = Site::with_a_note();
-        drop(site.run(1));
+        drop(site.witness(1));
         site.sh("cp key.runs old");
-        drop(site.run(2));
+        drop(site.witness(2));
         site.sh(harm);
         assert_eq!(site.found(), (Some(2), false), "{harm}");
-        drop(site.run(3));
+        drop(site.witness(3));
         assert_eq!(site.found(), (Some(3), false), "{harm}");
     }
 }
 
 #[test]
-fn a_power_cut_while_a_run_is_counted_costs_no_votes() {
+fn a_power_cut_while_a_run_is_noted_costs_no_votes() {
     for changes in 0..30 {
         let site = Site::with_a_note();
-        drop(site.run(1));
+        drop(site.witness(1));
         let (rig, _) = Rig::open(&site.data, &site.options);
         rig.disk.cut_power_after(changes);
-        rig.writer.append(Record::Votes(Votes { wished: Slot(1), ..Votes::default() }));
+        rig.writer.append(receipt(2));
         rig.writer.sync(1);
         rig.notice();
         rig.disk.cut_power(changes).unwrap();
