@@ -46,7 +46,7 @@ mod wire;
 mod wiring;
 
 pub use config::{Config, Role};
-pub use data_folder::vouch;
+pub use data_folder::{runs_note, vouch};
 pub use descriptors::allow_many_files;
 pub use environment::{Environment, WrapMachine, WrapRelayed, WrapSocket};
 pub use exit::exit_status;

@@ -100,8 +100,16 @@ async fn init(path: &Path) -> Result<()> {
 }
 
 fn vouch(config: &Config) -> Result<()> {
-    let dir = &config.data_dir;
+    let (dir, note) = (&config.data_dir, tidewater_node::runs_note(config));
+    let was_noted = note.exists();
     if tidewater_node::vouch(config)? {
+        if was_noted && !note.exists() {
+            eprintln!(
+                "warning: {} showed a later run on another folder. If that is right, this is a backup: start on the other \
+                 folder or an empty one, or the gateway can lose its stake.",
+                note.display()
+            );
+        }
         println!("{} will take the copy in {} for its own disk.", config.name, dir.display());
     } else {
         println!("Nothing was changed: {} is no copy, or is believed already, or is damaged.", dir.display());

@@ -176,9 +176,6 @@ pub fn within(fragments: &[Arc<Fragment>], max_bytes: usize) -> &[Arc<Fragment>]
 struct Unwritten {
     bytes: usize,
     wanted_sync: Option<u64>,
-    /// As in the store, a sync is reported once another has followed it.
-    unconfirmed: Option<u64>,
-    confirmed_records: usize,
     synced_at: Micros,
     stalled: bool,
 }
@@ -221,8 +218,7 @@ impl Open {
         if storage.full {
             return Next::At(now + RETRY_AFTER);
         }
-        let syncs =
-            unwritten.wanted_sync.or(unwritten.unconfirmed).is_some() || now >= unwritten.synced_at + SYNC_EVERY;
+        let syncs = unwritten.wanted_sync.is_some() || now >= unwritten.synced_at + SYNC_EVERY;
         if !syncs && unwritten.bytes < WRITE_OUT_BYTES {
             return Next::At(unwritten.synced_at + SYNC_EVERY);
         }
@@ -232,15 +228,7 @@ impl Open {
         storage.written = records;
         if syncs {
             unwritten.synced_at = now;
-            let (is_news, confirmed) = (records > storage.disk.synced(), unwritten.unconfirmed.take());
-            let is_confirmed = !is_news && (confirmed.is_some() || unwritten.confirmed_records == records);
-            let done = if is_confirmed { wanted.or(confirmed) } else { confirmed };
-            if is_confirmed {
-                unwritten.confirmed_records = records;
-            } else {
-                unwritten.unconfirmed = wanted;
-            }
-            if is_news || confirmed.is_some() {
+            if records > storage.disk.synced() {
                 charge(Unit::SyncCall, 1);
                 let delays = &hardware().costs.delays;
                 cause(Effect::Block(if storage.slow { SLOW_SYNC } else { delays.sync_time(bytes, &mut storage.rng) }));
@@ -248,7 +236,7 @@ impl Open {
             let open = self.clone();
             RUNTIME.then(move || {
                 open.storage.lock().unwrap().note_synced(records);
-                done.into_iter().for_each(|number| open.notify(Notice::Synced(number)));
+                wanted.into_iter().for_each(|number| open.notify(Notice::Synced(number)));
             });
         }
         Next::Now
