@@ -31,9 +31,14 @@ an address with two places more than the newcomer's gives one up, and no claim w
 
 `many_keys_at_one_address_keep_only_one_of_a_gateways_places_from_others` and `a_follower_cannot_pass_for_a_gateway_by_naming_nobody_above_it` in `crates/relay` were seen to fail on the old code.
 
+## Thousands of true addresses
+
+Those allowances remember only who was served, so 3,000 addresses in turn always had a claim. A last 50 handshakes a second go to addresses that are not among the last 100,000 to ask for them. That costs up to 15 ms
+a second and about 5 MB, and only under a flood. `hellos_from_thousands_of_true_addresses_cost_a_newcomer_one_round_trip` failed before.
+
 ## Left open
 
-A flood from 3,000 true addresses still delays new followers. So does one that fills the line. `hellos_from_thousands_of_true_addresses_cost_a_newcomer_one_round_trip` shows the first with 4,000, and is expected to fail.
+A flood that keeps bringing 50 new true addresses a second still delays new followers, since nothing tells those from a newcomer. `hellos_from_ever_new_true_addresses_cost_a_newcomer_one_round_trip` is expected to fail. So does one that fills the line.
 
 A gateway has one to three places in a stripe, so that many addresses can still take them and forward nothing. The other followers then fetch.
 `keys_at_many_addresses_that_forward_nothing_leave_a_place_to_others` is expected to fail.

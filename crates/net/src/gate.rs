@@ -27,6 +27,8 @@ const SPARE_HELLO_INTERVAL: Micros = 2 * SECOND;
 /// A forger can use those up too. As many again are for hellos with a cookie, for each of these intervals: the first serves a
 /// crowd behind one address, and the second takes 3,000 true addresses to use up.
 const PROVEN_HELLO_INTERVALS: [Micros; 2] = [100 * MS, 60 * SECOND];
+/// As many again are for addresses that have not even asked for those. The last so many that have are remembered.
+const REMEMBERED_ASKERS: usize = 100_000;
 const PRIORITY_HELLOS_PER_S: u64 = 10;
 /// Anybody can put the address of a peer with priority on a hello. Past this rate, such a hello needs a cookie.
 const UNPROVEN_HELLOS_PER_S: u64 = 1;
@@ -49,6 +51,10 @@ struct Reservation {
     proven: Bucket,
 }
 
+fn spare_bucket() -> Bucket {
+    Bucket::new(SPARE_HELLOS_PER_S, SPARE_HELLOS_PER_S / 5)
+}
+
 /// Handshakes for addresses that have had none of them for an interval.
 struct Spare {
     bucket: Bucket,
@@ -60,8 +66,7 @@ struct Spare {
 
 impl Spare {
     fn new(interval: Micros) -> Self {
-        let bucket = Bucket::new(SPARE_HELLOS_PER_S, SPARE_HELLOS_PER_S / 5);
-        Self { bucket, interval, by_age: VecDeque::new(), served: HashSet::new() }
+        Self { bucket: spare_bucket(), interval, by_age: VecDeque::new(), served: HashSet::new() }
     }
 
     fn admit(&mut self, now: Micros, from: SocketAddr) -> bool {
@@ -75,6 +80,27 @@ impl Spare {
             self.served.insert(source);
         }
         admitted
+    }
+}
+
+/// Handshakes for addresses that ask for the first time. A flood's addresses lose this claim even while they are refused.
+struct Newcomers {
+    bucket: Bucket,
+    by_age: VecDeque<Source>,
+    known: HashSet<Source>,
+}
+
+impl Newcomers {
+    fn admit(&mut self, now: Micros, from: SocketAddr) -> bool {
+        let source = Source::stranger(from.ip());
+        if !self.known.insert(source) {
+            return false;
+        }
+        self.by_age.push_back(source);
+        if self.by_age.len() > REMEMBERED_ASKERS {
+            self.by_age.drain(..1).for_each(|oldest| _ = self.known.remove(&oldest));
+        }
+        self.bucket.admit(now, 1)
     }
 }
 
@@ -95,6 +121,7 @@ pub struct Gate {
     strangers: Bucket,
     spare: Spare,
     proven: [Spare; 2],
+    newcomers: Newcomers,
     reserved: HashMap<SocketAddr, Reservation>,
     resets: Bucket,
 }
@@ -107,6 +134,7 @@ impl Gate {
             strangers: Bucket::new(STRANGER_HELLOS_PER_S, STRANGER_HELLOS_PER_S / 3),
             spare: Spare::new(SPARE_HELLO_INTERVAL),
             proven: PROVEN_HELLO_INTERVALS.map(Spare::new),
+            newcomers: Newcomers { bucket: spare_bucket(), by_age: VecDeque::new(), known: HashSet::new() },
             reserved: HashMap::new(),
             resets: Bucket::new(RESETS_PER_S, RESETS_PER_S / 5),
         }
@@ -149,7 +177,8 @@ impl Gate {
     pub fn admit_proven(&mut self, now: Micros, hello: &Hello, cookie: &Cookie, expected: &Cookie) -> bool {
         verify_slices_are_equal(cookie, expected).is_ok()
             && !self.unconfirmed.contains_key(&hello.id)
-            && self.proven.iter_mut().any(|spare| spare.admit(now, hello.from))
+            && (self.proven.iter_mut().any(|spare| spare.admit(now, hello.from))
+                || self.newcomers.admit(now, hello.from))
     }
 
     /// Likewise for a hello from a reserved address. If it lacks the `expected` cookie and needs it, that is sent.

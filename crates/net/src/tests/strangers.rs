@@ -178,9 +178,14 @@ fn hellos_from_forged_addresses_and_from_many_true_ones_cost_a_newcomer_one_roun
     assert_eq!([0, 200].map(newcomers_latency), [[5 * ONE_WAY]; 2]);
 }
 
-/// Expected to fail: each of those addresses has waited as long as the newcomer.
 #[test]
-#[should_panic(expected = "the newcomer is delayed")]
 fn hellos_from_thousands_of_true_addresses_cost_a_newcomer_one_round_trip() {
     assert_eq!(newcomers_latency(4_000), [5 * ONE_WAY], "the newcomer is delayed");
+}
+
+/// Expected to fail: nothing tells those addresses from the newcomer's.
+#[test]
+#[should_panic(expected = "the newcomer is delayed")]
+fn hellos_from_ever_new_true_addresses_cost_a_newcomer_one_round_trip() {
+    assert_eq!(newcomers_latency(1_000_000), [5 * ONE_WAY], "the newcomer is delayed");
 }
