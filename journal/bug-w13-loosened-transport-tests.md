@@ -27,7 +27,8 @@ There all eight old ceilings held, and `crowded_machines_send_fewer_packets` kee
 | Runs of 4 datagrams | **10.3**, 2.0 | 17, 32 | **434** |
 | Spells of 4 ms | 1.32, 2.2 | 18, 20 | **107** |
 
-So the old test fails, and was not restored. It pinned a design in which copies rode with later messages. They [leave together](standing-in.md) since, which halves an urgent message's delay,
+So the old test fails. It is back word for word, as `small_messages_pass_every_kind_of_loss_in_few_datagrams`, and is expected to fail. Meeting it means undoing a gain in delay, which was not tried.
+It pinned a design in which copies rode with later messages. They [leave together](standing-in.md) since, which halves an urgent message's delay,
 and the protocol mends a lost `Fleeting` message with parity of its own. No promise rests on one arriving. The test that replaced it is stricter in sends and delay, and looser in the figures in bold.
 
 That design needs the protocol to be told the true loss, and nothing checked it. `light_messages_are_lost_no_more_often_than_the_protocol_is_told` does. Two ceilings with needless room came down, from 75 to 25 and from 300 to 150.

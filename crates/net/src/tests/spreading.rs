@@ -62,6 +62,25 @@ fn small_urgent_messages_pass_every_kind_of_loss_in_few_sends() {
     }
 }
 
+/// Expected to fail: copies that leave together take more datagrams, and a run of losses can take them all.
+#[test]
+#[should_panic(expected = "lost by Datagram")]
+fn small_messages_pass_every_kind_of_loss_in_few_datagrams() {
+    for (unit, burst, delay_ceiling, datagrams_ceiling) in [
+        (LossUnit::Datagram, 1.0, 2 * MS, 3.2),
+        (LossUnit::Send, 1.0, SPREAD, 1.3),
+        (LossUnit::Datagram, 4.0, 32 * MS, 2.0),
+        (LossUnit::Millisecond, 4.0, 20 * MS, 2.2),
+    ] {
+        for (class, most_missing) in [(Class::Urgent, 0), (Class::Fleeting, 50)] {
+            let outcome = stream(&mut lossy(unit, 0.2, burst), class, 250, 2 * MS);
+            let is_cheap = outcome.datagrams_per_message < datagrams_ceiling && outcome.bytes_per_byte < 10.0;
+            let is_prompt = outcome.missing <= most_missing && outcome.p99_delay <= delay_ceiling;
+            assert!(is_cheap && is_prompt, "{class:?}, lost by {unit:?} in runs of {burst}: {outcome:?}");
+        }
+    }
+}
+
 /// What is still lost, another path makes up for.
 #[test]
 fn light_redundancy_halves_any_loss_at_least_and_only_seconded_messages_are_repaired() {
