@@ -19,7 +19,11 @@ def judge_longest_gap(scenario, costs=None):
             command += ["--costs", "costs.toml"]
         ended = subprocess.run(command, cwd=folder, env={"RAYON_NUM_THREADS": "2"})
         report = Path(folder, "out/report.json")
-        gap_ms = json.loads(report.read_text())["longest_gap_ms"] if report.exists() else 0
+        text = report.read_text() if report.exists() else "{}"
+    gap_ms = json.loads(text).get("longest_gap_ms", 0)
+    if "saving_not_resumed" in text:
+        print(f"WRONG: saving did not resume in time; its longest pause under load was {gap_ms} ms")
+        sys.exit(1)
     if gap_ms <= 10_000 and ended.returncode:
         print("could not set up, or failed in another way")
         sys.exit(2)

@@ -44,3 +44,13 @@ After two takeovers in a row, the first transactions wait about two trips more, 
 - `the_patience_with_silence_grows_while_takeover_follows_takeover`, which was seen to fail without the fix.
 
 The audit's `throttled-flood` with seed 9102 then had a longest gap of 2.8 s on real processes, in one run, and no violation.
+
+## A second attempt at 1 Mbit/s, which failed
+
+In a trace of that case, restarted gateways never doubted their lines, since no successor's word got through. In 4 s they offered 34 MB of pieces, copies and repeats, mostly for a dead slot, to lines that carried 7 MB.
+Two seconds of takeovers that save nothing put the lines in doubt too, and [the changes for starved gateways](bug-e6-starved-gateways.md#the-second-attempt) leave 2 MB.
+
+The gaps were still 11 to 18 s, and 2.3 to 8.6 s at 2 Mbit/s against 4.7 to 8.9 s. The rest is the transport's. That queue holds two datagrams, so it shows no delay, and ten gateways of 14 had not found their line.
+Its drops pass for loss and are answered with redundancy. A rule that takes heavy loss on all links for a full line was not built: a node that was cut off for a moment sees the same.
+
+A takeover of 3 s on slow lines breaks no promise. The limit is 10 s.

@@ -19,3 +19,24 @@ The first version also held back at clean handoffs. So the simulated run is bett
 
 **Test.** `cases/saving-pauses-on-starved-gateways` is expected to fail. It is `simulate` with every processor cost times 200, and had gaps of 23 s and 13 s on two commits. Times 20, the longest is 23 ms.
 The gateways are starved from their start there, so it may not have the cause of the real runs, which depend on what else the machine does.
+
+## The second attempt
+
+A trace of that case showed three causes, which are mended.
+
+- Leaders [stopped their own signs of life](bug-new-live-leaders-stop-their-signs-of-life.md), since starved witnesses answer far apart.
+- Every gateway sent each new leader 64 KB at once, which took it seconds to check. On lines in doubt a stream starts at 2 KiB, and nothing goes to a stalled slot that is sealed.
+- Seals, votes, fetches and signs of life kept their usual pace, which alone took most of the cores. They go a quarter as often.
+
+| `simulate`, four seeds | Longest gap before | After | Saved in time, before | After |
+| --- | --- | --- | --- | --- |
+| Costs times 120 | 3.0 to 6.3 s | 2.3 to 3.1 s | 0 to 1 | 54 to 420 |
+| Times 200, on a draft | 28 s, with one seed | 4.0 to 7.6 s | 0 | 0 |
+
+So the log goes on growing. The case still fails: before anything is known, gateways forward more than such a chain saves in a minute, and a new transaction waits behind that. Cutting fragments more seldom changed nothing.
+A first version opened a stream only as the leader took it. One that began with censored transactions then never opened, which `leaders_that_are_deposed_one_after_another_…` showed.
+Slower presences were left out, since the roll call could then take sound gateways for dead.
+
+**Cost.** On lines in doubt, a backlog needs three or four trips to reach a takeover's leader, and a lost fetch or repeat costs up to 0.5 s.
+
+**Tests.** `on_lines_in_doubt_a_new_leader_gets_a_backlog_only_as_it_takes_it` and `takeovers_that_save_nothing_for_long_put_the_lines_in_doubt_though_no_leader_is_heard`.

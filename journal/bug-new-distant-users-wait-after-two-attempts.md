@@ -14,7 +14,7 @@ In `simulate`, with 14 gateways, the p99 was 3.4 s. The faster growth alone gave
 Two takeovers in a row by live leaders still start small: with transactions of 100 KB the p99 was 2.3 s, against 1.1 s before E5's fix and 8.7 s with it.
 
 **What is left.** At this distance the first attempt's 250 ms can run out before a live successor is heard. The next attempt then puts the lines in doubt. With transactions of 100 KB and one dead leader, the successor lost its turn
-in four of eight runs of `simulate`, with a p99 of 2.3 to 3 s and no refusal. Before E5's fix it did in one of eight, with 1.6 s. We did not find out why it does more often. With a second leader killed just after, the p99 was 6.1 s.
+in four of eight runs of `simulate`, with a p99 of 2.3 to 3 s and no refusal. Before E5's fix it did in one of eight, with 1.6 s. It was [traced and mended](bug-new-live-leaders-stop-their-signs-of-life.md) later. With a second leader killed just after, the p99 was 6.1 s.
 
 **Tests.** `a_window_that_starts_small_opens_in_a_few_trips_unless_it_meets_a_queue` and `neither_a_chain_s_first_attempt_nor_a_dead_successor_puts_the_lines_in_doubt`, both seen to fail without the fix.
 `the_patience_with_silence_grows_while_takeover_follows_takeover` has its successors heard, with the same limits.

@@ -58,7 +58,7 @@ The step, the gradual growth, the links that vary by 25 ms and the shared line (
 - A gateway whose line really is thin says so up to 0.6 s later.
 - Receivers count no loss on a lengthened link for up to 30 s, so redundancy does not rise for loss that begins then.
 - Links that all vary by 25 ms from the start, with no step, are not mended: the old program was already slow on them, and the new one was not tried.
-- A steep growth is taken for a queue while it lasts. The same tester found that 180 ms in 1.5 s cost 5 to 15 s. That is not mended.
+- A steep growth is taken for a queue while it lasts. The same tester found that 180 ms in 1.5 s cost 5 to 15 s. [See below](#steep-growth).
 - Links that get longer a second time within half a minute fail the trial. The cut then stands for 2 s more, and for 8 and 32 s at further steps.
 - A delay that happens to go away just after a cut still passes for a queue that has drained.
 
@@ -72,4 +72,11 @@ In `a_queue_that_other_traffic_keeps_full_is_not_taken_for_distance_for_long` th
 The three cases above and `distant-gateway-without-users-never-leads` passed, the unsteady one in all of its three modes, at load averages of about 35 to 100. So did their controls, and the lab's tests in virtual time.
 That was before the rule for surges. With it, only the unsteady and the shared case were run again. A step of 150 ms failed at a load average of 370, and passed at 130.
 
-`cases/links-that-get-longer-steeply-stop-saving`, in which the delay grows by 180 ms in a second, is expected to fail.
+## Steep growth
+
+With 180 ms in a second the cut stands for only 2.2 s. The rest of the 10 to 20 s was the credit, which the cut had narrowed to 4 KB, and which grew by half in each trip of 0.6 s. A real limit loosens by degrees, so a credit
+whose limit vanishes gets its earlier size back. `a_limit_that_vanishes_leaves_the_window_as_it_was` shows it. In the case, the five seconds after the first had a median of 0.8 s in place of 1.7 s, and it is right.
+The cost is that a gateway on a shared line forwards a whole window as a trial begins.
+
+Growth that comes after the lifting still fails the trial: three steps of 40 ms limit a node for 9 s (`links_that_get_longer_in_several_steps_limit_the_node_only_briefly`, expected to fail).
+So does slow growth by over 100 ms, which an independent test found and a model ran (`cases/links-that-get-longer-slowly-by-180-ms-stop-saving`). A deep queue that other traffic fills looks the same, and allowing more brought the regression above.

@@ -49,6 +49,9 @@ pub(crate) fn send_to_witnesses(ctx: &mut Context, duty: &Duty, message: Message
     let is_dealt = !is_affordable && (LEAST_BYTES..=MAX_BYTES).contains(&bytes);
     if is_dealt {
         ctx.line.spend(ctx.now, bytes * LINE_BYTES_PER_BYTE);
+        if let Message::Propose { fragment, .. } = &message {
+            ctx.line.dealt = (fragment.id().position, ctx.now + ctx.line.slack_for(bytes));
+        }
     }
     ctx.send(duty.witnesses, if is_dealt { Delivery::Dealt } else { Delivery::Urgent }, message);
 }

@@ -3,6 +3,8 @@
 //! A copy for each witness saves a leg, at ten times the bytes. So copies get only a share of the line, and past it the
 //! bytes take the ways that need none: a gateway sends to the leader alone, and the leader [deals](crate::dealing).
 
+use tidewater_rules::Position;
+
 use crate::{Moment, Span};
 
 /// What copies may take of a line that was neither stated nor has run full, which is 600 Mbit/s.
@@ -16,6 +18,17 @@ const NARROW_BYTES_PER_S: u64 = 12_500_000;
 /// The leader carries all of a gateway's share of a fragment if one piece of it was not copied. So copying pauses for
 /// many fragments at a time.
 const PAUSE: Span = Span::from_ms(100);
+/// A transaction crosses so many lines in turn: to the leader, twice over as it is dealt, and on to the other witnesses.
+const CROSSINGS: u64 = 4;
+/// A line may be narrow and not have shown it. So a message is given time for what it has beyond this size, as at 10 Mbit/s.
+const LARGE_BYTES: usize = 64 << 10;
+const MODEST_BYTES_PER_S: u64 = 1_250_000;
+/// A large transaction is remembered for this long, if it has over half that size.
+const LARGE_MEMORY: Span = Span::from_ms(60_000);
+/// No timer waits longer than this for a narrow line.
+const MAX_SLACK: Span = Span::from_ms(1_000);
+/// On a line in doubt, what is repeated goes so many times more seldom.
+const CALMER: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Line {
@@ -26,6 +39,10 @@ pub(crate) struct Line {
     pub unrelayed_bytes: usize,
     /// Takeover has followed takeover. The line may be too slow though it has not shown that, or the processors may be.
     pub is_in_doubt: bool,
+    /// The last fragment that it has dealt, and until when that may be on its way.
+    pub dealt: (Position, Moment),
+    /// The size of the largest transaction that it has met lately, and when.
+    largest: (usize, Moment),
     /// When the copies sent so far will be within their share.
     paid_at: Moment,
     /// No piece is copied until then.
@@ -40,9 +57,48 @@ impl Line {
 
     /// The limit loosens because the line is not full, and a narrow one is not full because it sends no copies. So the rate
     /// counts for as long as it is known.
+    fn narrow_bytes_per_s(&self) -> Option<u64> {
+        self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).min().filter(|rate| *rate < NARROW_BYTES_PER_S)
+    }
+
     pub fn is_narrow(&self) -> bool {
-        self.is_in_doubt
-            || self.bytes_per_s.into_iter().chain(self.limit_bytes_per_s).any(|rate| rate < NARROW_BYTES_PER_S)
+        self.is_in_doubt || self.narrow_bytes_per_s().is_some()
+    }
+
+    /// How long a line that is known to be narrow needs for `bytes`. Any other needs no time worth waiting for.
+    pub fn time_for(&self, bytes: usize) -> Span {
+        self.narrow_bytes_per_s().map_or(Span::ZERO, |rate| Span::from_micros(bytes as u64 * 1_000_000 / rate.max(1)))
+    }
+
+    /// It has met transactions of these `sizes`, which come to `bytes` at most.
+    pub fn meet(&mut self, now: Moment, bytes: usize, sizes: impl Iterator<Item = usize>) {
+        let is_large = |bytes: &usize| *bytes > LARGE_BYTES / 2;
+        let new = if is_large(&bytes) { sizes.filter(is_large).max().unwrap_or(0) } else { 0 };
+        if new >= self.largest.0 || now.since(self.largest.1) > LARGE_MEMORY {
+            self.largest = (new, now);
+        }
+    }
+
+    /// How long the largest transaction of late takes to cross it.
+    pub fn crossing(&self) -> Span {
+        self.time_for(self.largest.0).min(MAX_SLACK / CROSSINGS)
+    }
+
+    /// How much longer that transaction takes to be saved on such lines. Short messages overtake it, so it seems lost
+    /// meanwhile, and to send it again would only hold it up.
+    pub fn slack(&self) -> Span {
+        CROSSINGS * self.crossing()
+    }
+
+    /// The same for a message of `bytes`, which gets some on a line of any rate if it is large.
+    pub fn slack_for(&self, bytes: usize) -> Span {
+        let unproven_bytes = 2 * CROSSINGS * bytes.saturating_sub(LARGE_BYTES) as u64;
+        Span::from_micros(unproven_bytes * 1_000_000 / MODEST_BYTES_PER_S).clamp(self.slack(), MAX_SLACK)
+    }
+
+    /// The time between repeats. At their `usual` pace they would fill a line in doubt, or a starved gateway's processors.
+    pub fn pace(&self, usual: Span) -> Span {
+        if self.is_in_doubt { CALMER * usual } else { usual }
     }
 
     /// Whether `bytes` of copies may leave now. If so, they count as sent.

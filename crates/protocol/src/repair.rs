@@ -203,7 +203,8 @@ impl Repair {
         let relay_wait = RELAY_WAITS[usize::from(ctx.me.is_some())];
         let stuck_at = self.awaited.map_or(Moment::NEVER, |(_, since)| since.max(self.held.1) + relay_wait);
         let relayed_at = self.relayed_at.map_or(Moment::START, |at| at + relay_wait);
-        let overdue_at = stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff) + self.read_delay;
+        let overdue_at =
+            stuck_at.min(silent_at).max(relayed_at) + self.usual_lag.max(backoff) + self.read_delay + ctx.line.slack();
         self.overdue_at = Some(overdue_at).filter(|at| *at > ctx.now);
         let is_old = is_old(ctx, chain);
         self.paging = (self.paging || is_new) && (is_old || best > held);
@@ -234,7 +235,9 @@ impl Repair {
                 want.next_at = ctx.now + RETRY;
                 continue;
             }
-            want.next_at = ctx.now + RETRY.doubled((want.tries / 2 + u32::from(tip.is_none())).min(3));
+            want.next_at = ctx.now
+                + ctx.line.pace(RETRY).doubled((want.tries / 2 + u32::from(tip.is_none())).min(3))
+                + ctx.line.slack() / 2;
             want.tries += 1;
             let source = match ctx.me {
                 None if tip.is_none() => self.sources.choose(ctx, &want.sources, want.tries),
@@ -382,6 +385,12 @@ impl Repair {
                 }
                 None => segment_within(chain, chain.log_after(after).chain(fetched.into_iter().rev()), page),
             };
+            // Later fragments overtake one that is being dealt, and every witness would fetch it whole.
+            let (dealt, until) = ctx.line.dealt;
+            let is_dealt = |fragment: &Arc<Fragment>| fragment.id().position == dealt;
+            if class == 1 && ctx.now < until && dealt > chain.held.position() && answer.fragments.iter().any(is_dealt) {
+                return;
+            }
             bytes = answer.size();
             if bytes > 0 {
                 // A handoff may wait for what is not saved or has only just been. Catching up must not fill the line.

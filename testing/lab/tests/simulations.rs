@@ -255,3 +255,38 @@ fn two_dead_leaders_in_a_row_cost_no_distant_sound_one_its_turn() {
         assert_eq!(report(&[&far[..], &[&faults, traffic]].concat())["needless_takeovers"], 0);
     }
 }
+
+/// Its first word takes longer than a near one's whole attempt, and its witnesses answer far apart.
+#[test]
+fn a_distant_successor_keeps_the_turn_that_it_takes_over() {
+    [7, 11, 13, 15].into_par_iter().for_each(|seed| {
+        let fault = "fault=[{ at_s = 0, offset_ms = 1000, target = 'leader', action = 'kill' }]";
+        let traffic = "traffic={ rate = [[0, 24]], payload_bytes = [[100000, 1.0]], gateway_zipf = 0 }";
+        let far = ["network={ zone_rtt_ms = 200 }", "cluster.followers=0", "warmup_s=6", "duration_s=8"];
+        let report = report(&[&far[..], &[fault, traffic, &format!("seed={seed}")]].concat());
+        assert_eq!(report["takeovers"], 1, "with seed {seed}");
+    });
+}
+
+/// Each takes a line for a tenth of a second, and short messages overtake it.
+#[test]
+fn large_transactions_on_slow_lines_depose_no_leader() {
+    (1..=4).into_par_iter().for_each(|seed| {
+        let hog = "hog=[{ at_s = 0, for_s = 20, rate = 1, payload_bytes = 131000 }]";
+        let lines = ["network={ zone_rtt_ms = 10, line_mbit_s = 10 }", "node.network.line_mbit_s=10"];
+        let small = ["cluster={ gateways = 12, followers = 0 }", "rate=[[0, 5]]", "duration_s=20"];
+        let report = report(&[&lines[..], &small, &[hog, &format!("seed={seed}")]].concat());
+        assert_eq!(report["takeovers"], 0, "with seed {seed}");
+    });
+}
+
+/// Expected to fail: three at once take longer than a leader is given, if the lines' rate is not known yet.
+#[test]
+#[should_panic(expected = "sound leaders are deposed")]
+fn bursts_of_large_transactions_on_slow_lines_depose_no_leader() {
+    let traffic = "traffic={ rate = [[0, 0.86]], payload_bytes = [[131000, 1.0]] }";
+    let (lines, cluster) =
+        ("network={ zone_rtt_ms = 60, line_mbit_s = 10 }", "cluster={ gateways = 12, followers = 0 }");
+    let report: Value = serde_json::from_str(&report_text(&[traffic, lines, cluster, "duration_s=16"], 2)).unwrap();
+    assert_eq!(report["takeovers"], 0, "sound leaders are deposed");
+}

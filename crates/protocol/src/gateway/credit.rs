@@ -76,6 +76,8 @@ pub(super) struct Credit {
     draining_rounds: u32,
     /// It has started small, and has met no queue since.
     is_opening: bool,
+    /// What it was before the line's limit narrowed it, for as long as that limit is below it.
+    uncut_bytes: Option<usize>,
 }
 
 fn scale(bytes: usize, numerator: Span, denominator: Span) -> usize {
@@ -95,6 +97,7 @@ impl Credit {
             last_round,
             draining_rounds: 0,
             is_opening: false,
+            uncut_bytes: None,
         }
     }
 
@@ -137,6 +140,7 @@ impl Credit {
         if slot < self.slot {
             return;
         }
+        self.follow_limit(line);
         if slot > self.slot {
             self.drain_queue();
             self.slot = slot;
@@ -162,6 +166,16 @@ impl Credit {
         self.bytes = self.bytes.min(ceiling);
         if ends_round {
             self.round = Round::new(now, self.bytes);
+        }
+    }
+
+    /// A real limit loosens by degrees. One that vanishes was a mistake, and long trips would take many slots to undo it.
+    fn follow_limit(&mut self, line: &Line) {
+        let uncut_bytes = self.uncut_bytes.take().unwrap_or(self.bytes);
+        if line.limit_bytes_per_s.is_some() {
+            self.uncut_bytes = Some(uncut_bytes).filter(|bytes| *bytes > self.line_bytes(line));
+        } else if uncut_bytes > self.bytes {
+            (self.bytes, self.round.first_bytes) = (uncut_bytes, uncut_bytes);
         }
     }
 
@@ -332,6 +346,19 @@ mod tests {
             }
             assert!(expected.contains(&credit.bytes), "{} at {bytes_per_ms}", credit.bytes);
         }
+    }
+
+    #[test]
+    fn a_limit_that_vanishes_leaves_the_window_as_it_was() {
+        let (mut credit, mut line) = (Credit::new(TERMS), Line::default());
+        let windows =
+            [(1, None), (2, Some(125_000)), (3, Some(125_000)), (4, Some(125_000)), (5, None)].map(|(n, limit)| {
+                line.limit_bytes_per_s = limit;
+                let sent_at = Moment::from_ms(n * 600);
+                credit.saved(sent_at + 600 * MS, Slot(1), sent_at, 4_000, &line);
+                credit.bytes
+            });
+        assert_eq!([windows[3], windows[4]], [5_000, TERMS.idle_bytes]);
     }
 
     #[test]

@@ -20,10 +20,15 @@ const MEMORY: Span = Span::from_ms(3_000);
 const SAVE_TRIP: Span = Span::from_ms(20);
 /// How long a new leader gets for a takeover. This is the time that the backoff doubles.
 const ATTEMPT: Span = Span::from_ms(125);
+/// A successor can first be heard a round trip after the seals leave, or two if its votes come late.
+const FIRST_WORD_LEGS: u64 = 4;
+const FIRST_WORD_MARGIN: Span = Span::from_ms(50);
 /// What a leader that is heard gets on top, to open its slot, save something, order a gateway's transactions or close.
 const GRACE: Span = Span::from_ms(600);
 /// Each attempt at a takeover raises the backoff, up to this, and each clean handoff halves it.
 const MAX_BACKOFF: u32 = 4;
+/// Takeovers that have saved nothing for this long put the lines in doubt. On a flooded line their leaders are not even heard.
+const DOUBT_AFTER: Span = Span::from_ms(2_000);
 /// A gateway that has not run for this long may have unread news, and listens for `WAKING` before it blames the leader.
 const DOZE: Span = Span::from_ms(75);
 const WAKING: Span = Span::from_ms(30);
@@ -90,6 +95,8 @@ pub(super) struct Detector {
     /// The last sign of life from whoever must extend the log next.
     alive_at: Moment,
     silences: Silences,
+    /// How long one large message can hold signs of life up on a narrow line.
+    crossing: Span,
     backoff: u32,
     /// It has sealed for a takeover since the last clean handoff.
     has_attempted: bool,
@@ -123,6 +130,8 @@ impl Detector {
             (self.running, self.running_since) = (chain.running(), ctx.now);
             (self.leader_heard_at, self.alive_at, self.overdue_since) = (ctx.now, ctx.now, None);
         }
+        self.crossing = ctx.line.crossing();
+        self.is_struggling |= self.has_attempted && ctx.since(chain.progress_at) > DOUBT_AFTER;
         // A successor that waits for a closing says nothing about the leader that owes it.
         let alive_at = if chain.best.header.closing {
             chain.progress_at.max(self.successor.at)
@@ -151,19 +160,20 @@ impl Detector {
         ATTEMPT.doubled(self.backoff)
     }
 
-    /// Whether a takeover has followed a live leader's, with no clean handoff between. It ends as those bring the backoff down.
+    /// Whether a takeover has followed a live leader's, with no clean handoff between, or has long saved nothing. It ends as clean
+    /// handoffs bring the backoff down.
     pub fn is_struggling(&self) -> bool {
         self.is_struggling
     }
 
-    fn stall_limit(&self) -> Span {
-        self.patience() + GRACE
+    fn stall_limit(&self, ctx: &Context) -> Span {
+        self.patience().max(2 * ctx.line.slack()) + GRACE
     }
 
     fn silent_at(&self) -> Moment {
         // Leaders that fall silent one after another are more likely starved than dead.
         let least = if self.is_struggling() { self.patience() / 2 } else { Span::ZERO };
-        (self.alive_at + self.silences.limit().max(least)).max(self.woke_at + WAKING)
+        (self.alive_at + (self.silences.limit() + self.crossing).max(least)).max(self.woke_at + WAKING)
     }
 
     /// When to look again, unless something more is heard.
@@ -186,7 +196,7 @@ impl Detector {
 
     /// Why the running slot has failed, if it has.
     pub fn failure(&self, Base { ctx, chain, accuser, .. }: &Base, health: &Health) -> Option<&'static str> {
-        let limit = self.stall_limit();
+        let limit = self.stall_limit(ctx);
         // A leader that starts with a small window needs a few trips more to serve every gateway.
         let serving_limit = if self.is_struggling { limit + GRACE } else { limit };
         if ctx.now >= self.silent_at() {
@@ -221,11 +231,12 @@ impl Detector {
         self.attempt.map(|attempt| attempt.slot)
     }
 
-    /// The last slot whose takeover has had its time.
-    pub fn passed(&mut self, ctx: &Context, signed_off: bool) -> Slot {
+    /// The last slot whose takeover has had its time. The word of those on duty in the present attempt comes `lag` late.
+    pub fn passed(&mut self, ctx: &Context, lag: Span, signed_off: bool) -> Slot {
         if let Some(Attempt { slot, since }) = self.attempt {
             let is_heard = self.successor.slot >= slot && ctx.since(self.successor.at) < self.patience();
-            let limit = if is_heard { self.stall_limit() } else { self.patience() };
+            let (first_word, stall_limit) = (FIRST_WORD_LEGS * lag + FIRST_WORD_MARGIN, self.stall_limit(ctx));
+            let limit = if is_heard { stall_limit } else { first_word.clamp(self.patience(), stall_limit) };
             if ctx.since(since) > limit + if signed_off { SIGN_OFF_WAIT } else { Span::ZERO } {
                 self.passed = slot;
             }

@@ -74,6 +74,8 @@ const TICK: Span = Span::from_ms(10);
 const CALM_TICK: Span = Span::from_ms(60);
 /// For this long before a slot ends, transactions go to the next leader too, so that it can open with them.
 const DOUBLE_FORWARD_MS: u64 = 30;
+/// A slot that this gateway has sealed may still go on without it. One that has saved nothing for this long does not.
+const ABANDONED_AFTER: Span = Span::from_ms(500);
 
 #[expect(clippy::large_enum_variant, reason = "a gateway has only one")]
 enum Standing {
@@ -275,6 +277,11 @@ impl Gateway {
                 Change::Saved(fragments, certificate) => {
                     self.logged.add(ctx.now, fragments.iter().map(|fragment| fragment.size()).sum());
                     self.outbox.logged(ctx, &fragments, &certificate);
+                    for fragment in &fragments {
+                        let sizes = fragment.entries().transactions().map(|transaction| transaction.bytes().len());
+                        ctx.line.meet(ctx.now, fragment.size(), sizes);
+                    }
+                    self.outbox.widen_ignored_streams();
                     self.rounds.saved(&fragments);
                     let openings = fragments.iter().filter_map(|fragment| fragment.opening());
                     ctx.outputs.extend(openings.map(|opening| Output::Arms(opening.votes.clone())));
@@ -396,7 +403,9 @@ impl Gateway {
         // On a line in doubt, a takeover's votes and opening must not wait behind what its leader may never order.
         let holds_back = base.ctx.line.is_in_doubt && voter.votes.sealed > running;
         let next = Some(voter.bound()).filter(|next| *next > running && (closed || ending) && !holds_back);
-        self.outbox.forward(&mut base.ctx, (!base.chain.best.header.closing).then_some(running), next, leaving);
+        let is_abandoned = holds_back && base.ctx.since(base.chain.progress_at) > ABANDONED_AFTER;
+        let is_open = !(base.chain.best.header.closing || is_abandoned);
+        self.outbox.forward(&mut base.ctx, is_open.then_some(running), next, leaving);
 
         for (slot, round) in self.rounds.iter_mut() {
             let Some(leader) = &mut round.leader else { continue };
@@ -414,7 +423,7 @@ impl Gateway {
             }
         }
         let working = self.working_on(base);
-        self.pulse.poll(&mut base.ctx, working, &self.roster.audience);
+        self.pulse.poll(&mut base.ctx, working, is_abandoned, &self.roster.audience);
         self.tick_due_at = self.next_tick(base).max(base.ctx.now);
     }
 
@@ -455,7 +464,7 @@ impl Gateway {
         let unfinished = |slot: &Slot| *slot > running || !chain.best.header.closing;
         self.rounds
             .leader()
-            .filter(|leader| !leader.routes.are_too_few())
+            .filter(|leader| !leader.lacks_witnesses(ctx, self.roster.lag_of_duty(ctx, leader.slot)))
             .map(|leader| leader.slot)
             .filter(unfinished)
             .or(self.candidate.fetching_for(running, closing_due))

@@ -145,6 +145,7 @@ impl Pacemaker {
         let lead_ms = if self.failed { ARMING_LEAD_MS } else { own_lead_ms(ctx) };
         let due = roster.due(ctx, self.running, lead_ms);
         self.head_start.update(ctx, roster, epoch, self.running, due);
+        let lag = self.detector.attempted().map_or(Span::ZERO, |slot| roster.lag_of_duty(ctx, slot));
         let succession = Succession {
             base,
             roster,
@@ -155,7 +156,7 @@ impl Pacemaker {
             failed: self.failed,
             is_declined: self.declined,
             attempted: self.detector.attempted(),
-            passed: self.detector.passed(ctx, self.running < voter.votes.signed_off_below),
+            passed: self.detector.passed(ctx, lag, self.running < voter.votes.signed_off_below),
             is_starting: ctx.since(started_at) <= ALIVE_FOR / 2,
             dead_before: &|lag| self.roll_call.dead_before(ctx, self.detector.patience(), lag),
         };

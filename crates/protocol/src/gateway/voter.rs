@@ -182,7 +182,7 @@ impl Voter {
             ctx.event(Event::Rejoined { from: self.fit_from, blank: true, stale: true });
         }
         if let Some(vote) = self.arm_vote.filter(|vote| vote.slot > running)
-            && self.repeat_arm.due(ctx.now, REPEAT_EVERY)
+            && self.repeat_arm.due(ctx.now, ctx.line.pace(REPEAT_EVERY))
         {
             tell_leader(ctx, vote.slot, Message::Arm(vote));
         }
@@ -191,7 +191,7 @@ impl Voter {
         if let Some(tip) = receipts.values().next_back().filter(|_| self.votes.sealed > running) {
             ctx.tell_of_holding(chain, *tip);
         }
-        if self.votes.sealed > running && self.repeat_seal.due(ctx.now, REPEAT_EVERY) {
+        if self.votes.sealed > running && self.repeat_seal.due(ctx.now, ctx.line.pace(REPEAT_EVERY)) {
             // Having sealed for a later slot, it has sealed for this one too, and it may hold the only copy that is left.
             let lower = Some(self.agreed).filter(|agreed| (running + 1..self.votes.sealed).contains(agreed));
             // A leader that has signed off could not use a seal with that fragment as its floor. Any other has the floor itself.

@@ -104,6 +104,9 @@ impl Witness {
                 Validity::NotYet => {
                     if let Some(missing) = base.chain.missing(&id.hash) {
                         let wait = if self.receipts.contains_key(&slot) { REORDER_WAIT } else { 2 * GAP_WAIT };
+                        // What a takeover has adopted is not on its way.
+                        let is_coming = self.receipts.contains_key(&slot) || voter.votes.sealed < slot;
+                        let wait = if is_coming { wait + base.ctx.line.slack() } else { wait };
                         // Where lines are narrow, ten answers would take the leader's for longer than a takeover may last.
                         let duty = base.ctx.duty(slot).filter(|_| base.ctx.line.is_narrow());
                         let sources = duty.into_iter().flat_map(|duty| duty.witnesses).chain(base.ctx.leader(slot));

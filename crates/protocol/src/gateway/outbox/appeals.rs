@@ -87,8 +87,15 @@ impl Outbox {
         // Without the slot's opening, it cannot tell whether an earlier transaction has lost and must go first.
         if (overdue.is_some() || is_shut_out) && chain.held.header.slot == slot && ctx.now >= self.appeals.next_at {
             let entries = self.oldest_own(if overdue.is_some() { passed_below } else { self.end() });
-            self.appeals.next_at = ctx.now + spacing(entries.bytes().len());
-            if !entries.is_empty() {
+            // On a narrow line a large one takes long to be saved, and longer still to go to all gateways.
+            let bytes = entries.bytes().len();
+            let wait = patience
+                + SHUT_OUT
+                + ctx.line.slack_for(bytes)
+                + ctx.line.time_for(bytes.saturating_sub(APPEAL_BYTES) * audience.len());
+            let is_worth_it = overdue.is_some() || self.starved_for(ctx).min(growing_for) > wait;
+            self.appeals.next_at = ctx.now + if is_worth_it { spacing(bytes) } else { SPACING };
+            if is_worth_it && !entries.is_empty() {
                 ctx.send_keys(ctx.keys(audience.iter().copied()), Delivery::Urgent, Message::Appeal { slot, entries });
             }
         }

@@ -1,6 +1,6 @@
 //! Forwarding the queue to leaders: windows, probes for gaps, and pieces.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use tidewater_rules::{Hash, Header, Position, Purpose, Slot};
 
@@ -13,6 +13,8 @@ use crate::{
 /// The most that a gateway sends beyond what the leader has taken.
 pub(crate) const WINDOW_BYTES: usize = 2 << 20;
 const LEAST_OPENING_BYTES: usize = 64 << 10;
+/// On lines in doubt, a stream that begins in a running slot starts with this window. It grows by twice what the leader takes.
+const SMALL_FIRST_BYTES: usize = 2 << 10;
 const MAX_PROBE_WAIT: Span = Span::from_ms(200);
 /// After this many probes, which take about 2 s, the leader's record of a stream is taken to be spoilt.
 const MAX_PROBES: u32 = 10;
@@ -31,6 +33,8 @@ pub(super) struct Stream {
     /// The end and the size of each piece between the two.
     in_flight: VecDeque<(u64, usize)>,
     in_flight_bytes: usize,
+    /// Its window, if it has started small. Whole windows from all gateways would bury a starved leader, or fill its line.
+    small_window: Option<usize>,
 
     progress_at: Moment,
     /// How often the leader has been asked for gaps since it last took anything.
@@ -97,23 +101,27 @@ impl Outbox {
         }
         let flush_at = self.flushed_at + self.flush_interval(ctx);
         for slot in running.into_iter().chain(next) {
-            let mut stream = self.streams.remove(&slot).unwrap_or_default();
+            let small_window = (ctx.line.is_in_doubt && Some(slot) == running).then_some(SMALL_FIRST_BYTES);
+            let mut stream = self.streams.remove(&slot).unwrap_or(Stream { small_window, ..Stream::default() });
             let done = stream.taken.max(self.first_waiting);
             while let Some((_, bytes)) = stream.in_flight.pop_front_if(|(end, _)| *end <= done) {
                 stream.in_flight_bytes -= bytes;
+                stream.small_window = stream.small_window.map(|window| WINDOW_BYTES.min(window + 2 * bytes));
             }
             if stream.in_flight.is_empty() || Some(slot) == next {
                 stream.progress_at = ctx.now;
             } else if ctx.since(stream.progress_at)
                 > (2 * self.save_time + 20 * MS).doubled(stream.probes.min(2)).min(MAX_PROBE_WAIT)
+                    + ctx.line.slack_for(stream.in_flight.front().map_or(0, |(_, bytes)| *bytes))
             {
                 // Sending everything again would bury a leader that is only slow, so it is asked what it lacks.
-                self.send_piece(ctx, slot, stream.sent, stream.sent, Copying::None);
+                self.send_piece(ctx, slot, stream.sent..stream.sent, 0, Copying::None);
                 (stream.progress_at, stream.probes) = (ctx.now, stream.probes + 1);
                 stream.resend_bytes = 2 * WINDOW_BYTES;
             }
             // More than this is waiting only if the credit has shrunk, or what was saved has lost.
             let most = if Some(slot) == next { self.opening_window(ctx) } else { WINDOW_BYTES };
+            let most = stream.small_window.unwrap_or(most);
             let window = (2 * self.credit_bytes(ctx)).min(most);
             while stream.sent < self.end() && stream.in_flight_bytes < window {
                 if ctx.now < flush_at {
@@ -122,7 +130,7 @@ impl Outbox {
                 }
                 let spare = Some(slot) == next && !leaving;
                 let copying = if spare || ctx.leads(slot) { Copying::None } else { Copying::Uncarried };
-                let (end, bytes) = self.send_piece(ctx, slot, stream.sent, self.end(), copying);
+                let (end, bytes) = self.send_piece(ctx, slot, stream.sent..self.end(), most, copying);
                 stream.in_flight.push_back((end, bytes));
                 (stream.sent, stream.in_flight_bytes) = (end, stream.in_flight_bytes + bytes);
                 self.flushed_at = ctx.now;
@@ -138,6 +146,13 @@ impl Outbox {
         (bytes as usize).clamp(LEAST_OPENING_BYTES, WINDOW_BYTES)
     }
 
+    /// The log has grown, so the leader is not buried. It says nothing of a small window in which it finds nothing to order.
+    pub fn widen_ignored_streams(&mut self) {
+        for stream in self.streams.values_mut().filter(|stream| stream.probes > 0) {
+            stream.small_window = stream.small_window.map(|window| WINDOW_BYTES.min(2 * window));
+        }
+    }
+
     /// Leaders forget what they have not taken, and are sent all that is waiting.
     pub(super) fn start_streams_again(&mut self) {
         self.streams.clear();
@@ -149,19 +164,27 @@ impl Outbox {
         let Some(stream) = self.streams.get(&slot).filter(|stream| stream.probes > 0) else { return };
         let (mut from, to, mut left) = (from, to.min(stream.sent), stream.resend_bytes);
         while from < to && left > 0 {
-            let (end, bytes) = self.send_piece(ctx, slot, from, to, Copying::Repeat);
+            let (end, bytes) = self.send_piece(ctx, slot, from..to, PIECE_BYTES, Copying::Repeat);
             (from, left) = (end, left.saturating_sub(bytes));
         }
         self.streams.entry(slot).and_modify(|stream| stream.resend_bytes = left);
     }
 
-    /// Sends what is waiting from offset `from` on, up to `limit` or a piece's size. Gives its end and its size.
-    fn send_piece(&mut self, ctx: &mut Context, slot: Slot, from: u64, limit: u64, copying: Copying) -> (u64, usize) {
+    /// Sends what is waiting at these offsets, until it has `most` bytes or a piece's size. Gives its end and its size.
+    fn send_piece(
+        &mut self,
+        ctx: &mut Context,
+        slot: Slot,
+        offsets: Range<u64>,
+        most: usize,
+        copying: Copying,
+    ) -> (u64, usize) {
+        let Range { start: from, end: limit } = offsets;
         let mut to = from.max(self.first_waiting).min(limit);
         let (mut piece, mut bytes, mut oldest) = (Vec::new(), 0, None);
         // Every gateway sends what it has adopted, and the witnesses need it only once.
         let mut has_adopted = false;
-        let most = PIECE_BYTES.min(self.credit_bytes(ctx) / 4);
+        let most = most.min(PIECE_BYTES).min(self.credit_bytes(ctx) / 4);
         for item in self.queue.range_mut(to.saturating_sub(self.front) as usize..) {
             if bytes >= most || to == limit {
                 break;

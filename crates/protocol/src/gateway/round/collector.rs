@@ -17,7 +17,7 @@ use crate::{Delivery, Message, Moment, Origin, Span, chain::Chain, context::Cont
 const NEARBY: Span = Span::from_ms(4);
 /// A witness whose receipts trail the others' by this long is not made a collector.
 const TRAILING: Span = Span::from_ms(40);
-/// One that has sent none for this long, while another has, is taken for lost.
+/// One that has sent none for this long, since another answered a fragment that it has not, is taken for lost.
 const LOST: Span = Span::from_ms(250);
 const MAX_PENDING: usize = 256;
 
@@ -27,6 +27,8 @@ pub(in crate::gateway) struct Routes {
     receipts_needed: usize,
     /// Each witness, and when its last receipt came.
     witnesses: Vec<(GatewayId, Moment)>,
+    /// For each, how many of the slot's fragments it has answered, and since when it has been silent though behind another.
+    answers: BTreeMap<GatewayId, (u32, Option<Moment>)>,
     /// Those that have said that they cannot keep up. They collect only for their own users.
     pub weak: Vec<GatewayId>,
 }
@@ -34,12 +36,22 @@ pub(in crate::gateway) struct Routes {
 impl Routes {
     pub fn new(ctx: &Context, duty: Duty) -> Routes {
         let witnesses = duty.witnesses.into_iter().map(|id| (id, ctx.now)).collect();
-        Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses, weak: Vec::new() }
+        let answers = duty.witnesses.into_iter().map(|id| (id, (0, None))).collect();
+        Routes { leader: duty.leader, receipts_needed: duty.rule.receipts, witnesses, answers, weak: Vec::new() }
     }
 
     pub fn hear(&mut self, ctx: &Context, vote: &Vote) {
         let signer = self.witnesses.iter_mut().find(|(id, _)| *id == vote.signer && vote.kind == VoteKind::Receipt);
-        signer.into_iter().for_each(|(_, heard_at)| *heard_at = ctx.now);
+        let Some((_, heard_at)) = signer else { return };
+        *heard_at = ctx.now;
+        let count = vote.fragment.position.sequence.saturating_add(1);
+        for (id, (answered, owed_since)) in &mut self.answers {
+            if *id == vote.signer {
+                (*answered, *owed_since) = (count.max(*answered), None);
+            } else if *answered < count {
+                owed_since.get_or_insert(ctx.now);
+            }
+        }
     }
 
     /// The witnesses that are known to be down collect nothing, even before their receipts are missed.
@@ -49,11 +61,12 @@ impl Routes {
         }
     }
 
-    /// Whether receipts still come, but from too few witnesses to save anything.
-    pub fn are_too_few(&self) -> bool {
-        let times = || self.witnesses.iter().map(|(_, heard_at)| *heard_at);
-        let latest = times().max().unwrap_or(Moment::START);
-        times().filter(|heard_at| *heard_at + LOST > latest).count() < self.receipts_needed
+    /// Whether receipts still come, but from too few witnesses to save anything. Sound ones may be a `spread` further apart.
+    pub fn are_too_few(&self, spread: Span) -> bool {
+        let latest = self.witnesses.iter().map(|(_, heard_at)| *heard_at).max().unwrap_or(Moment::START);
+        let is_sound =
+            |(_, owed_since): &&(u32, Option<Moment>)| owed_since.is_none_or(|at| at + LOST + spread > latest);
+        self.answers.values().filter(is_sound).count() < self.receipts_needed
     }
 
     pub fn collector(&self, ctx: &Context, gateway: GatewayId, save_time: Span) -> GatewayId {

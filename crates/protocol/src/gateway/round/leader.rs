@@ -41,6 +41,8 @@ const SLOW_BEAT: Span = Span::from_ms(400);
 const STOP_AFTER: Span = Span::from_ms(600_000);
 /// However long it has waited for receipts, it asks again this often.
 const MAX_RESEND_WAIT: Span = Span::from_ms(4_000);
+/// A repeat goes whole to each witness, so on a line in doubt it would crowd out what was dealt.
+const WARY_RESEND_WAIT: Span = Span::from_ms(500);
 const CHECKPOINT_EVERY: Span = Span::from_ms(1_000);
 /// This much is cut at once. A witness checks each fragment on one thread, so larger ones would only take longer.
 const FULL_BYTES: usize = 64 * 1024;
@@ -157,6 +159,13 @@ impl Leader {
 
     fn unsaved_bytes(&self) -> usize {
         self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).sum()
+    }
+
+    /// Whether it has lost too many witnesses to save anything. Their word comes `lag` late, and one may have to fetch twice.
+    /// Starved ones answer any time apart.
+    pub fn lacks_witnesses(&self, ctx: &Context, lag: Span) -> bool {
+        let largest_bytes = self.unsaved.iter().map(|unsaved| unsaved.fragment.size()).max().unwrap_or(0);
+        !ctx.line.is_in_doubt && self.routes.are_too_few(4 * lag + ctx.line.slack_for(largest_bytes))
     }
 
     /// The leader of `slot` says that it is armed. That cannot displace the slot that this gateway has `armed` itself.
@@ -323,6 +332,8 @@ impl Leader {
         let (Some(oldest), Some(newest)) = (self.unsaved.front(), self.unsaved.back()) else { return };
         // On a narrow line, repeats at a steady pace would keep the first copies from arriving.
         let backoff = if ctx.line.is_narrow() { ctx.since(oldest.signed_at) / 2 } else { Span::ZERO };
+        let least = if ctx.line.is_in_doubt { WARY_RESEND_WAIT } else { Span::ZERO };
+        let backoff = backoff.max(least).max(ctx.line.slack_for(newest.fragment.size()));
         if ctx.since(oldest.signed_at.max(self.resent_at))
             > (2 * self.save_time + BEAT).max(backoff).min(MAX_RESEND_WAIT)
         {

@@ -242,6 +242,40 @@ fn a_coming_leader_gets_little_of_a_backlog_until_its_slot_runs() {
     assert!((30..100).contains(&coming) && coming + running == 200, "{coming}, then {running}");
 }
 
+#[test]
+fn on_lines_in_doubt_a_new_leader_gets_a_backlog_only_as_it_takes_it() {
+    let mut rig = Rig::voting();
+    rig.base.ctx.line.is_in_doubt = true;
+    for transaction in rig.transactions(200, 1_000) {
+        rig.gateway.outbox.push(&rig.base.ctx, CLIENT, None, transaction);
+    }
+    let (fragment, _) = rig.saved(&rig.base.chain.held.header, &[]);
+    let mut taken = 0;
+    let rounds = [(); 3].map(|()| {
+        rig.base.ctx.now += 10 * MS;
+        rig.gateway.outbox.forward(&mut rig.base.ctx, Some(Slot(1)), None, false);
+        let count = |message| if let Message::Forward { entries, .. } = message { entries.len() } else { 0 };
+        let sent = rig.sent().map(count).sum::<usize>();
+        taken += sent as u64;
+        rig.gateway.outbox.taken(&rig.base.ctx, fragment.header(), taken);
+        sent
+    });
+    assert_eq!(rounds, [2, 6, 18]);
+}
+
+#[test]
+fn takeovers_that_save_nothing_for_long_put_the_lines_in_doubt_though_no_leader_is_heard() {
+    let Base { mut ctx, chain, .. } = Rig::starting().base;
+    let mut detector = crate::gateway::detector::Detector::default();
+    (1..=3).for_each(|slot| detector.begin_attempt(&ctx, Slot(slot)));
+    let doubts = [1_900, 2_100].map(|stalled_ms| {
+        ctx.now = Moment::from_ms(START_MS + stalled_ms);
+        detector.observe(&ctx, &chain);
+        detector.is_struggling()
+    });
+    assert_eq!(doubts, [false, true]);
+}
+
 /// Starved leaders are all silent for longer than any that has spoken again, so only the takeovers themselves can show it.
 #[test]
 fn the_patience_with_silence_grows_while_takeover_follows_takeover() {
