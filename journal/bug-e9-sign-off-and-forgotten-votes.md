@@ -32,7 +32,8 @@ If it ends ahead of the time, the bound is 34 slots past its end. That allows fo
 therefore [near the schedule's end](bug-new-disks-lost-before-the-start-time.md).
 
 **What is left.** A chain that gets over 17 slots ahead of both clocks, and loses a quorum's disks before any of that has settled, leaves no trace of it. `a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers` is expected to fail.
-Only the schedule's end bounds that case. Taking it always would be safe, but every such sign-off would wait up to a minute for the next epoch and then run five minutes ahead, so it needs a ledger that publishes on demand. That was not built.
+Only the schedule's end bounds that case. A second model tried taking it always. That test then passed, and seven other tests of sign-offs failed: saving took 40 s to resume, and the chain ran 150 slots ahead. So every such sign-off would break two promises, and it was undone.
+Nothing can pick out the rare run either. The gateways may have been down, or have restarted on wrong clocks without the ledger, and every disk and replica that is left is the same. To forbid a leap without the ledger would stop the chain after each outage that includes it.
 With just enough disks left, two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 
 The simulator's `losses` plans still leave three disks. Named tests and the cases cover the loss of more. [Simulated nodes read the settled log](bug-w8-simulated-nodes-never-read-the-ledger.md) in those tests.

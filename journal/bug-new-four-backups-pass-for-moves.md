@@ -12,4 +12,4 @@
 
 **Cost.** If most gateways are moved at once while another is down, the chain waits for that one, or for `vouch`. That run looks the same as this bug's.
 
-**Tests.** `protocol::a_copy_gives_no_horizon_while_a_quorum_can_have_run_with_peers_that_are_not_heard`, and the case `four-backups-pass-for-moves`.
+**Tests.** `protocol::a_copy_gives_no_horizon_while_a_quorum_can_have_run_with_peers_that_are_not_heard`, and the case `four-backups-pass-for-moves`. Each was seen to fail without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** One repeat every 4 s to the witnesses that are silent.
 
-**Test.** `protocol::a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it_has_waited`.
+**Test.** `protocol::a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it_has_waited`. It was seen to fail without the fix.

@@ -11,4 +11,4 @@ A gateway that had signed off counted too, and so opened the way for the others.
 
 **Cost.** When disks are lost in waves, a sign-off needs the ledger more often.
 
-**Tests.** `protocol::gateways_that_vote_on_empty_disks_count_only_once_they_have_fetched_the_log`, and the case `sign-off-counts-empty-voters-as-disks`.
+**Tests.** `protocol::gateways_that_vote_on_empty_disks_count_only_once_they_have_fetched_the_log`, and the case `sign-off-counts-empty-voters-as-disks`. Each was seen to fail without the fix.

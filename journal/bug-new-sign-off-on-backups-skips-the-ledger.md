@@ -10,4 +10,4 @@
 
 **Cost.** A moved gateway that hears fewer than three disks of eight takes no sign-off until the ledger is back.
 
-**Tests.** `protocol::a_copy_that_is_not_believed_does_not_count_itself_as_a_disk`, and the case `sign-off-on-backups-forks-below-the-settled-log`.
+**Tests.** `protocol::a_copy_that_is_not_believed_does_not_count_itself_as_a_disk`, and the case `sign-off-on-backups-forks-below-the-settled-log`. Each was seen to fail without the fix.

@@ -18,4 +18,4 @@
 
 **Cost.** Two small messages, `Query` and `Taken`, while a transaction seems passed over. A leader of an earlier release drops the question, and so gets the 0.7 s.
 
-**Tests.** The protocol's `a_witness_and_a_user_together_cannot_make_a_slow_leader_look_like_a_censor`, `a_leader_that_admits_nothing_is_asked_and_counts_as_ordering_nothing` and `a_witness_cannot_keep_a_lost_piece_from_being_asked_after`.
+**Tests.** The protocol's `a_witness_and_a_user_together_cannot_make_a_slow_leader_look_like_a_censor`, `a_leader_that_admits_nothing_is_asked_and_counts_as_ordering_nothing` and `a_witness_cannot_keep_a_lost_piece_from_being_asked_after`. Each was seen to fail without the fix.

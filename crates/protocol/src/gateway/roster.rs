@@ -144,11 +144,11 @@ impl Roster {
         times
     }
 
-    /// The latest time that more gateways than can lie have reached, or its own if that is near or too few are heard.
-    /// So gateways that have no chain to keep time by still agree, and one fast clock moves nothing.
+    /// The latest time that over a third of the gateways have reached, and more than can lie. So many can be the median of a
+    /// quorum, and so have moved the chain. It is its own time if that is near, or if too few are heard.
     fn common_ms(&self, ctx: &Context) -> u64 {
         let (own_ms, times) = (self.clock_ms(ctx), self.times_ms(ctx));
-        let common_ms = times.get(MAX_LIARS).filter(|_| times.len() > 2 * MAX_LIARS);
+        let common_ms = times.get(MAX_LIARS.max(times.len() / 3)).filter(|_| times.len() > 2 * MAX_LIARS);
         common_ms.copied().filter(|unix_ms| unix_ms.abs_diff(own_ms) > SLOT_MS).unwrap_or(own_ms)
     }
 

@@ -534,17 +534,24 @@ fn a_peers_stand_in_that_is_too_high_to_believe_lowers_no_horizon() {
     }
 }
 
-/// It is 1 s after the genesis, and all eight disks are empty. Some clocks are 200 s fast, its own perhaps among them.
+/// It is 1 s after the genesis, and all disks are empty. Some clocks are 200 s fast, its own perhaps among them.
 #[test]
 fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
-    for (is_fast, fast_peers, named) in [(true, 0, 18), (true, 1, 18), (false, 2, 18), (true, 2, 118), (false, 3, 118)]
-    {
-        let mut rig = Rig::rejoining();
+    for (gateways, is_fast, fast_peers, named) in [
+        (8, true, 0, 18),
+        (8, true, 1, 18),
+        (8, false, 2, 18),
+        (8, true, 2, 118),
+        (8, false, 3, 118),
+        (64, true, 20, 18),
+        (64, false, 22, 118),
+    ] {
+        let mut rig = Rig::among(gateways);
         let time_ms = |is_fast| if is_fast { 201_000 } else { 1_000 };
         rig.base.ctx.unix_ms = time_ms(is_fast);
         let (me, rejoin) = (rig.me, Rejoin::new(&rig.base.ctx, 7));
         rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
-        for (place, peer) in (0..8).filter(|id| *id != me).enumerate() {
+        for (place, peer) in (0..gateways).filter(|id| *id != me).enumerate() {
             rig.hear(peer, Message::Restarted { nonce: 1 });
             rig.hear(peer, Message::Starting { unix_ms: time_ms(place < fast_peers), has_log: false });
         }
