@@ -298,6 +298,9 @@ impl Repair {
             self.frontier = (fits && ctx.me.is_none() && id.position < chain.best.position()).then_some(id.hash);
             self.sources.helped(ctx, from, is_part);
         }
+        if ctx.me.is_none() && self.seeking_fork && self.asked.iter().any(|(asked, _)| *asked == from) {
+            self.sources.seek_fork(from, fits.then_some(id.position));
+        }
         let is_latest = self.time_answer(ctx, from, news || self.seeking_fork);
         for (tip, want) in self.wants.iter_mut().filter(|(_, want)| want.tries > 0) {
             if (news || self.seeking_fork || is_part) && (tip.is_some() || is_latest) {

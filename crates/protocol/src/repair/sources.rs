@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_rules::{GatewayId, PublicKey, Slot};
+use tidewater_rules::{GatewayId, Position, PublicKey, Slot};
 
 use crate::context::Context;
 
@@ -32,6 +32,8 @@ pub(super) fn spare_gateways(ctx: &Context, sample: &mut Vec<PublicKey>) {
 pub(super) struct Sources {
     /// The follower that sent the last page. It has the next one too, and the link to it is up to speed.
     helper: Option<PublicKey>,
+    /// The peer that has shown another branch, and how far it has led the search for the fork.
+    guide: Option<(PublicKey, Position)>,
     /// The peers last asked that have sent nothing new, oldest first. After a mass restart, many are just as far behind.
     unhelpful: VecDeque<PublicKey>,
 }
@@ -61,6 +63,18 @@ impl Sources {
         self.unhelpful.drain(..self.unhelpful.len().saturating_sub(PASSED_OVER - 1));
         self.unhelpful.push_back(source);
         Some(source)
+    }
+
+    /// Notes an answer in the search for a fork, and its end if it fits. Whoever has the other branch is asked again for as
+    /// long as it leads on, since other followers may be on the branch that has lost.
+    pub fn seek_fork(&mut self, from: PublicKey, end: Option<Position>) {
+        let led_to = self.guide.take().filter(|(guide, _)| *guide == from).map(|(_, position)| position);
+        self.guide = match (led_to, end) {
+            (None, None) => Some((from, Position::default())),
+            (Some(led_to), Some(end)) if end > led_to => Some((from, end)),
+            _ => None,
+        };
+        self.helper = self.guide.map(|(guide, _)| guide).or(self.helper);
     }
 
     /// Notes an answer with something new in it, which may be a page of `more`.

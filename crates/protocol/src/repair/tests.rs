@@ -34,9 +34,12 @@ impl Follower {
 
     /// One with a log of `fragments` times 128 KiB.
     fn holding(fragments: usize) -> Follower {
-        let mut holder = Follower::new(100);
-        let Follower { ctx, chain, .. } = &mut holder;
-        let entries = [Transaction::sign(ctx.schedule.chain(), &key(50), 0, Slot(9), &vec![0; 128 << 10]).unwrap()];
+        Follower::new(100).extended(fragments, &vec![0; 128 << 10])
+    }
+
+    fn extended(mut self, fragments: usize, payload: &[u8]) -> Follower {
+        let Follower { ctx, chain, .. } = &mut self;
+        let entries = [Transaction::sign(ctx.schedule.chain(), &key(50), 0, Slot(9), payload).unwrap()];
         for _ in 0..fragments {
             let parent = chain.held.header.header;
             let opening = (parent.slot == Slot(0))
@@ -47,7 +50,7 @@ impl Follower {
             chain.insert(ctx, Arc::new(fragment), false);
             chain.certify(ctx, Arc::new(Certificate { kind: VoteKind::Receipt, header, signatures }));
         }
-        holder
+        self
     }
 
     fn sent(&mut self) -> Vec<(PublicKey, Message)> {
@@ -331,4 +334,30 @@ fn a_request_waits_for_the_bundles_under_way_but_not_for_later_ones() {
     assert!(!asks_at(100, 90));
     assert!(!asks_at(300, 90));
     assert!(asks_at(400, 110));
+}
+
+/// The relay has shown both followers a saved fragment that then lost. The fork is up to three pages above the checkpoint.
+#[test]
+fn a_follower_leaves_a_lost_branch_though_its_peers_are_on_it_too() {
+    for common in [1, 10] {
+        let [mut asker, mut peer] = [(); 2].map(|()| Follower::holding(common).extended(1, b"lost"));
+        let mut gateway = Follower::holding(common).extended(3, b"won");
+        gateway.ctx.me = Some(0);
+        asker.chain.certify(&mut asker.ctx, gateway.chain.held.clone());
+        let sample = [key(0), key(102), key(103)].map(|key| key.public());
+        while asker.chain.held_id != gateway.chain.held_id {
+            asker.ctx.now += 10 * MS;
+            assert!(asker.ctx.now < Moment::from_ms(10_000), "it is still on the branch, after {common} fragments");
+            asker.repair.poll(&mut asker.ctx, &asker.chain, |_| sample.to_vec());
+            for (to, request) in asker.sent() {
+                // A gateway serves what is final from its disk, whatever tip is named.
+                let Message::Fetch { after, .. } = request else { continue };
+                let source = if asker.ctx.schedule.id_of(&to).is_some() { &mut gateway } else { &mut peer };
+                source.ctx.now = asker.ctx.now;
+                Repair::default().serve(&mut source.ctx, &source.chain, key(101).public(), after, None);
+                let [(_, Message::Log(answer))] = &source.sent()[..] else { panic!("one answer") };
+                asker.take(to, answer);
+            }
+        }
+    }
 }
