@@ -8,7 +8,7 @@
 
 **Fix.** A copy also needs answers from so many peers that no quorum can have run without one of them, or else every gateway in reach. Only disks that are believed answer.
 
-**Left.** If a whole quorum is on such copies or on empty disks, [nobody knows better](bug-new-cold-backups-between-blocks.md).
+**Left.** If a whole quorum is on such copies, [nobody knows better](bug-new-cold-backups-between-blocks.md). Empty disks needed [a further fix](bug-new-empty-disks-bear-backups-out.md).
 
 **Cost.** If most gateways are moved at once while another is down, the chain waits for that one, or for `vouch`. That run looks the same as this bug's.
 

@@ -62,6 +62,19 @@ impl Presence {
     }
 }
 
+/// What a gateway that is starting says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Start {
+    /// Its wall clock.
+    pub unix_ms: u64,
+    /// It has votes that nothing has refuted, perhaps on a copy of its folder.
+    pub has_votes: bool,
+    /// It believes those, and its log has all that it may have voted to make final.
+    pub has_log: bool,
+    /// The end of its log.
+    pub held: Position,
+}
+
 /// One gateway's transactions in a fragment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Origin {
@@ -240,12 +253,8 @@ pub enum Message {
         header: Header,
         taken: u64,
     },
-    /// With [`Message::Restarted`], since the sender has no presence yet: its wall clock, and whether its log has all that it
-    /// may have voted to make final.
-    Starting {
-        unix_ms: u64,
-        has_log: bool,
-    },
+    /// With [`Message::Restarted`], since the sender has no presence yet.
+    Starting(Start),
     /// With [`Message::Horizon`]: the first slot of the asker's last run. The sender has heard that run, and no other start since.
     LastRun {
         nonce: u64,
@@ -374,7 +383,7 @@ impl Verify for Message {
             Message::Offence(offence) => offence.collect(schedule, batch),
             Message::Epoch(epoch) => epoch.collect(schedule, batch),
             Message::Gap { .. }
-            | Message::Starting { .. }
+            | Message::Starting(_)
             | Message::Query { .. }
             | Message::Taken { .. }
             | Message::Presence(_)

@@ -208,7 +208,7 @@ impl Gateway {
                 }
                 self.tell_horizon(ctx, chain, from, nonce);
             }
-            Message::Starting { unix_ms, has_log } => self.roster.hear_start(ctx, from, unix_ms, has_log),
+            Message::Starting(start) => self.roster.hear_start(ctx, from, start),
             Message::LastRun { nonce, run_from } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.hear_last_run(from, nonce, run_from);

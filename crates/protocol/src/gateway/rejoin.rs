@@ -12,6 +12,7 @@ use crate::{
     Delivery, Message, Moment, Span,
     chain::Chain,
     context::{Context, Every, MS},
+    message::Start,
 };
 
 /// How long it waits for enough answers to outvote liars that overstate, and honest peers that wish to skip slots.
@@ -20,6 +21,8 @@ const WAIT_FOR_MORE: Span = Span::from_ms(300);
 const WAIT_FOR_LEDGER: Span = Span::from_ms(1_000);
 /// How long a copy that is doubted waits for peers to bear it out. That is enough to ask them all again.
 const WAIT_FOR_LAST_RUNS: Span = Span::from_ms(1_000);
+/// How long a copy waits for those who have answered to say that they have the log.
+const WAIT_FOR_LOGS: Span = Span::from_ms(2_000);
 /// The relay takes about this long, so a log that trails the others' by no more has caught up.
 const SHORT_LAP: Span = Span::from_ms(200);
 
@@ -65,6 +68,8 @@ pub(super) struct Rejoin {
     /// From each peer that has heard no start but this one since, the first slot of the last run.
     last_runs: BTreeMap<GatewayId, Slot>,
     enough_since: Option<Moment>,
+    /// A pause after that must not cost a copy its votes.
+    was_compared: bool,
     ask: Every,
     ask_all: Every,
     speak: Every,
@@ -81,6 +86,7 @@ impl Rejoin {
             least_answer: Slot(0),
             last_runs: BTreeMap::new(),
             enough_since: None,
+            was_compared: false,
             ask: Every::default(),
             ask_all: Every::default(),
             speak: Every::default(),
@@ -116,17 +122,18 @@ impl Rejoin {
             || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
-    /// The highest wish in `votes`, if others may rely on that.
-    ///
-    /// A copy must first have been compared with the ledger, and with enough peers that no quorum can have run without them,
-    /// or else with all. It can take its own horizon sooner, since the answers for that include a holder of every checkpoint.
+    /// Whether a later run of a copy would have shown. It has been compared with so many logs that no quorum can have run without
+    /// them, or else with the ledger while no gateway is out of reach. An empty disk shows nothing, even after a sign-off.
+    fn is_compared(&self, ctx: &Context, roster: &Roster, running: Slot) -> bool {
+        let has_votes = |id: &GatewayId| ctx.me == Some(*id) || roster.has_votes(ctx, *id);
+        is_remembered(ctx, running, |id| self.has_answer(id) && roster.has_log(ctx, id))
+            || (ctx.ledger.0.posted_slot.is_some() && roster.audience.iter().all(has_votes))
+    }
+
+    /// The highest wish in `votes`, if others may rely on that. A copy waits for the ledger in any case.
     pub fn believed(&self, ctx: &Context, roster: &Roster, running: Slot, votes: Option<&Votes>) -> Option<Slot> {
-        let is_heard = |id: &GatewayId| ctx.me == Some(*id) || self.has_answer(*id) || roster.is_starting(ctx, *id);
-        let is_compared = || {
-            ctx.ledger.0.posted_slot.is_some()
-                && (is_remembered(ctx, running, |id| self.has_answer(id)) || roster.audience.iter().all(is_heard))
-        };
-        let is_sound = !ctx.disk.is_copy() || is_compared();
+        let is_sound =
+            !ctx.disk.is_copy() || (ctx.ledger.0.posted_slot.is_some() && self.is_compared(ctx, roster, running));
         votes.map(|votes| votes.wished).filter(|wished| is_sound && !self.exposes(ctx, *wished))
     }
 
@@ -136,10 +143,15 @@ impl Rejoin {
             && votes.is_some_and(|votes| has_log(votes.covers_from, chain.held.position()))
     }
 
-    /// Tells the others what a sign-off needs to know. Only a start that drags on can come to that.
+    /// Tells the others what a copy and a sign-off need to know. Only a start that drags on can come to that.
     pub fn speak(&mut self, ctx: &mut Context, roster: &Roster, chain: &Chain, votes: Option<&Votes>) {
         if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, 500 * MS) {
-            let said = Message::Starting { unix_ms: ctx.unix_ms, has_log: self.has_log(ctx, roster, chain, votes) };
+            let said = Message::Starting(Start {
+                unix_ms: ctx.unix_ms,
+                has_votes: votes.is_some_and(|votes| !self.exposes(ctx, votes.wished)),
+                has_log: self.has_log(ctx, roster, chain, votes),
+                held: chain.held.position(),
+            });
             ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);
         }
     }
@@ -211,6 +223,14 @@ impl Rejoin {
         }
         let (horizon, rank) = horizon.filter(|_| !self.awaits_ledger(ctx) && !ctx.schedule.has_forgotten_slashed())?;
         let enough_for = ctx.since(*self.enough_since.get_or_insert(ctx.now));
+        self.was_compared |= self.is_compared(ctx, roster, running);
+        if ctx.disk.is_copy() && !ctx.disk.is_doubted() && !self.was_compared {
+            if enough_for < WAIT_FOR_LOGS {
+                return None;
+            }
+            // The answers come from gateways without a record, so the log may have come any distance.
+            ctx.check_copy(Slot::MAX);
+        }
         match ctx.disk.doubted_above() {
             Some(voted_in) if self.is_borne_out(ctx, voted_in, horizon) => ctx.disk.bear_out(),
             Some(_) if enough_for < WAIT_FOR_LAST_RUNS => return None,

@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Moment, Presence, Span,
     context::{Context, MS},
+    message::Start,
 };
 
 /// The round of wishes before each handoff counts as one, so this makes two in a slot.
@@ -40,13 +41,6 @@ impl Peer {
     }
 }
 
-/// A [`crate::Message::Starting`].
-struct Start {
-    unix_ms: u64,
-    has_log: bool,
-    heard_at: Moment,
-}
-
 /// How long a presence that seems `age_ms` old has lain unread through a pause. It shows nothing of its sender since.
 fn waited_ms(ctx: &Context, age_ms: u64) -> u64 {
     let may_have_waited = !ctx.pause.is_empty() && ctx.since(ctx.pause.end) <= ALIVE_FOR && age_ms > MAX_LAG_MS;
@@ -66,8 +60,8 @@ pub(super) struct Roster {
     peers: BTreeMap<GatewayId, Peer>,
     /// Those that have asked for their horizon and not spoken since: the question's number, and when it first and last came.
     starting: BTreeMap<GatewayId, (u64, Moment, Moment)>,
-    /// What each of those has last said of itself.
-    starts: BTreeMap<GatewayId, Start>,
+    /// What each of those has last said of itself, and when.
+    starts: BTreeMap<GatewayId, (Start, Moment)>,
     pub runs: Runs,
     clock: Clock,
 }
@@ -116,26 +110,44 @@ impl Roster {
         self.starting.insert(gateway, (nonce, asked.map_or(ctx.now, |(_, first, _)| *first), ctx.now));
     }
 
-    pub fn hear_start(&mut self, ctx: &Context, gateway: GatewayId, unix_ms: u64, has_log: bool) {
+    pub fn hear_start(&mut self, ctx: &Context, gateway: GatewayId, start: Start) {
         if self.audience.binary_search(&gateway).is_ok() && Some(gateway) != ctx.me {
-            self.starts.insert(gateway, Start { unix_ms, has_log, heard_at: ctx.now });
+            self.starts.insert(gateway, (start, ctx.now));
         }
+    }
+
+    /// What a gateway in reach says of its disk, whether it votes or is starting.
+    fn disk_of(&self, ctx: &Context, gateway: GatewayId) -> Option<Start> {
+        let since = ctx.now.saturating_sub(ALIVE_FOR);
+        let voting = self.peers.get(&gateway).filter(|peer| peer.heard_since(since)).map(|peer| {
+            let Presence { unix_ms, covers_from, held, .. } = peer.presence;
+            let has_log = has_log(covers_from, held);
+            Start { unix_ms, has_votes: has_log, has_log, held }
+        });
+        voting.or_else(|| self.starts.get(&gateway).filter(|(_, at)| *at >= since).map(|(start, _)| *start))
     }
 
     /// Whether a gateway is in reach, and says that it [has the log](has_log).
     pub fn has_log(&self, ctx: &Context, gateway: GatewayId) -> bool {
-        let since = ctx.now.saturating_sub(ALIVE_FOR);
-        match self.peers.get(&gateway).filter(|peer| peer.heard_since(since)) {
-            Some(peer) => has_log(peer.presence.covers_from, peer.presence.held),
-            None => self.starts.get(&gateway).is_some_and(|start| start.heard_at >= since && start.has_log),
-        }
+        self.disk_of(ctx, gateway).is_some_and(|disk| disk.has_log)
+    }
+
+    /// Whether a gateway is in reach, and has not lost its record.
+    pub fn has_votes(&self, ctx: &Context, gateway: GatewayId) -> bool {
+        self.disk_of(ctx, gateway).is_some_and(|disk| disk.has_votes)
+    }
+
+    /// The end of the longest log among those in reach that have it.
+    pub fn longest_log(&self, ctx: &Context) -> Position {
+        let disks = self.audience.iter().filter_map(|id| self.disk_of(ctx, *id));
+        disks.filter(|disk| disk.has_log).map(|disk| disk.held).max().unwrap_or_default()
     }
 
     /// The times of the gateways in reach, latest first. Each has one, whether it votes or is starting.
     pub fn times_ms(&self, ctx: &Context) -> Vec<u64> {
         let voting = self.peers.iter().filter(|(_, peer)| !peer.restarted);
         let voting = voting.map(|(id, peer)| (id, (peer.presence.chain_ms, peer.heard_at)));
-        let said = self.starts.iter().map(|(id, start)| (id, (start.unix_ms, start.heard_at))).chain(voting);
+        let said = self.starts.iter().map(|(id, (start, at))| (id, (start.unix_ms, *at))).chain(voting);
         let fresh = said.filter(|(_, (_, at))| ctx.since(*at) <= ALIVE_FOR);
         let mut times = BTreeMap::from_iter(fresh.map(|(id, (ms, at))| (*id, ms.saturating_add(ctx.since(at) / MS))));
         times.extend(ctx.me.map(|me| (me, self.clock_ms(ctx))));

@@ -74,14 +74,15 @@ impl Gateway {
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
 
-    /// Whether every quorum that can have made a checkpoint has a member in reach that still holds it.
+    /// Whether every quorum that can have made a checkpoint has a member in reach that still holds it, and this gateway has
+    /// fetched as much. It may not be able to, if that member has pruned what lies between.
     fn hears_enough_logs(&self, Base { ctx, chain, .. }: &Base) -> bool {
         let own = match &self.standing {
             Standing::Voting(voter) => rejoin::has_log(voter.votes.covers_from, chain.held.position()),
             Standing::Rejoining { rejoin, votes, .. } => rejoin.has_log(ctx, &self.roster, chain, votes.as_ref()),
         };
         let has_log = |id| if Some(id) == ctx.me { own } else { self.roster.has_log(ctx, id) };
-        rejoin::is_remembered(ctx, chain.running(), has_log)
+        rejoin::is_remembered(ctx, chain.running(), has_log) && chain.held.position() >= self.roster.longest_log(ctx)
     }
 
     /// What a chain that has stopped waits for, if no takeover can succeed without it.

@@ -36,7 +36,7 @@ use super::{
 };
 use crate::{
     Client, Now, Origin, Outline, Output, Presence, Share, Status, Submission, chain::Chain,
-    gateway::outbox::WINDOW_BYTES, node::BEHIND,
+    gateway::outbox::WINDOW_BYTES, message::Start, node::BEHIND,
 };
 
 const CLIENT: Client = Client::Trusted(0);

@@ -1,10 +1,22 @@
 //! Which gateways count as having a disk.
 
+use tidewater_rules::Position;
+
 use super::*;
 use crate::context::memory::Disk;
 
-/// Of its seven peers, so many have answered and so many more are starting without an answer.
+const SOUND: Start =
+    Start { unix_ms: 1_000, has_votes: true, has_log: true, held: Position { slot: Slot(0), sequence: 0 } };
+const COPY: Start = Start { has_log: false, ..SOUND };
+const EMPTY: Start = Start { has_votes: false, ..COPY };
+
+/// Of its seven peers, so many have answered from sound disks and so many more are starting on copies.
 fn on_a_copy(posted_slot: Option<Slot>, answering: usize, starting: usize) -> Rig {
+    among(posted_slot, answering, &[vec![SOUND; answering], vec![COPY; starting]].concat())
+}
+
+/// The first peers have answered. The last one in reach asks for its horizon.
+fn among(posted_slot: Option<Slot>, answering: usize, disks: &[Start]) -> Rig {
     let mut rig = Rig::rejoining();
     let (ctx, votes) = (&mut rig.base.ctx, Some(Votes::default()));
     ctx.disk = Disk::recall(&mut votes.clone(), true, &rig.base.chain, &[]);
@@ -12,8 +24,8 @@ fn on_a_copy(posted_slot: Option<Slot>, answering: usize, starting: usize) -> Ri
     let (mut rejoin, peers) = (Rejoin::new(ctx, 7), Vec::from_iter((0..8).filter(|id| *id != rig.me)));
     peers[..answering].iter().for_each(|peer| rejoin.answer(*peer, 7, Slot(0), Slot(0)));
     rig.gateway.standing = Standing::Rejoining { rejoin, votes, signed_off_below: Slot(0) };
-    peers[..answering].iter().for_each(|peer| rig.hear(*peer, Message::Starting { unix_ms: 1_000, has_log: true }));
-    peers[answering..][..starting].iter().for_each(|peer| rig.hear(*peer, Message::Restarted { nonce: 1 }));
+    peers.iter().zip(disks).for_each(|(peer, disk)| rig.hear(*peer, Message::Starting(*disk)));
+    rig.hear(peers[disks.len() - 1], Message::Restarted { nonce: 1 });
     rig
 }
 
@@ -43,7 +55,8 @@ fn gateways_that_vote_on_empty_disks_count_only_once_they_have_fetched_the_log()
     for (held, has_too_few) in [(0, true), (5, true), (6, false)] {
         let (mut rig, mut status) = (Rig::rejoining(), Status::default());
         let (me, mut rejoin) = (rig.me, Rejoin::new(&rig.base.ctx, 7));
-        let held = tidewater_rules::Position { slot: Slot(held), sequence: 0 };
+        let held = Position { slot: Slot(held), sequence: 0 };
+        hold_up_to(&mut rig, held.slot);
         for peer in (0..8).filter(|id| *id != me).take(3) {
             rejoin.answer(peer, 7, Slot(6), Slot(0));
             rig.hear(peer, Message::Presence(Presence { covers_from: Slot(6), held, ..Presence::default() }));
@@ -51,5 +64,48 @@ fn gateways_that_vote_on_empty_disks_count_only_once_they_have_fetched_the_log()
         rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
         rig.gateway.describe(&rig.base, &mut status);
         assert_eq!(status.hears_too_few_disks, has_too_few, "{held:?}");
+    }
+}
+
+fn hold_up_to(rig: &mut Rig, slot: Slot) {
+    let mut checkpoint = Certificate::genesis(rig.base.ctx.schedule.chain());
+    checkpoint.header.header.slot = slot;
+    rig.base.chain = Chain::new(Arc::new(checkpoint), rig.base.ctx.now);
+}
+
+#[test]
+fn peers_on_empty_disks_do_not_bear_a_copy_out() {
+    // The second time, two of them have signed off and answer.
+    for answering in [2, 4] {
+        let mut rig = among(Some(Slot(0)), answering, &[SOUND, SOUND, EMPTY, EMPTY, COPY, COPY, COPY]);
+        assert!(!rig.sent().any(|sent| matches!(sent, Message::Horizon { .. })), "{answering}");
+    }
+}
+
+#[test]
+fn a_copy_gives_up_its_votes_if_only_sign_offs_give_it_a_horizon() {
+    for (third, keeps_votes) in [(COPY, false), (SOUND, true)] {
+        let mut rig = among(Some(Slot(0)), 5, &[SOUND, SOUND, third, COPY, COPY]);
+        for _ in 0..3 {
+            rig.gateway.rejoin(&mut rig.base);
+            rig.base.ctx.now += 1_000 * MS;
+        }
+        assert_eq!(rig.gateway.voter().map(|voter| voter.votes.covers_from == Slot(0)), Some(keeps_votes));
+    }
+}
+
+/// Two peers were away, and the third has pruned what they lack.
+#[test]
+fn a_sign_off_needs_the_ledger_until_the_longest_log_in_reach_has_been_fetched() {
+    for (own, has_too_few) in [(1, true), (40, false)] {
+        let (mut rig, mut status) = (Rig::voting(), Status::default());
+        hold_up_to(&mut rig, Slot(own));
+        let me = rig.me;
+        for (peer, slot) in (0..8).filter(|id| *id != me).zip([1, 1, 40]) {
+            let held = Position { slot: Slot(slot), sequence: 0 };
+            rig.hear(peer, Message::Presence(Presence { held, ..Presence::default() }));
+        }
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!(status.hears_too_few_disks, has_too_few);
     }
 }

@@ -423,7 +423,10 @@ fn a_moved_gateway_needs_no_ledger_if_enough_peers_answer() {
     let ctx = &mut rig.base.ctx;
     ctx.disk = crate::context::memory::Disk::recall(&mut Some(Default::default()), true, &rig.base.chain, &[]);
     let mut rejoin = Rejoin::new(ctx, 7);
-    (0..8).filter(|peer| *peer != rig.me).for_each(|peer| rejoin.answer(peer, 7, Slot(0), Slot(0)));
+    for peer in (0..8).filter(|peer| *peer != rig.me) {
+        rejoin.answer(peer, 7, Slot(0), Slot(0));
+        rig.gateway.roster.hear(ctx, peer, Presence::default());
+    }
     assert_eq!(rejoin.poll(ctx, &rig.gateway.roster, Slot(0)), Some(Slot(0)));
 }
 
@@ -553,7 +556,7 @@ fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
         rig.gateway.standing = Standing::Rejoining { rejoin, votes: None, signed_off_below: Slot(0) };
         for (place, peer) in (0..gateways).filter(|id| *id != me).enumerate() {
             rig.hear(peer, Message::Restarted { nonce: 1 });
-            rig.hear(peer, Message::Starting { unix_ms: time_ms(place < fast_peers), has_log: false });
+            rig.hear(peer, Message::Starting(Start { unix_ms: time_ms(place < fast_peers), ..Start::default() }));
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
