@@ -7,3 +7,5 @@ The last 400 fresh seeds each of `crashes` and `liars` had none either. 600 earl
 
 The cause is still there. Gateways can seal for a slot whose leader has already opened it on a closing that is never saved, and it cannot open twice. By reading, that costs one attempt, of 0.85 s on a calm chain. The grace period that made it seconds is gone.
 No code changed for this.
+
+After [the changes to attempts](bug-new-live-leaders-stop-their-signs-of-life.md), those five seeds and 40 fresh ones each of `crashes` and `liars` had no violation.

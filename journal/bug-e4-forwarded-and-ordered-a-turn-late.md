@@ -30,3 +30,5 @@ One transaction of 128 KiB takes three quarters of a turn, and any gateway may f
 transaction on such a line. The leader would have to grant room before a gateway commits to a transaction. That needs a new message and costs a round trip, and was not tried.
 
 `cases/forwarded-transactions-wait-for-a-third-turn` is expected to fail. The runs above used its command.
+
+Run twice more, it still showed. One idea was not tried. A leader's grant is 30 ms of its line for each trip of 300 ms, so a grant that follows the distance would let a turn save about twice as much.

@@ -75,7 +75,7 @@ That was before the rule for surges. With it, only the unsteady and the shared c
 ## Steep growth
 
 With 180 ms in a second the cut stands for only 2.2 s. The rest of the 10 to 20 s was the credit, which the cut had narrowed to 4 KB, and which grew by half in each trip of 0.6 s. A real limit loosens by degrees, so a credit
-whose limit vanishes gets its earlier size back. `a_limit_that_vanishes_leaves_the_window_as_it_was` shows it. In the case, the five seconds after the first had a median of 0.8 s in place of 1.7 s, and it is right.
+whose limit vanishes gets its earlier size back. `a_limit_that_vanishes_leaves_the_window_as_it_was` shows it. Side by side in the case, 333 transactions were refused in place of 3,166, and it was right. At a load average of 176 it was wrong once, from 15 s on, which was not traced.
 The cost is that a gateway on a shared line forwards a whole window as a trial begins.
 
 Growth that comes after the lifting still fails the trial: three steps of 40 ms limit a node for 9 s (`links_that_get_longer_in_several_steps_limit_the_node_only_briefly`, expected to fail).
