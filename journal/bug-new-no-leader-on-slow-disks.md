@@ -34,8 +34,12 @@ By itself that would have let one hung disk hold a piece for good, after the thi
 With that alone the case settled after 471 of its 480 s. The leader gave up on each proposal after 5 s and made it again, so a slow commit sealed a pile of blocks, each of which takes about six syncs. It waits until the proposal or its term has ended.
 It then failed in four runs of four, so the first pass had been luck. A block's files were written one after another, and in one run an election never ended, since its syncs outlasted the longest wait.
 So the files are written side by side, and a replica holds back its candidacy for at least eight of its own syncs (`the_wait_lasts_for_an_election_on_the_replicas_own_disk`). The case settled after 251, 400, 400 and 420 s.
-None of those runs had an election, and one would probably take the case past its limit.
+A fifth took 460 s. None of those runs had an election.
 The tests are `a_piece_is_kept_however_long_the_disks_take` and `no_pile_of_blocks_is_sealed_while_a_commit_takes_long`, and the case `nothing-settles-when-every-sync-takes-20-s`.
+
+**Open: an election on such disks takes minutes.** With syncs of 10 s and one pause of the leader, a transaction settled within 240 s in one run of two, and in neither of two before these fixes, at a load of about 250.
+The wait of eight syncs was the attempt. It counts only once two writes have been slow, so the first terms still end each other. An election that comes by chance also fails the case above, as it did one run of its control.
+`cases/ledger-election-takes-minutes-on-very-slow-disks` is expected to fail.
 
 **Tests.** `a_majority_of_slow_disks_elects_a_leader`, seen to fail without the fix. `a_majority_with_one_slow_disk_elects_a_leader` passed without it in its one run, so it only guards that variant.
 `the_wait_doubles_with_each_failed_term_and_ends_with_a_second_commit` checks the waits on a made-up clock.
