@@ -11,5 +11,5 @@ We had seen the first gap, and wrongly taken it for one that could not be closed
 
 **Cost.** If most gateways are moved while another has lost its disk, they wait for `vouch`. If their operators sign off instead, they count as empty. A move of all takes up to a second longer.
 
-**Tests.** The protocol's `peers_on_empty_disks_do_not_bear_a_copy_out` and `a_copy_gives_up_its_votes_if_only_sign_offs_give_it_a_horizon`. The cases `empty-disks-bear-backups-out`, `four-backups-pass-beside-two-empty-disks` and `backups-slashed-after-a-sign-off`.
+**Tests.** The protocol's `peers_on_empty_disks_do_not_bear_a_copy_out` and `a_copy_gives_up_its_votes_if_only_sign_offs_give_it_a_horizon`, both seen to fail without the fix. The cases `empty-disks-bear-backups-out`, `four-backups-pass-beside-two-empty-disks` and `backups-slashed-after-a-sign-off`.
 In `a_moved_gateway_needs_no_ledger_if_enough_peers_answer` the peers send a presence with their answer, as real ones do.
