@@ -11,3 +11,6 @@ Asking for more than three such words does not help where those gateways are nee
 It takes more than two liars, with whom [the chain can stop](../docs/promises.md#who-counts-as-a-liar) as well. No saved promise was lost in those runs.
 
 **Test.** `sim::ten_liars_cannot_drive_the_chain_far_ahead_of_the_clock` is expected to fail.
+
+**A lesser form needs no liar.** In `crashes` 300003159 on 7ff0245, all gateways started on clocks 120 s fast, and takeovers then failed for 40 s. The chain ended one slot further ahead than the oracle allows.
+The likely cause is that slots which the leap skipped count into the head start. It was not mended, and has no test.

@@ -117,9 +117,12 @@ impl Rejoin {
 
     /// Whether its disk is [refuted](crate::context::memory), or more peers than can lie have seen a wish above `wished` from it.
     pub fn exposes(&self, ctx: &Context, wished: Slot) -> bool {
-        ctx.disk.is_stale()
-            || ctx.disk.is_doubted()
-            || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
+        ctx.disk.is_doubted() || self.refutes(ctx, wished)
+    }
+
+    /// The same, but for a copy that the log has only passed. That is how one of a move looks that was stopped before the others.
+    fn refutes(&self, ctx: &Context, wished: Slot) -> bool {
+        ctx.disk.is_stale() || self.answers.values().filter(|(_, seen)| *seen > wished).count() > MAX_LIARS
     }
 
     /// Whether a later run of a copy would have shown. It has been compared with so many logs that no quorum can have run without
@@ -148,7 +151,7 @@ impl Rejoin {
         if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, 500 * MS) {
             let said = Message::Starting(Start {
                 unix_ms: ctx.unix_ms,
-                has_votes: votes.is_some_and(|votes| !self.exposes(ctx, votes.wished)),
+                has_votes: votes.is_some_and(|votes| !self.refutes(ctx, votes.wished)),
                 has_log: self.has_log(ctx, roster, chain, votes),
                 held: chain.held.position(),
             });

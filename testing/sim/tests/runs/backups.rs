@@ -35,6 +35,14 @@ fn a_whole_set_can_be_moved_at_any_moment_and_needs_no_sign_off() {
 }
 
 #[test]
+fn a_whole_set_can_be_moved_though_one_was_stopped_some_slots_earlier() {
+    each_seed(4, |seed| {
+        let plan = Plan { heal_ms: 12_000, ..Plan::calm(seed, 8) }.with(3_000, Hosts(&[0]), Move, Some(7_000));
+        plan.with(9_000, Hosts(&[1, 2, 3, 4, 5, 6, 7]), Move, Some(1_000))
+    });
+}
+
+#[test]
 fn a_witness_that_the_chain_waits_for_can_be_moved() {
     each_seed(4, |seed| {
         let plan = short(seed, 20).with(3_000, LeaderAndWitnesses(4), PowerLoss, None);
