@@ -67,7 +67,7 @@ impl Presence {
 pub struct Start {
     /// Its wall clock.
     pub unix_ms: u64,
-    /// It has votes that nothing has refuted, perhaps on a copy of its folder.
+    /// It has votes that nothing has refuted, and the log that goes with them, perhaps on a copy of its folder.
     pub has_votes: bool,
     /// It believes those, and its log has all that it may have voted to make final.
     pub has_log: bool,

@@ -151,7 +151,9 @@ impl Rejoin {
         if ctx.since(self.started_at) >= WAIT_FOR_MORE && self.speak.due(ctx.now, 500 * MS) {
             let said = Message::Starting(Start {
                 unix_ms: ctx.unix_ms,
-                has_votes: votes.is_some_and(|votes| !self.refutes(ctx, votes.wished)),
+                has_votes: votes.is_some_and(|votes| {
+                    !self.refutes(ctx, votes.wished) && has_log(votes.covers_from, chain.held.position())
+                }),
                 has_log: self.has_log(ctx, roster, chain, votes),
                 held: chain.held.position(),
             });

@@ -109,3 +109,17 @@ fn a_sign_off_needs_the_ledger_until_the_longest_log_in_reach_has_been_fetched()
         assert_eq!(status.hears_too_few_disks, has_too_few);
     }
 }
+
+/// It has voted on an empty disk from slot 6 on, and has started again.
+#[test]
+fn a_disk_that_was_emptied_bears_no_copy_out_until_it_has_the_log() {
+    for (held, has_votes) in [(0, false), (6, true)] {
+        let mut rig = Rig::rejoining();
+        hold_up_to(&mut rig, Slot(held));
+        let Base { ctx, chain, .. } = &mut rig.base;
+        let (mut rejoin, votes) = (Rejoin::new(ctx, 7), Votes { covers_from: Slot(6), ..Votes::default() });
+        ctx.now += 1_000 * MS;
+        rejoin.speak(ctx, &rig.gateway.roster, chain, Some(&votes));
+        assert!(rig.sent().any(|sent| matches!(sent, Message::Starting(start) if start.has_votes == has_votes)));
+    }
+}
