@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A batch starts its syncs side by side. After 20 ms the next batch starts beside it, up to 64. Answers leave in order, each after all earlier syncs.
+- A batch starts its syncs side by side. Halfway through, one more batch starts beside it. [At first there were up to 64](bug-new-syncs-pile-up.md). Answers leave in order, each after all earlier syncs.
 - The gateway is not ready once, for 2 s and three syncs, its journal's syncs and its answers' waits have both been 50 ms longer than a transaction's trip. One sync on time ends that, and the journal syncs each second without users.
   It refuses nothing, keeps its duties, and its subscriptions are told that it is ready.
 - Both clients leave a node that is not ready when they ask it for the slot, which a sender does every 4 s.
@@ -22,9 +22,9 @@ A trip includes the witnesses' syncs, so slow disks everywhere leave all gateway
 | Only the journal's sync against the trip | At a high load, a checkpoint's sync is long on all that are no witnesses. |
 | Whether its checkpoint vote came after the quorum's | Those votes are spread over 300 ms. |
 
-**Cost.** One more hand-over between threads for each batch, and up to 50 batches a second on a slow disk. A gateway that has had no users yet stays ready. If the node after an unready one is silent, a sender loses a second every 4 s.
+**Cost.** One more hand-over between threads for each batch. A gateway that has had no users yet stays ready. If the node after an unready one is silent, a sender loses a second every 4 s.
 
-**What is left.** Writing a file again, after a failed write or a lost fragment, takes two syncs in a row, and answers wait behind that. A disk that serves one sync at a time still makes them queue.
+**What is left.** Writing a file again, after a failed write or a lost fragment, takes two syncs in a row, and answers wait behind that.
 
 **Tests.** `an_answer_starts_all_its_syncs_beside_a_slow_one_and_leaves_after_all_earlier_ones`, those in `slowness.rs`, `a_client_leaves_a_gateway_that_is_not_ready`, and "a send leaves a gateway that is not ready".
-In the case the median is 348 ms on a loaded machine, and `/readyz` is 503.
+In the case `/readyz` is 503.

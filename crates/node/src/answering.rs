@@ -1,7 +1,7 @@
 //! Holds each promise back until the gateway's disk has what a claim for it would need.
 //!
 //! The protocol's thread only queues. Another writes all that has come meanwhile as one batch, whose answers leave once it
-//! and all before it are synced. A slow sync is not waited for: the next batch starts its own beside it.
+//! and all before it are synced. A slow sync is not waited for: halfway through, one more batch starts beside it.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -23,9 +23,10 @@ use crate::{
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// A disk that takes longer counts as broken. Withholding the promises would protect nobody, since they hold all the same.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
-/// A batch has the disk to itself for this long.
+/// A batch has the disk to itself for at least this long.
 const OVERLAP_AFTER: Duration = Duration::from_millis(20);
-const MAX_BATCHES: usize = 64;
+/// A disk may serve one sync at a time. More would then only queue, and the journal's syncs behind them.
+const MAX_BATCHES: usize = 2;
 
 /// What the protocol has answered, on its way to the book and then to the clients.
 pub struct AnswerQueue {
@@ -60,12 +61,26 @@ struct State {
     last_taken: u64,
     batches: VecDeque<Batch>,
     last_batch: u64,
+    /// How long the last sync that ended took, from the start of its batch.
+    batch_took: Duration,
     /// Of a sync, and not reported yet.
     failure: Option<io::Error>,
     /// Answers do not wait until the disk has finished what it hangs on.
     disk_hangs: bool,
     /// The slots whose records have gone into the book meanwhile, or whose sync has failed.
     unstored: BTreeSet<Slot>,
+}
+
+impl State {
+    /// When the next batch starts, unless it has to wait for one to end.
+    fn turn(&self, now: Instant, idle_until: Instant) -> Option<Instant> {
+        let turn = match self.batches.back() {
+            _ if self.last_taken == self.last_number => idle_until,
+            Some(batch) => batch.began + OVERLAP_AFTER.max(self.batch_took.min(DISK_PATIENCE) / 2),
+            None => now,
+        };
+        (!self.disk_hangs && self.batches.len() < MAX_BATCHES).then_some(turn)
+    }
 }
 
 #[derive(Default)]
@@ -170,19 +185,12 @@ impl AnswerQueue {
         let (mut state, idle_until) = (self.state.lock(), Instant::now() + idle);
         loop {
             state.disk_hangs &= !state.batches.is_empty();
-            if state.disk_hangs || state.batches.len() >= MAX_BATCHES {
-                self.has_work.wait(&mut state);
-                continue;
+            let now = Instant::now();
+            match state.turn(now, idle_until) {
+                Some(turn) if now >= turn => return state,
+                Some(turn) => _ = self.has_work.wait_until(&mut state, turn),
+                None => self.has_work.wait(&mut state),
             }
-            let turn = match state.batches.back() {
-                Some(batch) if state.last_taken < state.last_number => batch.began + OVERLAP_AFTER,
-                None if state.last_taken < state.last_number => return state,
-                _ => idle_until,
-            };
-            if Instant::now() >= turn {
-                return state;
-            }
-            self.has_work.wait_until(&mut state, turn);
         }
     }
 
@@ -194,7 +202,10 @@ impl AnswerQueue {
             state.unstored.insert(unsynced.slot);
             state.failure = Some(error);
         }
-        state.batches.iter_mut().filter(|held| held.number == batch).for_each(|held| held.open_syncs -= 1);
+        if let Some(held) = state.batches.iter_mut().find(|held| held.number == batch) {
+            held.open_syncs -= 1;
+            state.batch_took = held.began.elapsed();
+        }
         self.release_synced(state);
     }
 
@@ -315,7 +326,7 @@ mod tests {
         let mut promises = Promises::open(Arc::new(OsDisk), dir.path());
         let (queue, mut jobs) = (AnswerQueue::new(move |answer| sent.send(answer).unwrap()), Vec::new());
         // The repeat writes nothing, since its record is on its way.
-        for slot in [6, 7, 6] {
+        for slot in [6, 6, 7] {
             promise(&queue, Slot(slot));
             queue.store(&log, &mut promises, Duration::ZERO, |job| jobs.push(job)).0.unwrap();
         }
@@ -325,6 +336,21 @@ mod tests {
             queue.sync(job);
         }
         assert_eq!(answers.try_iter().count(), 3);
+    }
+
+    #[test]
+    fn syncs_do_not_pile_up_on_a_disk_that_is_behind() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((_writer, log), mut promises) = (journal(dir.path()), Promises::open(Arc::new(OsDisk), dir.path()));
+        let (queue, mut jobs, now) = (AnswerQueue::new(drop), Vec::new(), Instant::now());
+        for slot in [6, 7] {
+            promise(&queue, Slot(slot));
+            queue.store(&log, &mut promises, Duration::ZERO, |job| jobs.push(job)).0.unwrap();
+        }
+        promise(&queue, Slot(8));
+        assert_eq!(queue.state.lock().turn(now, now), None);
+        jobs.into_iter().for_each(|job| queue.sync(job));
+        assert_eq!(queue.state.lock().turn(now, now), Some(now));
     }
 
     #[test]

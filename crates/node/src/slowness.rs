@@ -9,6 +9,8 @@ const MARGIN: Duration = Duration::from_millis(50);
 /// A disk is slow after so many late syncs, which span at least that long, with none on time in between.
 const LATE_SYNCS: u32 = 3;
 const LATE_FOR: Duration = Duration::from_secs(2);
+/// It is no longer slow once trips have been as long for this time. They also are in a takeover, or a slot that needs this disk.
+const MATCHED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Slowness {
@@ -25,6 +27,7 @@ struct Spell {
     /// A sync within this time ends it. The journal syncs each second, so that needs no users.
     on_time: Duration,
     is_proved: bool,
+    matched_since: Option<Instant>,
 }
 
 impl Slowness {
@@ -38,13 +41,15 @@ impl Slowness {
 
     /// Takes a sync of the journal.
     pub fn note_sync(&mut self, took: Duration, now: Instant) {
-        if let Some(on_time) = self.trip.take().map(|trip| trip + MARGIN)
-            && took.min(self.held) > on_time
-        {
-            let spell = self.spell.get_or_insert(Spell { began: now, late_syncs: 0, on_time, is_proved: false });
+        let on_time = self.trip.take().map(|trip| trip + MARGIN);
+        if let Some(on_time) = on_time.filter(|on_time| took.min(self.held) > *on_time) {
+            let new = Spell { began: now, late_syncs: 0, on_time, is_proved: false, matched_since: None };
+            let spell = self.spell.get_or_insert(new);
             spell.late_syncs = spell.late_syncs.saturating_add(1);
-            spell.on_time = on_time;
+            (spell.on_time, spell.matched_since) = (on_time, None);
             spell.is_proved |= spell.late_syncs >= LATE_SYNCS && now >= spell.began + LATE_FOR;
+        } else if on_time.is_some() {
+            self.spell.take_if(|spell| now >= *spell.matched_since.get_or_insert(now) + MATCHED_FOR);
         }
         self.spell.take_if(|spell| took <= spell.on_time);
     }
@@ -75,6 +80,13 @@ mod tests {
         let (slow, shunned, healed) = ((Some(10), 300, 300), (None, 300, 300), (None, 300, 2));
         let expected = [false, false, true, true, true, false, false];
         assert_eq!(verdicts(&[slow, slow, slow, shunned, shunned, healed, slow]), expected);
+    }
+
+    #[test]
+    fn a_disk_that_slowed_first_is_no_longer_slow_once_all_have_been_for_a_while() {
+        let (slow, all_slow) = ((Some(10), 300, 300), (Some(310), 320, 300));
+        let verdicts = verdicts(&[&[slow; 3][..], &[all_slow; 3], &[slow], &[all_slow; 6]].concat());
+        assert_eq!(verdicts[2..], [&[true; 10][..], &[false]].concat());
     }
 
     #[test]
