@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use tidewater_rules::{Level, Promise};
+use tidewater_rules::{Header, Level, Promise};
 
 use crate::{
     Client, Error, Rpc,
@@ -38,9 +38,28 @@ impl Client {
         {
             return Ok((winner.id == held.id).then_some(winner));
         }
-        if !checkpoint.is_checkpoint() || !outruns(&checkpoint.header.header, &held.fragment.header) {
+        if !checkpoint.is_checkpoint() || !vacates(&checkpoint.header.header, &held.fragment.header, held.index) {
             return Err(node.no_answer("its final log has not come that far"));
         }
         self.verify(&*checkpoint).await.map(|()| None)
+    }
+}
+
+/// Whether a checkpoint alone shows that a promise of `index` in `fragment` has lost. Below its end the final log has an entry,
+/// which may be the same transaction's, so the node must show that.
+fn vacates(checkpoint: &Header, fragment: &Header, index: u64) -> bool {
+    outruns(checkpoint, fragment) && index >= checkpoint.end_index()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_rules::{ChainId, Hash, Slot};
+
+    use super::*;
+
+    #[test]
+    fn a_shorter_final_log_says_nothing_of_the_indexes_that_it_has() {
+        let header = |slot, count| Header { slot: Slot(slot), count, ..Header::genesis(&ChainId::new(Hash::ZERO)) };
+        assert_eq!([0, 1].map(|index| vacates(&header(2, 1), &header(1, 2), index)), [false, true]);
     }
 }
