@@ -26,7 +26,7 @@ import { Present } from "./present.js";
 import { type AsOf, Recency } from "./recency.js";
 import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
-import { sleep, within } from "./time.js";
+import { isTimeout, sleep, within } from "./time.js";
 import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
 import { Verifier } from "./verifier.js";
 
@@ -311,8 +311,7 @@ export class Client {
         this.#nodes.demote(this.#nodes.first);
       }
     }).catch((error: unknown) => {
-      const isTimeout = error instanceof DOMException && error.name === "TimeoutError" && !signal?.aborted;
-      throw isTimeout ? new NoAnswerError(failures) : error;
+      throw isTimeout(error) && !signal?.aborted ? new NoAnswerError(failures) : error;
     });
   }
 

@@ -1,6 +1,6 @@
 import { NoAnswerError, NodeError } from "./errors.js";
 import { Peer } from "./peer.js";
-import { sleep, within } from "./time.js";
+import { isTimeout, sleep, within } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
 const RETRY_MS = { least: 50, unreachable: 250, most: 2000 };
@@ -10,7 +10,7 @@ const MAX_GRACE_MS = 120_000;
 
 export interface Patience {
   timeoutMs: number;
-  /** How long one node may be silent before the next is asked as well. */
+  /** How long one node may be silent before the next is asked as well. It is cut to half of the timeout. */
   hedgeMs: number;
   /** How much longer a node has once it has sent anything, since the request may still be leaving. */
   uploadMs?: number;
@@ -109,7 +109,9 @@ export class Nodes {
         let [left, hedge] = [waiting.length, undefined as ReturnType<typeof setTimeout> | undefined];
         const [attempts, received] = [[] as AbortController[], new Map<string, number>()];
         const [began, graceMs] = [performance.now(), Math.min(timeoutMs / 4, MAX_GRACE_MS)];
-        const alive = new Set<string>();
+        const [alive, turnMs] = [new Set<string>(), Math.min(hedgeMs, timeoutMs / 2)];
+        // Those whose turn was cut short keep their place only by answering.
+        const hurried = new Set<string>();
         const fail = () => reject(outer?.aborted ? (outer.reason as Error) : new NoAnswerError(failures));
         const startNext = () => {
           clearTimeout(hedge);
@@ -127,10 +129,13 @@ export class Nodes {
           received.set(url, 0);
           const isSending = () => (received.get(url) ?? 0) >= SENDING_BYTES && performance.now() < graceEnd;
           const isUploading = () => alive.has(url) && performance.now() < uploadEnd;
-          hedge = setTimeout(
-            () => (isSending() || isUploading() ? watch(url, graceEnd, uploadEnd) : passOver(url)),
-            hedgeMs,
-          );
+          const look = () => {
+            if (isSending() || isUploading()) return watch(url, graceEnd, uploadEnd);
+            if (turnMs === hedgeMs) return passOver(url);
+            hurried.add(url);
+            startNext();
+          };
+          hedge = setTimeout(look, isUploading() ? Math.min(turnMs, uploadEnd - performance.now()) : turnMs);
         };
         const passOver = (url: string) => {
           this.demote(url);
@@ -143,7 +148,9 @@ export class Nodes {
           const heard = (bytes: number) => (alive.add(url), received.set(url, (received.get(url) ?? 0) + bytes));
           for (let tries = 0; ; tries++) {
             try {
-              return resolve(await attempt(new Peer(url, this.verifier, own.signal, heard)));
+              const answer = await attempt(new Peer(url, this.verifier, own.signal, heard));
+              hurried.delete(url);
+              return resolve(answer);
             } catch (error) {
               if (signal.aborted) return;
               failures.set(url, explain(error));
@@ -156,6 +163,9 @@ export class Nodes {
         };
         signal.addEventListener("abort", () => {
           clearTimeout(hedge);
+          // The caller's own time limit may end the first turn.
+          const late = isTimeout(signal.reason) && attempts.length === 1 && outer?.aborted ? failures.keys() : hurried;
+          for (const url of late) this.demote(url);
           for (const own of attempts) own.abort(signal.reason);
           fail();
         });

@@ -14,6 +14,10 @@ export function sleep(ms: number, signal: AbortSignal): Promise<void> {
   });
 }
 
+export function isTimeout(reason: unknown): boolean {
+  return reason instanceof DOMException && reason.name === "TimeoutError";
+}
+
 /** Runs `work` with a signal that fires after `ms`, with `outer`, or when the work is over. It leaves no timer behind. */
 export async function within<T>(
   ms: number,

@@ -216,6 +216,61 @@ test("the steps of a call share its timeout", async (context) => {
   assert.deepEqual(seconds, [5, 5, 5, 5]);
 });
 
+test("a call with little time leaves a silent node, and keeps a slow one that answers", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  let [now, delays, asked] = [0, {} as Record<string, number>, ""];
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(globalThis, "fetch", (url: string, { body }: { body: string }) => {
+    const name = new URL(url).hostname.charAt(0);
+    const delay = body.includes("tw_status") || body.includes("tw_lengths") ? delays[name] : undefined;
+    asked += name;
+    return new Promise<Response>((resolve) => {
+      if (delay !== undefined) setTimeout(() => resolve(Response.json({ result: statusAt(1) })), delay);
+    });
+  });
+  const run = async (call: Promise<unknown>) => {
+    const state = { end: "" };
+    void call.then(
+      () => (state.end = "ok"),
+      () => (state.end = "failed"),
+    );
+    for (await setImmediate(); !state.end; await setImmediate()) {
+      now += 50;
+      context.mock.timers.tick(50);
+    }
+    return state.end;
+  };
+  /** How a call ends when nodes answer small calls after these delays, and which node the next call starts with. */
+  const endOf = async (answering: typeof delays, call: (client: Client) => Promise<unknown>) => {
+    delays = answering;
+    const client = new Client(genesis, ["http://a.invalid", "http://b.invalid"]);
+    const end = await run(call(client));
+    asked = "";
+    await run(client.status());
+    return `${end}, then ${asked.charAt(0)}`;
+  };
+  const { verifier } = new Client(genesis);
+  context.mock.method(Date, "now", () => verifier.genesis.time_ms);
+  const held = preconfirmation(verifier, new Branch("a").promise(0, "saved") ?? assert.fail(), transaction("a"));
+  const large = transaction("x".repeat(128 << 10)).bytes;
+  const ends = {
+    sign: await endOf({ b: 50 }, (client) => client.sign(user, "x", { timeoutMs: 2000 })),
+    status: await endOf({ b: 50 }, (client) => client.status({ timeoutMs: 800 })),
+    slow: await endOf({ a: 800 }, (client) => client.sign(user, "x", { timeoutMs: 2000 })),
+    wait: await endOf({ b: 50 }, (client) => client.wait(held, "final", { timeoutMs: 4000 })),
+    claim: await endOf({ b: 50 }, (client) => client.claim(held, { timeoutMs: 800 })),
+    upload: await endOf({ a: 50 }, (client) => client.submit(large, { timeoutMs: 2000 })),
+  };
+  assert.deepEqual(ends, {
+    sign: "ok, then b",
+    status: "ok, then b",
+    slow: "ok, then a",
+    wait: "failed, then b",
+    claim: "failed, then b",
+    upload: "failed, then b",
+  });
+});
+
 test("a submission that is saved and gets no further gives its promise", async (context) => {
   const branch = new Branch("a");
   const tw_promise = () => refuse("ledger_unavailable", null);
