@@ -259,42 +259,63 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 
 ### Found later, some of them in the fixes
 
-- [A third gateway can change a connection's order (open)](bug-a-third-gateway-changes-a-connections-order.md)
+- [A third gateway can change a connection's order (open for those on duty)](bug-a-third-gateway-changes-a-connections-order.md)
 - [An absent gateway never rejoined a healthy chain](bug-absent-gateway-never-rejoins-a-healthy-chain.md)
+- [A TypeScript client with a fast clock got no balance from a follower](bug-balance-from-one-follower.md)
+- [Calls of both clients outlasted their timeouts](bug-calls-outlast-their-timeouts.md)
 - [`cluster run` stopped a whole host when one node died](bug-cluster-run-stops-a-whole-host-when-one-node-dies.md)
 - [A proof that missed a node for 10 s never reached it without the ledger](bug-convicted-leader-leads-on-after-a-cut-in-a-ledger-outage.md)
+- [Thousands of addresses used up the room for submissions that wait to settle](bug-crowd-leaves-no-room-to-wait.md)
+- [Two ways in which a client misjudged its nodes](bug-failed-fetch-rests-a-fast-rival.md)
+- [A final promise can be too long to claim](bug-final-promise-too-long-to-claim.md)
 - [A gateway outside the set was ready for a moment, and then blamed the network](bug-gateway-outside-the-set-is-ready-for-a-moment.md)
 - [Moving gateways in turn stopped the chain](bug-gateways-that-move-in-turn.md)
 - [`init` refused a new key that had taken an old one's place](bug-init-refuses-a-new-key-beside-an-old-note.md)
 - [Key files open to their group, and limits of zero](bug-key-files-and-zero-limits.md)
 - [A liar went free if the holder of its other fragment restarted](bug-liar-never-slashed-if-the-holder-of-its-rival-restarts.md)
+- [With many nodes listed, a subscription on a slow line took minutes to start](bug-many-nodes-on-a-slow-line.md)
 - [The 66th copy of a waiting transaction got no answer](bug-new-66th-copy-unanswered.md)
+- [An absent gateway rejoins while its disk takes nothing](bug-new-absent-gateway-rejoins-on-a-stalled-disk.md)
 - [One address had 12 MB/s saved, where its share is 3 to 5](bug-new-address-over-its-share.md)
 - [Submissions that were admitted and ordered got no answer](bug-new-admitted-submissions-cut-off.md)
 - [TypeScript's `balance` always threw with a fast clock and one node](bug-new-balance-with-a-fast-clock.md)
 - [A node that was behind on a slow line never caught up](bug-new-behind-on-a-slow-line.md)
 - [`tidewater claim` gave up if its only node restarted](bug-new-claim-ends-at-a-restart.md)
+- [A promise is called claimable after its evidence has expired](bug-new-claimable-after-the-evidence-has-expired.md)
 - [Cold backups go unnoticed until the next block](bug-new-cold-backups-between-blocks.md)
 - [A node whose final log is contradicted does not stop](bug-new-contradicted-final-log.md)
+- [A backup that skips ahead is taken for the gateway's own disk](bug-new-copy-believed-after-a-skip.md)
+- [The count of runs costs sound folders their votes](bug-new-count-of-runs-costs-sound-folders-their-votes.md)
+- [A damaged `ledger.state` reads as "nobody is slashed"](bug-new-damaged-file-forgets-slashings.md)
 - [A gateway that heard nobody asked to rejoin](bug-new-deaf-gateway-rejoins.md)
 - [A defragmented folder is taken for a copy](bug-new-defragmented-folders.md)
 - [Disks that are lost before the genesis time stop saving until a minute after it](bug-new-disks-lost-before-the-start-time.md)
 - [A distant gateway without users declines every turn](bug-new-distant-gateway-declines.md)
 - [Distant users wait for seconds after two attempts at a takeover](bug-new-distant-users-wait-after-two-attempts.md)
 - [Five places where the documents on the API contradicted each other](bug-new-documents-contradict-the-api.md)
+- [Empty disks and sign-offs bear backups out](bug-new-empty-disks-bear-backups-out.md)
+- [An empty gateway with a fast clock names a slot that the others refuse](bug-new-fast-clock-names-a-slot-that-others-refuse.md)
+- [Final entries are lost with the disks of all who hold them (open)](bug-new-final-entries-go-with-all-disks.md)
+- [A gateway whose disk slowed first stayed unready after all were as slow](bug-new-first-slow-disk-stays-unready.md)
 - [The folder that a move leaves behind is never noticed](bug-new-folders-left-behind.md)
 - [`log --follow` exited on one node's bad signature](bug-new-follow-exits-on-a-bad-signature.md)
+- [Followers stay on a branch that has lost](bug-new-followers-stay-on-a-lost-branch.md)
 - [A replica forwarded along a way that lost the answers](bug-new-forwarded-answers-lost.md)
+- [Four backups of eight pass for moves](bug-new-four-backups-pass-for-moves.md)
 - [A gateway did not get through its claims in the first window](bug-new-gateway-claims-too-slowly.md)
 - [On a hung disk, reads of old entries blocked the reads that memory could serve](bug-new-hung-disk-blocks-memory.md)
 - [`cluster run --init` marks half a host](bug-new-init-marks-half-a-host.md)
 - [While gateways join, the quorum alert is silent](bug-new-joiners-hide-a-bare-quorum.md)
+- [Large transactions deposed sound leaders on slow lines](bug-new-large-transactions-depose-leaders.md)
 - [A victim's own claim did not convict the leader that had lied to it](bug-new-late-claim-convicts-nobody.md)
+- [Live leaders stopped their own signs of life, and distant successors were not waited for](bug-new-live-leaders-stop-their-signs-of-life.md)
 - [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
 - [Links that got longer were taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
 - [`lookup` gave the lost promise of a node that was cut off](bug-new-lookup-gives-a-lost-promise.md)
+- [A move of all gateways stops the chain if one was stopped earlier](bug-new-move-of-all-in-turn.md)
 - [A gateway that is moved off a full disk loses its votes](bug-new-moved-from-a-full-disk.md)
-- [Gateways that are moved while the chain goes on give up their votes (open)](bug-new-moved-gateways-go-blank.md)
+- [Gateways that are moved while the chain goes on give up their votes](bug-new-moved-gateways-go-blank.md)
+- [Moved replicas were ready on files that were never synced](bug-new-moved-replicas-never-sync.md)
 - [A sign-off loses what moved witnesses in reach hold](bug-new-moved-witnesses-wait-for-the-ledger.md)
 - [A newcomer's seal makes takeovers fail while some gateways lack the ledger](bug-new-newcomers-seal-spoils-takeovers.md)
 - [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
@@ -302,36 +323,53 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [The TypeScript client signed by a reading of the slot that was up to 30 s old](bug-new-old-reading-of-the-slot.md)
 - [On a slow line TypeScript's `outcome` never ended](bug-new-outcome-on-a-slow-line.md)
 - [The live page never offered to claim a loss that nobody had reported](bug-new-page-never-offers-a-claim.md)
+- [A passing read error in every Raft journal stopped the ledger for good](bug-new-passing-read-error-stops-the-ledger.md)
 - [After a long wait, nobody answered for a lost promise](bug-new-proofs-after-a-long-wait.md)
 - [Proofs left `tw_offences` and the status while the node ran](bug-new-proofs-vanish-from-the-list.md)
 - [Readers that caught up were cut off, with their payments](bug-new-readers-cut-off.md)
 - [An order that was refused for want of an account could run later](bug-new-refused-order-runs-later.md)
 - [The retry of a registration was called refused, though the stake was taken](bug-new-registration-refused-by-its-retry.md)
 - [A transaction whose promise answered a repeat was not ordered again when its fragment lost](bug-new-repeat-not-ordered-again.md)
+- [A leader on a narrow line repeats its fragment ever more seldom](bug-new-resends-grow-without-limit.md)
 - [A restarted gateway did not have its lost transactions ordered again](bug-new-restart-forgets-lost-transactions.md)
+- [Restarted gateways with sound disks are listed as missing](bug-new-restarted-gateways-listed-as-missing.md)
 - [`send` said "cannot reach" for a payment that was saved](bug-new-saved-payment-called-unreachable.md)
 - [In a ledger outage `send` waited behind balance calls](bug-new-send-waits-behind-balance-calls.md)
 - [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
 - [Settlement fell behind under 20% loss](bug-new-settlement-under-heavy-loss.md)
+- [A sign-off counts a log that nobody can fetch](bug-new-sign-off-counts-a-log-out-of-reach.md)
+- [A sign-off counts gateways on empty disks as disks](bug-new-sign-off-counts-empty-voters-as-disks.md)
+- [A sign-off on backups goes on from below the settled log](bug-new-sign-off-on-backups-skips-the-ledger.md)
 - [A sign-off of lost disks refuses the slot that the statuses name](bug-new-sign-off-refuses-the-named-slot.md)
+- [A sign-off took an old block for a new one](bug-new-sign-off-takes-an-old-block-for-a-new-one.md)
 - [A sign-off of lost disks is refused when only the ledger's clock is off](bug-new-sign-off-waits-for-the-ledgers-clock.md)
 - [A disk that is slower than the log freezes the API](bug-new-slow-disk-freezes-the-api.md)
 - [Sound leaders are deposed in a row after two attempts at a takeover](bug-new-sound-leaders-deposed-after-two-attempts.md)
 - [After the upgrade from 0.2.0, a stale replica hides a slashing](bug-new-stale-replica-hides-a-slashing.md)
 - [A subscription stayed with two slow nodes, though it knew six fast ones](bug-new-subscription-stays-with-two-slow-nodes.md)
+- [Syncs piled up on a disk that serves one at a time, and promises left without a record](bug-new-syncs-pile-up.md)
+- [Ten liars drive the chain far ahead of the clock (open)](bug-new-ten-liars-drive-the-chain-ahead.md)
 - [A gateway on a thin line leads, since its transport never gets sure of the line](bug-new-thin-gateway-leads-after-one-cut.md)
 - [One trickling node held a TypeScript subscription for minutes](bug-new-trickling-node-holds-a-subscription.md)
 - [TypeScript took a block from before the genesis time for overdue](bug-new-typescript-takes-an-early-block-for-overdue.md)
 - [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)
 - [A user deposes sound leaders with repeats](bug-new-user-deposes-leaders-with-repeats.md)
 - [`verify` took a forged sender from a leader's promise](bug-new-verify-takes-a-forged-sender.md)
-- [`vouch` fails after a second move (open)](bug-new-vouch-after-a-second-move.md)
+- [`vouch` fails after a second move](bug-new-vouch-after-a-second-move.md)
 - [`vouch` run as root leaves a gateway unable to vote](bug-new-vouch-as-root.md)
 - [A wait never noticed a promise that lost on a quiet chain](bug-new-wait-misses-a-vacant-index.md)
+- [A node that withheld a final entry could have a kept promise called lost](bug-new-withheld-entry-makes-a-promise-lost.md)
+- [A lying witness gets a sound leader taken for a censor](bug-new-witness-gets-a-leader-taken-for-a-censor.md)
+- [Both clients took their own upload for a gateway's silence](bug-own-upload-taken-for-silence.md)
+- [With 64 nodes listed, a reader on a slow line never caught up](bug-races-fill-a-slow-line.md)
 - [`TidewaterDiskStalled` could not fire for a replica](bug-replica-has-no-disk-stalled-metric.md)
 - [A replica never started with one unreadable sector in its Raft journal](bug-replica-never-starts-with-an-unreadable-raft-journal.md)
 - [Three faults in claiming](bug-review-claims.md)
+- [The Rust client gave up on `expiry_too_far`](bug-rust-ignores-a-retry-time.md)
+- [The Rust subscription threw every second page away on a slow line](bug-second-opinion-throws-a-page-away.md)
+- [A TypeScript call with a short timeout never left a silent node](bug-short-timeout-never-leaves-a-silent-node.md)
 - [A gateway that was slashed under 0.2.0 led after the upgrade](bug-slashed-gateway-leads-after-an-upgrade-while-the-replicas-wait.md)
+- [A gateway with a slow disk delayed every promise, and stayed ready](bug-slow-disk-delays-a-ready-gateway.md)
 - [W13: tests of the transport that were loosened](bug-w13-loosened-transport-tests.md)
 - [W6: a connection's order is promised only through an honest gateway](bug-w6-order-through-a-lying-gateway.md)
 - [W8: simulated nodes never read the settled log from the ledger](bug-w8-simulated-nodes-never-read-the-ledger.md)
