@@ -46,12 +46,8 @@ pub(super) fn is_leap_to_dead_end(ctx: &Context, roster: &Roster, running: Slot,
         .ok()
         .and_then(|epoch| roster.ranked(ctx, epoch, |said| said.wish).get(MAX_LIARS).copied());
     let borne_out = (running + age.ms() / SLOT_MS).max(wished.unwrap_or(running));
-    due.since(borne_out) > MAX_EARLY_SLOTS && is_near_end(ctx, due)
-}
-
-pub(super) fn is_near_end(ctx: &Context, slot: Slot) -> bool {
     let spare_slots = SPARE_SLOTS.min(ctx.schedule.genesis().lookahead_slots / 4);
-    slot.saturating_add(spare_slots) >= ctx.schedule.end_slot()
+    due.since(borne_out) > MAX_EARLY_SLOTS && due + spare_slots >= ctx.schedule.end_slot()
 }
 
 /// Whether to end the running slot, which has lasted `age`, so that gateways which have restarted in it can vote again.

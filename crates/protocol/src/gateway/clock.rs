@@ -4,20 +4,21 @@
 //! as when they share a time server, and slots that were skipped cannot be had back. So when the median jumps, the chain
 //! runs on by its monotonic clocks, and follows only a jump that lasts or that brings it nearer to the running slot.
 //!
-//! The ledger publishes the schedule by its own time. Clocks that are so far ahead of that as to near the schedule's end would
+//! The ledger publishes the schedule by its own time. Clocks that are minutes ahead of that could
 //! stop the chain, whichever side is wrong. So the ledger's time stands in for them.
 
 use crate::{Moment, Span};
 
 use tidewater_rules::{MAX_LIARS, SLOT_MS, Slot};
 
-use super::ahead;
 use crate::context::Context;
 
 /// A smaller change of the median is followed at once. It costs one slot at most.
 const JUMP_MS: u64 = SLOT_MS;
 /// How long a larger one must last.
 const LASTING: Span = Span::from_ms(30_000);
+/// So many slots are left for takeovers when the ledger's time stands in.
+const LAST_SLOTS: u64 = 4;
 
 /// A peer's two clocks, each as its lead over this node's monotonic clock in milliseconds.
 #[derive(Clone, Copy)]
@@ -70,18 +71,20 @@ impl Clock {
         let has_jumped = wall.abs_diff(chain) > JUMP_MS && is_nearer(chain, wall);
         self.jumped_at = has_jumped.then(|| self.jumped_at.unwrap_or(ctx.now));
         let holds = self.jumped_at.is_some_and(|at| ctx.since(at) < LASTING);
-        let ledger = self.stand_in(ctx, wall);
+        let ledger = self.stand_in(ctx, wall, by_the_log);
         self.overruled_lead_ms = ledger.and(Some(wall));
         self.lead_ms = Some(if holds { chain } else { ledger.unwrap_or(wall) });
     }
 
-    /// The ledger's lead, from when the wall clocks near the schedule's end until they are back within half a lookahead of it.
-    fn stand_in(&self, ctx: &Context, wall: i64) -> Option<i64> {
+    /// The ledger's lead, while the wall clocks are over half a lookahead ahead of it. A log that has followed them already would
+    /// get one very long slot, so it keeps to them until the schedule runs out.
+    fn stand_in(&self, ctx: &Context, wall: i64, by_the_log: i64) -> Option<i64> {
         let ((word, heard_at), genesis) = (ctx.ledger, ctx.schedule.genesis());
         let ledger = Reading::lead(ctx, word.unix_ms?.saturating_add(ctx.since(heard_at).ms()));
         let is_far = wall.saturating_sub(ledger) > (genesis.lookahead_slots / 2 * SLOT_MS) as i64;
-        let is_near_end = ahead::is_near_end(ctx, genesis.slot_at(Clock::at(ctx, wall)));
-        (is_far && (is_near_end || self.overruled_lead_ms.is_some())).then_some(ledger)
+        let has_followed = wall.abs_diff(by_the_log) < ledger.abs_diff(by_the_log);
+        let runs_out = genesis.slot_at(Clock::at(ctx, wall)).saturating_add(LAST_SLOTS) >= ctx.schedule.end_slot();
+        (is_far && (!has_followed || runs_out || self.overruled_lead_ms.is_some())).then_some(ledger)
     }
 
     fn at(ctx: &Context, lead_ms: i64) -> u64 {

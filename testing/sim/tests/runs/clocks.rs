@@ -100,6 +100,17 @@ fn saving_goes_on_while_all_clocks_are_at_or_beyond_the_schedules_end() {
     }
 }
 
+/// They are near the schedule's end in one part of each epoch only.
+#[test]
+fn leaders_keep_taking_turns_while_all_clocks_are_four_minutes_ahead() {
+    let plan = |seed| Plan { heal_ms: 106_000, bursts_per_s: 1, ..Plan::calm(seed, 9) };
+    let outcomes = each_seed(2, |seed| plan(seed).with(5_000, All, ClockJump(250), Some(100_000)));
+    let calm = each_seed(2, plan);
+    for (ahead, calm) in outcomes.iter().zip(&calm) {
+        assert!(ahead.most_fragments < 3 * calm.most_fragments, "{ahead:?}");
+    }
+}
+
 #[test]
 fn leaders_that_are_deposed_one_after_another_do_not_run_away_from_the_clock() {
     let plan = |seed| Plan { bursts_per_s: 100, heal_ms: 16_000, ..Plan::calm(seed, 8) };
