@@ -160,3 +160,10 @@ fn restarts_before_the_genesis_time_do_not_stop_saving() {
 fn a_clock_that_was_wrong_for_a_moment_does_not_raise_the_slot_to_sign_off() {
     each_seed(2, |run| Plan::of([700_388, 700_560][run as usize], Mix::Losses));
 }
+
+/// Expected to fail. All start on clocks that are 120 s fast, and then no takeover succeeds for 40 s.
+#[test]
+#[should_panic = "ahead of the clock"]
+fn a_chain_that_started_on_fast_clocks_stays_within_its_head_start() {
+    each_seed(1, |_| Plan::of(300_003_159, Mix::Crashes));
+}
