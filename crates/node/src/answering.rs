@@ -238,10 +238,11 @@ impl AnswerQueue {
         state.records.dropped += dropped;
     }
 
-    /// Gives all answers out if the oldest has waited too long.
+    /// Gives all answers out if the oldest has waited too long for one batch. The wait for its turn says nothing of a hang.
     pub fn release_overdue(&self, now: Instant) {
         let mut state = self.state.lock();
-        if state.answers.front().is_some_and(|(_, came_at, _)| now > *came_at + DISK_PATIENCE) {
+        let since = |came_at: Instant| state.batches.front().map_or(came_at, |batch| batch.began.max(came_at));
+        if state.answers.front().is_some_and(|(_, came_at, _)| now > since(*came_at) + DISK_PATIENCE) {
             state.disk_hangs = true;
             drop(state);
             self.release(u64::MAX);
@@ -351,6 +352,20 @@ mod tests {
         assert_eq!(queue.state.lock().turn(now, now), None);
         jobs.into_iter().for_each(|job| queue.sync(job));
         assert_eq!(queue.state.lock().turn(now, now), Some(now));
+    }
+
+    #[test]
+    fn the_wait_for_its_turn_does_not_count_against_a_sync() {
+        let dir = tempfile::tempdir().unwrap();
+        let ((_writer, log), mut promises) = (journal(dir.path()), Promises::open(Arc::new(OsDisk), dir.path()));
+        let queue = AnswerQueue::new(drop);
+        promise(&queue, Slot(7));
+        queue.store(&log, &mut promises, Duration::ZERO, drop).0.unwrap();
+        let began = queue.state.lock().batches[0].began;
+        queue.release_overdue(began + DISK_PATIENCE);
+        assert!(!queue.is_empty());
+        queue.release_overdue(began + 2 * DISK_PATIENCE);
+        assert!(queue.is_empty());
     }
 
     #[test]
