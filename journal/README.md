@@ -293,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [A distant gateway without users declines every turn](bug-new-distant-gateway-declines.md)
 - [Distant users wait for seconds after two attempts at a takeover](bug-new-distant-users-wait-after-two-attempts.md)
 - [Five places where the documents on the API contradicted each other](bug-new-documents-contradict-the-api.md)
+- [Emptied disks that have run once bear backups out](bug-new-emptied-disks-that-ran-once.md)
 - [Empty disks and sign-offs bear backups out](bug-new-empty-disks-bear-backups-out.md)
 - [An empty gateway with a fast clock names a slot that the others refuse](bug-new-fast-clock-names-a-slot-that-others-refuse.md)
 - [Final entries are lost with the disks of all who hold them (open)](bug-new-final-entries-go-with-all-disks.md)
@@ -308,6 +309,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [While gateways join, the quorum alert is silent](bug-new-joiners-hide-a-bare-quorum.md)
 - [Large transactions deposed sound leaders on slow lines](bug-new-large-transactions-depose-leaders.md)
 - [A victim's own claim did not convict the leader that had lied to it](bug-new-late-claim-convicts-nobody.md)
+- [The ledger stays without a leader after slow disks have recovered (open)](bug-new-leaderless-after-slow-disks.md)
 - [Live leaders stopped their own signs of life, and distant successors were not waited for](bug-new-live-leaders-stop-their-signs-of-life.md)
 - [One stale node made `log --level saved` print a lost branch, or fail](bug-new-log-prints-a-lost-branch.md)
 - [Links that got longer were taken for a full line](bug-new-longer-links-taken-for-a-full-line.md)
@@ -321,6 +323,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [Replicas with slow disks never elected a leader](bug-new-no-leader-on-slow-disks.md)
 - [In a ledger outage, a client could not verify entries that the node still held](bug-new-old-entries-unverifiable-in-an-outage.md)
 - [The TypeScript client signed by a reading of the slot that was up to 30 s old](bug-new-old-reading-of-the-slot.md)
+- [Older backups bear newer ones out (open)](bug-new-older-backups-bear-newer-ones-out.md)
 - [On a slow line TypeScript's `outcome` never ended](bug-new-outcome-on-a-slow-line.md)
 - [The live page never offered to claim a loss that nobody had reported](bug-new-page-never-offers-a-claim.md)
 - [A passing read error in every Raft journal stopped the ledger for good](bug-new-passing-read-error-stops-the-ledger.md)
@@ -334,6 +337,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [A restarted gateway did not have its lost transactions ordered again](bug-new-restart-forgets-lost-transactions.md)
 - [Restarted gateways with sound disks are listed as missing](bug-new-restarted-gateways-listed-as-missing.md)
 - [`send` said "cannot reach" for a payment that was saved](bug-new-saved-payment-called-unreachable.md)
+- [A second step of the clocks makes one slot last minutes (open)](bug-new-second-clock-step.md)
 - [In a ledger outage `send` waited behind balance calls](bug-new-send-waits-behind-balance-calls.md)
 - [One leaver could make a waiting chain unrecoverable](bug-new-set-changes-while-the-chain-waits.md)
 - [Settlement fell behind under 20% loss](bug-new-settlement-under-heavy-loss.md)
@@ -354,6 +358,7 @@ Each file says who found the bug, how it showed, its cause, the fix, what the fi
 - [TypeScript took a block from before the genesis time for overdue](bug-new-typescript-takes-an-early-block-for-overdue.md)
 - [`gateway update` said "A block has it." too early if only the API changed](bug-new-update-announces-its-block-early.md)
 - [A user deposes sound leaders with repeats](bug-new-user-deposes-leaders-with-repeats.md)
+- [Users of a gateway on a shared line wait too long (open)](bug-new-users-wait-on-a-shared-line.md)
 - [`verify` took a forged sender from a leader's promise](bug-new-verify-takes-a-forged-sender.md)
 - [`vouch` fails after a second move](bug-new-vouch-after-a-second-move.md)
 - [`vouch` run as root leaves a gateway unable to vote](bug-new-vouch-as-root.md)
