@@ -9,5 +9,6 @@
 **Fix.** The verdict ends once trips have matched the disk for 5 s. The report suggested that one such trip should do. But a takeover gives one, and readiness would come and go.
 
 **What is left.** A gateway that has lost all its users sees no trip. It stays unready until its disk heals or a user comes. Its disk is slow, so that is no wrong answer, and the others stay ready.
+A further test saw that in one run of four of `cases/sound-gateway-stays-unready-when-all-disks-are-slow`, which is expected to fail.
 
 **Test.** `a_disk_that_slowed_first_is_no_longer_slow_once_all_have_been_for_a_while`.

@@ -6,6 +6,7 @@
 They bore the other four out, were then given up themselves, and another entry settled at the final index.
 
 **Cause.** A copy that the log has passed counts as a peer with votes. It was made to, since otherwise [a move of all gateways in turn](bug-new-move-of-all-in-turn.md) stopped the chain.
+The build between those two changes waited here.
 
 **Why it stays.** No fix was tried. The peers hear the same as in that move, so a fix probably has to make one of the two wait for `vouch`. It takes backups of a whole quorum.
 
