@@ -25,4 +25,4 @@ The count in slots was not put back to see it fail.
 ## Calls to silent witnesses held claims up
 
 A later reading, which a model did, found that the claiming thread waited up to 5 s for the witnesses of each hidden slot, and sent them long claims on the path that is too small for those.
-The calls run beside that thread, one round for each slot at most, and go as the client's do. `a_silent_witness_holds_up_no_other_slot_and_is_not_asked_twice_at_once` tests `Errands` alone. It fails without the limit of one round for each slot, but still passes if `pass_on` waits for the calls again.
+The calls run beside that thread, one round for each slot at most, and go as the client's do. `a_silent_witness_holds_up_no_other_slot_and_is_not_asked_twice_at_once` passes claims on to sockets that never answer. It fails if `pass_on` waits for the calls, and without the limit of one round for each slot.

@@ -136,9 +136,19 @@ struct Errands {
 }
 
 impl Errands {
-    fn begin(&mut self, slot: Slot, calls: impl Future<Output = ()> + Send + 'static) {
+    fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
+        let asked = ClaimFor { promise: claim.promise.clone(), transaction: Hex(claim.transaction.clone().into()) };
+        let (asked, slot) = (Arc::new(asked), claim.promise.fragment.slot);
+        let round = async move {
+            let calls = apis.iter().filter_map(|api| Rpc::new(api).ok()).map(|witness| {
+                let asked = asked.clone();
+                async move { hand_in(witness, &asked).await }
+            });
+            let answers = JoinSet::from_iter(calls).join_all().await;
+            tracing::debug!(slot = slot.0, ?answers, "passed a claim on to its witnesses");
+        };
         self.running.retain(|_, task| !task.is_finished());
-        self.running.entry(slot).or_insert_with(|| self.runtime.spawn(calls));
+        self.running.entry(slot).or_insert_with(|| self.runtime.spawn(round));
     }
 }
 
@@ -205,16 +215,7 @@ impl Ledger for Remote {
     }
 
     fn pass_on(&mut self, claim: &Claim, apis: Vec<String>) {
-        let asked = ClaimFor { promise: claim.promise.clone(), transaction: Hex(claim.transaction.clone().into()) };
-        let (asked, slot) = (Arc::new(asked), claim.promise.fragment.slot);
-        self.errands.begin(slot, async move {
-            let calls = apis.iter().filter_map(|api| Rpc::new(api).ok()).map(|witness| {
-                let asked = asked.clone();
-                async move { hand_in(witness, &asked).await }
-            });
-            let answers = JoinSet::from_iter(calls).join_all().await;
-            tracing::debug!(slot = slot.0, ?answers, "passed a claim on to its witnesses");
-        });
+        self.errands.pass_on(claim, apis);
     }
 
     fn submit(&mut self, request: Request) -> Result<Result<Outcome, Rejection>, Unavailable> {
@@ -240,18 +241,25 @@ mod tests {
 
     use super::*;
 
+    /// The runtime has one thread, so a call that has been made when `pass_on` returns was waited for.
     #[tokio::test]
     async fn a_silent_witness_holds_up_no_other_slot_and_is_not_asked_twice_at_once() {
+        let (chain, key) = (ChainId::new(Hash::ZERO), SecretKey::from_seed([1; 32]));
         let mut errands = Errands { runtime: Handle::current(), running: BTreeMap::new() };
-        let (tell, mut begun) = tokio::sync::mpsc::unbounded_channel();
-        for slot in [1, 1, 2] {
-            let tell = tell.clone();
-            errands.begin(Slot(slot), async move {
-                tell.send(slot).unwrap();
-                std::future::pending().await
-            });
-        }
-        assert_eq!([begun.recv().await, begun.recv().await], [Some(1), Some(2)]);
+        let [first, again, other] = [1, 1, 2].map(|slot| {
+            let parent = Header { slot: Slot(slot), closing: false, ..Header::genesis(&chain) };
+            let fragment = *Fragment::sign(&chain, &key, &parent, None, Entries::default(), false).header();
+            let promise = Promise { id: Hash::ZERO, index: 0, fragment, path: Vec::new(), backing: Backing::None };
+            let witness = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            witness.set_nonblocking(true).unwrap();
+            let api = format!("http://{}", witness.local_addr().unwrap());
+            errands.pass_on(&Claim { promise, transaction: Vec::new(), winner: None }, vec![api]);
+            assert!(witness.accept().is_err(), "it has waited for the witness of slot {slot}");
+            witness
+        });
+        let called = async |witness| tokio::net::TcpListener::from_std(witness).unwrap().accept().await.unwrap();
+        let _unanswered = (called(first).await, called(other).await);
+        assert!(again.accept().is_err(), "slot 1 has two rounds at once");
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
-use tidewater_rules::{Epoch, Genesis, Schedule, SignedEpoch, Slot, Verify, encode};
+use tidewater_rules::{Epoch, Genesis, Schedule, SignedEpoch, Slot, VALIDITY_SLOTS, Verify, encode};
 use tidewater_store::Disk;
 
 const VERSION: u8 = 1;
@@ -22,6 +22,11 @@ pub struct Epochs {
 
 pub fn path(dir: &Path) -> PathBuf {
     dir.join("epochs")
+}
+
+/// For how many slots past epochs stay in the schedule. A proof has to be checkable for as long as its offender can still be scheduled.
+pub fn kept_slots(genesis: &Genesis) -> u64 {
+    genesis.lookahead_slots + 2 * genesis.epoch_slots + VALIDITY_SLOTS
 }
 
 /// Whether one ledger can have published both.
@@ -81,16 +86,21 @@ impl Epochs {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_rules::{Member, Replica, SecretKey};
+    use tidewater_rules::{LedgerStatement, Member, Replica, SecretKey};
+    use tidewater_store::OsDisk;
 
     use super::*;
 
-    #[test]
-    fn epochs_that_have_left_the_schedule_are_still_served_up_to_a_bound() {
+    fn genesis() -> Genesis {
         let (key, text) = (|n: u32| SecretKey::from_seed([n as u8; 32]).public(), String::new);
         let member = |id| Member { id, name: text(), key: key(id), zone: text(), address: text(), api: text() };
         let ledger = vec![Replica { name: text(), key: key(99), address: text() }];
-        let genesis = Genesis::new("test", 0, ledger, (0..8).map(member).collect());
+        Genesis::new("test", 0, ledger, (0..8).map(member).collect())
+    }
+
+    #[test]
+    fn epochs_that_have_left_the_schedule_are_still_served_up_to_a_bound() {
+        let genesis = genesis();
         let (first, mut epochs) =
             (genesis.first_epoch(), Epochs { schedule: Schedule::new(genesis), signed: BTreeMap::new() });
         let start = |number: u64| first.end_slot + 10 * (number - 1);
@@ -101,5 +111,43 @@ mod tests {
         }
         assert_eq!([5, 6, 1_030].map(|number| epochs.signed(start(number)).is_some()), [false, true, true]);
         assert_eq!(epochs.encode().len(), 1 + encode(&epochs.signed(start(1_030)).unwrap()).len());
+    }
+
+    /// Whether a node that has run for a day, and then perhaps restarted, has the epoch of so many minutes ago for its peers.
+    fn serves(minutes_ago: u64, restarts: bool) -> bool {
+        let (genesis, dir) = (genesis(), tempfile::tempdir().unwrap());
+        let (mut epochs, mut last) = (Epochs::load(&genesis, &OsDisk, dir.path()), genesis.first_epoch());
+        let (now, replica) = (genesis.slot_at(86_400_000), SecretKey::from_seed([99; 32]));
+        while last.end_slot <= now {
+            let (number, first_slot) = (last.number + 1, last.end_slot);
+            last = Epoch { number, first_slot, end_slot: first_slot + genesis.epoch_slots, ..last };
+            let signatures = vec![(0, last.sign(&genesis.chain(), &replica))];
+            epochs.insert(Arc::new(SignedEpoch { value: last.clone(), signatures })).unwrap();
+            epochs.forget_before(first_slot.saturating_sub(kept_slots(&genesis)));
+        }
+        if restarts {
+            std::fs::write(path(dir.path()), epochs.encode()).unwrap();
+            epochs = Epochs::load(&genesis, &OsDisk, dir.path());
+        }
+        epochs.signed(genesis.slot_at(86_400_000 - 60_000 * minutes_ago)).is_some()
+    }
+
+    #[test]
+    fn peers_get_the_last_18_hours_of_the_schedule_and_8_minutes_across_a_restart() {
+        assert!(serves(18 * 60, false) && serves(8, true));
+    }
+
+    /// Expected to fail. That peer needs the ledger to catch up.
+    #[test]
+    #[should_panic = "it is not kept"]
+    fn a_peer_whose_schedule_ended_19_hours_ago_gets_the_next_epoch() {
+        assert!(serves(19 * 60, false), "it is not kept");
+    }
+
+    /// Expected to fail, likewise.
+    #[test]
+    #[should_panic = "it is not kept"]
+    fn a_peer_whose_schedule_ended_10_minutes_before_a_restart_gets_the_next_epoch() {
+        assert!(serves(10, true), "it is not kept");
     }
 }

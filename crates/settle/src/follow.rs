@@ -7,7 +7,7 @@ use tidewater_ledger_client::{Cursor, Error, Head};
 use tidewater_rules::{Block, Certificate, GatewayId, Position, Slot, VALIDITY_SLOTS};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{Tasks, Update, scatter};
+use crate::{Tasks, Update, epochs::kept_slots, scatter};
 
 /// A node that skips ahead starts at least this far below the settled tip.
 const START_SLOTS: u64 = VALIDITY_SLOTS + 2;
@@ -156,15 +156,9 @@ impl Tasks<'_> {
         Ok(found.map(|(_, checkpoint)| checkpoint).filter(|checkpoint| checkpoint.position().slot + START_SLOTS > far))
     }
 
-    /// For how many slots past epochs are kept. A proof has to be checkable for as long as its offender can still be scheduled.
-    pub fn kept_slots(&self) -> u64 {
-        let genesis = self.shared.client.genesis();
-        genesis.lookahead_slots + 2 * genesis.epoch_slots + VALIDITY_SLOTS
-    }
-
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
     async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
-        let (shared, kept) = (self.shared, self.kept_slots());
+        let (shared, kept) = (self.shared, kept_slots(self.shared.client.genesis()));
         let own = self.log.settled_position().slot;
         let (mut slot, mut fetched) = (start.unwrap_or(own).saturating_sub(kept), Vec::new());
         loop {

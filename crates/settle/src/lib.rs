@@ -182,7 +182,8 @@ impl Tasks<'_> {
             self.shared.epochs_offered.notified().await;
             // Without the ledger it hears of nothing settled, so it would keep every epoch. The ledger gives back what it needs later.
             if !self.shared.status.lock().connected {
-                let oldest = self.log.checkpoint().position().slot.saturating_sub(2 * self.kept_slots());
+                let kept = epochs::kept_slots(self.shared.client.genesis());
+                let oldest = self.log.checkpoint().position().slot.saturating_sub(2 * kept);
                 self.shared.epochs.lock().forget_before(oldest);
             }
             self.send_schedule().await;

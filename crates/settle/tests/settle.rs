@@ -266,6 +266,18 @@ async fn replicas_that_start_a_day_ahead_do_not_publish_a_day_of_schedule() {
     assert_eq!(head.epoch, 0);
 }
 
+/// Expected to fail. Without the gateways' clocks, they cannot tell that from a stop of a day.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the set is frozen"]
+async fn replicas_that_start_a_day_ahead_with_no_gateway_in_reach_do_not_publish_a_day_of_schedule() {
+    let cluster = Cluster::plan(3, 1, |_| {});
+    cluster.nodes.iter().for_each(|replica| replica.skew_ms.store(86_400_000, Relaxed));
+    let cluster = cluster.started().await;
+    let needed = cluster.chain.now() + cluster.genesis.lookahead_slots + 2 * cluster.genesis.epoch_slots;
+    let end_slot = cluster.epoch(1).await.value.end_slot;
+    assert!(end_slot <= needed, "the set is frozen until slot {end_slot}");
+}
+
 /// Its final log ends in slot 3 on a fragment that the settled log does not have.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_whose_final_log_the_ledger_contradicts_is_stopped_and_does_not_skip_ahead() {
