@@ -122,6 +122,9 @@ impl Audience for ApiAndLedger {
         match event {
             Event::LostTurn { slot, declined: true, .. } => self.settler.leave_posting(*slot),
             Event::Stage { stage: "trip", took } => self.answered.slowness.lock().note_trip(duration(took)),
+            Event::Stage { stage: "witness", took } => {
+                self.answered.slowness.lock().note_witnessed(duration(took), Instant::now())
+            }
             Event::Stage { stage: "sync", took } => {
                 self.answered.slowness.lock().note_sync(duration(took), Instant::now())
             }

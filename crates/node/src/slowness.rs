@@ -1,6 +1,7 @@
 //! Tells whether a gateway's users wait for its own disk, and would be served sooner elsewhere.
 //!
 //! A transaction's trip includes the witnesses' syncs, so it is the measure: disks that are all alike are never slow by it.
+//! A gateway that is not ready loses its users, and then has only the fragments that it witnesses to tell that the others have slowed too.
 
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,8 @@ struct Spell {
     on_time: Duration,
     is_proved: bool,
     matched_since: Option<Instant>,
+    /// The least time in which a fragment that it witnessed was saved, and since when.
+    quickest: Option<(Duration, Instant)>,
 }
 
 impl Slowness {
@@ -39,11 +42,23 @@ impl Slowness {
         self.held = held;
     }
 
+    /// Takes the time in which a fragment that it witnessed was saved. That can only end a spell.
+    pub fn note_witnessed(&mut self, took: Duration, now: Instant) {
+        let Some(spell) = &mut self.spell else { return };
+        let (least, since) = spell.quickest.take().map_or((took, now), |(least, since)| (least.min(took), since));
+        if now >= since + MATCHED_FOR {
+            spell.on_time = spell.on_time.max(least + MARGIN);
+        } else {
+            spell.quickest = Some((least, since));
+        }
+    }
+
     /// Takes a sync of the journal.
     pub fn note_sync(&mut self, took: Duration, now: Instant) {
         let on_time = self.trip.take().map(|trip| trip + MARGIN);
         if let Some(on_time) = on_time.filter(|on_time| took.min(self.held) > *on_time) {
-            let new = Spell { began: now, late_syncs: 0, on_time, is_proved: false, matched_since: None };
+            let new =
+                Spell { began: now, late_syncs: 0, on_time, is_proved: false, matched_since: None, quickest: None };
             let spell = self.spell.get_or_insert(new);
             spell.late_syncs = spell.late_syncs.saturating_add(1);
             (spell.on_time, spell.matched_since) = (on_time, None);
@@ -87,6 +102,23 @@ mod tests {
         let (slow, all_slow) = ((Some(10), 300, 300), (Some(310), 320, 300));
         let verdicts = verdicts(&[&[slow; 3][..], &[all_slow; 3], &[slow], &[all_slow; 6]].concat());
         assert_eq!(verdicts[2..], [&[true; 10][..], &[false]].concat());
+    }
+
+    /// A takeover, or a slot that needs its own disk, makes only some fragments slow.
+    #[test]
+    fn a_gateway_without_users_is_no_longer_slow_once_all_that_it_witnesses_is_saved_as_slowly() {
+        let (mut slowness, began, ms) = (Slowness::default(), Instant::now(), Duration::from_millis);
+        slowness.note_answer(ms(300));
+        for second in 0..=33 {
+            let now = began + Duration::from_secs(second);
+            match second {
+                ..3 => slowness.note_trip(ms(10)),
+                3..27 => slowness.note_witnessed(ms(if second % 5 == 0 { 10 } else { 310 }), now),
+                _ => slowness.note_witnessed(ms(310), now),
+            }
+            slowness.note_sync(ms(300), now);
+            assert_eq!(slowness.is_slow(), (2..32).contains(&second), "{second}");
+        }
     }
 
     #[test]

@@ -331,6 +331,7 @@ impl Gateway {
 
     pub fn poll(&mut self, base: &mut Base) {
         self.follow_chain(base);
+        self.witness.time_saving(base);
         self.pacemaker.detector.observe(&base.ctx, &base.chain);
         self.release_held(base);
         let ticked = base.ctx.now >= self.next_tick(base);

@@ -138,6 +138,25 @@ fn a_repeat_of_a_saved_transaction_is_answered_at_once_however_far_the_gateway_l
 }
 
 #[test]
+fn a_witness_reports_how_long_a_fragment_took_to_be_saved() {
+    let mut rig = Rig::voting();
+    let (first, receipts) = rig.saved(&rig.base.chain.held.header, &[]);
+    let (second, later_receipts) = rig.saved(first.header(), &[]);
+    rig.base.chain.insert(&mut rig.base.ctx, first, false);
+    rig.base.chain.certify(&mut rig.base.ctx, receipts);
+    rig.hear(rig.leader, Message::Propose { fragment: second, origins: Vec::new() });
+    rig.gateway.poll(&mut rig.base);
+    rig.base.ctx.now += 30 * MS;
+    rig.base.chain.certify(&mut rig.base.ctx, later_receipts);
+    rig.gateway.poll(&mut rig.base);
+    let took = |output: &Output| match output {
+        Output::Event(Event::Stage { stage: "witness", took }) => Some(*took),
+        _ => None,
+    };
+    assert_eq!(Vec::from_iter(rig.base.ctx.outputs.iter().filter_map(took)), [30 * MS]);
+}
+
+#[test]
 fn a_leader_that_keeps_naming_gaps_gets_a_bounded_amount_for_each_probe() {
     let mut rig = Rig::voting();
     for transaction in rig.transactions(10, 100_000) {

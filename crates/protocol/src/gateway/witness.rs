@@ -17,7 +17,7 @@ use super::{
     voter::Voter,
 };
 use crate::{
-    Delivery, Event, Message, Origin,
+    Delivery, Event, Message, Moment, Origin,
     chain::Chain,
     context::{Context, Deferred},
     node::Base,
@@ -51,6 +51,8 @@ pub(super) struct Witness {
     pub receipts: BTreeMap<Slot, FragmentId>,
     /// Slots in which its receipts were for a branch that lost, so that any further one would conflict with them.
     lost: BTreeSet<Slot>,
+    /// A fragment whose saving it times, and when it signed the receipt.
+    timed: Option<(Position, Moment)>,
 }
 
 impl Witness {
@@ -69,6 +71,16 @@ impl Witness {
         }
         self.receipts = self.receipts.split_off(&root.slot);
         self.lost = self.lost.split_off(&root.slot);
+    }
+
+    /// Reports how long the witnesses take to save a fragment, which shows the others' disks to a gateway without users.
+    pub fn time_saving(&mut self, Base { ctx, chain, .. }: &mut Base) {
+        let saved = chain.held.position();
+        if let Some((position, signed_at)) = self.timed.take_if(|(position, _)| *position <= saved)
+            && position.slot == saved.slot
+        {
+            ctx.stage("witness", signed_at);
+        }
     }
 
     /// Gives a receipt for each of the proposals of `slot` that has become valid.
@@ -159,6 +171,7 @@ impl Witness {
             chain.store(ctx, &id.hash);
             ctx.store(Record::Witnessed(id));
             self.receipts.insert(slot, id);
+            self.timed = self.timed.or((id.position > chain.held.position()).then_some((id.position, ctx.now)));
         }
         to.push(duty.leader);
         let ends_traffic = |header: &Header| {
