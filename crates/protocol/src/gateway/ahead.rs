@@ -20,6 +20,8 @@ const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
 #[derive(Default)]
 pub(super) struct HeadStart {
     pub slots: u64,
+    /// The slot that was due at the last update.
+    due: Slot,
 }
 
 impl HeadStart {
@@ -31,7 +33,11 @@ impl HeadStart {
         let has_leapt = ahead > self.slots + MAX_EARLY_SLOTS + 1;
         // No slot comes due before the genesis time, so the slots that failures use up until then must not count.
         let is_before_genesis = roster.clock_ms(ctx) < ctx.schedule.genesis().time_ms;
-        self.slots = if has_leapt || is_before_genesis { ahead } else { self.slots.min(ahead) };
+        // If it has seen the clocks go back, it knows which part of the lead is theirs and which is the takeovers'.
+        let by_the_clocks = self.slots + std::mem::replace(&mut self.due, due).since(due);
+        let most = if has_leapt { by_the_clocks } else { self.slots };
+        let is_unexplained = ahead > most + MAX_EARLY_SLOTS + 1;
+        self.slots = if is_unexplained || is_before_genesis { ahead } else { most.min(ahead) };
     }
 }
 

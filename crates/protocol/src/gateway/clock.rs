@@ -9,7 +9,7 @@
 
 use crate::{Moment, Span};
 
-use tidewater_rules::{MAX_LIARS, SLOT_MS, Slot};
+use tidewater_rules::{MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
 
 use crate::context::Context;
 
@@ -19,6 +19,8 @@ const JUMP_MS: u64 = SLOT_MS;
 const LASTING: Span = Span::from_ms(30_000);
 /// So many slots are left for takeovers when the ledger's time stands in.
 const LAST_SLOTS: u64 = 4;
+/// Failed leaders alone put the log no further ahead of the time.
+const MOST_EARLY_MS: i64 = ((MAX_EARLY_SLOTS + 1) * SLOT_MS) as i64;
 
 /// A peer's two clocks, each as its lead over this node's monotonic clock in milliseconds.
 #[derive(Clone, Copy)]
@@ -76,15 +78,18 @@ impl Clock {
         self.lead_ms = Some(if holds { chain } else { ledger.unwrap_or(wall) });
     }
 
-    /// The ledger's lead, while the wall clocks are over half a lookahead ahead of it. A log that has followed them already would
-    /// get one very long slot, so it keeps to them until the schedule runs out.
+    /// The lead to go by, while the wall clocks are over half a lookahead ahead of the ledger's time.
+    ///
+    /// A time behind the log makes one slot last until it has caught up. So a log that is ahead of the ledger goes by the limit
+    /// itself, which is the same for all gateways, and one that has followed the clocks beyond it keeps to them until the schedule runs out.
     fn stand_in(&self, ctx: &Context, wall: i64, by_the_log: i64) -> Option<i64> {
         let ((word, heard_at), genesis) = (ctx.ledger, ctx.schedule.genesis());
         let ledger = Reading::lead(ctx, word.unix_ms?.saturating_add(ctx.since(heard_at).ms()));
-        let is_far = wall.saturating_sub(ledger) > (genesis.lookahead_slots / 2 * SLOT_MS) as i64;
-        let has_followed = wall.abs_diff(by_the_log) < ledger.abs_diff(by_the_log);
+        let limit = ledger.saturating_add((genesis.lookahead_slots / 2 * SLOT_MS) as i64);
+        let stand_in = if by_the_log.saturating_sub(ledger) > MOST_EARLY_MS { limit } else { ledger };
+        let has_followed = wall.abs_diff(by_the_log) < stand_in.abs_diff(by_the_log);
         let runs_out = genesis.slot_at(Clock::at(ctx, wall)).saturating_add(LAST_SLOTS) >= ctx.schedule.end_slot();
-        (is_far && (!has_followed || runs_out || self.overruled_lead_ms.is_some())).then_some(ledger)
+        (wall > limit && (!has_followed || runs_out || self.overruled_lead_ms.is_some())).then_some(stand_in)
     }
 
     fn at(ctx: &Context, lead_ms: i64) -> u64 {

@@ -111,6 +111,15 @@ fn leaders_keep_taking_turns_while_all_clocks_are_four_minutes_ahead() {
     }
 }
 
+/// The chain has followed the first step when the second comes.
+#[test]
+fn leaders_keep_taking_turns_after_a_second_step_of_all_clocks() {
+    let plan = |seed| Plan { heal_ms: 112_000, bursts_per_s: 1, ..Plan::calm(seed, 9) };
+    let first_step = |seed| plan(seed).with(3_000, All, ClockJump(100), Some(107_000));
+    let outcomes = each_seed(1, |seed| first_step(seed).with(38_000, All, ClockJump(110), Some(72_000)));
+    assert!(count(&outcomes, "slots opened") > 50, "{outcomes:?}");
+}
+
 #[test]
 fn leaders_that_are_deposed_one_after_another_do_not_run_away_from_the_clock() {
     let plan = |seed| Plan { bursts_per_s: 100, heal_ms: 16_000, ..Plan::calm(seed, 8) };
@@ -161,9 +170,19 @@ fn a_clock_that_was_wrong_for_a_moment_does_not_raise_the_slot_to_sign_off() {
     each_seed(2, |run| Plan::of([700_388, 700_560][run as usize], Mix::Losses));
 }
 
-/// Expected to fail. All start on clocks that are 120 s fast, and then no takeover succeeds for 40 s.
+/// All start on clocks that are 120 s fast, and then no takeover succeeds for 40 s.
 #[test]
-#[should_panic = "ahead of the clock"]
 fn a_chain_that_started_on_fast_clocks_stays_within_its_head_start() {
     each_seed(1, |_| Plan::of(300_003_159, Mix::Crashes));
+}
+
+/// Expected to fail. Deposed leaders take the chain to its limit, and then all restart and take that lead for the clocks' doing.
+#[test]
+#[should_panic = "ahead of the clock"]
+fn a_restart_of_all_adds_nothing_to_the_head_start_of_a_chain_that_started_on_fast_clocks() {
+    each_seed(1, |seed| {
+        let plan = Plan { bursts_per_s: 100, heal_ms: 56_000, ..start_ahead(seed, 8, 60, 2_000) };
+        let censor = |plan: Plan, at_ms| plan.with(at_ms, All, Lie(tidewater_sim::Lie::Censor), Some(7_000));
+        censor(censor(plan, 38_000).with(45_500, All, PowerLoss, Some(500)), 48_000)
+    });
 }

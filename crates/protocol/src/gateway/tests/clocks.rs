@@ -28,6 +28,56 @@ fn the_chain_follows_a_majority_of_clocks_only_through_a_small_or_lasting_change
     }
 }
 
+/// The chain's lead over the ledger's time after each second, in which all wall clocks are that many seconds ahead of it.
+fn leads_beside_the_ledger(errors_s: impl Iterator<Item = u64>) -> Vec<u64> {
+    let (mut rig, mut clock, mut running) = (Rig::voting(), Clock::default(), Slot(0));
+    let ctx = &mut rig.base.ctx;
+    let second = |error_s: u64| {
+        let true_ms = ctx.now.ms() + 1_000;
+        ctx.set_time(Now { at: Moment::from_ms(true_ms), unix_ms: true_ms + 1_000 * error_s });
+        ctx.ledger = (crate::LedgerWord { unix_ms: Some(true_ms), ..Default::default() }, ctx.now);
+        let (genesis, last) = (ctx.schedule.genesis().clone(), ctx.schedule.epochs().last().unwrap().clone());
+        if last.end_slot < genesis.slot_at(true_ms) + genesis.lookahead_slots {
+            let (number, first_slot, end_slot) = (last.number + 1, last.end_slot, last.end_slot + 32);
+            ctx.schedule.insert(tidewater_rules::Epoch { number, first_slot, end_slot, ..last });
+        }
+        clock.set(ctx, &[Reading::new(ctx, ctx.unix_ms, clock.unix_ms(ctx)); 5], running);
+        running = running.max(genesis.slot_at(clock.unix_ms(ctx)));
+        (clock.unix_ms(ctx) - true_ms) / 1_000
+    };
+    errors_s.map(second).collect()
+}
+
+/// A time that fell back would make the running slot last until it had caught up.
+#[test]
+fn the_chains_time_never_falls_back_while_the_clocks_get_ahead_of_the_ledgers_by_steps_or_drift() {
+    let steps = |errors_s: &[u64]| Vec::from_iter(errors_s.iter().flat_map(|error_s| [*error_s; 40]));
+    for (errors_s, last_lead_s) in [
+        (steps(&[0, 250, 86_400]), 0),
+        (steps(&[0, 100, 210]), 150),
+        (steps(&[0, 40, 290, 86_400]), 150),
+        (steps(&[0, 140, 200, 260, 320, 380]), 150),
+        (Vec::from_iter(0..400), 150),
+    ] {
+        let leads = leads_beside_the_ledger(errors_s.into_iter());
+        assert!(leads.is_sorted() && leads.last() == Some(&last_lead_s), "{leads:?}");
+    }
+}
+
+/// Slot 63 is due by fast clocks, which then go back by 60 slots.
+#[test]
+fn a_head_start_leaves_out_the_slots_that_takeovers_had_gained_on_the_fast_clocks() {
+    let rig = Rig::voting();
+    let (ctx, roster) = (&rig.base.ctx, &rig.gateway.roster);
+    for (running, dues, expected) in
+        [(63, [63, 3], 60), (79, [63, 3], 60), (50, [63, 3], 47), (66, [3, 3], 63), (70, [64, 63], 0)]
+    {
+        let (mut head_start, epoch) = (ahead::HeadStart::default(), ctx.schedule.epoch(Slot(0)).unwrap());
+        dues.into_iter().for_each(|due| head_start.update(ctx, roster, epoch, Slot(running), Slot(due)));
+        assert_eq!(head_start.slots, expected, "in slot {running}");
+    }
+}
+
 #[test]
 fn a_gateway_that_starts_while_most_clocks_are_wrong_takes_the_chains_time() {
     let (mut rig, mut clocks) = (Rig::voting(), <[Clock; 10]>::default());
