@@ -187,7 +187,13 @@ export type LedgerAnswer = Value<typeof LedgerAnswer>;
 
 /** The evidence in an answer to `tw_fate`. The node's own verdict is left out. */
 export const Judgement = struct(
-  { block: SignedBlock, winner: option(Evidence), slashings: StateAnswer, claim: StateAnswer },
+  {
+    block: SignedBlock,
+    winner: option(Evidence),
+    slashings: StateAnswer,
+    claim: StateAnswer,
+    horizon: option(SignedBlock),
+  },
   "ignore",
 );
 export type Judgement = Value<typeof Judgement>;

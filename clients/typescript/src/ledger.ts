@@ -14,12 +14,14 @@ import {
 } from "./formats.js";
 import { certificateOf } from "./fragment.js";
 import { rootOfRun } from "./merkle.js";
+import { SLOT_MS } from "./schedule.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_ITEMS = 4096;
 const State = struct({ count: u64, root: bytes32 });
 const PENALTIES: Query = { first: { slashing: 0 }, last: { charge: Number.MAX_SAFE_INTEGER } };
 const DAY_MS = 86_400_000;
+const HOUR_SLOTS = 1800;
 
 export type Fate =
   | { fate: "pending" | "settled" | "lost" }
@@ -93,6 +95,20 @@ function openPayer(penalties: Item[], gateway: number, slot: number, blockMs: nu
   };
 }
 
+/** Whether the ledger refuses claims about `slot` as of the judgement's block, which has been verified. */
+function isTooOld(verifier: Verifier, slot: number, { block: { value: block }, horizon }: Judgement): boolean {
+  const { version, block_ms: blockMs, claim_blocks: claimBlocks } = verifier.genesis;
+  const keptSlots = HOUR_SLOTS + Math.ceil((10 * claimBlocks * blockMs) / SLOT_MS);
+  const day = Math.ceil(DAY_MS / blockMs);
+  const [height, margin] =
+    version >= 3
+      ? [(Math.floor(block.height / day) - 1) * day, HOUR_SLOTS]
+      : [block.height - Math.min(Math.ceil(4_200_000 / blockMs), 3600), 0];
+  if (height <= 0 || verifier.epoch(slot).end_slot > block.tip.position.slot - keptSlots) return false;
+  check(horizon?.value.height === height, "nothing shows whether the promise is too old to claim");
+  return slot < verifier.block(horizon).tip.position.slot - margin;
+}
+
 export function deriveFate(verifier: Verifier, promise: Evidence, judgement: Judgement): Fate {
   const [block, { winner }, { slot }] = [verifier.block(judgement.block), judgement, promise.fragment.header];
   const key: ItemKey = { claim: [promise.id, slot] };
@@ -108,9 +124,10 @@ export function deriveFate(verifier: Verifier, promise: Evidence, judgement: Jud
   if (winner?.id === promise.id) return { fate: "settled" };
   if (!winner && block.tip.position.slot <= slot) return { fate: "pending" };
   const signers = certificateOf(promise.backing)?.signatures.map(([signer]) => signer) ?? [];
-  const [open] = [verifier.duty(slot).leader.id, ...signers]
+  const [first] = [verifier.duty(slot).leader.id, ...signers]
     .flatMap((liable) => payer(liable) ?? [])
     .sort((a, b) => a.order - b.order);
+  const open = first && !isTooOld(verifier, slot, judgement) ? first : undefined;
   // Anyone may have claimed for a saved promise as merely signed, and a stake that is open still owes the rest.
   if (record && "claim" in record && (record.claim.saved || promise.backing === "none" || !open)) {
     const { gateway, paid } = record.claim;

@@ -190,6 +190,18 @@ test("fates under a charge, in both windows", () => {
   checkFates(new Verifier(JSON.stringify(vectors("charges", { genesis: json }).genesis)), "charges");
 });
 
+test("fates as a promise becomes too old to claim", () => {
+  for (const name of ["expiry", "short-expiry"]) {
+    const verifier = new Verifier(JSON.stringify(vectors(name, { genesis: json }).genesis));
+    checkFates(verifier, name);
+    const { promise, result } = cases(name, "fates", { promise: Evidence, result: Judgement }).at(-1) ?? assert.fail();
+    const unsigned = result.horizon && { ...result.horizon, signatures: [] };
+    for (const horizon of [null, result.block, unsigned]) {
+      assert.throws(() => deriveFate(verifier, promise, { ...result, horizon }), InvalidError);
+    }
+  }
+});
+
 function checkFates(verifier: Verifier, name: string): void {
   for (const { promise, result } of cases(name, "fates", { promise: Evidence, result: json })) {
     assert(isObject(result));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_client::wire::{At, Cause, ClaimFor, Conviction, Evidence, Judgement, RpcError};
-use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request};
+use tidewater_inbox::{Claim, Fate, Outcome, Query, Rejection, Request, horizon_height};
 use tidewater_rules::{
     ArmVote, GatewayId, Invalid, Level, MAX_PROOF_EPOCHS, Offence, Position, Promise, Scene, Schedule, SignedBlock,
     SignedHeader, Verify,
@@ -120,7 +120,16 @@ impl Peer {
         }
         let winner = self.winner(promise.index, claim.block.value.settled).await?;
         let (block, slashings, claim) = (claim.block, slashings.answer, claim.answer);
-        let evidence = Judgement { fate: Fate::Pending, block, winner, slashings, claim };
+        let (slot, latest) = (promise.fragment.slot, block.value);
+        let is_kept = winner.as_ref().is_some_and(|winner| winner.id == promise.id);
+        let horizon = match self.checked(move |schedule| horizon_height(schedule, slot, &latest)).await? {
+            Some(height) if !is_kept => {
+                let missing = || RpcError::new(Cause::LedgerUnavailable, "an earlier block is not at hand");
+                Some(ledger.block(Some(height)).await?.ok_or_else(missing)?)
+            }
+            _ => None,
+        };
+        let evidence = Judgement { fate: Fate::Pending, block, winner, slashings, claim, horizon };
         self.checked(move |schedule| Ok(Judgement { fate: evidence.derive(&promise, schedule)?, ..evidence.clone() }))
             .await
     }

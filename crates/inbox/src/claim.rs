@@ -8,6 +8,7 @@ use tidewater_rules::{Batch, Block, GatewayId, Hash, Invalid, Level, Promise, Pu
 
 use crate::{
     ClaimRecord, Page, Payer, Rejection,
+    horizon::is_too_old,
     payer::liable,
     rejection::{ensure, valid},
 };
@@ -103,7 +104,8 @@ pub enum Fate {
     Pending,
     /// It was kept.
     Settled,
-    /// It lost, and no stake is open to a claim: no signer is slashed or charged, or the last window has closed.
+    /// It lost, and no stake is open to a claim: no signer is slashed or charged, the last window has closed, or the
+    /// promise is too old.
     Lost,
     /// It lost, and can be claimed until the block at `closes_height`, which is unknown until the window starts to run.
     Claimable {
@@ -123,7 +125,8 @@ pub enum Fate {
 
 impl Fate {
     /// Judges a verified promise as of `block`, from the id of the settled entry at its index (`None` if there is none),
-    /// the answer to [`crate::Query::PENALTIES`], and its record under [`crate::Query::claim`].
+    /// the answer to [`crate::Query::PENALTIES`], its record under [`crate::Query::claim`], and the block at
+    /// [`crate::horizon_height`].
     pub fn of(
         schedule: &Schedule,
         promise: &Promise,
@@ -131,6 +134,7 @@ impl Fate {
         settled_id: Option<Hash>,
         penalties: &Page,
         record: Option<&ClaimRecord>,
+        horizon: Option<&Block>,
     ) -> Result<Fate, Invalid> {
         let slot = promise.fragment.slot;
         match settled_id {
@@ -138,7 +142,10 @@ impl Fate {
             None if !block.leaves_vacant(slot, promise.index) => return Ok(Fate::Pending),
             _ => {}
         }
-        let (genesis, open) = (schedule.genesis(), penalties.payer_for(schedule, slot, &promise.backing)?);
+        let (genesis, mut open) = (schedule.genesis(), penalties.payer_for(schedule, slot, &promise.backing)?);
+        if open.is_some() && is_too_old(schedule, slot, block, horizon)? {
+            open = None;
+        }
         // Anyone may have claimed for it as merely signed, and a stake that is open still owes the rest.
         let owes_more = |record: &ClaimRecord| promise.level() >= Level::Saved && !record.saved && open.is_some();
         if let Some(&ClaimRecord { gateway, paid, .. }) = record.filter(|record| !owes_more(record)) {

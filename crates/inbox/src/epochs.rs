@@ -148,9 +148,8 @@ fn best_seed(schedule: &Schedule, registry: &Registry, epoch: &Epoch) -> Hash {
     best.1
 }
 
-/// Forgets the epochs that no batch, proof or claim may refer to any more.
-pub(crate) fn forget_old(schedule: &mut Schedule, settled: Slot) {
-    let genesis = schedule.genesis();
+/// The state keeps the epochs that end after this slot.
+pub(crate) fn kept_after(genesis: &Genesis, settled: Slot) -> Slot {
     let locked_slots = (Registry::locked_blocks(genesis) * genesis.block_ms).div_ceil(SLOT_MS);
-    schedule.forget_before(settled.saturating_sub(EVIDENCE_SLOTS + locked_slots));
+    settled.saturating_sub(EVIDENCE_SLOTS + locked_slots)
 }

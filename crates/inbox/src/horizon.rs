@@ -1,9 +1,10 @@
 //! How far back the ledger takes evidence.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_rules::{Genesis, Slot};
+use tidewater_rules::{Block, Genesis, Invalid, Schedule, Slot};
 
 use crate::{
+    epochs::kept_after,
     payment::late_blocks,
     penalties::{KEPT_BLOCKS, Sealing},
 };
@@ -17,6 +18,30 @@ const SHORT_EVIDENCE_MS: u64 = 70 * 60 * 1_000;
 /// record that keeps a promise from being paid twice outlasts them.
 pub fn short_evidence_blocks(genesis: &Genesis) -> Option<u64> {
     late_blocks(genesis).is_none().then(|| SHORT_EVIDENCE_MS.div_ceil(genesis.block_ms).min(KEPT_BLOCKS / 2))
+}
+
+/// The height of the earlier block that shows whether, as of `block`, the ledger takes evidence about `slot`. `None` if it
+/// plainly does.
+pub fn horizon_height(schedule: &Schedule, slot: Slot, block: &Block) -> Result<Option<u64>, Invalid> {
+    let genesis = schedule.genesis();
+    let is_kept = schedule.epoch(slot)?.end_slot > kept_after(genesis, block.tip.position.slot);
+    let yesterday = late_blocks(genesis).and_then(|day| Some((block.height / day).checked_sub(1)? * day));
+    let height = short_evidence_blocks(genesis).map_or(yesterday, |blocks| block.height.checked_sub(blocks));
+    Ok(height.filter(|height| *height > 0 && !is_kept))
+}
+
+/// Whether the ledger refuses evidence about `slot` as of `block`. `horizon` is the block at [`horizon_height`].
+pub(crate) fn is_too_old(
+    schedule: &Schedule,
+    slot: Slot,
+    block: &Block,
+    horizon: Option<&Block>,
+) -> Result<bool, Invalid> {
+    let Some(height) = horizon_height(schedule, slot, block)? else { return Ok(false) };
+    let then = horizon.filter(|then| then.height == height);
+    let then = then.ok_or(Invalid::Malformed("nothing shows whether the promise is too old to claim"))?;
+    let margin = late_blocks(schedule.genesis()).map_or(0, |_| MARGIN_SLOTS);
+    Ok(slot < then.tip.position.slot.saturating_sub(margin))
 }
 
 /// Where the settled log ended at the start of each of the last two days.

@@ -31,7 +31,7 @@ pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, Posting, check_ba
 pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};
 pub use command::{Command, Outcome, Sealed};
-pub use horizon::short_evidence_blocks;
+pub use horizon::{horizon_height, short_evidence_blocks};
 pub use orders::{MAX_VERDICTS, NamedOrder, OrderId};
 pub use payer::Payer;
 pub use payment::{DAY_MS, Window};

@@ -252,7 +252,7 @@ impl State {
     }
 
     fn forget_old(&mut self, height: u64) {
-        epochs::forget_old(&mut self.schedule, self.inbox.tip.slot);
+        self.schedule.forget_before(epochs::kept_after(self.genesis(), self.inbox.tip.slot));
         let oldest_evidence = self.oldest_evidence_slot();
         let sealing = Sealing { genesis: self.schedule.genesis(), height, settled: self.inbox.tip.slot };
         self.penalties.forget_old(sealing, &mut self.registry, oldest_evidence);

@@ -5,6 +5,7 @@ mod chains;
 mod charges;
 mod crowding;
 mod damage;
+mod expiry;
 mod failover;
 mod hearsay;
 mod hoarding;

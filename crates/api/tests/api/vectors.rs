@@ -283,7 +283,7 @@ async fn ledger() {
         let claim = world.query(Query::claim(promise.id, promise.fragment.slot)).await.unwrap().answer;
         let (block, slashings, winner) =
             (slashings.block, slashings.answer, world.promise(promise.index).await.unwrap());
-        let mut result = Judgement { fate: Fate::Pending, block, winner, slashings, claim };
+        let mut result = Judgement { fate: Fate::Pending, block, winner, slashings, claim, horizon: None };
         result.fate = result.derive(promise, &world.schedule()).unwrap();
         assert_eq!(json!(result)["fate"], expected);
         fates.push(json!({ "promise": promise, "result": result }));

@@ -50,6 +50,9 @@ pub struct Judgement {
     pub slashings: Answer,
     /// Answers [`Query::claim`].
     pub claim: Answer,
+    /// For an old promise that has lost, the block at [`tidewater_inbox::horizon_height`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub horizon: Option<Arc<SignedBlock>>,
 }
 
 impl Judgement {
@@ -65,7 +68,9 @@ impl Judgement {
         }
         let penalties = self.slashings.clone().verify(&Query::PENALTIES, block)?;
         let claims = self.claim.clone().verify(&Query::claim(promise.id, promise.fragment.slot), block)?.claims;
-        Fate::of(schedule, promise, block, self.winner.as_ref().map(|winner| winner.id), &penalties, claims.first())
+        let horizon = self.horizon.as_ref().map(|then| then.verify(schedule).map(|()| &then.value)).transpose()?;
+        let settled_id = self.winner.as_ref().map(|winner| winner.id);
+        Fate::of(schedule, promise, block, settled_id, &penalties, claims.first(), horizon)
     }
 }
 

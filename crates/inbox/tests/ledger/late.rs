@@ -105,9 +105,7 @@ fn a_saved_promise_is_paid_in_full_and_no_more_though_it_was_paid_as_a_signed_on
     assert_eq!((lie.paid_to(0), lie.slashing().paid), (STAKE / 100, STAKE / 100));
 }
 
-/// Expected to fail: no block shows how far back the ledger takes evidence.
 #[test]
-#[should_panic(expected = "it is called claimable")]
 fn a_promise_is_not_called_claimable_once_its_evidence_is_too_old() {
     let mut lie = Lie::new(1, 1);
     lie.world.run(16);
@@ -117,12 +115,17 @@ fn a_promise_is_not_called_claimable_once_its_evidence_is_too_old() {
     let report = Request::Report { offence: lie.proof.clone().into(), reporter: crate::world::public(1) };
     lie.world.idle_until(DAY_BLOCKS - 10);
     lie.world.run(2);
-    lie.world.idle_until(2 * DAY_BLOCKS - 1);
+    lie.world.idle_until(DAY_BLOCKS);
+    let yesterday = *lie.world.state.block().unwrap();
+    lie.world.idle_until(2 * DAY_BLOCKS - 2);
     assert_eq!(lie.world.apply(report.check(&archived).unwrap()), Ok(Outcome::Slashed(lie.liar)));
-    lie.world.idle(2);
-    let (block, query) = (lie.world.state.block().unwrap(), tidewater_inbox::Query::PENALTIES);
-    let penalties = lie.world.state.answer(&query).unwrap().verify(&query, block).unwrap();
-    let fate = Fate::of(&archived, &promise, block, winner.map(|winner| winner.id), &penalties, None).unwrap();
-    let is_taken = lie.world.apply(claim) == Ok(Outcome::Claims(vec![Ok(lie.liar)]));
-    assert!(is_taken || fate == Fate::Lost, "it is called claimable");
+    for is_in_time in [true, false] {
+        lie.world.idle(2);
+        let (block, query) = (lie.world.state.block().unwrap(), tidewater_inbox::Query::PENALTIES);
+        let penalties = lie.world.state.answer(&query).unwrap().verify(&query, block).unwrap();
+        let settled_id = winner.as_ref().map(|winner| winner.id);
+        let fate = Fate::of(&archived, &promise, block, settled_id, &penalties, None, Some(&yesterday)).unwrap();
+        let is_taken = lie.world.clone().apply(claim.clone()) == Ok(Outcome::Claims(vec![Ok(lie.liar)]));
+        assert_eq!((is_taken, fate == Fate::Lost), (is_in_time, !is_in_time));
+    }
 }

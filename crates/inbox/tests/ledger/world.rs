@@ -204,7 +204,7 @@ impl World {
         let block = self.state.block().unwrap();
         let read = |query| self.state.answer(&query).unwrap().verify(&query, block).unwrap();
         let claims = read(Query::claim(promise.id, promise.fragment.slot)).claims;
-        Fate::of(self.schedule(), promise, block, settled_id, &read(Query::PENALTIES), claims.first()).unwrap()
+        Fate::of(self.schedule(), promise, block, settled_id, &read(Query::PENALTIES), claims.first(), None).unwrap()
     }
 
     pub fn claim(&mut self, claims: &[Claim]) -> Vec<Result<GatewayId, Rejection>> {
