@@ -55,52 +55,60 @@ fn spare_bucket() -> Bucket {
     Bucket::new(SPARE_HELLOS_PER_S, SPARE_HELLOS_PER_S / 5)
 }
 
+/// Addresses in order of age and as a set.
+#[derive(Default)]
+struct Recent {
+    by_age: VecDeque<(Micros, Source)>,
+    set: HashSet<Source>,
+}
+
+impl Recent {
+    /// Says whether it is new.
+    fn insert(&mut self, now: Micros, source: Source) -> bool {
+        let is_new = self.set.insert(source);
+        self.by_age.extend(is_new.then_some((now, source)));
+        is_new
+    }
+
+    /// Forgets the oldest for as long as `is_due` holds for its time and the number of addresses.
+    fn forget_while(&mut self, is_due: impl Fn(Micros, usize) -> bool) {
+        while let Some((_, source)) = self.by_age.pop_front_if(|(at, _)| is_due(*at, self.set.len())) {
+            self.set.remove(&source);
+        }
+    }
+}
+
 /// Handshakes for addresses that have had none of them for an interval.
 struct Spare {
     bucket: Bucket,
     interval: Micros,
-    /// Who has had one lately, in order and as a set. The rate bounds both.
-    by_age: VecDeque<(Micros, Source)>,
-    served: HashSet<Source>,
+    /// The rate bounds them.
+    served: Recent,
 }
 
 impl Spare {
     fn new(interval: Micros) -> Self {
-        Self { bucket: spare_bucket(), interval, by_age: VecDeque::new(), served: HashSet::new() }
+        Self { bucket: spare_bucket(), interval, served: Recent::default() }
     }
 
     fn admit(&mut self, now: Micros, from: SocketAddr) -> bool {
-        while let Some((_, source)) = self.by_age.pop_front_if(|(at, _)| now >= *at + self.interval) {
-            self.served.remove(&source);
-        }
+        self.served.forget_while(|at, _| now >= at + self.interval);
         let source = Source::stranger(from.ip());
-        let admitted = !self.served.contains(&source) && self.bucket.admit(now, 1);
-        if admitted {
-            self.by_age.push_back((now, source));
-            self.served.insert(source);
-        }
-        admitted
+        !self.served.set.contains(&source) && self.bucket.admit(now, 1) && self.served.insert(now, source)
     }
 }
 
 /// Handshakes for addresses that ask for the first time. A flood's addresses lose this claim even while they are refused.
 struct Newcomers {
     bucket: Bucket,
-    by_age: VecDeque<Source>,
-    known: HashSet<Source>,
+    known: Recent,
 }
 
 impl Newcomers {
     fn admit(&mut self, now: Micros, from: SocketAddr) -> bool {
-        let source = Source::stranger(from.ip());
-        if !self.known.insert(source) {
-            return false;
-        }
-        self.by_age.push_back(source);
-        if self.by_age.len() > REMEMBERED_ASKERS {
-            self.by_age.drain(..1).for_each(|oldest| _ = self.known.remove(&oldest));
-        }
-        self.bucket.admit(now, 1)
+        let is_new = self.known.insert(now, Source::stranger(from.ip()));
+        self.known.forget_while(|_, count| count > REMEMBERED_ASKERS);
+        is_new && self.bucket.admit(now, 1)
     }
 }
 
@@ -134,7 +142,7 @@ impl Gate {
             strangers: Bucket::new(STRANGER_HELLOS_PER_S, STRANGER_HELLOS_PER_S / 3),
             spare: Spare::new(SPARE_HELLO_INTERVAL),
             proven: PROVEN_HELLO_INTERVALS.map(Spare::new),
-            newcomers: Newcomers { bucket: spare_bucket(), by_age: VecDeque::new(), known: HashSet::new() },
+            newcomers: Newcomers { bucket: spare_bucket(), known: Recent::default() },
             reserved: HashMap::new(),
             resets: Bucket::new(RESETS_PER_S, RESETS_PER_S / 5),
         }
