@@ -12,3 +12,7 @@ to sync file by file would take hours on an old chain.
 **Cost.** One such sync after a move or a restore, and at the first start of this release. If it fails the replica warns and goes on, since a full disk must not stop it from serving.
 
 **Test.** `a_copy_is_synced_until_that_has_worked_and_a_replicas_own_folder_never` checks when it syncs, and does not build without the fix. Only the case, `moved-replicas-lose-the-settled-log-in-a-power-cut`, shows the loss.
+
+**A backup that is copied into the old folder.** A reading, which a model did, suspected that this goes unnoticed. A copy that is written over `home` frees the room that is set aside behind it, and the start syncs; the test has that case.
+A tool that skips unchanged files leaves `home` alone, and so does a copy of single files. That start does not sync. A power cut within the write-back can then empty the files that were put back, and they have to come from another replica or the backup again.
+To notice it, every start would have to sync or to look at every folder of the archive.

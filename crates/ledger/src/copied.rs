@@ -49,5 +49,10 @@ mod tests {
         assert!(is_synced(copy.path()) && is_synced(copy.path()));
         adopt(&OsDisk, copy.path(), sync_file_system).unwrap();
         assert!(!is_synced(copy.path()));
+
+        // A backup that is copied over the folder keeps the file's inode, and frees its reserve.
+        let home = own.path().join("home");
+        fs::write(&home, fs::read(&home).unwrap()).unwrap();
+        assert!(is_synced(own.path()));
     }
 }
