@@ -1,11 +1,15 @@
-# The ledger stays without a leader after slow disks have recovered (open)
+# The ledger stayed without a leader after slow disks had recovered
 
 **Found by** an independent test of the fixes to the ledger's slow disks, which a model ran. [The longer wait in elections](bug-new-no-leader-on-slow-disks.md) caused it.
 
 **How it showed.** Five replicas' syncs took 7 s, and two leaders were killed in turn. Once the disks were sound, orders waited 33 s more. The program before took 0.24 s.
 
-**Cause.** A replica waits for eight of its own syncs before it stands. It writes nothing meanwhile, so it does not learn that its disk has recovered.
+**Cause.** A replica waits for eight of its own syncs before it stands. It wrote nothing meanwhile, so it did not learn that its disk had recovered.
 
-**Why it stays.** No fix was tried; a write during the wait should end it. The longer wait stays, since nothing settled on very slow disks without it.
+**Fix.** While only that holds it back, it syncs one block of the file `tmp/probe`, with a second between tries, and counts the time as that of a write. A probe in the journal itself would make a vote wait for one more sync.
+The wait that doubles with each failed term is as before.
 
-**Test.** `cases/ledger-stays-leaderless-after-slow-disks-recover` is expected to fail.
+**Cost.** One more sync at a time on a disk that is slow already. If only some of its syncs are slow, a quick probe ends the wait early.
+
+**Tests.** `the_wait_for_a_slow_disk_ends_once_a_probe_finds_it_sound` does not build without the fix. Only `cases/ledger-stays-leaderless-after-slow-disks-recover` shows that a replica probes: orders were taken after 0.16 s, and after 33.6 s without the fix.
+The other five cases of elections and slow disks came out the same before and after, in one run each.

@@ -23,6 +23,7 @@ use tidewater_store::{Disk, claim_folder};
 use tokio::{
     net::TcpSocket,
     sync::{mpsc, oneshot},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -43,7 +44,7 @@ use crate::{
         journal::{self, Journal},
         machine::{Alive, Machine, Views},
         network::Network,
-        patience::Patience,
+        patience::{Patience, probe_disk},
         replay::Mismatch,
         stall::StallWatch,
     },
@@ -415,6 +416,7 @@ impl Shared {
     /// nothing meanwhile, so the others are asked only once.
     async fn supervise(self: Arc<Self>) {
         let Some(mut highest) = self.stop.run_until_cancelled(self.rejoin()).await else { return };
+        self.wait_for("it is writing its Raft journal to its disk, and reading its state from that".into());
         while let Some(written) = self.stop.run_until_cancelled(self.write_journal(std::mem::take(&mut highest))).await
         {
             let (alive, mut machine) = mpsc::channel(1);
@@ -466,7 +468,7 @@ impl Shared {
             }
             *self.raft.lock() = Ok(raft.clone());
             let (mut alone, mut beside_others) = (StallWatch::default(), StallWatch::default());
-            let mut patience = Patience::new(self.journal.image().vote);
+            let (mut patience, mut probe) = (Patience::new(self.journal.image().vote), JoinSet::new());
             loop {
                 let metrics = raft.metrics().borrow_watched().clone();
                 metrics.running_state.map_err(io::Error::other)?;
@@ -488,6 +490,10 @@ impl Shared {
                 patience.sync_time = self.journal.sync_time();
                 let may_stand = patience.may_stand(vote, metrics.local_committed, Instant::now());
                 raft.runtime_config().elect(may_stand && !stalled && !yielding);
+                probe.try_join_next();
+                if probe.is_empty() && patience.waits_for_disk(Instant::now()) {
+                    probe.spawn(probe_disk(self.archive.clone(), self.journal.clone()));
+                }
                 sleep(WATCH_EVERY).await;
             }
         };

@@ -55,8 +55,18 @@ pub struct Journal {
     disk: Arc<dyn Disk>,
     /// The file that gave a read error at the start.
     unreadable: Option<Arc<Path>>,
-    /// How long the last two writes took.
-    write_times: Arc<Mutex<[Duration; 2]>>,
+    write_times: Arc<WriteTimes>,
+}
+
+/// How long the last two writes took.
+#[derive(Default)]
+struct WriteTimes(Mutex<[Duration; 2]>);
+
+impl WriteTimes {
+    fn note(&self, time: Duration) {
+        let mut times = self.0.lock();
+        *times = [time, times[0]];
+    }
 }
 
 /// A journal that is missing or damaged, in more than its last frame, reads as blank. Also gives the file that could not be
@@ -133,7 +143,7 @@ impl Journal {
     pub fn open(disk: Arc<dyn Disk>, path: PathBuf, keep: impl Send + 'static) -> io::Result<Journal> {
         let (image, unreadable) = read(&*disk, &path)?;
         let (jobs, queue) = mpsc::channel();
-        let (writer, write_times) = (Writer::new(disk.clone(), path), Arc::<Mutex<_>>::default());
+        let (writer, write_times) = (Writer::new(disk.clone(), path), Arc::<WriteTimes>::default());
         let noted = write_times.clone();
         thread::Builder::new().name("ledger-journal".into()).spawn(move || {
             writer.run(queue, &noted);
@@ -150,8 +160,13 @@ impl Journal {
 
     /// How long a write takes. One that has hung says nothing of the next.
     pub fn sync_time(&self) -> Duration {
-        let [last, before] = *self.write_times.lock();
+        let [last, before] = *self.write_times.0.lock();
         last.min(before)
+    }
+
+    /// Counts a write to another file of the same disk.
+    pub fn note_write(&self, time: Duration) {
+        self.write_times.note(time);
     }
 
     /// Takes in what a read error at the start has hidden, if that error has passed. It is for before the first change.
@@ -200,13 +215,13 @@ impl Writer {
         Writer { disk, path, salt: rand::random(), file: None }
     }
 
-    fn run(mut self, queue: mpsc::Receiver<Job>, write_times: &Mutex<[Duration; 2]>) {
+    fn run(mut self, queue: mpsc::Receiver<Job>, write_times: &WriteTimes) {
         while let Ok(first) = queue.recv() {
             let jobs = [first].into_iter().chain(queue.try_iter());
             let (changes, waiting): (Vec<Change>, Vec<_>) = jobs.map(|job| (job.change, job.done)).unzip();
-            let (began, [last, _]) = (Instant::now(), *write_times.lock());
+            let began = Instant::now();
             let result = self.write(&changes);
-            *write_times.lock() = [began.elapsed(), last];
+            write_times.note(began.elapsed());
             for done in waiting {
                 done(result.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));
             }

@@ -8,7 +8,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::{LogId, Vote};
+use super::{LogId, Vote, journal::Journal};
+use crate::archive::{Archive, blocking};
 
 /// About Raft's own timeout.
 const LEAST: Duration = Duration::from_secs(1);
@@ -47,10 +48,28 @@ impl Patience {
         }
         self.wait.is_none_or(|(since, wait)| since + wait.max(SYNCS * self.sync_time) <= now)
     }
+
+    /// Whether nothing but the time of its own syncs holds the replica back.
+    pub fn waits_for_disk(&self, now: Instant) -> bool {
+        self.wait.is_some_and(|(since, wait)| since + wait <= now && now < since + SYNCS * self.sync_time)
+    }
+}
+
+/// Renews [`Journal::sync_time`] for a replica that writes nothing while it waits. It is no write to the journal, since a vote
+/// would queue behind that.
+pub async fn probe_disk(archive: Archive, journal: Journal) {
+    if let Ok(time) = blocking(move || archive.time_a_sync()).await {
+        journal.note_write(time);
+    }
+    tokio::time::sleep(LEAST).await;
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tidewater_store::OsDisk;
+
     use super::*;
 
     /// How many seconds pass from this vote until the replica may stand.
@@ -78,6 +97,22 @@ mod tests {
         let (old, patience) = (Vote::new_committed(1, 0), &mut Patience::new(None));
         patience.sync_time = Duration::from_secs(20);
         assert_eq!(wait(patience, Vote::new(2, 1), old), Some(160));
+    }
+
+    #[tokio::test]
+    async fn the_wait_for_a_slow_disk_ends_once_a_probe_finds_it_sound() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), Arc::new(OsDisk));
+        let journal = Journal::open(disk.clone(), dir.path().join("raft"), ()).unwrap();
+        let archive = Archive::open(disk, dir.path(), Arc::new(())).unwrap();
+        let (hour, start, mut patience) = (Duration::from_secs(3_600), Instant::now(), Patience::new(None));
+        let mut stands_and_probes = |now| {
+            patience.sync_time = journal.sync_time();
+            (patience.may_stand(Some(Vote::new(2, 1)), None, now), patience.waits_for_disk(now))
+        };
+        (0..2).for_each(|_| journal.note_write(hour));
+        assert_eq!([start, start + hour].map(&mut stands_and_probes), [(false, false), (false, true)]);
+        probe_disk(archive, journal.clone()).await;
+        assert_eq!(stands_and_probes(start + hour), (true, false));
     }
 
     #[test]

@@ -123,3 +123,20 @@ async fn a_read_error_in_every_journal_stops_the_ledger_only_while_it_lasts() {
         cluster.check().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_that_waits_for_its_own_disk_does_not_blame_a_replica_that_has_answered() {
+    let mut cluster = Cluster::running(3).await;
+    let says = |cluster: &Cluster, what| cluster.status(0).waiting_for.is_some_and(|why| why.contains(what));
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    cluster.start(0).await;
+    until(|| says(&cluster, "have not answered")).await;
+    cluster.nodes[0].disk.set_hung(true);
+    cluster.start(1).await;
+    until(|| cluster.status(1).leader.is_some()).await;
+    let told = tokio::time::timeout(std::time::Duration::from_secs(60), until(|| says(&cluster, "its disk"))).await;
+    cluster.nodes[0].disk.set_hung(false);
+    told.unwrap();
+    cluster.all_ready().await;
+}
