@@ -6,6 +6,6 @@
 
 **Cause.** The log had passed the first one's copy, so it said that it had no votes. The others took that for an empty disk, and none was believed.
 
-**Fix.** A copy that the log has only passed counts as one with votes, like any other copy. It still gives no horizon. Backups can pass only if a whole quorum is on them, as before.
+**Fix.** A copy that the log has only passed counts as one with votes, like any other copy. It still gives no horizon. That alone let [older backups bear newer ones out](bug-new-older-backups-bear-newer-ones-out.md).
 
 **Tests.** `sim::a_whole_set_can_be_moved_though_one_was_stopped_some_slots_earlier`, and the case `move-of-all-in-turn-stops-the-chain`. Each was seen to fail without the fix.

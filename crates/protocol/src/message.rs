@@ -73,6 +73,8 @@ pub struct Start {
     pub has_log: bool,
     /// The end of its log.
     pub held: Position,
+    /// If its folder is a copy, the last slot that the copy has voted in.
+    pub copied_in: Option<Slot>,
 }
 
 /// One gateway's transactions in a fragment.

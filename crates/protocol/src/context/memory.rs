@@ -69,6 +69,11 @@ impl Disk {
         self.copy().is_some()
     }
 
+    /// If it is a copy, the last slot that it has voted in.
+    pub fn copied_in(&self) -> Option<Slot> {
+        self.copy().map(|copy| copy.voted_in)
+    }
+
     /// If it is a copy that the log has passed, the last slot that it has voted in.
     pub fn doubted_above(&self) -> Option<Slot> {
         self.copy().filter(|copy| copy.reached > copy.voted_in).map(|copy| copy.voted_in)

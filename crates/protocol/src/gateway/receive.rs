@@ -208,7 +208,12 @@ impl Gateway {
                 }
                 self.tell_horizon(ctx, chain, from, nonce);
             }
-            Message::Starting(start) => self.roster.hear_start(ctx, from, start),
+            Message::Starting(start) => {
+                self.roster.hear_start(ctx, from, start);
+                if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
+                    rejoin.hear_start(from, start);
+                }
+            }
             Message::LastRun { nonce, run_from } => {
                 if let Standing::Rejoining { rejoin, .. } = &mut self.standing {
                     rejoin.hear_last_run(from, nonce, run_from);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rules::{GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
+use tidewater_rules::{Epoch, GatewayId, Genesis, MAX_EARLY_SLOTS, MAX_LIARS, Position, Slot, Votes};
 
 use super::{roll_call::blocking, roster::Roster};
 use crate::{
@@ -67,6 +67,8 @@ pub(super) struct Rejoin {
     least_answer: Slot,
     /// From each peer that has heard no start but this one since, the first slot of the last run.
     last_runs: BTreeMap<GatewayId, Slot>,
+    /// What each peer has last said of itself as it started. A copy stays one here when it goes on to vote.
+    starts: BTreeMap<GatewayId, Start>,
     enough_since: Option<Moment>,
     /// A pause after that must not cost a copy its votes.
     was_compared: bool,
@@ -85,6 +87,7 @@ impl Rejoin {
             answers: BTreeMap::new(),
             least_answer: Slot(0),
             last_runs: BTreeMap::new(),
+            starts: BTreeMap::new(),
             enough_since: None,
             was_compared: false,
             ask: Every::default(),
@@ -103,6 +106,10 @@ impl Rejoin {
         if nonce == self.nonce {
             self.last_runs.insert(from, run_from);
         }
+    }
+
+    pub fn hear_start(&mut self, from: GatewayId, start: Start) {
+        self.starts.insert(from, start);
     }
 
     /// Whether a run after the one that voted in `voted_in` would have been answered by an honest peer that says it was not.
@@ -130,7 +137,22 @@ impl Rejoin {
     fn is_compared(&self, ctx: &Context, roster: &Roster, running: Slot) -> bool {
         let has_votes = |id: &GatewayId| ctx.me == Some(*id) || roster.has_votes(ctx, *id);
         is_remembered(ctx, running, |id| self.has_answer(id) && roster.has_log(ctx, id))
-            || (ctx.ledger.0.posted_slot.is_some() && roster.audience.iter().all(has_votes))
+            || (roster.audience.iter().all(has_votes) && self.looks_like_a_move(ctx, running))
+    }
+
+    /// Whether the ledger has answered, and the copies were made as the chain stopped: all of them, or a quorum. A move of all
+    /// gateways has such a quorum, since one has voted for the last slot to run. With fewer, the older copies may be backups
+    /// that have made up a quorum with them.
+    fn looks_like_a_move(&self, ctx: &Context, running: Slot) -> bool {
+        let Some(posted) = ctx.ledger.0.posted_slot else { return false };
+        let last = self.starts.values().map(|start| start.held.slot).fold(running.max(posted), Slot::max);
+        let others = self.starts.iter().filter(|(id, _)| Some(**id) != ctx.me);
+        let copies =
+            others.filter_map(|(id, start)| Some((*id, start.copied_in?))).chain(ctx.me.zip(ctx.disk.copied_in()));
+        let (current, older): (Vec<_>, Vec<_>) = copies.partition(|(_, voted_in)| *voted_in >= last);
+        let is_quorum =
+            |epoch: &Epoch| current.iter().filter(|(id, _)| epoch.member(*id).is_some()).count() >= epoch.quorum();
+        older.is_empty() || ctx.schedule.epoch(last).is_ok_and(is_quorum)
     }
 
     /// The highest wish in `votes`, if others may rely on that. A copy waits for the ledger in any case.
@@ -156,6 +178,7 @@ impl Rejoin {
                 }),
                 has_log: self.has_log(ctx, roster, chain, votes),
                 held: chain.held.position(),
+                copied_in: ctx.disk.copied_in(),
             });
             ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);
         }

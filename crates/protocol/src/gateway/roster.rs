@@ -122,7 +122,7 @@ impl Roster {
         let voting = self.peers.get(&gateway).filter(|peer| peer.heard_since(since)).map(|peer| {
             let Presence { unix_ms, covers_from, held, .. } = peer.presence;
             let has_log = has_log(covers_from, held);
-            Start { unix_ms, has_votes: has_log, has_log, held }
+            Start { unix_ms, has_votes: has_log, has_log, held, copied_in: None }
         });
         voting.or_else(|| self.starts.get(&gateway).filter(|(_, at)| *at >= since).map(|(start, _)| *start))
     }

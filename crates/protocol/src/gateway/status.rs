@@ -89,6 +89,9 @@ impl Gateway {
     fn impasse(&self, base: &Base, top: Slot) -> Option<String> {
         match self.voter().filter(|_| self.hears_quorum) {
             Some(voter) => impasse::find(base, &self.roster, voter, top),
+            None if base.ctx.disk.is_copy() => Some(format!(
+                "`tidewater vouch` if this folder was moved and is no backup, or a quorum of gateways with their disks, to speak for slot {top}"
+            )),
             None => Some(format!("a quorum of gateways with their disks, to speak for slot {top}")),
         }
     }

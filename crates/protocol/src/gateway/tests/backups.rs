@@ -5,10 +5,15 @@ use tidewater_rules::Position;
 use super::*;
 use crate::context::memory::Disk;
 
-const SOUND: Start =
-    Start { unix_ms: 1_000, has_votes: true, has_log: true, held: Position { slot: Slot(0), sequence: 0 } };
-const COPY: Start = Start { has_log: false, ..SOUND };
-const EMPTY: Start = Start { has_votes: false, ..COPY };
+const SOUND: Start = Start {
+    unix_ms: 1_000,
+    has_votes: true,
+    has_log: true,
+    held: Position { slot: Slot(0), sequence: 0 },
+    copied_in: None,
+};
+const COPY: Start = Start { has_log: false, copied_in: Some(Slot(0)), ..SOUND };
+const EMPTY: Start = Start { has_votes: false, copied_in: None, ..COPY };
 
 /// Of its seven peers, so many have answered from sound disks and so many more are starting on copies.
 fn on_a_copy(posted_slot: Option<Slot>, answering: usize, starting: usize) -> Rig {
@@ -17,8 +22,12 @@ fn on_a_copy(posted_slot: Option<Slot>, answering: usize, starting: usize) -> Ri
 
 /// The first peers have answered. The last one in reach asks for its horizon.
 fn among(posted_slot: Option<Slot>, answering: usize, disks: &[Start]) -> Rig {
+    copied_with(Votes::default(), posted_slot, answering, disks)
+}
+
+fn copied_with(votes: Votes, posted_slot: Option<Slot>, answering: usize, disks: &[Start]) -> Rig {
     let mut rig = Rig::rejoining();
-    let (ctx, votes) = (&mut rig.base.ctx, Some(Votes::default()));
+    let (ctx, votes) = (&mut rig.base.ctx, Some(votes));
     ctx.disk = Disk::recall(&mut votes.clone(), true, &rig.base.chain, &[]);
     ctx.ledger.0.posted_slot = posted_slot;
     let (mut rejoin, peers) = (Rejoin::new(ctx, 7), Vec::from_iter((0..8).filter(|id| *id != rig.me)));
@@ -38,6 +47,27 @@ fn a_copy_gives_no_horizon_while_a_quorum_can_have_run_with_peers_that_are_not_h
     }
 }
 
+/// The log ends in slot 3. Only the peers' word says so.
+#[test]
+fn older_copies_bear_out_no_fewer_newer_ones_than_a_quorum() {
+    let held = Position { slot: Slot(3), sequence: 0 };
+    let (sound, newer) = (Start { held, ..SOUND }, Start { held, copied_in: Some(held.slot), ..COPY });
+    for (voted_in, [own_disks, newer_copies, older_copies], gives) in [
+        (3, [2, 3, 2], false),
+        (3, [2, 4, 1], false),
+        (3, [0, 4, 3], false),
+        (0, [2, 2, 3], false),
+        (3, [2, 5, 0], true),
+        (3, [1, 5, 1], true),
+        (3, [0, 5, 2], true),
+    ] {
+        let disks = [vec![sound; own_disks], vec![newer; newer_copies], vec![COPY; older_copies]].concat();
+        let votes = Votes { armed: vec![Slot(voted_in)], ..Votes::default() };
+        let mut rig = copied_with(votes, Some(Slot(0)), own_disks, &disks);
+        assert_eq!(rig.sent().any(|sent| matches!(sent, Message::Horizon { .. })), gives, "{voted_in}, {disks:?}");
+    }
+}
+
 /// Such a status makes a sign-off wait for the settled log.
 #[test]
 fn a_copy_that_is_not_believed_does_not_count_itself_as_a_disk() {
@@ -46,6 +76,16 @@ fn a_copy_that_is_not_believed_does_not_count_itself_as_a_disk() {
         rig.base.ctx.check_copy(posted_slot.unwrap_or_default());
         rig.gateway.describe(&rig.base, &mut status);
         assert_eq!(status.hears_too_few_disks, has_too_few, "{posted_slot:?}");
+    }
+}
+
+#[test]
+fn a_copy_that_waits_names_vouch() {
+    for (mut rig, is_copy) in [(on_a_copy(Some(Slot(0)), 2, 3), true), (Rig::rejoining(), false)] {
+        let mut status = Status::default();
+        rig.base.ctx.now += 5_000 * MS;
+        rig.gateway.describe(&rig.base, &mut status);
+        assert_eq!(status.waiting_for.unwrap().contains("vouch"), is_copy);
     }
 }
 
