@@ -231,5 +231,6 @@ fn hear_store(shared: &Shared, notice: Notice) {
             shared.give(Input::DiskStalled(false));
         }
         Notice::Fatal(cause) => shared.fail(anyhow!("the journal has failed: {cause}")),
+        Notice::Diverged(position) => shared.fail(crate::exit::Diverged(position).into()),
     }
 }

@@ -64,6 +64,8 @@ pub enum Notice {
     Resumed,
     /// The store has stopped taking records, and the node has to stop.
     Fatal(String),
+    /// A block that waited for the final log has settled a fragment there which that log does not have. The node has to stop.
+    Diverged(Position),
 }
 
 /// How many entries the log has at each level.

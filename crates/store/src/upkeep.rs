@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Instant};
 
 use crate::{
-    Log,
+    Error, Log, Notice,
     folder::optional,
     frame::Address,
     index::{self, Row, Span},
@@ -28,8 +28,8 @@ pub fn run(journal: Arc<Journal>) {
                 Err(error) => tracing::warn!(%error, "cannot check the journal's files"),
             }
         }
-        if let Err(error) = log.record_blocks() {
-            tracing::error!(%error, "a ledger block was dropped");
+        if let Err(Error::Diverged(position)) = log.record_blocks() {
+            journal.notify(Notice::Diverged(position));
         }
         let outcome = write_indexes(&journal).and(prune(&journal));
         if let (Err(error), false) = (&outcome, failed) {

@@ -351,6 +351,19 @@ fn a_block_waits_for_its_checkpoint_and_a_foreign_one_is_refused() {
 }
 
 #[test]
+fn a_log_that_passes_a_waiting_block_on_another_branch_is_reported() {
+    let (_dir, rig, mut model, mut rng) = filled(&small(), 0);
+    let [settled, own] = [1, 2].map(|slot| fragment(&mut rng, &model.origin, Slot(slot), 1));
+    let records = |last: &Arc<_>| {
+        [Record::Fragment(Arc::clone(last)), Record::Certificate(certificate(VoteKind::Checkpoint, last))]
+    };
+    records(&settled).into_iter().for_each(|record| model.apply(Step::Record(record)));
+    rig.log.settle(model.block()).unwrap();
+    records(&own).into_iter().for_each(|record| rig.writer.append(record));
+    assert_eq!(rig.notice(), Notice::Diverged(settled.id().position));
+}
+
+#[test]
 fn every_id_and_row_is_found_in_an_index_of_many_pages() {
     let (dir, rig, mut model, mut rng) = filled(&Options::default(), 0);
     let mut last = fragment(&mut rng, &model.origin, Slot(1), 0);
