@@ -1,10 +1,12 @@
 //! What the API needs from the node around it.
 
-use std::sync::Arc;
+use std::{future::ready, pin::Pin, sync::Arc};
 
 use tidewater_client::wire::{PeerStatus, Registration};
 use tidewater_protocol::{Client, Status, Submission};
-use tidewater_rules::{ArmVote, Offence, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction};
+use tidewater_rules::{
+    ArmVote, Offence, Position, PublicKey, Refusal, Schedule, SignedEpoch, SignedHeader, Slot, Transaction,
+};
 use tidewater_store::Log;
 
 use crate::Ledger;
@@ -44,7 +46,12 @@ pub trait Backend: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// Whether the node holds all that the ledger had been given before the node started, and knows its time.
+    /// Asks the ledger's leader where the inbox's log ends now. The last block can be many slots older.
+    fn ask_posted(&self) -> Pin<Box<dyn Future<Output = Option<Position>> + Send + '_>> {
+        Box::pin(ready(None))
+    }
+
+    /// Whether the node has seen a new block since its start, holds all that it settles, and knows the ledger's time.
     fn has_caught_up_with_ledger(&self) -> bool {
         false
     }

@@ -106,7 +106,7 @@ impl Call {
             Call::Claim(claim) => json(peer, peer.claim(*claim).await?),
             Call::Report(Report { evidence }) => json(peer, peer.report(evidence).await?),
             Call::Offences(Nothing {}) => json(peer, peer.convictions()),
-            Call::SignOff(command) => json(peer, peer.sign_off(command)?),
+            Call::SignOff(command) => json(peer, peer.sign_off(command).await?),
             Call::Discover(Nothing {}) => peer.charge(OPENRPC.into()),
             Call::Subscribe(_) | Call::Unsubscribe(_) => {
                 Err(RpcError::new(Cause::InvalidRequest, "subscriptions need a WebSocket, and cannot be in a batch"))

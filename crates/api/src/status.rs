@@ -126,7 +126,17 @@ impl Server {
         Ok(schedule.epoch(slot).is_ok())
     }
 
-    pub fn sign_off(&self, command: SignOff) -> Result<bool, RpcError> {
+    /// A gateway that is out of reach can post a batch at any time, so no earlier word of the inbox will do.
+    async fn holds_all_posted(&self) -> bool {
+        self.backend.has_caught_up_with_ledger()
+            && self
+                .backend
+                .ask_posted()
+                .await
+                .is_some_and(|posted| self.backend.log().checkpoint().position() >= posted)
+    }
+
+    pub async fn sign_off(&self, command: SignOff) -> Result<bool, RpcError> {
         let refuse = |why: &str| Err(RpcError::new(Cause::Unauthorized, why));
         if !command.is_signed_by(&self.chain, &self.identity.key) {
             return refuse("the command is not signed with this node's key for this chain");
@@ -146,9 +156,9 @@ impl Server {
             return Err(RpcError::new(Cause::InvalidParams, why));
         }
         // The chain could otherwise go on from below its settled log, and never settle again.
-        if status.hears_too_few_disks && !self.backend.has_caught_up_with_ledger() {
+        if status.hears_too_few_disks && !self.holds_all_posted().await {
             let why = "so many disks are lost that only the ledger knows how far the chain has come; try again once this \
-                       gateway has seen a new block and has fetched the settled log";
+                       gateway reaches the ledger, has seen a new block and has fetched the settled log";
             return Err(RpcError::new(Cause::LedgerUnavailable, why));
         }
         tracing::warn!(slot = command.slot.0, "the operator has signed a slot off");

@@ -1,6 +1,7 @@
 //! The node, as its client API sees it.
 
 use std::{
+    pin::Pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -131,9 +132,13 @@ impl Backend for NodeBackend {
         attendance::peers(&self.core.shared, status)
     }
 
+    fn ask_posted(&self) -> Pin<Box<dyn Future<Output = Option<Position>> + Send + '_>> {
+        Box::pin(async { self.ledger.tip().await.ok().map(|tip| tip.position()) })
+    }
+
     fn has_caught_up_with_ledger(&self) -> bool {
         let (ledger, own) = (self.settler.status(), self.log.checkpoint().header);
-        holds_all_posted(own.position(), self.posted.get().copied(), self.first_height.get().copied(), ledger.height)
+        self.first_height.get().is_some_and(|first| ledger.height > *first)
             && !ledger.behind
             && self.settler.clock_offsets().ledger_ms.is_some()
             && (own.slot, own.end_index()) >= (ledger.settled_slot, ledger.settled)
@@ -149,23 +154,5 @@ impl Backend for NodeBackend {
 
     fn unix_ms(&self) -> u64 {
         self.core.shared.clocks.now().unix_ms
-    }
-}
-
-/// Whether a final log that ends at `own`, and has all that the block at `height` settles, has all that was posted before the start.
-/// A higher block than the first need not be a new one, since any replica may serve an old one.
-fn holds_all_posted(own: Position, posted: Option<Position>, first_height: Option<u64>, height: u64) -> bool {
-    first_height.is_some_and(|first| height > first) && posted.is_some_and(|posted| own >= posted)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_second_old_block_does_not_stand_for_the_inbox() {
-        let at = |sequence| Position { slot: Slot(9), sequence };
-        let verdicts = [None, Some(at(5)), Some(at(4))].map(|posted| holds_all_posted(at(4), posted, Some(1), 2));
-        assert_eq!(verdicts, [false, false, true]);
     }
 }

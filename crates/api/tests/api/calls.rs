@@ -252,6 +252,22 @@ async fn with_too_few_disks_left_a_sign_off_waits_for_the_ledger() {
     }
 }
 
+/// The node has seen new blocks, and holds all that they settle.
+#[tokio::test]
+async fn with_too_few_disks_left_a_sign_off_asks_the_inbox_anew() {
+    let world = World::new();
+    let (_writer, log, _dir) = crate::world::open_store(&world.chain);
+    let node = Node::with(&world, log, tidewater_api::Limits::default()).acting(Conduct::Bereft(true));
+    let is_taken = async || node.rpc().sign_off(&world.chain, &gateway_key(0), Slot(3)).await.is_ok();
+    let outage = world.outage.write().await;
+    assert!(!is_taken().await, "the inbox does not answer");
+    drop(outage);
+    assert!(is_taken().await);
+    world.save(&world.transactions(1, 8));
+    world.finalize();
+    assert!(!is_taken().await, "the inbox has more than the node");
+}
+
 #[tokio::test]
 async fn a_clock_that_differs_from_the_ledgers_bars_no_sign_off() {
     let world = World::new();

@@ -1,6 +1,9 @@
 //! A real API server around a stand-in for the protocol, which saves each submission at once.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    pin::Pin,
+    sync::{Arc, Mutex},
+};
 
 use tidewater_api::{Answers, Backend, Identity, Ledger, Limits};
 use tidewater_client::{Client, Rpc};
@@ -113,6 +116,10 @@ impl Backend for StandIn {
         matches!(*self.conduct.lock().unwrap(), Conduct::Bereft(_))
             .then(|| *self.clock_ms.lock().unwrap())?
             .map(|_| "its clock is off".into())
+    }
+
+    fn ask_posted(&self) -> Pin<Box<dyn Future<Output = Option<Position>> + Send + '_>> {
+        Box::pin(async { self.world.outage.try_read().ok().map(|_| self.world.log.checkpoint().position()) })
     }
 
     fn has_caught_up_with_ledger(&self) -> bool {
