@@ -13,7 +13,7 @@ Under load the second sync carries the next records. Otherwise it is one block o
 
 | Option | Verdict |
 | --- | --- |
-| Taking a frame that is one bit from whole for damage | The first fix. It missed lost sectors, and is removed. |
+| Taking a frame that is one bit from whole for damage | The first fix. It missed lost sectors, and is [kept only for journals of earlier releases](bug-new-flipped-bit-in-an-earlier-journal.md). |
 | Syncing `synced` too | The same two syncs, but that block is written in place, so a power cut would often garble it and cost all votes. |
 | A parity block in each sync | Not built. It keeps one sync, but mends only one lost block, and needs a repair step in recovery. |
 

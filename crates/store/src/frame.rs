@@ -173,6 +173,23 @@ impl Reader {
         Ok(readable(self.find_later_sync(folder, name, bad).map(Some))?.unwrap_or(true))
     }
 
+    /// Whether the bad frame at `offset` is whole but for one bit. A torn write leaves whole sectors wrong, so that is damage.
+    pub fn has_flipped_bit(&mut self, folder: &Folder, name: Name, offset: u32) -> io::Result<bool> {
+        let Some(head) = self.bytes(folder, name, offset as usize, HEAD_BYTES)? else { return Ok(false) };
+        let (stated, is_placed) = (word(head, 1), (word(head, 2) ^ offset).count_ones() <= 1);
+        let lengths = (0..32).map(|bit| stated ^ (1 << bit)).chain([stated]).map(|length| HEAD_BYTES + length as usize);
+        for length in lengths.filter(|length| is_placed && (HEAD_BYTES + 1..=MAX_FRAME_BYTES).contains(length)) {
+            let Some(frame) = self.bytes(folder, name, offset as usize, length)? else { continue };
+            let error = word(frame, 0) ^ u32::from_le_bytes(name.checksum(&frame[4..]));
+            // What a flip changes in a CRC-32 depends only on its distance from the end.
+            let flips = std::iter::successors(Some(1), |flip: &u32| Some((flip >> 1) ^ ((flip & 1) * 0xedb8_8320)));
+            if error.is_power_of_two() || flips.take(8 * length).any(|flip| flip == error) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn find_later_sync(&mut self, folder: &Folder, name: Name, bad: u32) -> io::Result<bool> {
         let mut offset = bad + 1;
         while let Some(head) = self.bytes(folder, name, offset as usize, HEAD_BYTES)? {

@@ -88,6 +88,11 @@ impl Folder {
         Ok(Some(if is_original { Found::Original(mark) } else { Found::Copy(mark) }))
     }
 
+    /// Whether a release up to 0.2.0 has written the file.
+    pub fn has_short_mark(&self) -> io::Result<bool> {
+        Ok(readable(optional(self.disk.read(&self.mark())))?.is_some_and(|bytes| bytes.len() == SHORT_BYTES))
+    }
+
     /// Replaces the file atomically. Says whether there was room for it, since a full disk must not keep a node from starting.
     pub fn reset_mark(&self, mark: Mark) -> io::Result<bool> {
         let replace = || {

@@ -291,6 +291,10 @@ impl Recovery<'_> {
         let (name, mut reader) = (segments[&number], Reader::default());
         let mut lost = number < from || segments.range(number + 2..).next().is_some();
         lost = lost || reader.was_synced(self.folder, name, end.offset)?;
+        // Those releases voted on their last sync, with no frame after it to show that it was whole.
+        if !lost && self.folder.has_short_mark()? {
+            lost = readable(reader.has_flipped_bit(self.folder, name, end.offset).map(Some))?.unwrap_or(true);
+        }
         if let Some(next) = segments.get(&(number + 1)) {
             lost = lost || reader.was_synced(self.folder, *next, 0)?;
         }

@@ -265,6 +265,23 @@ fn a_flipped_bit_in_the_last_sync_is_not_taken_for_a_torn_write() {
     }
 }
 
+/// Up to 0.2.0 no block followed a sync to confirm it, and `synced` had twelve bytes.
+#[test]
+fn a_flipped_bit_in_an_earlier_releases_last_sync_is_not_taken_for_a_torn_write() {
+    for (flipped, keeps_votes) in [(1, false), (0xff, true)] {
+        let (dir, rig, _, _) = filled(&Options::default(), 0);
+        let (mark, last) = (fs::read(dir.path().join("synced")).unwrap(), files(&dir, "log").pop().unwrap());
+        rig.writer.append(Record::Votes(Votes { sealed: Slot(5), ..Votes::default() }));
+        drop(rig);
+        fs::write(dir.path().join("synced"), &mark[..12]).unwrap();
+        let mut bytes = fs::read(&last).unwrap();
+        bytes.truncate(2 * tidewater_store::BLOCK_BYTES);
+        bytes[tidewater_store::BLOCK_BYTES + 20] ^= flipped;
+        fs::write(last, bytes).unwrap();
+        assert_eq!(Rig::open(dir.path(), &small()).1.votes.is_some(), keeps_votes, "{flipped}");
+    }
+}
+
 #[test]
 fn a_lost_sector_of_the_last_sync_is_not_taken_for_a_torn_write() {
     assert_eq!(votes_after_damage_to_the_last_sync(|frame| frame[..512].fill(0)), None, "a vote is forgotten");
