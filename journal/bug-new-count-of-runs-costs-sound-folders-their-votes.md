@@ -9,7 +9,7 @@
 **Fix.** The note holds a slot, which only grows wherever the key runs. It is the first in which the run gives a receipt or learns of a saved fragment above its horizon, so a run that only waits leaves none.
 A folder is compared by its own journal, and needs no count.
 
-**Left.** A run that only armed or sealed is not noted, and is left to the other signs. If three peers have stayed up and heard its wishes, the real folder counts as out of date, as it always did. `vouch` does not undo that.
+**Left.** A run that only armed [speaks only against a copy](bug-new-runs-that-leave-no-note.md). If three peers have stayed up and heard its wishes, the real folder counts as out of date, as it always did. `vouch` does not undo that.
 `cases/own-disks-lose-their-votes-beside-peers-that-stayed-up` is expected to fail. No fix was tried: a later wish is the only sign of some snapshots, and does not say whether its run gave receipts.
 
 **Cost.** None.

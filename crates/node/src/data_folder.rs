@@ -16,7 +16,7 @@ use tidewater_ledger::Replica;
 use tidewater_rules::{
     FragmentId, GatewayId, Genesis, Position, PublicKey, Record, Recovered, Schedule, Slot, VoteKind,
 };
-use tidewater_store::{Disk, Log, Options, OsDisk, Owner, Store, Writer};
+use tidewater_store::{Disk, Log, Options, OsDisk, Owner, Store, Writer, runs_note_of};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{Config, Role};
@@ -45,19 +45,28 @@ pub fn has_journal(config: &Config, disk: &Arc<dyn Disk>) -> Result<bool> {
 }
 
 /// See [`Options::runs_note`].
-pub fn runs_note(config: &Config) -> PathBuf {
+fn first_runs_note(config: &Config) -> PathBuf {
     config.key.with_added_extension("runs")
+}
+
+/// The file that notes this key's runs on this chain.
+pub fn runs_note(config: &Config) -> Result<PathBuf> {
+    Ok(runs_note_of(&owner(config)?, &first_runs_note(config), &OsDisk))
+}
+
+fn owner(config: &Config) -> Result<Owner> {
+    Ok(Owner { chain: read_genesis(&config.genesis)?.chain(), key: keys::load(&config.key)?.public() })
 }
 
 pub fn store_options(config: &Config) -> Options {
     let gateway = config.role == Role::Gateway;
-    Options { check_replay: gateway, runs_note: gateway.then(|| runs_note(config)), ..config.storage.clone() }
+    Options { check_replay: gateway, runs_note: gateway.then(|| first_runs_note(config)), ..config.storage.clone() }
 }
 
 /// Takes the operator's word that the copy in the data folder lacks no vote. Says whether there was such a copy.
 pub fn vouch(config: &Config) -> Result<bool> {
     let disk: Arc<dyn Disk> = Arc::new(OsDisk);
-    let owner = Owner { chain: read_genesis(&config.genesis)?.chain(), key: keys::load(&config.key)?.public() };
+    let owner = owner(config)?;
     if !has_journal(config, &disk)? {
         return Ok(false);
     }

@@ -69,7 +69,7 @@ impl FirstBoot<'_> {
         let FirstBoot { config, genesis, key, note, chains } = self;
         let chain = genesis.chain();
         // What an earlier chain of the same genesis has left would speak against the new folder.
-        let runs = data_folder::runs_note(config);
+        let runs = data_folder::runs_note(config)?;
         if runs.exists() {
             OsDisk.remove(&runs)?;
         }

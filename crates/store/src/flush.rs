@@ -10,15 +10,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_rules::Slot;
-
 use crate::{
     BLOCK_BYTES, Blocks, DiskFile, Mode, Notice,
     folder::{Name, optional},
     frame::Address,
     journal::{Journal, Recent, State, WRITE_OUT_BYTES},
     mark::{Found, Mark, MarkFile},
-    runs::{Note, Run},
+    runs::{self, Firsts, Note},
 };
 
 /// Records stay in memory until they are synced, so they are synced unasked after this time or at this size.
@@ -28,6 +26,8 @@ const SYNC_BYTES: usize = 16 << 20;
 /// So what nobody waits for is written after a random pause, and a burst in parts.
 const PAUSE_MICROS: Range<u64> = 4_000..36_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Votes wait while the note of runs is tried, and its disk may be slow to fail. So the pauses between tries double, up to this.
+const MAX_NOTE_PAUSE: Duration = Duration::from_secs(60);
 const MAX_WRITE_BYTES: usize = 1 << 20;
 /// A sync that grows the file has to write metadata too. So when syncs come this close together and are this small,
 /// one of them grows the file by zeros for the next ones. That includes a witness of an idle leader.
@@ -94,7 +94,9 @@ pub struct Flusher {
     mark: Option<MarkFile>,
     marked: Option<Mark>,
     last_sync: Instant,
-    has_noted_run: bool,
+    noted: Firsts,
+    /// When the note last could not be written, and how long after that it is tried again.
+    note_failed: Option<(Instant, Duration)>,
 }
 
 impl Flusher {
@@ -107,7 +109,8 @@ impl Flusher {
             mark: None,
             marked: None,
             last_sync: Instant::now(),
-            has_noted_run: false,
+            noted: Firsts::default(),
+            note_failed: None,
         }
     }
 
@@ -145,11 +148,11 @@ impl Flusher {
             let (end, bytes) = if sync { state.end_block() } else { state.next_part(self.next()) };
             state.unwritten_bytes = state.unwritten_bytes.saturating_sub(bytes);
             streaming = bytes >= WRITE_OUT_BYTES / 2 && !sync;
-            let run = state.run;
+            let firsts = state.run.firsts;
             drop(state);
             let failure = self.flush(end, sync).err();
-            if let (Run::TookPart(slot), true, None) = (run, sync, &failure) {
-                self.note_run(slot);
+            if sync && failure.is_none() && firsts != self.noted {
+                self.note_run(firsts, closing);
             }
             stalled = failure.is_some();
             journal.flushed(failure.map(|error| error.to_string()));
@@ -172,13 +175,19 @@ impl Flusher {
         }
     }
 
-    fn note_run(&mut self, slot: Slot) {
+    fn note_run(&mut self, firsts: Firsts, closing: bool) {
         let journal = &self.journal;
-        if let Some(path) = journal.options.runs_note.as_ref().filter(|_| !self.has_noted_run) {
-            let owner = journal.state.lock().view.owner;
-            journal.busy_with(path.clone());
-            Note { disk: &*journal.folder.disk, path, owner }.write(slot);
-            self.has_noted_run = true;
+        let is_due = closing || self.note_failed.is_none_or(|(at, pause)| at.elapsed() >= pause);
+        let Some(path) = journal.options.runs_note.as_ref().filter(|_| is_due) else { return };
+        let owner = journal.state.lock().view.owner;
+        journal.busy_with(path.clone());
+        match ((Note { disk: &*journal.folder.disk, path, owner }).write(firsts), self.note_failed) {
+            (Ok(()), _) => (self.noted, self.note_failed) = (firsts, None),
+            (Err(error), None) => {
+                runs::warn(&error);
+                self.note_failed = Some((Instant::now(), RETRY_INTERVAL));
+            }
+            (Err(_), Some((_, pause))) => self.note_failed = Some((Instant::now(), MAX_NOTE_PAUSE.min(2 * pause))),
         }
     }
 

@@ -243,7 +243,7 @@ impl Journal {
             state.roll(None);
         }
         if let Item::Record(record) = &item {
-            state.run = state.run.after(record);
+            state.run.follow(record);
         }
         let final_rows = state.view.finalized.rows;
         state.push(frame_bytes, item);

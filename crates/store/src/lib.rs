@@ -39,6 +39,7 @@ pub use crate::{
     claim::claim_folder,
     disk::{BLOCK_BYTES, Blocks, DirLock, Disk, DiskFile, Identity, Mode, OsDisk, is_damage},
     log::{Log, Share},
+    runs::runs_note_of,
     types::{Error, Lengths, Notice, Options, Owner, ReadError},
 };
 use crate::{cursor::Cursor, flush::Flusher, folder::Folder, frame::Item, journal::Journal, recover::Recovery};

@@ -99,17 +99,15 @@ impl Recovery<'_> {
         }
     }
 
-    /// The slot that a later run has taken part in, on another folder.
-    fn later_run(&self, view: &View) -> Option<Slot> {
-        let path = self.options.runs_note.as_ref()?;
-        Note { disk: &*self.folder.disk, path, owner: self.owner.hash() }.beyond(view)
+    fn note(&self) -> Option<Note<'_>> {
+        Some(Note { disk: &*self.folder.disk, path: self.options.runs_note.as_ref()?, owner: self.owner.hash() })
     }
 
     /// Removes a note that speaks of a later run, and says whether there was one.
     pub fn forget_later_run(&self) -> Result<bool, Error> {
-        let Some(note) = &self.options.runs_note else { return Ok(false) };
+        let Some(note) = self.note() else { return Ok(false) };
         match self.replay(&self.folder.segments()?) {
-            Ok((view, _)) if self.later_run(&view).is_some() => Ok(self.folder.disk.remove(note).map(|()| true)?),
+            Ok((view, _)) if note.beyond(&view, true).is_some() => Ok(note.remove().map(|()| true)?),
             Err(Setback::Failed(error)) => Err(error),
             _ => Ok(false),
         }
@@ -222,8 +220,10 @@ impl Recovery<'_> {
             }
             _ => {}
         }
+        let is_copy = !matches!(found, Some(Found::Original(Mark { copied: false, .. })));
+        let later_run = || self.note()?.beyond(view, is_copy);
         match found {
-            Some(_) if votes.is_some_and(|votes| self.later_run(view) >= Some(votes.covers_from)) => {
+            Some(_) if votes.is_some_and(|votes| later_run() >= Some(votes.covers_from)) => {
                 tracing::warn!(
                     dir = %folder.dir.display(),
                     "the folder is out of date: the gateway has since voted on another, which it should be given if that is left"

@@ -36,6 +36,7 @@ pub struct Options {
     #[serde(skip)]
     pub patience: Duration,
     /// A file outside the folder that notes a gateway's latest run, and so exposes a folder from an earlier one.
+    /// If it is another owner's, the name gets a further extension.
     #[serde(skip)]
     pub runs_note: Option<PathBuf>,
 }

@@ -291,6 +291,91 @@ fn a_folder_keeps_its_votes_after_a_run_on_another_that_only_waited() {
     assert_eq!(site.found(), (Some(1), false));
 }
 
+/// Has a run arm `slot`, and hear of no fragment there.
+fn only_arm(site: &Site, slot: u64) -> Rig {
+    let rig = site.run(slot);
+    rig.writer.append(Record::Votes(Votes { wished: Slot(slot), armed: vec![Slot(slot)], ..Votes::default() }));
+    rig.writer.sync(slot + 1);
+    assert_eq!(rig.notice(), Notice::Synced(slot + 1));
+    rig
+}
+
+#[test]
+fn a_backup_gives_no_votes_after_a_run_that_only_armed_and_a_move_keeps_them() {
+    let site = Site::with_a_note();
+    drop(only_arm(&site, 1));
+    site.relocate();
+    assert_eq!(site.found(), (Some(1), true));
+    site.sh("cp -a data copy");
+    kill(only_arm(&site, 2));
+    site.sh(WAYS_BACK[0]);
+    assert_eq!(site.found(), (None, false));
+    assert!(site.vouch() && site.found() == (Some(1), false));
+}
+
+#[test]
+fn a_run_that_only_armed_leaves_the_note_of_the_run_before() {
+    let site = Site::with_a_note();
+    drop(site.witness(1));
+    site.sh("mv data old && cp -a old data");
+    drop(site.witness(2));
+    drop(only_arm(&site, 3));
+    site.sh("rm -r data && mv old data");
+    assert_eq!(site.found(), (None, false));
+}
+
+#[test]
+fn a_note_that_could_not_be_written_is_written_later() {
+    let site = Site::with_a_note();
+    drop(site.witness(1));
+    site.sh("cp -a data copy && mkdir key.runs.tmp");
+    let read_note = || fs::read(site.dir.path().join("key.runs")).unwrap();
+    let before = read_note();
+    let rig = site.witness(2);
+    site.sh("rmdir key.runs.tmp");
+    for slot in (3..1000).take_while(|_| read_note() == before) {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        wish(&rig, slot);
+    }
+    kill(rig);
+    site.sh(WAYS_BACK[0]);
+    assert_eq!(site.found(), (None, false));
+}
+
+#[test]
+fn a_run_on_another_chain_leaves_the_note_of_this_one() {
+    for other_is_first in [false, true] {
+        let site = Site::with_a_note();
+        let run_on_the_other = |slot| {
+            let mut other = owner();
+            other.chain.hash = tidewater_rules::Hash::of(b"another chain");
+            let (dir, options) = (site.dir.path().join("other"), site.options.clone());
+            Store::open(&dir, &other, options, Arc::new(OsDisk)).unwrap().0.append(receipt(slot));
+        };
+        if other_is_first {
+            run_on_the_other(1);
+        }
+        drop(site.witness(1));
+        site.sh("cp -a data copy");
+        drop(site.witness(2));
+        run_on_the_other(9);
+        site.sh(WAYS_BACK[0]);
+        assert_eq!(site.found(), (None, false), "{other_is_first}");
+        assert!(site.vouch() && site.found() == (Some(1), false));
+    }
+}
+
+#[test]
+fn a_note_from_before_arming_was_noted_still_counts() {
+    let site = Site::with_a_note();
+    drop(site.witness(1));
+    let path = site.dir.path().join("key.runs");
+    let mut note = [&fs::read(&path).unwrap()[..32], &2u64.to_le_bytes()].concat();
+    note.extend(crc32fast::hash(&note).to_le_bytes());
+    fs::write(path, note).unwrap();
+    assert_eq!(site.found(), (None, false));
+}
+
 #[test]
 fn a_folder_that_was_begun_on_another_machine_keeps_its_votes_on_the_first() {
     let site = Site::with_a_note();

@@ -100,7 +100,7 @@ async fn init(path: &Path) -> Result<()> {
 }
 
 fn vouch(config: &Config) -> Result<()> {
-    let (dir, note) = (&config.data_dir, tidewater_node::runs_note(config));
+    let (dir, note) = (&config.data_dir, tidewater_node::runs_note(config)?);
     let was_noted = note.exists();
     if tidewater_node::vouch(config)? {
         if was_noted && !note.exists() {
