@@ -11,4 +11,4 @@ When it settled, every gateway stopped with status 3.
 
 **Cost.** None: a new block needs a leader too.
 
-**Test.** `a_second_old_block_does_not_stand_for_the_inbox` in `crates/node/src/backend.rs` checks the condition alone. The case is `sign-off-takes-an-old-block-for-a-new-one`.
+**Test.** The API's `with_too_few_disks_left_a_sign_off_asks_the_inbox_anew`, since the gateway [asks at the sign-off](bug-new-sign-off-misses-a-late-batch.md). The case is `sign-off-takes-an-old-block-for-a-new-one`.
