@@ -106,6 +106,20 @@ pub trait Disk: Send + Sync {
         self.rename(&temporary, path)?;
         self.sync_dir(parent(path))
     }
+
+    /// Makes durable what another program has put in `dir` and its folders. It leaves out what this user cannot open.
+    fn sync_copy(&self, dir: &Path) -> io::Result<()> {
+        let sync_files = |dir: &Path| {
+            let paths = self.list(dir)?.into_iter().map(|name| dir.join(name));
+            let (files, others): (Vec<_>, Vec<_>) = paths.partition(|path| path.is_file());
+            files.iter().filter_map(|path| self.open(path, Mode::Read).ok()).try_for_each(|file| file.sync())?;
+            self.sync_dir(dir).map(|()| others)
+        };
+        for inner in sync_files(dir)?.iter().filter(|path| self.list(path).is_ok()) {
+            sync_files(inner)?;
+        }
+        self.list(parent(dir)).map_or(Ok(()), |_| self.sync_dir(parent(dir)))
+    }
 }
 
 fn parent(path: &Path) -> &Path {

@@ -111,7 +111,11 @@ impl Store {
 
 fn lock(dir: &Path, disk: Arc<dyn Disk>) -> Result<(Folder, DirLock), Error> {
     let lock = claim_folder(&*disk, dir)?;
-    Ok((Folder { disk, dir: dir.into() }, lock))
+    let folder = Folder { disk, dir: dir.into() };
+    if !folder.segments()?.is_empty() {
+        folder.sync_unless_original()?;
+    }
+    Ok((folder, lock))
 }
 
 fn sync_new_segment(journal: Arc<Journal>) -> Result<(), Error> {

@@ -93,6 +93,17 @@ impl Folder {
         Ok(readable(optional(self.disk.read(&self.mark())))?.is_some_and(|bytes| bytes.len() == SHORT_BYTES))
     }
 
+    /// A fresh copy is only in the kernel's memory. So this comes before the node relies on it, or makes the mark its own.
+    pub fn sync_unless_original(&self) -> io::Result<()> {
+        if matches!(self.read_mark()?, Some(Found::Original(_))) && !self.has_short_mark()? {
+            return Ok(());
+        }
+        match self.disk.sync_copy(&self.dir) {
+            Err(error) if is_lack_of_room(&error) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// Replaces the file atomically. Says whether there was room for it, since a full disk must not keep a node from starting.
     pub fn reset_mark(&self, mark: Mark) -> io::Result<bool> {
         let replace = || {

@@ -273,6 +273,11 @@ impl Disk for FaultDisk {
         OsDisk.sync_dir(dir)
     }
 
+    /// It loses only what was written through it.
+    fn sync_copy(&self, _: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
     fn lock(&self, dir: &Path) -> io::Result<DirLock> {
         OsDisk.lock(dir)
     }

@@ -130,6 +130,28 @@ fn a_copy_of_a_stopped_node_says_so_until_it_has_new_votes() {
 }
 
 #[test]
+fn a_start_or_vouch_syncs_every_file_of_a_copy_and_not_of_the_nodes_own_folder() {
+    const FILES: u64 = 20;
+    for (change, vouches, is_synced) in [
+        ("true", false, false),
+        ("cp -a data copy && rm -r data && mv copy data", false, true),
+        ("cp -a data copy && rm -r data && mv copy data", true, true),
+        ("truncate -s 12 data/synced", false, true),
+        ("rm data/synced", false, true),
+    ] {
+        let (site, disk) = (Site::new(), Arc::new(tidewater_faultdisk::CountingDisk::default()));
+        site.sh(&format!("mkdir data/promises && for n in $(seq {FILES}); do : > data/$n; : > data/promises/$n; done"));
+        site.sh(change);
+        if vouches {
+            Store::vouch_for(&site.data, &owner(), &site.options, disk.clone()).unwrap();
+        } else {
+            Store::open(&site.data, &owner(), Options::default(), disk.clone()).unwrap();
+        }
+        assert_eq!(disk.counts().syncs / FILES, 2 * u64::from(is_synced), "{change}, {vouches}");
+    }
+}
+
+#[test]
 fn a_folder_that_was_only_initialised_can_be_copied_to_its_machine() {
     let site = Site::new();
     site.sh("cp -r data copy && rm -r data && mv copy data");
