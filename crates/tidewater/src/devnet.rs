@@ -19,7 +19,7 @@ use tidewater_node::{
 use crate::{
     funding::write_funded,
     operator::first_boots,
-    supervisor::{Signals, Supervisor},
+    supervisor::{Signals, Supervisor, announce},
 };
 
 /// The cluster as it was laid out. `cluster.json` exists only while it runs.
@@ -114,9 +114,11 @@ impl Devnet {
         let [gateways, followers, replicas] =
             [Role::Gateway, Role::Follower, Role::Ledger].map(|role| cluster.with_role(role).count());
         let gateway = cluster.with_role(Role::Gateway).next().context("the cluster has no gateway")?;
-        println!("Ready: {gateways} gateways, {followers} followers, {replicas} ledger replicas. Ctrl-C stops them.");
-        println!("  --node {} --genesis {}", gateway.api, cluster.genesis.display());
-        println!("  All nodes: {}", self.dir.join(Cluster::FILE).display());
+        announce(&format!(
+            "Ready: {gateways} gateways, {followers} followers, {replicas} ledger replicas. Ctrl-C stops them."
+        ));
+        announce(&format!("  --node {} --genesis {}", gateway.api, cluster.genesis.display()));
+        announce(&format!("  All nodes: {}", self.dir.join(Cluster::FILE).display()));
         self.supervisor.watch().await
     }
 }

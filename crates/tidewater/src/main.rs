@@ -7,7 +7,10 @@ mod operator;
 mod supervisor;
 mod user;
 
-use std::process::ExitCode;
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -50,7 +53,8 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // The status must say why it ended, even if the output has closed.
+            _ = writeln!(io::stderr(), "error: {error:#}");
             tidewater_node::exit_status(&error).into()
         }
     }

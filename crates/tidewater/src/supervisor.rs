@@ -184,6 +184,11 @@ async fn is_ready(node: &NodeEntry) -> Result<bool> {
     Ok(matches!(answer.await, Ok(Ok(answer)) if answer.status().is_success()))
 }
 
+/// Prints a line. Unlike `println!`, it does not end this process, and the nodes with it, if the output has closed.
+pub fn announce(line: &str) {
+    _ = writeln!(io::stdout(), "{line}");
+}
+
 fn report(endings: Vec<String>) {
     endings.iter().for_each(|ending| _ = writeln!(io::stderr(), "{ending}"));
 }

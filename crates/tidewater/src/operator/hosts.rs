@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::{first_boots, founders};
 use crate::{
     funding::{FUNDED_KEY, write_funded},
-    supervisor::{Signals, Supervisor},
+    supervisor::{Signals, Supervisor, announce},
 };
 
 #[derive(clap::Subcommand)]
@@ -101,10 +101,10 @@ async fn run_host(args: &RunArgs, supervisor: &mut Supervisor) -> Result<Infalli
         first_boots::mark_nodes(&nodes).await?;
     }
     for node in &nodes {
-        println!("Started {} as process {}, at {}.", node.name, supervisor.start(node)?, node.api);
+        announce(&format!("Started {} as process {}, at {}.", node.name, supervisor.start(node)?, node.api));
     }
     supervisor.watch_until_ready().await?;
-    println!("Ready.");
+    announce("Ready.");
     supervisor.watch().await
 }
 

@@ -155,3 +155,17 @@ async fn gateways_that_have_both_moved_find_each_other_before_the_next_epoch() {
     };
     eventually("the second hears the first", hears).await;
 }
+
+#[tokio::test]
+async fn a_host_whose_output_has_closed_runs_its_nodes_and_ends_with_its_own_status() {
+    let bench = Bench::planned(8, 0, |_| {});
+    list(&bench, &["gateway-0"], PROGRAM);
+    let start = || {
+        let (_, closed) = std::io::pipe().unwrap();
+        Process::spawn(command(bench.folder.path(), RUN).stdout(closed.try_clone().unwrap()).stderr(closed))
+    };
+    let host = start();
+    eventually("the gateway serves", async || get(&bench.node("gateway-0").api, "/healthz").await).await;
+    assert_eq!(start().exit().await.code(), Some(1), "a second one is refused");
+    assert!(host.stop(Signal::INT).await.success());
+}
