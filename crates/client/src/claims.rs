@@ -1,14 +1,21 @@
 //! Balances, the fate of a promise, and compensation.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures_util::StreamExt;
 use tidewater_inbox::{Fate, Key, Page, Query};
 use tidewater_rules::{Backing, Block, Promise, PublicKey, Transaction};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
     Client, Error, Rpc,
+    client::poll,
     error::require,
     rpc::CALL_TIME,
     unix_ms,
@@ -24,6 +31,13 @@ const LATENESS_MS: u64 = 5_000;
 const REPORT_BLOCKS: u64 = 3;
 /// More would bring a request near its limit. A node needs no backing to gather the evidence of a fate.
 const MAX_SENT_LINKS: usize = 1_000;
+
+/// Whether most nodes have tried a claim in vain, and the height of the first block that was seen afterwards.
+#[derive(Default)]
+struct Tried {
+    by_most: AtomicBool,
+    height: OnceLock<u64>,
+}
 
 impl Client {
     /// Whether, by this machine's clock, a later block should exist. Its node may have hidden that one.
@@ -111,36 +125,32 @@ impl Client {
         require(promise.id == transaction.id(), "the promise is for another transaction")?;
         let claim = ClaimFor { promise: promise.clone(), transaction: Hex(transaction.bytes().clone()) };
         let block_time = Duration::from_millis(self.verifier().genesis().block_ms);
-        let (limit, mut failure) = (self.timeout + (REPORT_BLOCKS as u32 + 1) * block_time, None);
-        let fate = timeout(limit, self.press(&claim, POLL.max(block_time / 6), &mut failure)).await;
-        fate.unwrap_or_else(|_| Err(failure.unwrap_or_else(|| Error::timed_out("no block shows the claim yet"))))
+        let (deadline, why) =
+            (Instant::now() + self.timeout + (REPORT_BLOCKS as u32 + 1) * block_time, "no block shows the claim yet");
+        let checked = timeout_at(deadline, self.checked(|verifier| verifier.promise(promise))).await;
+        checked.map_err(|_| Error::timed_out(why))??;
+        let tried = Tried::default();
+        poll(deadline, POLL.max(block_time / 6), why, || self.press(&claim, &tried)).await
     }
 
-    /// Hands a claim in until a block decides it. `failure` is that of the last round.
-    async fn press(&self, claim: &ClaimFor, pause: Duration, failure: &mut Option<Error>) -> Result<Fate, Error> {
-        let promise = &claim.promise;
-        self.checked(|verifier| verifier.promise(promise)).await?;
-        // Once most nodes have tried the claim in vain, the height of the first block that was seen afterwards.
-        let (mut is_tried, mut tried_at) = (false, None::<u64>);
-        loop {
-            *failure = match self.fate_as_of(promise).await {
-                Ok((_, fate @ (Fate::Claimed { .. } | Fate::Paid { .. } | Fate::Settled))) => return Ok(fate),
-                Ok((_, Fate::Lost)) if !is_tried => {
-                    let offered = self.offer_to_all(claim).await;
-                    is_tried = offered.is_ok();
-                    offered.err()
-                }
-                Ok((block, fate)) => {
-                    if fate == Fate::Lost && block.height >= *tried_at.get_or_insert(block.height) + REPORT_BLOCKS {
-                        return Ok(fate);
-                    }
-                    // A node's word is no proof, so the next round asks another one until a block shows the claim.
-                    self.ask(|node| hand_in(node, claim)).await.inspect(|_| self.move_on()).err()
-                }
-                Err(error) => Some(error),
-            };
-            sleep(pause).await;
+    /// Hands a claim in, unless a block decides it.
+    async fn press(&self, claim: &ClaimFor, tried: &Tried) -> Result<Option<Fate>, Error> {
+        match self.fate_as_of(&claim.promise).await? {
+            (_, fate @ (Fate::Claimed { .. } | Fate::Paid { .. } | Fate::Settled)) => return Ok(Some(fate)),
+            (_, Fate::Lost) if !tried.by_most.load(Relaxed) => {
+                self.offer_to_all(claim).await?;
+                tried.by_most.store(true, Relaxed);
+            }
+            (block, Fate::Lost) if block.height >= tried.height.get_or_init(|| block.height) + REPORT_BLOCKS => {
+                return Ok(Some(Fate::Lost));
+            }
+            _ => {
+                self.ask(|node| hand_in(node, claim)).await?;
+                // A node's word is no proof, so the next round asks another one until a block shows the claim.
+                self.move_on();
+            }
         }
+        Ok(None)
     }
 
     /// Any node can find who is to blame, and any can hide that. Passes if most say that the ledger has refused the claim.
@@ -161,7 +171,7 @@ impl Client {
     /// Whether a claim that the block at `closes_height` pays has missed the first window, and so waits for up to a day.
     pub async fn is_late(&self, closes_height: Option<u64>) -> Result<bool, Error> {
         let totals = || async { Ok(Some(self.ledger(Query { first: Key::Totals, last: Key::Totals }).await?.0)) };
-        let block = poll(self.timeout, "no node shows a block", totals).await?;
+        let block = poll(Instant::now() + self.timeout, POLL, "no node shows a block", totals).await?;
         let first_window_ends_by = block.height + self.verifier().genesis().claim_blocks;
         Ok(closes_height.is_some_and(|height| height > first_window_ends_by))
     }
@@ -173,28 +183,8 @@ impl Client {
         let paid = || async {
             Ok(if let Fate::Paid { amount, .. } = self.fate(promise).await? { Some(amount) } else { None })
         };
-        poll(limit, "no block shows a payment yet", paid).await
+        poll(Instant::now() + limit, POLL, "no block shows a payment yet", paid).await
     }
-}
-
-/// Asks until there is an answer. After `limit` it gives the last round's error, or else `why`.
-async fn poll<T, F: Future<Output = Result<Option<T>, Error>>>(
-    limit: Duration,
-    why: &str,
-    question: impl Fn() -> F,
-) -> Result<T, Error> {
-    let (deadline, mut failure) = (Instant::now() + limit, None);
-    while let Ok(answer) = timeout_at(deadline, question()).await {
-        match answer {
-            Ok(Some(answer)) => return Ok(answer),
-            other => failure = other.err(),
-        }
-        if Instant::now() + POLL >= deadline {
-            break;
-        }
-        sleep(POLL).await;
-    }
-    Err(failure.unwrap_or_else(|| Error::timed_out(why)))
 }
 
 /// Calls `tw_claim` once, on the path that has room for the claim.

@@ -11,6 +11,7 @@ use std::{
 
 use futures_util::stream::FuturesUnordered;
 use tidewater_rules::{Genesis, Hash, Invalid, Level, Promise, SignedBlock, SignedEpoch, Slot, Transaction, Verify};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     Error, Preconfirmation, Rpc, Subscription, Verifier,
@@ -277,4 +278,25 @@ impl Client {
         let epochs = self.checked(|verifier| verifier.epochs_for(&promise)).await?;
         Ok(Preconfirmation::new(self.verifier.chain(), promise, epochs, transaction))
     }
+}
+
+/// Asks until there is an answer. At the deadline it gives the last round's error, or else `why`.
+pub(crate) async fn poll<T, F: Future<Output = Result<Option<T>, Error>>>(
+    deadline: Instant,
+    pause: Duration,
+    why: &str,
+    question: impl Fn() -> F,
+) -> Result<T, Error> {
+    let mut failure = None;
+    while let Ok(answer) = timeout_at(deadline, question()).await {
+        match answer {
+            Ok(Some(answer)) => return Ok(answer),
+            other => failure = other.err(),
+        }
+        if Instant::now() + pause >= deadline {
+            break;
+        }
+        sleep(pause).await;
+    }
+    Err(failure.unwrap_or_else(|| Error::timed_out(why)))
 }

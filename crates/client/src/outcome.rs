@@ -7,10 +7,11 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures_util::StreamExt;
 use tidewater_rules::{Certificate, Hash, Level, Promise, Slot, Transaction, first_valid_slot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, Error, Rpc,
+    client::poll,
     error::require,
     wire::{Finding, OutcomeOf, Progress},
 };
@@ -160,19 +161,8 @@ impl Client {
         &self,
         question: impl Fn(Rpc) -> F,
     ) -> Result<T, Error> {
-        let deadline = Instant::now() + self.timeout;
-        let mut failure = Error::timed_out("no node has answered in time");
-        while let Ok(answer) = timeout_at(deadline, self.ask(&question)).await {
-            match answer {
-                Ok(answer) => return Ok(answer),
-                Err(error) => failure = error,
-            }
-            if Instant::now() + PAUSE >= deadline {
-                break;
-            }
-            sleep(PAUSE).await;
-        }
-        Err(failure)
+        let round = || async { self.ask(&question).await.map(Some) };
+        poll(Instant::now() + self.timeout, PAUSE, "no node has answered in time", round).await
     }
 }
 
