@@ -69,11 +69,15 @@ export class Inquiry {
     return undefined;
   }
 
-  /** The first final entry below `end` that lies in `slot` or later, or else `end`. Slots never fall along the log. */
-  async #firstEntryFrom(slot: number, end: number): Promise<number> {
-    for (let start = 0; start < end;) {
-      const middle = Math.floor((start + end) / 2);
-      const { header } = (await this.nodes.ask(this.patience, (peer) => finalPromise(peer, middle))).fragment;
+  /**
+   * The first final entry below `length` that lies in `slot` or later, or else `length`. Slots never fall along the log.
+   * It works back in steps that double, since only the ledger may have the middle of the log.
+   */
+  async #firstEntryFrom(slot: number, length: number): Promise<number> {
+    let [start, end] = [0, length];
+    while (start < end) {
+      const index = Math.max(Math.floor((start + end) / 2), end - (length - end) - 1);
+      const { header } = (await this.nodes.ask(this.patience, (peer) => finalPromise(peer, index))).fragment;
       if (header.slot < slot) start = endOf(header);
       else end = header.first_index;
     }

@@ -48,6 +48,19 @@ test("the outcome comes from the log, whatever the node says", async (context) =
   assert.deepEqual([await indexOf("first"), await indexOf("last"), await indexOf("unsent")], [2, 34, "never_ordered"]);
 });
 
+test("a recent outcome needs no ledger though the node lacks most of the log", async (context) => {
+  const branch = new Branch("x".repeat(40));
+  for (let count = 0; count < 8; count++) branch.append(transaction("other"), 7);
+  for (const text of ["first", "other", "other"]) branch.append(payment(text), 8);
+  branch.append(undefined, 41);
+  branch.final = branch.saved;
+  const tw_promise = ({ index }: Params) =>
+    index < 40 ? refuse("ledger_unavailable", null) : branch.promise(index, "final");
+  const client = new Client(genesis, [await serve(context, { ...forgetful(branch), tw_promise })]);
+  const outcomeOf = async (text: string) => (await client.outcome(payment(text).bytes)).outcome;
+  assert.deepEqual([await outcomeOf("first"), await outcomeOf("unsent")], ["ordered", "never_ordered"]);
+});
+
 test("an expired transaction gets its promise, or an error that is proved", async (context) => {
   const branch = history();
   for (const cause of ["expired", "unknown"]) {

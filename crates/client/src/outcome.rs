@@ -137,9 +137,12 @@ impl Client {
     }
 
     /// The first of these final entries that lies in `slot` or later, or else their end. Slots never fall along the log.
+    /// It works back in steps that double, since only the ledger may have the middle of the log.
     async fn first_entry_from(&self, slot: Slot, mut indexes: Range<u64>) -> Result<u64, Error> {
+        let length = indexes.end;
         while !indexes.is_empty() {
-            let fragment = self.final_promise(indexes.start.midpoint(indexes.end)).await?.fragment;
+            let back = (indexes.end - 1).saturating_sub(length - indexes.end);
+            let fragment = self.final_promise(indexes.start.midpoint(indexes.end).max(back)).await?.fragment;
             if fragment.slot < slot {
                 indexes.start = fragment.end_index();
             } else {

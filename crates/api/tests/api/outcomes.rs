@@ -104,6 +104,20 @@ async fn a_gateway_that_lacks_the_stretch_cannot_tell_and_the_client_settles_it_
 }
 
 #[tokio::test]
+async fn a_recent_outcome_needs_no_ledger_though_the_node_lacks_most_of_the_log() {
+    let world = World::new();
+    let [sent, unsent] = [1, 2].map(|nonce| payment(&world, nonce, EXPIRY));
+    run_to(&world, Slot(1), |_| world.transactions(200, 0));
+    let pruned = Latecomer::start(&world);
+    run_to(&world, Slot(7), |_| world.transactions(8, 0));
+    run_to(&world, EXPIRY + 1, |slot| vec![if slot == Slot(8) { sent.clone() } else { payment(&world, 100, slot) }]);
+    pruned.catch_up(&world);
+    let _outage = world.outage.write().await;
+    let client = client(&[&pruned.node]).with_timeout(Duration::from_secs(20));
+    assert_eq!([ordered_at(&client, &sent).await, ordered_at(&client, &unsent).await], [Some(248), None]);
+}
+
+#[tokio::test]
 async fn a_node_says_never_only_past_the_expiry_and_with_every_slot_in_hand() {
     let world = World::new();
     let (unsent, filler) = (payment(&world, 1, EXPIRY), |slot| vec![payment(&world, 100, slot)]);

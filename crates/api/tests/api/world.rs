@@ -289,6 +289,7 @@ impl Ledger for World {
     }
 
     async fn promise(&self, index: u64) -> Result<Option<Promise>, RpcError> {
+        drop(self.outage.read().await);
         Ok(self.log.promise(index, Level::Settled).ok())
     }
 
