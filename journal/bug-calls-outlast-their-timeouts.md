@@ -14,4 +14,4 @@ The search for a transaction that has expired still has the timeout for each pag
 
 **Cost.** TypeScript's `sign` waits for a second opinion on the slot for half of its timeout, where it had all of it.
 
-**Tests.** `silent_nodes_hold_no_call_past_its_timeout`, and "the steps of a call share its timeout". Both run on a mock clock. They do not cover Rust's `submit` or TypeScript's `balance`.
+**Tests.** `silent_nodes_hold_no_call_past_its_timeout`, "the steps of a call share its timeout" and "the steps of a balance share its timeout". All run on a mock clock.

@@ -15,7 +15,7 @@ Moving a node back as soon as its short turn ends would trade a distant node tha
 
 **Cost.** A call with little time asks a second node sooner.
 
-**Left.** A step with little time gets past one silent node, so several in a row can fail several calls. `outcome` keeps no order between calls.
+**Left.** A step with little time gets past one silent node, so several in a row can fail several calls. `outcome`, `lookup` and the Rust client [needed another fix](bug-short-calls-stay-with-silent-nodes.md).
 A signing still needs a node that answers within half of its timeout.
 
 **Test.** "a call with little time leaves a silent node, and keeps a slow one that answers", on a mock clock. Without the fix it fails for `sign`, `status`, `wait`, `claim` and a large `submit`.

@@ -175,7 +175,8 @@ export class Client {
    * throws `NoAnswerError` if the nodes bring the answer no nearer within the timeout.
    */
   async outcome(bytes: Uint8Array, { timeoutMs = TIMEOUT_MS.wait, signal }: CallOptions = {}): Promise<Outcome> {
-    const inquiry = new Inquiry(this.#nodes.fork(), patience({ timeoutMs, signal }), parseTransaction(bytes));
+    const nodes = this.#nodes.forkSharingSilence();
+    const inquiry = new Inquiry(nodes, patience({ timeoutMs, signal }), parseTransaction(bytes));
     return inquiry.settle({ wait: true });
   }
 
@@ -237,21 +238,20 @@ export class Client {
   /** Asks each node once, until one has an answer. Null if those that can be reached have none. */
   async #find<T>(options: CallOptions, ask: (peer: Peer) => Promise<T | null>): Promise<T | null> {
     const absent = new NodeError("it does not hold the transaction", "absent", null);
-    const unheard = new Set<string>();
     return this.#nodes
-      .fork()
+      .forkSharingSilence()
       .ask({ ...patience(options), once: true }, async (peer) => {
-        unheard.add(peer.url);
-        const found = await ask(peer);
-        unheard.delete(peer.url);
+        const found = await ask(peer).catch((error: unknown) => {
+          if (!peer.signal.aborted) this.#nodes.demote(peer.url);
+          throw error;
+        });
         if (found === null) throw absent;
         return found;
       })
       .catch((error: unknown) => {
         if (error instanceof NoAnswerError && [...error.failures.values()].includes(absent)) return null;
         throw error;
-      })
-      .finally(() => unheard.forEach((url) => this.#nodes.demote(url)));
+      });
   }
 
   /** The log's entries in order, with no gap and no repeat, from whichever node works. */

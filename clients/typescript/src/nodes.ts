@@ -32,6 +32,7 @@ export class Nodes {
   constructor(
     urls: readonly string[],
     private readonly verifier: Verifier,
+    private readonly onSilence?: (url: string) => void,
   ) {
     this.#urls = [...new Set(urls)];
     const bad = this.#urls.find((url) => !URL.canParse(url) || !/^https?:/.test(url));
@@ -49,6 +50,11 @@ export class Nodes {
   /** The same nodes, with an order of their own. */
   fork(): Nodes {
     return new Nodes(this.#urls, this.verifier);
+  }
+
+  /** A fork for a question that a sound node may have no answer to. Only silence costs a node its place here too. */
+  forkSharingSilence(): Nodes {
+    return new Nodes(this.#urls, this.verifier, (url) => this.demote(url));
   }
 
   get count(): number {
@@ -96,6 +102,11 @@ export class Nodes {
     this.#urls = [...this.#urls.filter((other) => other !== url), url];
   }
 
+  #demoteSilent(url: string) {
+    this.demote(url);
+    this.onSilence?.(url);
+  }
+
   /**
    * Resolves with the first `attempt` that succeeds. The next node joins in as soon as one fails or stays silent, and
    * the earlier ones keep trying. A second download would slow the first on a slow line, so a node that is sending has a
@@ -131,8 +142,8 @@ export class Nodes {
           const isUploading = () => alive.has(url) && performance.now() < uploadEnd;
           const look = () => {
             if (isSending() || isUploading()) return watch(url, graceEnd, uploadEnd);
-            if (turnMs === hedgeMs) return passOver(url);
-            hurried.add(url);
+            if (turnMs === hedgeMs) this.#demoteSilent(url);
+            else hurried.add(url);
             startNext();
           };
           hedge = setTimeout(look, isUploading() ? Math.min(turnMs, uploadEnd - performance.now()) : turnMs);
@@ -165,7 +176,7 @@ export class Nodes {
           clearTimeout(hedge);
           // The caller's own time limit may end the first turn.
           const late = isTimeout(signal.reason) && attempts.length === 1 && outer?.aborted ? failures.keys() : hurried;
-          for (const url of late) this.demote(url);
+          for (const url of late) this.#demoteSilent(url);
           for (const own of attempts) own.abort(signal.reason);
           fail();
         });

@@ -17,6 +17,7 @@ import {
   genesis,
   ledgerSignatures,
   type Methods,
+  mockTime,
   type Params,
   reads,
   refuse,
@@ -269,6 +270,42 @@ test("a call with little time leaves a silent node, and keeps a slow one that an
     claim: "failed, then b",
     upload: "failed, then b",
   });
+});
+
+test("repeated short calls get past several silent nodes", async (context) => {
+  const [run, branch] = [mockTime(context, 100), Object.assign(new Branch("a"), { final: 1 })];
+  const [{ bytes, id }, promise] = [transaction("a"), branch.promise(0, "final")];
+  const results: Record<string, unknown> = {
+    tw_status: statusAt(1),
+    tw_submit: promise,
+    tw_lookup: promise,
+    tw_promise: promise,
+    tw_outcome: { promise, checkpoint: branch.checkpoint() },
+  };
+  context.mock.method(globalThis, "fetch", (url: string, { body }: { body: string }) => {
+    const result = results[(JSON.parse(body) as { method: string }).method];
+    return new Promise((resolve) => url.includes("sound") && setTimeout(() => resolve(Response.json({ result })), 300));
+  });
+  const { verifier } = new Client(genesis);
+  context.mock.method(Date, "now", () => verifier.genesis.time_ms);
+  const held = preconfirmation(verifier, branch.promise(0, "saved") ?? assert.fail());
+  const calls: Record<string, (client: Client, options: { timeoutMs: number }) => Promise<unknown>> = {
+    sign: (client, options) => client.sign(user, "x", options),
+    submit: (client, options) => client.submit(bytes, options),
+    wait: (client, options) => client.wait(held, "final", options),
+    lookup: (client, options) => client.lookup(id, options),
+    outcome: (client, options) => client.outcome(bytes, options),
+  };
+  const [urls, stuck] = [["a", "b", "c", "sound"].map((name) => `http://${name}.invalid`), [] as string[]];
+  for (const [name, call] of Object.entries(calls)) {
+    for (const timeoutMs of [800, 2000, 3200]) {
+      const client = new Client(genesis, urls);
+      let tries = 0;
+      while (tries < urls.length && (await run(call(client, { timeoutMs }))).end !== "ok") tries++;
+      if (tries === urls.length) stuck.push(`${name} in ${timeoutMs} ms`);
+    }
+  }
+  assert.deepEqual(stuck, []);
 });
 
 test("a submission that is saved and gets no further gives its promise", async (context) => {

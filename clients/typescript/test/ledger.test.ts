@@ -12,7 +12,16 @@ import { Block } from "#internal/formats";
 import { preconfirmation } from "#internal/preconfirmation";
 import { slotAt } from "#internal/schedule";
 
-import { Branch, genesis as mockGenesis, ledgerSignatures, type Methods, refuse, serve, statusAt } from "./mock.js";
+import {
+  Branch,
+  genesis as mockGenesis,
+  ledgerSignatures,
+  type Methods,
+  mockTime,
+  refuse,
+  serve,
+  statusAt,
+} from "./mock.js";
 
 interface Answer {
   block: { value: Block };
@@ -164,6 +173,19 @@ test("a client of one follower has the gateways tell its fast clock from a repla
   assert((await new Client(mockGenesis, [follower]).balance(key)) > 0n);
   slot = 20;
   await assert.rejects(new Client(mockGenesis, [follower]).balance(key), NoAnswerError);
+});
+
+test("the steps of a balance share its timeout", async (context) => {
+  const [{ key, answer }, run] = [answerOfSlotOne(context), mockTime(context, 100)];
+  let answered: Record<string, unknown> = {};
+  context.mock.method(globalThis, "fetch", (_: string, { body }: { body: string }) => {
+    const result = answered[(JSON.parse(body) as { method: string }).method];
+    return new Promise((resolve) => result && setTimeout(() => resolve(Response.json({ result })), 1000));
+  });
+  for (answered of [{}, { tw_ledger: answer }, { tw_ledger: answer, tw_status: statusAt(1) }]) {
+    const client = new Client(mockGenesis, ["http://a.invalid"]);
+    assert.deepEqual(await run(client.balance(key, { timeoutMs: 8000 })), { end: "failed", ms: 8000 });
+  }
 });
 
 test("a block from before the genesis time is not overdue until after that time", async (context) => {

@@ -6,6 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
 import type { TestContext } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { bytesToHex, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import {
@@ -201,4 +202,23 @@ export async function serve(context: TestContext, methods: Methods): Promise<str
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+/** Mocks the timers. The function that it gives runs a call to its end, in steps of `stepMs`. */
+export function mockTime(context: TestContext, stepMs: number) {
+  let now = 0;
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(performance, "now", () => now);
+  return async (call: Promise<unknown>) => {
+    const [began, state] = [now, { end: "" }];
+    void call.then(
+      () => (state.end = "ok"),
+      () => (state.end = "failed"),
+    );
+    for (await setImmediate(); !state.end; await setImmediate()) {
+      now += stepMs;
+      context.mock.timers.tick(stepMs);
+    }
+    return { end: state.end, ms: now - began };
+  };
 }

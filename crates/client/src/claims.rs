@@ -52,10 +52,12 @@ impl Client {
         question: impl Fn(Rpc) -> F,
     ) -> Result<(Block, T), Error> {
         let (seen, mut best) = (self.height.load(Relaxed), None::<Result<(Block, T), Error>>);
+        let mut first_turn = self.first_turn(Duration::ZERO);
         for (place, node) in self.round() {
             let behind = node.no_answer("it shows an older block than one seen before");
             let answer =
                 question(node).await.and_then(|answer| (answer.0.height >= seen).then_some(answer).ok_or(behind));
+            first_turn.end();
             let is_fresh = answer.as_ref().is_ok_and(|(block, _)| !self.is_stale(block));
             let is_better = match (&best, &answer) {
                 (Some(Ok((kept, _))), Ok((block, _))) => block.height > kept.height,

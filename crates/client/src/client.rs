@@ -40,6 +40,29 @@ pub struct Client {
     pub(crate) timeout: Duration,
 }
 
+/// Leaves the first node of a round if the call is dropped, as at a timeout, after that node has had `time` in vain.
+/// A later node has had only what the others left over, and leaving it could put a silent one first again.
+pub(crate) struct FirstTurn<'a> {
+    client: &'a Client,
+    place: usize,
+    began: Option<Instant>,
+    time: Duration,
+}
+
+impl FirstTurn<'_> {
+    pub fn end(&mut self) {
+        self.began = None;
+    }
+}
+
+impl Drop for FirstTurn<'_> {
+    fn drop(&mut self) {
+        if self.began.is_some_and(|began| began.elapsed() > self.time) {
+            self.client.leave(self.place);
+        }
+    }
+}
+
 impl Client {
     /// `urls` are the nodes to use, in order of preference. With none, it uses the gateways of the genesis file.
     pub fn new(genesis: Genesis, urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Client, Error> {
@@ -92,14 +115,30 @@ impl Client {
         self.leave(self.current.load(Relaxed));
     }
 
+    /// For a round whose question lets a node wait for `wait`.
+    pub(crate) fn first_turn(&self, wait: Duration) -> FirstTurn<'_> {
+        let time = wait.saturating_add(self.patience.min(self.timeout) / 4);
+        FirstTurn { client: self, place: self.current.load(Relaxed), began: Some(Instant::now()), time }
+    }
+
     /// The first good answer. Of the errors, a node's own word is preferred to a failure to reach another.
     pub(crate) async fn ask<T, F: Future<Output = Result<T, Error>>>(
         &self,
         question: impl Fn(Rpc) -> F,
     ) -> Result<T, Error> {
-        let mut failure = None;
+        self.ask_waiting(Duration::ZERO, question).await
+    }
+
+    async fn ask_waiting<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        wait: Duration,
+        question: impl Fn(Rpc) -> F,
+    ) -> Result<T, Error> {
+        let (mut failure, mut first_turn) = (None, self.first_turn(wait));
         for (place, node) in self.round() {
-            match question(node).await {
+            let answer = question(node).await;
+            first_turn.end();
+            match answer {
                 Ok(answer) => return Ok(answer),
                 Err(Error::Unreachable { .. }) if failure.is_some() => {}
                 Err(error) => failure = Some(error),
@@ -193,7 +232,7 @@ impl Client {
 
     /// The promise for whichever entry has `index`, if it reaches `level` within `wait`.
     pub async fn promise_at(&self, index: u64, level: Level, wait: Duration) -> Result<Option<Promise>, Error> {
-        self.ask(|node| async move { self.promise_from(&node, index, level, wait).await }).await
+        self.ask_waiting(wait, |node| async move { self.promise_from(&node, index, level, wait).await }).await
     }
 
     pub(crate) async fn promise_from(
@@ -299,4 +338,47 @@ pub(crate) async fn poll<T, F: Future<Output = Result<Option<T>, Error>>>(
         sleep(pause).await;
     }
     Err(failure.unwrap_or_else(|| Error::timed_out(why)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use futures_util::FutureExt;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// With three nodes that take connections and say nothing.
+    fn client(timeout: Duration) -> (Client, [TcpListener; 3]) {
+        let genesis = serde_json::from_str(include_str!("../../../vectors/genesis.json")).unwrap();
+        let nodes = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let urls = nodes.iter().map(|node| format!("http://{}", node.local_addr().unwrap()));
+        (Client::new(genesis, urls).unwrap().with_timeout(timeout), nodes)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_short_call_leaves_a_silent_node() {
+        let (client, _nodes) = client(2 * SECOND);
+        client.outcome_of(Hash::ZERO, Slot(9)).await.unwrap_err();
+        let after_outcome = client.current.load(Relaxed);
+        client.is_late(None).await.unwrap_err();
+        let after_ledger = client.current.load(Relaxed);
+        timeout(SECOND / 2, client.status()).await.unwrap_err();
+        assert_eq!([after_outcome, after_ledger, client.current.load(Relaxed)], [1, 2, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_ends_leaves_no_node_that_has_not_had_its_time() {
+        let (client, _nodes) = client(7 * SECOND);
+        timeout(SECOND / 10, client.status()).await.unwrap_err();
+        timeout(3 * SECOND, client.promise_at(0, Level::Final, 4 * SECOND)).await.unwrap_err();
+        client.ask(|_| sleep(3 * SECOND).map(Ok)).await.unwrap();
+        assert_eq!(client.current.load(Relaxed), 0);
+        // The second node has had only what the first left over.
+        client.outcome_of(Hash::ZERO, Slot(9)).await.unwrap_err();
+        assert_eq!(client.current.load(Relaxed), 1);
+    }
 }

@@ -3,7 +3,7 @@
 use std::{net::TcpListener, path::Path, time::Duration};
 
 use tidewater_client::{Client, read_genesis};
-use tidewater_rules::{Backing, Fragment, Header, Promise, SecretKey, Slot, Transaction};
+use tidewater_rules::{Backing, Fragment, Header, Level, Promise, SecretKey, Slot, Transaction};
 use tokio::time::Instant;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,9 +29,13 @@ async fn silent_nodes_hold_no_call_past_its_timeout() {
 
     let took = [
         seconds_of(client.sign(&key, 0, b"pay")).await,
+        seconds_of(client.submit(&sent, Level::Saved)).await,
+        seconds_of(client.outcome(&sent)).await,
         seconds_of(client.is_late(Some(1))).await,
         seconds_of(client.claim(&promise, &sent)).await,
         seconds_of(client.payment(&promise)).await,
     ];
-    assert_eq!(took, [0, 0, 4, claim_blocks + 2].map(|blocks| TIMEOUT.as_secs() + blocks * block_s));
+    // A submission takes a last look at all nodes.
+    let beyond = [0, 1, 0, 0, 4 * block_s, (claim_blocks + 2) * block_s];
+    assert_eq!(took, beyond.map(|seconds| TIMEOUT.as_secs() + seconds));
 }
