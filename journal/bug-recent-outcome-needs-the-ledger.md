@@ -1,6 +1,6 @@
 # The outcome of a recent transaction needed the ledger
 
-**Found by** reading, which a model did, after an independent test that a model ran had reported slow calls of `outcome` and `lookup`.
+**Found by** reading, which a model did, after an independent test that a model ran had reported slow calls of `outcome` and `lookup`. An independent test of the clients, which a model ran, found it too.
 
 **How it showed.** The gateways had pruned over half of the log, and the ledger was down. Neither client could settle a transaction that had just expired, though every gateway held all
 of its slots (`cases/outcome-needs-the-ledger-for-a-recent-transaction`). Any chain that has run for long is pruned so far.
@@ -10,6 +10,8 @@ of its slots (`cases/outcome-needs-the-ledger-for-a-recent-transaction`). Any ch
 **Fix.** It works back from the end in steps that double, and halves once it has gone too far. So it reaches back about twice as far as the slots themselves.
 
 **Cost.** Up to twice as many small calls.
+
+**Left.** A node that keeps hardly more than those slots, with a `retain_bytes` far below the default, still needs the ledger. My case's first version kept so little, and failed with the fix too.
 
 **Tests.** `a_recent_outcome_needs_no_ledger_though_the_node_lacks_most_of_the_log`, and its namesake in TypeScript. I saw both fail without the fix.
 
