@@ -111,6 +111,10 @@ impl Client {
         let _ = self.current.compare_exchange(place, (place + 1) % self.nodes.len(), Relaxed, Relaxed);
     }
 
+    pub(crate) fn return_to(&self, place: usize) {
+        self.current.store(place, Relaxed);
+    }
+
     pub(crate) fn move_on(&self) {
         self.leave(self.current.load(Relaxed));
     }

@@ -6,9 +6,13 @@
 use std::time::Duration;
 
 use tidewater_rules::{SLOT_MS, Slot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use crate::{Client, Error, unix_ms};
+use crate::{
+    Client, Error, Rpc,
+    late::{LATE_TIME, Late},
+    unix_ms,
+};
 
 /// How long a reading is used.
 const READING_AGE: Duration = Duration::from_secs(4);
@@ -42,17 +46,28 @@ impl Client {
         let own_clock = || genesis.slot_at(unix_ms());
         let mut opinions: Vec<(String, Slot)> = Vec::new();
         let (mut wrong_chain, deadline) = (None, Instant::now() + self.timeout);
-        for (place, node) in self.round() {
-            let url = node.url();
-            let status = self.status_of(node, self.patience).await;
-            if status.as_ref().is_ok_and(|status| !status.ready) {
-                // It may still answer, but slowly.
-                self.leave(place);
-            }
-            match status {
-                // The node's log bears out this machine's clock, so the node's own clock is not needed.
-                Ok(status) if agree(status.slot, own_clock()) => return Ok(status.slot.max(own_clock())),
-                Ok(status) => {
+        let ask = |place, node: Rpc| async move {
+            Ok((place, (node.url(), self.status_of(node, self.patience + LATE_TIME).await?)))
+        };
+        let (mut round, mut late) = (self.round(), Late::new(self));
+        loop {
+            let (turn, answer) = match round.next() {
+                Some((place, node)) => (place, late.turn(ask(place, node), self.patience).await),
+                None => match timeout_at(deadline, late.answer()).await {
+                    Ok(Some(answer)) => (answer.0, Some(Ok(answer))),
+                    _ => break,
+                },
+            };
+            match answer {
+                Some(Ok((place, (url, status)))) => {
+                    if !status.ready {
+                        // It may still answer, but slowly.
+                        self.leave(place);
+                    }
+                    // The node's log bears out this machine's clock, so the node's own clock is not needed.
+                    if agree(status.slot, own_clock()) {
+                        return Ok(status.slot.max(own_clock()));
+                    }
                     // A running chain goes by its own time, also while every wall clock has leapt ahead.
                     let is_running = status.ready && status.slot > Slot(0);
                     let slot = if is_running { status.slot } else { status.slot.max(status.clock_slot) };
@@ -62,10 +77,10 @@ impl Client {
                     }
                     opinions.push((url, slot));
                 }
-                Err(error @ Error::WrongChain { .. }) => wrong_chain = Some(error),
-                Err(_) => {}
+                Some(Err(error @ Error::WrongChain { .. })) => wrong_chain = Some(error),
+                _ => {}
             }
-            self.leave(place);
+            self.leave(turn);
             if Instant::now() >= deadline {
                 break;
             }

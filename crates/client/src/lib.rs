@@ -26,6 +26,7 @@ mod clock;
 mod error;
 mod files;
 pub mod keys;
+mod late;
 mod outcome;
 mod preconfirmation;
 mod range;

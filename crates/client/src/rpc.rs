@@ -35,7 +35,7 @@ pub(crate) const CALL_TIME: Duration = Duration::from_secs(5);
 /// Shorter than the time after which a node closes an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(15);
 /// Any line sends this much at once.
-const SMALL_CALL_BYTES: usize = 8 << 10;
+pub(crate) const SMALL_CALL_BYTES: usize = 8 << 10;
 /// On a slower line the largest transaction would outlast a node's own patience.
 const UPLOAD_BYTES_PER_MS: usize = 24;
 
@@ -100,7 +100,7 @@ impl Rpc {
         self.call_at("", method, params, limit).await
     }
 
-    /// A call of `bytes`, which may take `limit` once it has left. The time to send it is given only to a node that answers
+    /// A large call of `bytes`, which may take `limit` once it has left. The time to send it is given only to a node that answers
     /// a small call meanwhile, since the kernel does not tell a slow line from a silent node.
     pub(crate) async fn upload<T: DeserializeOwned>(
         &self,
@@ -109,9 +109,6 @@ impl Rpc {
         bytes: usize,
         limit: Duration,
     ) -> Result<T, Error> {
-        if bytes <= SMALL_CALL_BYTES {
-            return self.call_within(method, params, limit).await;
-        }
         let is_silent = async {
             let (probe, ()) = tokio::join!(self.call_within::<Lengths>("tw_lengths", [(); 0], limit), sleep(limit));
             matches!(probe, Err(Error::NoAnswer { .. } | Error::Unreachable { .. }))
@@ -192,7 +189,7 @@ impl Rpc {
         }
     }
 
-    fn silent(&self, time: Duration) -> Error {
+    pub(crate) fn silent(&self, time: Duration) -> Error {
         self.no_answer(format!("silent for {} ms", time.as_millis()))
     }
 

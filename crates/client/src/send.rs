@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::{
     Client, Error, Outcome, Rpc,
     error::require,
+    late::{LATE_TIME, Late},
+    rpc::SMALL_CALL_BYTES,
     wire::{Cause, Hex, Submit, fits_a_claim},
 };
 
@@ -150,13 +152,18 @@ impl Client {
     async fn place(&self, delivery: &mut Delivery<'_>, level: Level) -> Result<Promise, Failure> {
         let (transaction, deadline) = (delivery.transaction, delivery.deadline);
         let (mut failure, mut patience, mut is_checked) = (None::<Error>, self.patience, false);
+        let mut late = Late::new(self);
         loop {
             let (mut pause, mut said_expired) = (None::<u64>, false);
             for (place, node) in self.round() {
                 let wait = patience.min(deadline.saturating_duration_since(Instant::now()));
+                let offer = async {
+                    let (call, turn) = offer(place, node.clone(), transaction, level, wait);
+                    let (_, promise) = late.turn(call, turn).await.ok_or_else(|| node.silent(turn))??;
+                    self.check_offered(&node, promise, transaction, level).await
+                };
                 // Checking its promise can take a round of the nodes.
-                let offered =
-                    timeout_at(deadline + self.patience + 5 * PAUSE, self.offer(&node, transaction, level, wait)).await;
+                let offered = timeout_at(deadline + self.patience + 5 * PAUSE, offer).await;
                 let error = match offered.unwrap_or_else(|_| Err(node.no_answer("no promise has been checked in time")))
                 {
                     Ok(promise) if delivery.may_keep(&promise) => {
@@ -215,17 +222,13 @@ impl Client {
         None
     }
 
-    async fn offer(
+    async fn check_offered(
         &self,
         node: &Rpc,
+        promise: Promise,
         transaction: &Transaction,
         level: Level,
-        wait: Duration,
     ) -> Result<Promise, Error> {
-        let timeout_ms = Some(wait.as_millis() as u64);
-        let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: level, timeout_ms };
-        let promise: Promise =
-            node.upload("tw_submit", submit, 2 * transaction.bytes().len(), wait + 5 * PAUSE).await?;
         require(promise.id == transaction.id(), "the promise is for another transaction")?;
         match self.verify_promise(&promise, level).await {
             Ok(()) => Ok(promise),
@@ -234,6 +237,29 @@ impl Client {
             Err(error) => Err(node.no_answer(format!("its promise cannot be checked: {error}"))),
         }
     }
+}
+
+/// The call that lets a gateway sit on a transaction for `wait`, and the length of its turn. A large one has its turn for as
+/// long as it runs, since two at once would split a slow line.
+fn offer(
+    place: usize,
+    node: Rpc,
+    transaction: &Transaction,
+    level: Level,
+    wait: Duration,
+) -> (impl Future<Output = Result<(usize, Promise), Error>> + use<>, Duration) {
+    let (bytes, limit, timeout_ms) = (2 * transaction.bytes().len(), wait + 5 * PAUSE, Some(wait.as_millis() as u64));
+    let submit = Submit { transaction: Hex(transaction.bytes().clone()), wait: level, timeout_ms };
+    let is_small = bytes <= SMALL_CALL_BYTES;
+    let call = async move {
+        let promise = if is_small {
+            node.call_within("tw_submit", submit, limit + LATE_TIME).await?
+        } else {
+            node.upload("tw_submit", submit, bytes, limit).await?
+        };
+        Ok((place, promise))
+    };
+    (call, if is_small { limit } else { Duration::MAX })
 }
 
 fn says_not_taken(error: &Error) -> bool {

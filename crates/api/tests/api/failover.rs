@@ -131,3 +131,31 @@ async fn a_large_transaction_has_time_to_leave_for_a_gateway_that_answers_and_no
     client.with_timeout(Duration::from_secs(12)).submit(transaction, Level::Saved).await.unwrap();
     assert_eq!(uploads.load(Relaxed), 1);
 }
+
+/// A client whose first node answers one connection, and only after its turn. The second is silent, as all seem to be from afar.
+async fn distant_client(node: &Node) -> Client {
+    let [link, silent] =
+        [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+    let urls = [&link, &silent].map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+    let mut far = TcpStream::connect(node.address()).await.unwrap();
+    tokio::spawn(async move {
+        let ((mut near, _), _next) = (link.accept().await.unwrap(), silent.accept().await.unwrap());
+        tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
+    });
+    Client::new(genesis(), urls).unwrap().with_timeout(Duration::from_secs(10))
+}
+
+#[tokio::test]
+async fn a_signing_takes_a_status_that_comes_after_its_nodes_turn() {
+    let node = Node::start(&World::new());
+    *node.backend.clock_ms.lock().unwrap() = Some(genesis().slot_start_ms(Slot(100)));
+    let transaction = distant_client(&node).await.sign(&user(), 1, b"").await.unwrap();
+    assert_eq!(transaction.fields().expiry(), Slot(120));
+}
+
+#[tokio::test]
+async fn a_submission_takes_a_promise_that_comes_after_its_gateways_turn() {
+    let world = World::new();
+    let node = Node::start(&world);
+    distant_client(&node).await.submit(&world.transactions(1, 0)[0], Level::Saved).await.unwrap();
+}
