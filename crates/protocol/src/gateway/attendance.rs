@@ -19,7 +19,7 @@ pub struct Attendance {
 pub struct Attendee {
     pub id: GatewayId,
     pub condition: Condition,
-    /// Since its last presence, or since this node's start if there was none.
+    /// Since its last presence or question for its horizon, or since this node's start if there was none.
     pub silent_for: Span,
     /// The chain has stopped, and this gateway could help it on if it came back with its disk.
     pub missing: bool,
@@ -54,13 +54,14 @@ impl Gateway {
         let needed = stopped_by.and_then(|top| self.needed(base, top));
         let attendee = |id: GatewayId| {
             let last_heard = self.roster.last_heard(id);
-            let silent_for = ctx.since(last_heard.map_or(Moment::START, |(at, _)| at));
+            let last_sign = self.roster.last_asked(id).or(last_heard.map(|(at, _)| at));
+            let silent_for = ctx.since(last_sign.unwrap_or(Moment::START));
             let needed_for = needed.as_ref().filter(|needed| needed.gateways.contains(&id)).map(|needed| needed.slot);
             let is_starting = self.roster.is_starting(ctx, id);
             let condition = match last_heard {
                 _ if is_starting => Condition::Unfit,
+                _ if last_sign.is_some() && silent_for > ALIVE_FOR => Condition::Down,
                 None => Condition::Unheard,
-                Some(_) if silent_for > ALIVE_FOR => Condition::Down,
                 Some((_, said)) => condition(said, running, needed_for),
             };
             let is_absent = is_starting

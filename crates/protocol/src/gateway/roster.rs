@@ -166,7 +166,12 @@ impl Roster {
 
     /// Whether a gateway is in reach, and still asks for its horizon.
     pub fn is_starting(&self, ctx: &Context, gateway: GatewayId) -> bool {
-        self.starting.get(&gateway).is_some_and(|(.., last)| ctx.since(*last) <= ALIVE_FOR)
+        self.last_asked(gateway).is_some_and(|at| ctx.since(at) <= ALIVE_FOR)
+    }
+
+    /// When a gateway last asked for its horizon, if it has sent no presence since.
+    pub fn last_asked(&self, gateway: GatewayId) -> Option<Moment> {
+        self.starting.get(&gateway).map(|(.., last)| *last)
     }
 
     /// The highest slot that those who are starting can have wished for before, by this gateway's clock.

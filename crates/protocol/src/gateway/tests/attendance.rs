@@ -51,6 +51,20 @@ fn gateways_that_start_on_sound_disks_are_not_missing_while_they_wait_for_others
 }
 
 #[test]
+fn a_gateway_that_is_starting_is_silent_only_since_its_last_question() {
+    let mut rig = Rig::rejoining();
+    let others: Vec<GatewayId> = (0..8).filter(|id| *id != rig.me).collect();
+    stand_still(&mut rig, 1, |peer| (peer == others[0]).then(Presence::default));
+    stand_still(&mut rig, 40, |_| None);
+    others[..2].iter().for_each(|peer| rig.hear(*peer, Message::Restarted { nonce: 1 }));
+    for (seconds, condition, silent_ms) in [(1, Condition::Unfit, 1_000), (4, Condition::Down, 5_000)] {
+        for peer in &stand_still(&mut rig, seconds, |_| None).attendance.peers[..2] {
+            assert_eq!((peer.condition, peer.silent_for.ms()), (condition, silent_ms));
+        }
+    }
+}
+
+#[test]
 fn a_running_chain_shows_who_is_down_and_waits_for_nobody() {
     let mut rig = Rig::voting();
     let down = (0..8).find(|id| *id != rig.me).unwrap();
