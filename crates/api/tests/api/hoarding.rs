@@ -157,9 +157,12 @@ async fn readers_that_fill_the_buffers_wait_their_turn_and_leave_room_for_small_
         socket.write_all(&subscribe).await.unwrap();
         readers.push(socket);
     }
-    soon(async { while ask(&node, 2, &call("tw_read", json!([0]))).await["error"].is_null() {} }).await;
+    let is_full = |answer: Value| answer["error"]["message"].as_str().is_some_and(|why| why.ends_with("buffer_bytes"));
+    soon(async { while !is_full(ask(&node, 2, &call("tw_read", json!([0]))).await) {} }).await;
     world.save(&world.transactions(1, 8));
-    assert!(ask(&node, 2, &call("tw_read", json!([64]))).await["result"].is_object());
+    // From another address, since those reads may have used up that one's rate.
+    let small = ask(&node, 3, &call("tw_read", json!([64]))).await;
+    assert!(small["result"].is_object(), "{small}");
     assert!(ask(&node, 10, &call("tw_status", json!([]))).await["result"].is_object());
     let read_all = async |mut socket: TcpStream| {
         let mut bytes = 0;
