@@ -1,4 +1,4 @@
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { Clock } from "./clock.js";
 import { bool, bytes32, option, plainHex, u64 } from "./codec.js";
@@ -56,6 +56,12 @@ function patience({ timeoutMs = TIMEOUT_MS.call, signal }: CallOptions): Patienc
   return { timeoutMs, hedgeMs: HEDGE_MS, signal };
 }
 
+/** The caller may reuse its buffer as soon as a call has begun. What is no byte array is refused, never converted. */
+function copy(bytes: Uint8Array): Uint8Array {
+  check(isBytes(bytes), "bytes must be a Uint8Array");
+  return new Uint8Array(bytes);
+}
+
 function isLong({ backing }: Evidence, most = MAX_SENT_LINKS): boolean {
   return backing !== "none" && "certificate" in backing && backing.certificate.links.length > most;
 }
@@ -82,7 +88,7 @@ export class Client {
   /** Signs a transaction that expires in about 40 s. Text is sent as UTF-8. */
   async sign(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Transaction> {
     const nonce = options.nonce ?? new DataView(crypto.getRandomValues(new Uint8Array(8)).buffer).getBigUint64(0);
-    const bytes = typeof payload === "string" ? utf8ToBytes(payload) : payload;
+    const bytes = typeof payload === "string" ? utf8ToBytes(payload) : copy(payload);
     return signTransaction(this.verifier.chain, key, nonce, await this.#clock.expiry(patience(options)), bytes);
   }
 
@@ -108,7 +114,7 @@ export class Client {
 
   /** Submits signed bytes through as many gateways as it takes. They are ordered once, however often they are sent. */
   async submit(bytes: Uint8Array, options: SendOptions = {}): Promise<Preconfirmation> {
-    const transaction = parseTransaction(bytes);
+    const transaction = parseTransaction(copy(bytes));
     checkTransaction(this.verifier.chain, transaction);
     return this.#submit(transaction, options, shared(patience(options)));
   }
@@ -176,7 +182,7 @@ export class Client {
    */
   async outcome(bytes: Uint8Array, { timeoutMs = TIMEOUT_MS.wait, signal }: CallOptions = {}): Promise<Outcome> {
     const nodes = this.#nodes.forkSharingSilence();
-    const inquiry = new Inquiry(nodes, patience({ timeoutMs, signal }), parseTransaction(bytes));
+    const inquiry = new Inquiry(nodes, patience({ timeoutMs, signal }), parseTransaction(copy(bytes)));
     return inquiry.settle({ wait: true });
   }
 

@@ -73,8 +73,34 @@ test("a busy gateway is asked again, and a refusal for good names its cause", as
     transaction("x"),
   ];
   const named = (error: unknown) =>
-    error instanceof UnconfirmedError && error.transaction === bytes && /not_a_gateway/.test(error.message);
+    error instanceof UnconfirmedError &&
+    Buffer.from(bytes).equals(error.transaction) &&
+    /not_a_gateway/.test(error.message);
   await assert.rejects(new Client(genesis, [follower]).submit(bytes, { timeoutMs: Infinity }), named);
+});
+
+test("a call keeps the bytes that it was given, though the caller reuses its buffer", async (context) => {
+  const [branch, ordered] = [new Branch(), Object.assign(new Branch("a"), { final: 1 })];
+  const tw_outcome = () => ({ promise: ordered.promise(0, "final"), checkpoint: ordered.checkpoint() });
+  const client = new Client(genesis, [await serve(context, { ...gateway(branch), tw_outcome })]);
+  const reusing = <T>(bytes: Uint8Array, call: (buffer: Buffer) => Promise<T>) => {
+    const buffer = Buffer.from(bytes);
+    const result = call(buffer);
+    buffer.fill(0);
+    return result;
+  };
+  const { bytes, payload } = transaction("a");
+  const payloadOf = ({ transaction = "" }) => parseTransaction(hexToBytes(transaction)).payload;
+  const outcome = await reusing(bytes, (buffer) => client.outcome(buffer));
+  assert.deepEqual(
+    [
+      (await reusing(payload, (buffer) => client.sign(user, buffer))).payload,
+      payloadOf(await reusing(payload, (buffer) => client.send(user, buffer))),
+      payloadOf(await reusing(bytes, (buffer) => client.submit(buffer))),
+      outcome.outcome === "ordered" && payloadOf(outcome.preconfirmation),
+    ],
+    [payload, payload, payload, payload],
+  );
 });
 
 test("a send ends at its timeout or its signal", async (context) => {
