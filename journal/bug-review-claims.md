@@ -27,7 +27,5 @@ The count in slots was not put back to see it fail.
 A later reading, which a model did, found that the claiming thread waited up to 5 s for the witnesses of each hidden slot, and sent them long claims on the path that is too small for those.
 The calls run beside that thread, one round for each slot at most, and go as the client's do. `a_silent_witness_holds_up_no_other_slot_and_is_not_asked_twice_at_once` passes claims on to sockets that never answer. It fails if `pass_on` waits for the calls, and without the limit of one round for each slot.
 
-The calls run beside that thread, one round for each slot at most, and go as the client's do. `a_silent_witness_holds_up_no_other_slot_and_is_not_asked_twice_at_once` tests `Errands` alone. It fails without the limit of one round for each slot, but still passes if `pass_on` waits for the calls again.
-
 A further reading suspected that a claim is lost if it comes while its slot's calls are out. It is not. The claimant keeps one claim for each hidden slot and passes it on again after every block until a stake pays,
 which `a_saved_promise_for_which_the_gateway_finds_no_culprit_goes_to_its_signers_in_each_round` shows. One is enough, since the witnesses are asked only for the slot's opening.
