@@ -17,7 +17,7 @@ Each gateway gets one answer in 50 ms at most, and so do all other nodes togethe
 **After a long stop.** Peers served only the eight minutes of epochs that their protocol holds, though their nodes keep 1,024. A gateway that came back after ten minutes, without the ledger, never caught up, as a model showed with
 `cases/node-without-the-ledger-never-catches-up-after-a-long-stop`. They serve all that the node keeps. The test is `an_epoch_that_has_left_the_schedule_is_still_asked_of_the_node`.
 
-**What is left.** A node whose schedule ended before what its peers keep still needs the ledger: 18 hours, or eight minutes before their restarts. `crates/settle/src/epochs.rs` tests both limits, and has a test beyond each that is expected to fail. The nodes of the lab's `simulate` pass no epochs on.
+**What is left.** A node whose schedule ended before what its peers keep still needs the ledger: 18 hours. `crates/settle/src/epochs.rs` tests that limit, and has a test beyond it that is expected to fail. The nodes of the lab's `simulate` pass no epochs on.
 
 **Tests.** `a_node_that_cannot_reach_the_ledger_gets_proofs_within_a_slot` failed for all five such nodes with the asking switched off. It also runs seed 9108554, which by itself
 proves little, since any new message changes a seed's run. `gateway/tests/epochs.rs` covers false epochs, holes and the limit on answers.

@@ -6,7 +6,7 @@
 
 **Fix.** A node keeps the last 1,024 signed epochs that have left its schedule.
 
-**What stays.** They are in memory only. After a restart, older entries need the ledger again.
+**What stays.** Entries of over 18 hours ago need the ledger. At first the epochs [did not outlast a restart](bug-new-past-epochs-lost-in-a-restart.md).
 
 **Cost.** Some 10 MB with 64 gateways, by estimate.
 

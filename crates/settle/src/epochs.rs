@@ -1,18 +1,22 @@
 //! The epochs that a node holds, and their copy on disk, which lets it restart while the ledger is down.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use borsh::BorshDeserialize;
+use futures_util::future::join_all;
 use tidewater_rules::{Epoch, Genesis, Schedule, SignedEpoch, Slot, VALIDITY_SLOTS, Verify, encode};
 use tidewater_store::Disk;
+
+use crate::file::File;
 
 const VERSION: u8 = 1;
 /// So many outlast the schedule in memory. Clients need them for the log that the node holds, also while the ledger is down.
 const MAX_PAST: usize = 1_024;
+const PAST_FILES: usize = 16;
 
 pub struct Epochs {
     pub schedule: Schedule,
@@ -84,6 +88,46 @@ impl Epochs {
     }
 }
 
+/// All signed epochs on disk, for when they have left the schedule. Runs of them go to the files in turn, so that a new epoch
+/// rewrites only a small part.
+pub struct Past(Vec<File>);
+
+fn file_of(epoch: &Epoch) -> usize {
+    epoch.number as usize / (MAX_PAST / PAST_FILES) % PAST_FILES
+}
+
+impl Past {
+    /// Adds the epochs before the schedule to `epochs`, which have just been loaded.
+    pub fn open(disk: &Arc<dyn Disk>, dir: &Path, epochs: &mut Epochs) -> Past {
+        let (paths, mut files) = ((0..PAST_FILES).map(|n| dir.join(format!("epochs.{n}"))), Vec::new());
+        let first_scheduled = epochs.signed.keys().next().copied();
+        for path in paths {
+            let file = File::new(disk.clone(), path.clone());
+            if let Some(end) = first_scheduled {
+                let held = file.read::<Vec<Arc<SignedEpoch>>>().unwrap_or_default();
+                let past = held.into_iter().filter(|epoch| epoch.value.end_slot <= end);
+                epochs.signed.extend(past.map(|epoch| (epoch.value.first_slot, epoch)));
+            } else {
+                // The schedule is deleted to leave a second ledger, whose past must go with it.
+                disk.remove(&path).ok();
+            }
+            files.push(file);
+        }
+        Past(files)
+    }
+
+    /// Writes the files that the schedule's epochs belong in.
+    pub fn put(&self, epochs: &Epochs) {
+        for n in BTreeSet::from_iter(epochs.schedule.epochs().filter(|epoch| epoch.number > 0).map(file_of)) {
+            self.0[n].put(&Vec::from_iter(epochs.signed.values().filter(|epoch| file_of(&epoch.value) == n)));
+        }
+    }
+
+    pub async fn keep(&self) {
+        join_all(self.0.iter().map(File::keep)).await;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tidewater_rules::{LedgerStatement, Member, Replica, SecretKey};
@@ -113,41 +157,62 @@ mod tests {
         assert_eq!(epochs.encode().len(), 1 + encode(&epochs.signed(start(1_030)).unwrap()).len());
     }
 
-    /// Whether a node that has run for a day, and then perhaps restarted, has the epoch of so many minutes ago for its peers.
-    fn serves(minutes_ago: u64, restarts: bool) -> bool {
-        let (genesis, dir) = (genesis(), tempfile::tempdir().unwrap());
-        let (mut epochs, mut last) = (Epochs::load(&genesis, &OsDisk, dir.path()), genesis.first_epoch());
+    /// Whether a node that has run for a day, and then perhaps restarted, has the epoch of so many minutes ago.
+    async fn serves(minutes_ago: u64, restarts: bool) -> bool {
+        let dir = tempfile::tempdir().unwrap();
+        let running = run_for_a_day(dir.path()).await;
+        let epochs = if restarts { start(dir.path()).0 } else { running };
+        epochs.signed(genesis().slot_at(86_400_000 - 60_000 * minutes_ago)).is_some()
+    }
+
+    fn start(dir: &Path) -> (Epochs, Past) {
+        let mut epochs = Epochs::load(&genesis(), &OsDisk, dir);
+        let past = Past::open(&(Arc::new(OsDisk) as Arc<dyn Disk>), dir, &mut epochs);
+        (epochs, past)
+    }
+
+    async fn run_for_a_day(dir: &Path) -> Epochs {
+        let (genesis, (mut epochs, past)) = (genesis(), start(dir));
         let (now, replica) = (genesis.slot_at(86_400_000), SecretKey::from_seed([99; 32]));
+        let mut last = genesis.first_epoch();
         while last.end_slot <= now {
             let (number, first_slot) = (last.number + 1, last.end_slot);
             last = Epoch { number, first_slot, end_slot: first_slot + genesis.epoch_slots, ..last };
             let signatures = vec![(0, last.sign(&genesis.chain(), &replica))];
             epochs.insert(Arc::new(SignedEpoch { value: last.clone(), signatures })).unwrap();
+            past.put(&epochs);
             epochs.forget_before(first_slot.saturating_sub(kept_slots(&genesis)));
         }
-        if restarts {
-            std::fs::write(path(dir.path()), epochs.encode()).unwrap();
-            epochs = Epochs::load(&genesis, &OsDisk, dir.path());
+        std::fs::write(path(dir), epochs.encode()).unwrap();
+        tokio::select! {
+            () = past.keep() => {}
+            _ = join_all(past.0.iter().map(File::written)) => {}
         }
-        epochs.signed(genesis.slot_at(86_400_000 - 60_000 * minutes_ago)).is_some()
+        epochs
     }
 
-    #[test]
-    fn peers_get_the_last_18_hours_of_the_schedule_and_8_minutes_across_a_restart() {
-        assert!(serves(18 * 60, false) && serves(8, true));
+    #[tokio::test]
+    async fn the_last_18_hours_of_the_schedule_are_served_also_after_a_restart() {
+        assert!(serves(18 * 60, false).await && serves(18 * 60, true).await && serves(10, true).await);
+    }
+
+    #[tokio::test]
+    async fn a_damaged_file_costs_only_its_own_epochs_and_a_deleted_schedule_all() {
+        let dir = tempfile::tempdir().unwrap();
+        let running = run_for_a_day(dir.path()).await;
+        std::fs::write(dir.path().join("epochs.10"), "damaged").unwrap();
+        let restarted = start(dir.path()).0;
+        for (slot, epoch) in &running.signed {
+            assert_eq!(restarted.signed(*slot).as_ref(), (file_of(&epoch.value) != 10).then_some(epoch));
+        }
+        std::fs::remove_file(path(dir.path())).unwrap();
+        assert!(start(dir.path()).0.signed.is_empty() && OsDisk.list(dir.path()).unwrap().is_empty());
     }
 
     /// Expected to fail. That peer needs the ledger to catch up.
-    #[test]
+    #[tokio::test]
     #[should_panic = "it is not kept"]
-    fn a_peer_whose_schedule_ended_19_hours_ago_gets_the_next_epoch() {
-        assert!(serves(19 * 60, false), "it is not kept");
-    }
-
-    /// Expected to fail, likewise.
-    #[test]
-    #[should_panic = "it is not kept"]
-    fn a_peer_whose_schedule_ended_10_minutes_before_a_restart_gets_the_next_epoch() {
-        assert!(serves(10, true), "it is not kept");
+    async fn a_peer_whose_schedule_ended_19_hours_ago_gets_the_next_epoch() {
+        assert!(serves(19 * 60, false).await, "it is not kept");
     }
 }

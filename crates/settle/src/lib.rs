@@ -31,7 +31,12 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{epochs::Epochs, file::File, report::Reports, time::LedgerTimes};
+use crate::{
+    epochs::{Epochs, Past},
+    file::File,
+    report::Reports,
+    time::LedgerTimes,
+};
 
 /// How long a new schedule waits for the disk.
 const DISK_WAIT: Duration = Duration::from_millis(500);
@@ -108,6 +113,7 @@ struct Shared {
     client: Client,
     epochs: Mutex<Epochs>,
     epochs_file: File,
+    past: Past,
     /// The node lacks the latest schedule.
     epochs_offered: Notify,
     /// The highest block that the node has accepted.
@@ -133,6 +139,7 @@ impl Shared {
         let (mut epochs, mut any) = (self.epochs.lock(), false);
         let outcome = offered.into_iter().try_for_each(|epoch| epochs.insert(epoch).map(|is_new| any |= is_new));
         if any {
+            self.past.put(&epochs);
             epochs.forget_before(forget_before);
             self.epochs_file.put_bytes(epochs.encode());
         }
@@ -218,6 +225,7 @@ impl Settler {
         block.into_iter().for_each(|block| client.hold(block));
         let (status, times, declined, tip, epochs_offered) = Default::default();
         Settler(Arc::new(Shared {
+            past: Past::open(&config.disk, &config.dir, &mut epochs),
             epochs: Mutex::new(epochs),
             epochs_file: file(epochs::path(&config.dir)),
             block: Mutex::new(block),
@@ -287,6 +295,7 @@ impl Settler {
             () = tasks.report() => {}
             () = tasks.pass_on_offered_epochs() => {}
             () = self.0.epochs_file.keep() => {}
+            () = self.0.past.keep() => {}
             () = self.0.ledger_file.keep() => {}
             () = self.0.reports.file.keep() => {}
             () = tasks.report_clock(), if self.0.config.gateway => {}
