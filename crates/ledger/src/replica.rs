@@ -183,7 +183,7 @@ impl Replica {
 
     /// Opens the data folder and listens. It joins the other replicas in the background: see [`Replica::status`].
     pub async fn start(config: Config, disk: Arc<dyn Disk>) -> io::Result<Replica> {
-        let (listen, (release, released)) = (config.listen, oneshot::channel());
+        let (listen, dir, (release, released)) = (config.listen, config.dir.clone(), oneshot::channel());
         let shared = Arc::new(blocking(move || Shared::open(config, disk, release)).await?);
         let bind = || {
             let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -195,6 +195,7 @@ impl Replica {
         shared.spawn(serve::accept(shared.clone(), listener));
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
+        shared.spawn(shared.clone().log_hangs(dir));
         shared.spawn(lead::run(shared.clone()));
         shared.spawn(restore_stage(shared.clone()));
         shared.spawn(heal::fill(shared.clone()));
@@ -217,7 +218,7 @@ impl Replica {
     }
 
     pub fn disk_is_stalled(&self) -> bool {
-        self.shared.stuck.load(Relaxed) || self.shared.stalled.load(Relaxed)
+        self.shared.stuck.load(Relaxed) || self.shared.stalled.load(Relaxed) || self.shared.journal.hangs()
     }
 
     pub fn clock_offsets(&self) -> ClockOffsets {
@@ -349,7 +350,8 @@ impl Shared {
         let lacks_files = !self.healing.census.lock().holds_all(status.height);
         let waiting_for = (self.stuck.load(Relaxed).then(|| "its disk does not answer".into()))
             .or(self.why_stale())
-            .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()));
+            .or(lacks_files.then(|| "it is counting its files, or fetching those that it lacks".into()))
+            .map(|why| if self.journal.hangs() { "its disk does not answer".into() } else { why });
         Status { ready: waiting_for.is_none(), waiting_for, ..status }
     }
 
@@ -390,6 +392,21 @@ impl Shared {
         let raft = self.raft().ok_or_else(|| io::Error::other("it has not rejoined yet"))?;
         let written = raft.client_write(Encoded(encode(command).into())).await;
         Response::try_from_slice(&written.map_err(io::Error::other)?.data.0)
+    }
+
+    /// Names what hangs: the journal, or the folder if it is one of the archive's files.
+    async fn log_hangs(self: Arc<Self>, dir: PathBuf) {
+        let mut was_hung = false;
+        loop {
+            let file = self.journal.hangs().then(|| dir.join(JOURNAL));
+            let file = file.or_else(|| self.stuck.load(Relaxed).then(|| dir.clone()));
+            if !std::mem::replace(&mut was_hung, file.is_some())
+                && let Some(file) = file
+            {
+                tracing::warn!(file = %file.display(), "the disk does not answer");
+            }
+            sleep(PING_EVERY).await;
+        }
     }
 
     async fn ping(self: Arc<Self>, replica: usize) {

@@ -32,6 +32,7 @@ use tokio::sync::oneshot;
 use super::{
     Entry, LogId, Types, Vote,
     image::{Change, Image},
+    stall::STALLED_AFTER,
 };
 use crate::frame::{self, Unreadable};
 
@@ -58,13 +59,17 @@ pub struct Journal {
     write_times: Arc<WriteTimes>,
 }
 
-/// How long the last two writes took.
 #[derive(Default)]
-struct WriteTimes(Mutex<[Duration; 2]>);
+struct WriteTimes {
+    /// How long the last two writes took.
+    ended: Mutex<[Duration; 2]>,
+    /// When the write began that is under way.
+    began: Mutex<Option<Instant>>,
+}
 
 impl WriteTimes {
     fn note(&self, time: Duration) {
-        let mut times = self.0.lock();
+        let mut times = self.ended.lock();
         *times = [time, times[0]];
     }
 }
@@ -160,8 +165,12 @@ impl Journal {
 
     /// How long a write takes. One that has hung says nothing of the next.
     pub fn sync_time(&self) -> Duration {
-        let [last, before] = *self.write_times.0.lock();
+        let [last, before] = *self.write_times.ended.lock();
         last.min(before)
+    }
+
+    pub fn hangs(&self) -> bool {
+        self.write_times.began.lock().is_some_and(|began| began.elapsed() >= STALLED_AFTER)
     }
 
     /// Counts a write to another file of the same disk.
@@ -220,7 +229,9 @@ impl Writer {
             let jobs = [first].into_iter().chain(queue.try_iter());
             let (changes, waiting): (Vec<Change>, Vec<_>) = jobs.map(|job| (job.change, job.done)).unzip();
             let began = Instant::now();
+            *write_times.began.lock() = Some(began);
             let result = self.write(&changes);
+            *write_times.began.lock() = None;
             write_times.note(began.elapsed());
             for done in waiting {
                 done(result.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));

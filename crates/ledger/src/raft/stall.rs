@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 /// Far longer than a sound disk takes over one entry.
-const STALLED_AFTER: Duration = Duration::from_secs(4);
+pub const STALLED_AFTER: Duration = Duration::from_secs(4);
 
 /// The index of an entry.
 type Index = Option<u64>;

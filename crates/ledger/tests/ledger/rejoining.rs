@@ -135,7 +135,11 @@ async fn a_start_that_waits_for_its_own_disk_does_not_blame_a_replica_that_has_a
     cluster.nodes[0].disk.set_hung(true);
     cluster.start(1).await;
     until(|| cluster.status(1).leader.is_some()).await;
-    let told = tokio::time::timeout(std::time::Duration::from_secs(60), until(|| says(&cluster, "its disk"))).await;
+    let told = tokio::time::timeout(
+        std::time::Duration::from_secs(60),
+        until(|| says(&cluster, "writing its Raft journal") || says(&cluster, "disk does not answer")),
+    )
+    .await;
     cluster.nodes[0].disk.set_hung(false);
     told.unwrap();
     cluster.all_ready().await;
