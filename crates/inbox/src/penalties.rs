@@ -82,6 +82,11 @@ fn concerns(offence: &Offence, gateway: &Gateway) -> bool {
     gateway.first_slot.is_some_and(|first| first <= offence.slot())
 }
 
+pub(crate) fn require_slashable(gateway: &Gateway, offence: &Offence) -> Result<(), Rejection> {
+    ensure(gateway.standing != Standing::Slashed, Rejection::Slashed)?;
+    ensure(concerns(offence, gateway), Rejection::NotRegistered)
+}
+
 /// The block that is being sealed.
 #[derive(Clone, Copy)]
 pub(crate) struct Sealing<'a> {
@@ -122,8 +127,7 @@ impl Version2 {
 impl Penalties {
     /// Takes the gateway's whole stake. Gives the reporter's reward.
     pub fn slash(&mut self, gateway: &mut Gateway, report: Report, reporter: PublicKey) -> Result<u64, Rejection> {
-        ensure(gateway.standing != Standing::Slashed, Rejection::Slashed)?;
-        ensure(concerns(&report.offence, gateway), Rejection::NotRegistered)?;
+        require_slashable(gateway, &report.offence)?;
         let id = gateway.member.id;
         let Split { reward, burnt, pool } = self.v2.split(gateway);
         gateway.standing = Standing::Slashed;

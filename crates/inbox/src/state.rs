@@ -18,7 +18,7 @@ use crate::{
     horizon::Horizon,
     orders::{Verdict, Verdicts},
     payment::late_blocks,
-    penalties::{Penalties, Raising, Report, Sealing},
+    penalties::{Penalties, Raising, Report, Sealing, require_slashable},
     query::View,
     registry::Registry,
     rejection::ensure,
@@ -123,10 +123,12 @@ impl State {
     /// Refuses a verified proof that can add nothing to what the ledger knows.
     pub fn screen_proof(&self, offender: GatewayId, offence: &Offence) -> Result<(), Rejection> {
         if offence.convicts() {
-            ensure(self.proof(offender).is_none(), Rejection::Slashed)
+            ensure(self.proof(offender).is_none(), Rejection::Slashed)?;
+            require_slashable(self.registry.gateways.get(&offender).ok_or(Rejection::NotRegistered)?, offence)?;
         } else {
-            self.penalties.uncharged(&self.registry, offence).map(drop)
+            self.penalties.uncharged(&self.registry, offence)?;
         }
+        self.require_recent(offence.slot())
     }
 
     /// A block can be sealed between a request's check and its turn, and forget the records that prevent a repeat.

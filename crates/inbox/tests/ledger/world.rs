@@ -119,7 +119,12 @@ impl World {
     }
 
     pub fn report(&mut self, offence: &Offence, reporter: u32) -> Result<Outcome, Rejection> {
-        self.request(Request::Report { offence: Arc::new(offence.clone()), reporter: public(reporter) })
+        let command = Request::Report { offence: Arc::new(offence.clone()), reporter: public(reporter) };
+        let command = command.check(self.schedule())?;
+        let screened = self.state.screen_proof(offence.offender(self.schedule())?, offence);
+        let outcome = self.apply(command);
+        assert_eq!(screened, outcome.clone().map(drop), "a proof gets into the log exactly if it will be taken");
+        outcome
     }
 
     pub fn transaction(&self, sender: u32, nonce: u64) -> Transaction {
