@@ -24,11 +24,31 @@ const REMINDER_BYTES_PER_MS: usize = 32;
 /// It goes to this many of the nodes that compare with this one, since some are in nobody's sample.
 const MAX_CALLERS: usize = 4;
 
+/// A liar can pad what it signs, and so choose the size of a proof against itself.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Size {
+    Small,
+    /// It is flooded once, and then repeated only as a reminder.
+    Large,
+    /// Twice the largest seal that a leader takes. It goes only to the ledger.
+    Huge,
+}
+
+impl Size {
+    fn of(offence: &Offence) -> Size {
+        match borsh::object_length(offence).map(|bytes| bytes.div_ceil(1_024)) {
+            Ok(..=16) => Size::Small,
+            Ok(..=128) => Size::Large,
+            _ => Size::Huge,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Accuser {
     watch: Watch,
-    /// The first proof against each gateway, and when it came.
-    convicted: BTreeMap<GatewayId, (Arc<Offence>, Moment)>,
+    /// The first proof of the least size against each gateway, and when it came.
+    convicted: BTreeMap<GatewayId, (Arc<Offence>, Moment, Size)>,
     /// Those that the ledger has slashed, whether or not this node has or can check the proof.
     slashed: BTreeSet<GatewayId>,
     unsent: Vec<Arc<Offence>>,
@@ -119,7 +139,7 @@ impl Accuser {
     /// The watch only pairs things up. The rule decides, so that no node floods what the others would refuse.
     fn judge(&mut self, ctx: &mut Context, found: Vec<Offence>) {
         for offence in found {
-            let is_new = offence.offender(&ctx.schedule).is_ok_and(|offender| !self.convicted.contains_key(&offender));
+            let is_new = offence.offender(&ctx.schedule).is_ok_and(|offender| self.wants(offender, &offence));
             if is_new && offence.verify(&ctx.schedule).is_ok() {
                 self.convict(ctx, Arc::new(offence));
             }
@@ -132,13 +152,18 @@ impl Accuser {
         }
     }
 
+    fn wants(&self, offender: GatewayId, offence: &Offence) -> bool {
+        self.convicted.get(&offender).is_none_or(|(.., held)| *held > Size::Small && Size::of(offence) < *held)
+    }
+
     fn convict(&mut self, ctx: &mut Context, offence: Arc<Offence>) {
         if let Ok(offender) = offence.offender(&ctx.schedule)
-            && !self.convicted.contains_key(&offender)
+            && self.wants(offender, &offence)
             && !predates(&ctx.schedule, offence.slot(), offender)
         {
-            self.convicted.insert(offender, (offence.clone(), ctx.now));
-            self.unsent.push(offence.clone());
+            let size = Size::of(&offence);
+            self.convicted.insert(offender, (offence.clone(), ctx.now, size));
+            self.unsent.extend((size < Size::Huge).then(|| offence.clone()));
             ctx.outputs.push(Output::Offence(offence));
         }
     }
@@ -174,10 +199,10 @@ impl Accuser {
         let is_fresh = |since: Moment| ctx.since(since) < FRESH_FOR;
         let reminds = self.remind_at.is_none_or(|at| ctx.now >= at);
         let (mut due, mut reminder_bytes) = (Vec::new(), 0);
-        for (offender, (offence, since)) in &self.convicted {
-            if is_fresh(*since) {
+        for (offender, (offence, since, size)) in &self.convicted {
+            if *size == Size::Small && is_fresh(*since) {
                 due.push(offence.clone());
-            } else if reminds && is_of_use(&ctx.schedule, final_slot, *offender, offence) {
+            } else if *size < Size::Huge && reminds && is_of_use(&ctx.schedule, final_slot, *offender, offence) {
                 due.push(offence.clone());
                 reminder_bytes += borsh::object_length(offence).unwrap_or(0);
             }

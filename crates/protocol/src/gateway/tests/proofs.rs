@@ -5,6 +5,8 @@ use tidewater_rules::{
     SignedHeader,
 };
 
+use tidewater_rules::{Seal, Statement};
+
 use super::*;
 use crate::{Machine, Node};
 
@@ -159,4 +161,29 @@ fn many_proofs_are_repeated_within_one_budget() {
     // The caller is one of two that get each.
     let bytes_per_s = 2 * reminders(&mut base, Slot(1), 100).iter().sum::<usize>() / 100;
     assert!((24_000..=33_000).contains(&bytes_per_s), "{bytes_per_s}");
+}
+
+#[test]
+fn a_padded_proof_fills_no_line_and_gives_way_to_a_small_one() {
+    for (padding_bytes, most_sent_bytes) in [(1_000_000, 0), (100_000, 450_000)] {
+        let mut rig = Rig::voting();
+        let (headers, liar, base) = (rivals(&rig).map(|rival| *rival.header()), rig.leader, &mut rig.base);
+        let chain = *base.ctx.schedule.chain();
+        let blank = Seal::blank(Slot(2), liar, Arc::new(Certificate::genesis(&chain)));
+        let seal = Arc::new(Seal { armed: vec![Slot(0); padding_bytes / 8], ..blank }.sign(&chain, &key(liar)));
+        let denied = Statement::Arm(ArmVote::sign(&chain, &key(liar), liar, Slot(1), Slot(0)));
+        let padded = Arc::new(Offence::FalseSeal { seal, denied, loss: None });
+        base.accuser.observe(&mut base.ctx, &peer(), &Message::Offence(padded.clone()));
+        assert!(base.accuser.is_convicted(liar) && matches!(base.ctx.outputs.last(), Some(Output::Offence(_))));
+        assert!(reminders(base, Slot(1), 15).iter().sum::<usize>() <= most_sent_bytes);
+
+        base.accuser.observe(&mut base.ctx, &peer(), &Message::Headers(headers.into()));
+        base.accuser.observe(&mut base.ctx, &peer(), &Message::Offence(padded));
+        base.accuser.poll(&mut base.ctx, Slot(1), &[peer()], &[]);
+        let flooded = base.ctx.outputs.iter().filter_map(|output| match output {
+            Output::Send { message: Message::Offence(proof), .. } => Some(proof.kind()),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(flooded), ["conflicting_headers"]);
+    }
 }
