@@ -508,7 +508,10 @@ impl Shared {
                 let may_stand = patience.may_stand(vote, metrics.local_committed, Instant::now());
                 raft.runtime_config().elect(may_stand && !stalled && !yielding);
                 probe.try_join_next();
-                if probe.is_empty() && patience.waits_for_disk(Instant::now()) {
+                if probe.is_empty()
+                    && patience.wants_probe(self.journal.idle_time(), Instant::now())
+                    && self.status().leader.is_none()
+                {
                     probe.spawn(probe_disk(self.archive.clone(), self.journal.clone()));
                 }
                 sleep(WATCH_EVERY).await;

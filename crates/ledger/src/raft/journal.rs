@@ -65,6 +65,8 @@ struct WriteTimes {
     ended: Mutex<[Duration; 2]>,
     /// When the write began that is under way.
     began: Mutex<Option<Instant>>,
+    /// When the last one ended, if none is.
+    idle_since: Mutex<Option<Instant>>,
 }
 
 impl WriteTimes {
@@ -169,6 +171,10 @@ impl Journal {
         last.min(before)
     }
 
+    pub fn idle_time(&self) -> Duration {
+        self.write_times.idle_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
     pub fn hangs(&self) -> bool {
         self.write_times.began.lock().is_some_and(|began| began.elapsed() >= STALLED_AFTER)
     }
@@ -229,9 +235,9 @@ impl Writer {
             let jobs = [first].into_iter().chain(queue.try_iter());
             let (changes, waiting): (Vec<Change>, Vec<_>) = jobs.map(|job| (job.change, job.done)).unzip();
             let began = Instant::now();
-            *write_times.began.lock() = Some(began);
+            (*write_times.began.lock(), *write_times.idle_since.lock()) = (Some(began), None);
             let result = self.write(&changes);
-            *write_times.began.lock() = None;
+            (*write_times.began.lock(), *write_times.idle_since.lock()) = (None, Some(Instant::now()));
             write_times.note(began.elapsed());
             for done in waiting {
                 done(result.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));

@@ -49,9 +49,13 @@ impl Patience {
         self.wait.is_none_or(|(since, wait)| since + wait.max(SYNCS * self.sync_time) <= now)
     }
 
-    /// Whether nothing but the time of its own syncs holds the replica back.
-    pub fn waits_for_disk(&self, now: Instant) -> bool {
-        self.wait.is_some_and(|(since, wait)| since + wait <= now && now < since + SYNCS * self.sync_time)
+    /// Whether to probe the disk, since nothing but the time of its own syncs holds the replica back.
+    ///
+    /// An election's syncs could queue behind a probe. So the journal must have been `idle` for longer than an election that is
+    /// under way leaves it, and the probe must end before the next begins.
+    pub fn wants_probe(&self, idle: Duration, now: Instant) -> bool {
+        let is_held = |(since, wait)| since + wait <= now && now < since + (SYNCS - 1) * self.sync_time;
+        self.wait.is_some_and(is_held) && idle >= 2 * self.sync_time
     }
 }
 
@@ -107,12 +111,21 @@ mod tests {
         let (hour, start, mut patience) = (Duration::from_secs(3_600), Instant::now(), Patience::new(None));
         let mut stands_and_probes = |now| {
             patience.sync_time = journal.sync_time();
-            (patience.may_stand(Some(Vote::new(2, 1)), None, now), patience.waits_for_disk(now))
+            (patience.may_stand(Some(Vote::new(2, 1)), None, now), patience.wants_probe(2 * hour, now))
         };
         (0..2).for_each(|_| journal.note_write(hour));
         assert_eq!([start, start + hour].map(&mut stands_and_probes), [(false, false), (false, true)]);
         probe_disk(archive, journal.clone()).await;
         assert_eq!(stands_and_probes(start + hour), (true, false));
+    }
+
+    #[test]
+    fn no_probe_gets_in_the_way_of_an_election() {
+        let (sync_time, start) = (Duration::from_secs(10), Instant::now());
+        let mut patience = Patience { sync_time, ..Patience::new(None) };
+        patience.may_stand(Some(Vote::new(2, 1)), None, start);
+        let probes = |(idle, waited): (u32, u32)| patience.wants_probe(idle * sync_time, start + waited * sync_time);
+        assert_eq!([(0, 3), (1, 3), (2, 3), (5, 6), (6, 7)].map(probes), [false, false, true, true, false]);
     }
 
     #[test]

@@ -1,11 +1,9 @@
 //! Which headers a node still compares, and which proofs it keeps.
 
 use tidewater_rules::{
-    ArmVote, Backing, Epoch, FinalOpening, Hash, LostPromise, Offence, Promise, Record, Recovered, Segment,
-    SignedHeader,
+    ArmVote, Backing, Epoch, FinalOpening, Hash, LostPromise, Offence, Promise, Record, Recovered, Seal, Segment,
+    SignedHeader, Statement,
 };
-
-use tidewater_rules::{Seal, Statement};
 
 use super::*;
 use crate::{Machine, Node};
