@@ -62,7 +62,20 @@ struct Pending {
     id: Hash,
     bytes: u32,
     sweeps: u8,
+    /// It was found at an index that does not hold it. The gateway has it ordered again, and each sweep looks for it.
+    is_astray: bool,
 }
+
+/// How a submission that may be in the log already is looked for.
+#[derive(Clone, Copy)]
+enum Search {
+    At(u64),
+    Astray,
+    Expired,
+}
+
+/// `None` if it is not in the log, but may yet be.
+type Searched = Result<Option<Promise>, Cause>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Flow {
@@ -80,8 +93,7 @@ struct State {
     flow: Flow,
     pending: FxHashMap<u32, Pending>,
     next: u32,
-    /// Submissions that may be in the log already, each with its index if that is known.
-    repeats: VecDeque<(u32, Option<u64>)>,
+    repeats: VecDeque<(u32, Search)>,
     output: BytesMut,
     /// For `output`, while the socket is full.
     unread: Charge,
@@ -143,7 +155,7 @@ pub(crate) async fn run(socket: TcpStream, early: Bytes, peer: Peer, wants_signe
         tokio::select! {
             biased;
             _ = sweep.tick() => stream.state.lock().unwrap().sweep(),
-            Some(Ok((number, outcome))) = lookups.join_next() => stream.state.lock().unwrap().conclude(number, outcome),
+            Some(Ok((number, outcome))) = lookups.join_next() => stream.state.lock().unwrap().searched(number, outcome),
             room = stream.room(blocked_at) => room?,
             () = async { sleep(rest.unwrap_or_default()).await }, if rest.is_some() => {}
             () = async { sleep_until(frame_due.unwrap_or_else(Instant::now)).await }, if frame_due.is_some() => {}
@@ -289,19 +301,20 @@ impl Stream {
         }
     }
 
-    fn start_lookups(&self, state: &mut State, lookups: &mut JoinSet<(u32, Result<Promise, Cause>)>) {
+    fn start_lookups(&self, state: &mut State, lookups: &mut JoinSet<(u32, Searched)>) {
         while lookups.len() < MAX_LOOKUPS
             && state.keeps_up()
-            && let Some((number, index)) = state.repeats.pop_front()
+            && let Some((number, search)) = state.repeats.pop_front()
         {
             if let Some(&Pending { id, expiry, .. }) = state.pending.get(&number) {
                 let peer = self.peer.clone();
                 lookups.spawn(async move {
-                    let found = match index {
-                        Some(index) => peer.find_repeat(id, index).await,
-                        None => peer.find_expired(id, expiry).await,
+                    let found = match search {
+                        Search::Expired => peer.find_expired(id, expiry).await.map(Some).map_err(|error| error.cause()),
+                        Search::At(index) if let Ok(promise) = peer.find_repeat(id, index).await => Ok(Some(promise)),
+                        Search::At(_) | Search::Astray => Ok(peer.lookup(id).await.ok().flatten()),
                     };
-                    (number, found.map_err(|error| error.cause()))
+                    (number, found)
                 });
             }
         }
@@ -331,7 +344,8 @@ impl State {
         let held = self.lease.hold_submission(length, Level::Saved);
         held.inspect_err(|_| self.fail(tag, Cause::Refused(Refusal::Overloaded))).ok()?;
         let expiry = transaction.fields().expiry();
-        self.pending.insert(number, Pending { expiry, tag, id: transaction.id(), bytes: length as u32, sweeps: 0 });
+        let (id, bytes) = (transaction.id(), length as u32);
+        self.pending.insert(number, Pending { expiry, tag, id, bytes, sweeps: 0, is_astray: false });
         self.next = number.wrapping_add(1);
         Some(number)
     }
@@ -355,8 +369,8 @@ impl State {
     fn reply(&mut self, reply: Reply) {
         match reply {
             Reply::Placed(placement, offsets) => self.place(&placement, offsets),
-            Reply::Found(number, index) => self.repeats.push_back((number, Some(index))),
-            Reply::Refused(number, Refusal::Expired) => self.repeats.push_back((number, None)),
+            Reply::Found(number, index) => self.repeats.push_back((number, Search::At(index))),
+            Reply::Refused(number, Refusal::Expired) => self.repeats.push_back((number, Search::Expired)),
             Reply::Refused(number, refusal) => self.conclude(number, Err(Cause::Refused(refusal))),
         }
     }
@@ -373,6 +387,13 @@ impl State {
         }
     }
 
+    fn searched(&mut self, number: u32, outcome: Searched) {
+        match outcome.transpose() {
+            Some(outcome) => self.conclude(number, outcome),
+            None => _ = self.pending.entry(number).and_modify(|pending| pending.is_astray = true),
+        }
+    }
+
     fn conclude(&mut self, number: u32, outcome: Result<Promise, Cause>) {
         let Some(tag) = self.finish(number) else { return };
         match outcome {
@@ -386,6 +407,11 @@ impl State {
         let stale = self.pending.iter().filter(|(_, pending)| pending.sweeps >= MAX_SWEEPS);
         for number in stale.map(|(number, _)| *number).collect::<Vec<_>>() {
             self.conclude(number, Err(Cause::Unknown));
+        }
+        for (number, pending) in &mut self.pending {
+            if std::mem::take(&mut pending.is_astray) {
+                self.repeats.push_back((*number, Search::Astray));
+            }
         }
         self.repeats.retain(|(number, _)| self.pending.contains_key(number));
         self.pending.shrink_to(2 * self.pending.len());

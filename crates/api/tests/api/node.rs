@@ -26,6 +26,8 @@ pub enum Conduct {
     Denying(Refusal),
     /// Answers with the evidence of the log's first entry.
     Swapping,
+    /// Finds each at index 0, as in a fragment that has lost since.
+    Misplacing,
     /// Nearly every disk of its set is lost, and it has or has not caught up with the ledger.
     Bereft(bool),
 }
@@ -85,6 +87,9 @@ impl Backend for StandIn {
                     }
                     self.answers.deliver(Output::Refused { ticket, refusal });
                 }
+            }
+            Conduct::Misplacing => {
+                submitted.iter().for_each(|sent| self.answers.deliver(Output::Found { ticket: sent.ticket, index: 0 }));
             }
             Conduct::Swapping => {
                 let first = self.log.fragment_at(0).unwrap();

@@ -182,6 +182,25 @@ async fn a_gateway_stands_by_its_own_answer_until_the_final_log_has_passed_it() 
 }
 
 #[tokio::test]
+async fn a_repeat_on_a_stream_whose_fragment_has_lost_gets_its_new_position() {
+    let world = World::new();
+    let [winner, moved, waiting] = [1, 2, 3].map(|nonce| payment(&world, nonce, Slot(30)));
+    world.save(&[winner, moved.clone()]);
+    let node = Node::start(&world).acting(Conduct::Misplacing);
+    let (mut sender, mut answers) = stream::connect(&node.url, false).await.unwrap();
+    sender.push(2, waiting.bytes());
+    sender.push(1, moved.bytes());
+    sender.flush().await.unwrap();
+    let mut expect = async |transaction: &Transaction| {
+        let Some(stream::Answer::Placed(placed)) = answers.next().await.unwrap() else { panic!("it is not placed") };
+        client(&[&node]).verifier().placed(&placed, |_| Some(transaction.id())).unwrap();
+    };
+    expect(&moved).await;
+    world.save(std::slice::from_ref(&waiting));
+    expect(&waiting).await;
+}
+
+#[tokio::test]
 async fn a_gateway_shows_the_stage_of_what_it_has_taken_and_when_each_was_reached() {
     let world = World::new();
     let node = Node::start(&world).acting(Conduct::Refusing(Refusal::Overloaded));
