@@ -115,10 +115,18 @@ pub trait Disk: Send + Sync {
             files.iter().filter_map(|path| self.open(path, Mode::Read).ok()).try_for_each(|file| file.sync())?;
             self.sync_dir(dir).map(|()| others)
         };
+        // The folders inside and above may be on a file system that takes no writes, and so no sync.
+        let if_possible = |outcome: io::Result<()>| {
+            use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
+            outcome.or_else(|error| match error.kind() {
+                InvalidInput | ReadOnlyFilesystem | Unsupported => Ok(()),
+                _ => Err(error),
+            })
+        };
         for inner in sync_files(dir)?.iter().filter(|path| self.list(path).is_ok()) {
-            sync_files(inner)?;
+            if_possible(sync_files(inner).map(drop))?;
         }
-        self.list(parent(dir)).map_or(Ok(()), |_| self.sync_dir(parent(dir)))
+        self.list(parent(dir)).map_or(Ok(()), |_| if_possible(self.sync_dir(parent(dir))))
     }
 }
 

@@ -152,6 +152,20 @@ fn a_start_or_vouch_syncs_every_file_of_a_copy_and_not_of_the_nodes_own_folder()
 }
 
 #[test]
+fn a_copy_opens_between_folders_that_take_no_sync() {
+    for errno in [libc::EINVAL, libc::EROFS, libc::ENOTSUP] {
+        let site = Site::new();
+        site.sh("mkdir data/.snapshot");
+        site.relocate();
+        let own = site.data.clone();
+        let disk = tidewater_faultdisk::CountingDisk::before_dir_sync(move |dir| {
+            if dir == own { Ok(()) } else { Err(std::io::Error::from_raw_os_error(errno)) }
+        });
+        assert!(Store::open(&site.data, &owner(), Options::default(), Arc::new(disk)).unwrap().2.copied);
+    }
+}
+
+#[test]
 fn a_folder_that_was_only_initialised_can_be_copied_to_its_machine() {
     let site = Site::new();
     site.sh("cp -r data copy && rm -r data && mv copy data");
