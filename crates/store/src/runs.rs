@@ -9,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{Hash, Record, Slot};
 
 use crate::{
@@ -24,8 +25,16 @@ pub struct Firsts {
     /// It has given a receipt in this slot, or may vote for a checkpoint there. A run that only waits with the chain never
     /// comes to that, so a start on the wrong folder need not cost the right one its votes.
     took_part: Option<Slot>,
-    /// It has armed this slot before that. A run that waits does so too, so this speaks only against a copy.
-    armed: Option<Slot>,
+    armed: Option<Armed>,
+}
+
+/// The first arming vote of a run that has yet to take part. A run that waits on the wrong folder casts one too, so this
+/// speaks only against a copy of the folder that the run was on.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Armed {
+    slot: Slot,
+    /// Where the run's record began, which is later on a folder that was empty.
+    covers_from: Slot,
 }
 
 /// How far the present run has come.
@@ -46,7 +55,8 @@ impl Run {
                 self.began = Some((votes.wished, votes.armed.last().copied()));
             }
             (Some((_, before)), Record::Votes(votes)) => {
-                *armed = armed.or(votes.armed.last().copied().filter(|last| Some(*last) > before));
+                let new = votes.armed.last().copied().filter(|last| Some(*last) > before);
+                *armed = armed.or(new.map(|slot| Armed { slot, covers_from: votes.covers_from }));
             }
             (Some((wished, _)), Record::Certificate(new)) if new.header.slot > wished => {
                 *took_part = Some(new.header.slot);
@@ -85,8 +95,13 @@ impl Note<'_> {
         let staged = view.staged.values().map(|fresh| fresh.row.header.slot);
         let witnessed = view.witnessed.iter().map(|(_, id)| id.position.slot);
         let reached = staged.chain(witnessed).fold(view.checkpoint.header.slot, Slot::max);
-        let last_armed = view.votes.as_ref().and_then(|votes| votes.armed.last().copied());
-        took_part.max(armed.filter(|_| is_copy && armed > last_armed)).filter(|slot| *slot > reached)
+        let lacks = |armed: &Armed| {
+            let votes = view.votes.as_ref();
+            votes.is_some_and(|votes| armed.covers_from <= votes.covers_from && Some(&armed.slot) > votes.armed.last())
+        };
+        took_part
+            .max(armed.filter(|armed| is_copy && lacks(armed)).map(|armed| armed.slot))
+            .filter(|slot| *slot > reached)
     }
 
     /// The journal must have synced its records of those slots.

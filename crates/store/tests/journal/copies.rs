@@ -350,6 +350,21 @@ fn a_backup_gives_no_votes_after_a_run_that_only_armed_and_a_move_keeps_them() {
 }
 
 #[test]
+fn a_moved_folder_keeps_its_votes_after_runs_that_only_armed_on_an_empty_one() {
+    let site = Site::with_a_note();
+    drop(site.witness(1));
+    site.sh("mv data volume");
+    for slot in [3, 4] {
+        let (rig, _) = Rig::open(&site.data, &site.options);
+        let begun = Votes { wished: Slot(slot - 1), covers_from: Slot(3), ..Votes::default() };
+        rig.writer.append(Record::Votes(begun.clone()));
+        rig.writer.append(Record::Votes(Votes { wished: Slot(slot), armed: vec![Slot(slot)], ..begun }));
+    }
+    site.sh("rm -r data && cp -a volume data");
+    assert_eq!(site.found(), (Some(1), true));
+}
+
+#[test]
 fn a_run_that_only_armed_leaves_the_note_of_the_run_before() {
     let site = Site::with_a_note();
     drop(site.witness(1));
