@@ -1,6 +1,6 @@
 # E4: forwarded transactions wait for a third turn
 
-This bug is open. The attempt below did not mend it, and is not in the code.
+This bug is open. The attempts below did not mend it, and are not in the code.
 
 **Found by** the audit's `narrow-and-far` with 24 gateways and seed 9113, which a model ran ([the earlier work](credit.md#forwarded-and-ordered-a-turn-late)).
 
@@ -31,4 +31,13 @@ transaction on such a line. The leader would have to grant room before a gateway
 
 `cases/forwarded-transactions-wait-for-a-third-turn` is expected to fail. The runs above used its command.
 
-Run twice more, it still showed. One idea was not tried. A leader's grant is 30 ms of its line for each trip of 300 ms, so a grant that follows the distance would let a turn save about twice as much.
+## A second attempt
+
+A leader's grant is 30 ms of its line for each trip of 300 ms. So it was made to follow the distance: a fifth of the slot's quickest trip, up to 60 ms. The guess was that a turn would save twice as much.
+
+| Four runs each | Findings | Entries |
+| --- | --- | --- |
+| Before | 0, 16, 1, 21 | 13,679 to 15,114 |
+| With the wider grant | 13, 50, 9, 16 | 14,920 to 17,023 |
+
+The load average was 70 to 115. It saved about a tenth more, and had no fewer findings. So the grant is not what makes transactions wait, and a wider one gives a takeover more to fetch.
