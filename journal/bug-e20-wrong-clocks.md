@@ -16,7 +16,7 @@ Each ran once. Replicas that are all wrong while no quorum of gateways reports w
 set for as long as it liked, and the chain would run as far ahead, with one leader keeping the log until the time had caught up. A cap on the distance only moves the stop. So this trades a stop that ends with the fault for harm that outlasts it.
 
 **Fix.** The chain gives way, and not the ledger. Once the gateways' median is over half a lookahead ahead of ledger time, each gateway that has heard the ledger goes by its time. That undoes itself with the fault.
-A chain that has followed the clocks already [stays half a lookahead ahead](bug-new-second-clock-step.md). The 30 s for which a jump is held run on meanwhile, so a ledger that follows a true step late costs no second wait.
+A chain that has followed the clocks already [keeps about its lead](bug-new-second-clock-step.md). The 30 s for which a jump is held run on meanwhile, so a ledger that follows a true step late costs no second wait.
 `clock_slot` in a gateway's status goes by it too. At first it did not, and the case's sender, which takes its expiries from there, was refused.
 The bound on forgotten votes still goes by the wall clocks, which the chain may have followed before.
 

@@ -6,17 +6,21 @@
 
 **Cause.** `Clock::stand_in` knew two times, the wall clocks' and the ledger's. A log between them had to take one, and whenever it took the ledger's, its slot lasted until that had caught up.
 
-**Fix.** A log that is further ahead of the ledger than failed leaders can put it, 17 slots, goes by the ledger's time plus half a lookahead. That is the most that clocks can lead without being overruled, so the time never falls back,
+**Fix.** A log that is further ahead of the ledger than failed leaders can put it, 17 slots, keeps about its lead: a multiple of 50 s, up to half a lookahead. That is the most that clocks can lead without being overruled,
 whether they get there by steps or by drift. Every gateway works it out from the log and the ledger alone, so one that restarts agrees with the others.
+
+**A regression.** At first such a log went to the whole half lookahead. A further independent test, which a model ran, stepped the clocks by 45 s and then by a day. The chain leapt to 150 s,
+which halved the schedule's reserve and made one slot last 150 s after the correction (`cases/clocks-a-day-ahead-push-the-chain-150-s-ahead`).
 
 | Idea that lost, on paper | Why |
 | --- | --- |
 | Such a log keeps to the clocks | They take it to the schedule's end, from where it falls back by five minutes. |
-| It keeps the lead that it has | Each gateway would remember its own. They would drift apart, and forget it in a restart. |
+| It keeps exactly the lead that it has | Each gateway would remember its own. They would drift apart, and forget it in a restart. |
+| The log's lead is rounded up | Each early slot would raise it for good. |
 
-**Cost.** A chain that was 40 s ahead goes to 150 s with the second step. When the clocks are corrected, one slot lasts that long, as it does after a single step of 150 s.
+**Cost.** The rounding moves the chain's time once, by up to 16 s forward or 36 s back. So one slot can last about as long as after failed leaders.
 
 **What is left.** Gateways that all start on clocks over half a lookahead ahead may leap before they hear the ledger. One slot can then last for as long as they are beyond that limit.
 
-**Tests.** `the_chains_time_never_falls_back_while_the_clocks_get_ahead_of_the_ledgers_by_steps_or_drift`, the simulator's `leaders_keep_taking_turns_after_a_second_step_of_all_clocks`, and `cases/second-clock-step-makes-one-slot-last-minutes`.
+**Tests.** `the_chains_time_never_falls_back_while_the_clocks_get_ahead_of_the_ledgers_by_steps_or_drift`, `clocks_that_are_overruled_leave_the_chain_about_the_lead_that_it_has`, the simulator's `leaders_keep_taking_turns_after_a_second_step_of_all_clocks`, and `cases/second-clock-step-makes-one-slot-last-minutes`.
 `cases/one-slot-lasts-four-minutes-on-clocks-250-s-ahead` used to pass as soon as the chain had not followed the clocks, and so on a stopped chain too. It now always asks for turns and saving.

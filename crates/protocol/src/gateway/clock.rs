@@ -20,7 +20,10 @@ const LASTING: Span = Span::from_ms(30_000);
 /// So many slots are left for takeovers when the ledger's time stands in.
 const LAST_SLOTS: u64 = 4;
 /// Failed leaders alone put the log no further ahead of the time.
-const MOST_EARLY_MS: i64 = ((MAX_EARLY_SLOTS + 1) * SLOT_MS) as i64;
+const MOST_EARLY_MS: u64 = (MAX_EARLY_SLOTS + 1) * SLOT_MS;
+/// The chain keeps a lead over the ledger's time in whole steps, so that all gateways agree on it. A step leaves room for
+/// slots that are early and for those that are overdue, so neither changes that lead.
+const LEAD_STEP_MS: u64 = MOST_EARLY_MS + 8 * SLOT_MS;
 
 /// A peer's two clocks, each as its lead over this node's monotonic clock in milliseconds.
 #[derive(Clone, Copy)]
@@ -80,14 +83,16 @@ impl Clock {
 
     /// The lead to go by, while the wall clocks are over half a lookahead ahead of the ledger's time.
     ///
-    /// A time behind the log makes one slot last until it has caught up. So a log that is ahead of the ledger goes by the limit
-    /// itself, which is the same for all gateways, and one that has followed the clocks beyond it keeps to them until the schedule runs out.
+    /// A time behind the log makes one slot last until it has caught up. So a log that is ahead of the ledger keeps about
+    /// its lead, up to that limit. One that has followed the clocks beyond it keeps to them until the schedule runs out.
     fn stand_in(&self, ctx: &Context, wall: i64, by_the_log: i64) -> Option<i64> {
         let ((word, heard_at), genesis) = (ctx.ledger, ctx.schedule.genesis());
         let ledger = Reading::lead(ctx, word.unix_ms?.saturating_add(ctx.since(heard_at).ms()));
         let limit = ledger.saturating_add((genesis.lookahead_slots / 2 * SLOT_MS) as i64);
-        let stand_in = if by_the_log.saturating_sub(ledger) > MOST_EARLY_MS { limit } else { ledger };
-        let has_followed = wall.abs_diff(by_the_log) < stand_in.abs_diff(by_the_log);
+        let unexplained_ms = by_the_log.max(ledger).abs_diff(ledger).saturating_sub(MOST_EARLY_MS);
+        let kept_ms = unexplained_ms.div_ceil(LEAD_STEP_MS).saturating_mul(LEAD_STEP_MS);
+        let stand_in = ledger.saturating_add_unsigned(kept_ms).min(limit);
+        let has_followed = wall.abs_diff(by_the_log) < limit.abs_diff(by_the_log);
         let runs_out = genesis.slot_at(Clock::at(ctx, wall)).saturating_add(LAST_SLOTS) >= ctx.schedule.end_slot();
         (wall > limit && (!has_followed || runs_out || self.overruled_lead_ms.is_some())).then_some(stand_in)
     }

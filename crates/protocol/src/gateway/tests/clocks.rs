@@ -54,13 +54,23 @@ fn the_chains_time_never_falls_back_while_the_clocks_get_ahead_of_the_ledgers_by
     let steps = |errors_s: &[u64]| Vec::from_iter(errors_s.iter().flat_map(|error_s| [*error_s; 40]));
     for (errors_s, last_lead_s) in [
         (steps(&[0, 250, 86_400]), 0),
-        (steps(&[0, 100, 210]), 150),
-        (steps(&[0, 40, 290, 86_400]), 150),
+        (steps(&[0, 100, 210]), 100),
+        (steps(&[0, 40, 290, 86_400]), 50),
         (steps(&[0, 140, 200, 260, 320, 380]), 150),
         (Vec::from_iter(0..400), 150),
     ] {
         let leads = leads_beside_the_ledger(errors_s.into_iter());
         assert!(leads.is_sorted() && leads.last() == Some(&last_lead_s), "{leads:?}");
+    }
+}
+
+/// It may fall back as far as a slot may start early. A lead that it gained would make one slot that long once the clocks are right.
+#[test]
+fn clocks_that_are_overruled_leave_the_chain_about_the_lead_that_it_has() {
+    for (lead_s, error_s) in (0..=150).flat_map(|lead_s| [(lead_s, 155), (lead_s, 86_400)]) {
+        let leads = leads_beside_the_ledger([[0; 40], [lead_s; 40], [error_s; 40], [error_s; 40]].concat().into_iter());
+        let kept = lead_s.saturating_sub(36)..=(lead_s + 16).min(150);
+        assert!(leads[80..].iter().all(|lead| kept.contains(lead)) && leads[120] == leads[159], "{leads:?}");
     }
 }
 
