@@ -25,6 +25,16 @@ pub(crate) struct Reading {
     at: Instant,
 }
 
+impl Reading {
+    fn new(slot: Slot) -> Reading {
+        Reading { slot, at: Instant::now() }
+    }
+
+    fn slot_now(&self) -> Slot {
+        self.slot + self.at.elapsed().as_millis() as u64 / SLOT_MS
+    }
+}
+
 fn agree(one: Slot, other: Slot) -> bool {
     one.0.abs_diff(other.0) <= TOLERANCE_SLOTS
 }
@@ -32,11 +42,11 @@ fn agree(one: Slot, other: Slot) -> bool {
 impl Client {
     pub(crate) async fn current_slot(&self) -> Result<Slot, Error> {
         let known = self.reading.lock().unwrap().filter(|reading| reading.at.elapsed() < READING_AGE);
-        if let Some(Reading { slot, at }) = known {
-            return Ok(slot + at.elapsed().as_millis() as u64 / SLOT_MS);
+        if let Some(reading) = known {
+            return Ok(reading.slot_now());
         }
         let slot = self.ask_for_slot().await?;
-        *self.reading.lock().unwrap() = Some(Reading { slot, at: Instant::now() });
+        *self.reading.lock().unwrap() = Some(Reading::new(slot));
         Ok(slot)
     }
 
@@ -44,7 +54,7 @@ impl Client {
     async fn ask_for_slot(&self) -> Result<Slot, Error> {
         let genesis = self.verifier().genesis();
         let own_clock = || genesis.slot_at(unix_ms());
-        let mut opinions: Vec<(String, Slot)> = Vec::new();
+        let mut opinions: Vec<(usize, String, Reading)> = Vec::new();
         let (mut wrong_chain, deadline) = (None, Instant::now() + self.timeout);
         let ask = |place, node: Rpc| async move {
             Ok((place, (node.url(), self.status_of(node, self.patience + LATE_TIME).await?)))
@@ -71,11 +81,13 @@ impl Client {
                     // A running chain goes by its own time, also while every wall clock has leapt ahead.
                     let is_running = status.ready && status.slot > Slot(0);
                     let slot = if is_running { status.slot } else { status.slot.max(status.clock_slot) };
-                    let backs = |(other_url, other): &(String, Slot)| *other_url != url && agree(*other, slot);
+                    let backs = |(_, other_url, other): &(_, String, Reading)| {
+                        *other_url != url && agree(other.slot_now(), slot)
+                    };
                     if agree(own_clock(), slot) || opinions.iter().any(backs) {
                         return Ok(slot);
                     }
-                    opinions.push((url, slot));
+                    opinions.push((place, url, Reading::new(slot)));
                 }
                 Some(Err(error @ Error::WrongChain { .. })) => wrong_chain = Some(error),
                 _ => {}
@@ -86,10 +98,17 @@ impl Client {
             }
         }
         match (opinions.first(), wrong_chain) {
-            (Some(&(_, slot)), _) => {
+            (Some(&(place, _, reading)), _) => {
                 // The chain cannot run further ahead than its schedule. A signed one shows if this clock is slow.
                 let furthest = own_clock() + genesis.lookahead_slots;
-                Ok(if slot <= furthest || self.learn_slot(slot).await.is_ok() { slot } else { furthest })
+                if reading.slot > furthest {
+                    self.return_to(place);
+                    let limit = deadline.max(Instant::now() + self.patience);
+                    if !matches!(timeout_at(limit, self.learn_slot(reading.slot)).await, Ok(Ok(()))) {
+                        return Ok(furthest);
+                    }
+                }
+                Ok(reading.slot_now())
             }
             (None, Some(error)) => Err(error),
             (None, None) => Ok(own_clock()),

@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
-use tidewater_client::{Client, Fate, Preconfirmation, Verifier};
-use tidewater_rules::{Backing, Level, Promise, Refusal, Slot};
+use tidewater_client::{Client, Fate, Preconfirmation, Verifier, unix_ms};
+use tidewater_rules::{Backing, Genesis, Level, Promise, Refusal, Slot};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::{
@@ -150,7 +150,22 @@ async fn a_signing_takes_a_status_that_comes_after_its_nodes_turn() {
     let node = Node::start(&World::new());
     *node.backend.clock_ms.lock().unwrap() = Some(genesis().slot_start_ms(Slot(100)));
     let transaction = distant_client(&node).await.sign(&user(), 1, b"").await.unwrap();
-    assert_eq!(transaction.fields().expiry(), Slot(120));
+    assert!((121..=125).contains(&transaction.fields().expiry().0), "slots pass while it waits for the second node");
+}
+
+#[tokio::test]
+async fn a_signing_on_a_slow_clock_waits_for_silent_nodes_only_once() {
+    let genesis = Genesis { time_ms: unix_ms() + 86_400_000, ..genesis() };
+    let (world, slot) = (World::of(genesis.clone()), genesis.first_epoch().end_slot + 1);
+    world.save_in(Slot(slot.0 - 2), &[]);
+    world.settle();
+    world.save_in(slot, &[]);
+    let (node, silent) = (Node::start(&world), [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap()));
+    let urls = silent.iter().map(|node| format!("http://{}", node.local_addr().unwrap())).chain([node.url.clone()]);
+    let client = Client::new(genesis, urls).unwrap().with_patience(SHORT).with_timeout(Duration::from_secs(10));
+    let key = user();
+    let signed = tokio::time::timeout(Duration::from_secs(15), client.sign(&key, 1, b"")).await.unwrap().unwrap();
+    assert!(signed.fields().expiry() >= slot + 20, "{}", signed.fields().expiry());
 }
 
 #[tokio::test]
