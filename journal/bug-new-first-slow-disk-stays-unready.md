@@ -18,6 +18,8 @@ A witness now times one fragment after another, from its receipt to the news tha
 | Each gateway tells its sync time in its presence | Earlier releases could not read that. |
 
 **Cost.** One more label of `stage_seconds`. The verdict lasted 7 to 16 s after all disks had slowed, and in a large set lasts until the gateway has been a witness two or three times.
+With three slow disks of eight, many slots need one of them, so such a gateway is now and then ready for a few seconds. An independent test, which a model ran, noticed that. In one run of 80 s it happened twice, to one of the three.
+One that kept its users did the same before. It refuses nothing either way.
 
 **Tests.** `a_disk_that_slowed_first_is_no_longer_slow_once_all_have_been_for_a_while`, `a_gateway_without_users_is_no_longer_slow_once_all_that_it_witnesses_is_saved_as_slowly` and `a_witness_reports_how_long_a_fragment_took_to_be_saved`.
 `cases/gateway-without-users-stays-unready-when-all-disks-slow-down` waits for the verdict before it takes the users away. Without the fix it showed the bug in one run of two.
