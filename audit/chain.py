@@ -167,7 +167,7 @@ class Chain:
         members = {member["id"]: member for member in epoch["members"]}
         size = len(members)
         version = self.genesis["version"]
-        require(version in (1, 2, 3, 4), "an unknown genesis version")
+        require(version in (1, 2, 3, 4, 5), "an unknown genesis version")
         rule = LARGE if version >= 3 and size > LARGE.witnesses else SMALL
         seats = rule.witnesses
         rounds, spacing = (1, 0) if version == 1 else (16, min(4, (size - seats - 1) // 4))

@@ -30,7 +30,7 @@ export class Verifier {
   /** `genesis` is the text of the genesis file. */
   constructor(genesis: string) {
     this.genesis = Genesis.read(parseJson(genesis));
-    check([1, 2, 3, 4].includes(this.genesis.version), `genesis version ${this.genesis.version} is not known`);
+    check([1, 2, 3, 4, 5].includes(this.genesis.version), `genesis version ${this.genesis.version} is not known`);
     this.chain = tagged("genesis", Genesis, this.genesis);
     this.#first = firstEpoch(this.genesis, this.chain);
     checkEpoch(this.#first);

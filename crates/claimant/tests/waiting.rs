@@ -39,7 +39,7 @@ impl Idle {
 
     fn opening(&self, slot: Slot, transactions: &[Transaction]) -> Fragment {
         let (chain, parent) = (self.schedule.chain(), Header::genesis(self.schedule.chain()));
-        let opening = Opening { votes: Vec::new(), basis: Basis::Closing(parent) };
+        let opening = Opening::new(Vec::new(), Basis::Closing(parent));
         Fragment::sign(chain, &key(0), &parent, Some((slot, opening)), transactions.iter().collect(), false)
     }
 
@@ -62,6 +62,7 @@ impl Ledger for Idle {
             fragment_count: 0,
             fragments_root: zero,
             state_root: zero,
+            queue: None,
         };
         Ok((Arc::new(SignedBlock { value, signatures: Vec::new() }), Page::default()))
     }

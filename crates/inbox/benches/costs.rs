@@ -63,4 +63,4 @@ fn claims() {
     timed("seal a block over them", || world.state.apply(Command::Seal { entropy: Hash::ZERO }, now + 4_000).unwrap());
 }
 
-const GENESIS_VERSION: u32 = 4;
+const GENESIS_VERSION: u32 = tidewater_rules::LATEST_RULES;

@@ -95,7 +95,7 @@ pub(crate) fn extend(
         let members = sealer.as_published(schedule.genesis(), members);
         // No gateway supplies any of this, and the set was fixed before the entropy was drawn.
         let seed = Hash::tagged("seed", &(last.seed, entropy));
-        let mut epoch = Epoch { number, first_slot, end_slot, seed, members };
+        let mut epoch = Epoch { number, first_slot, end_slot, seed, members, terms: None };
         if schedule.genesis().version > 1 {
             epoch.seed = best_seed(schedule, registry, &epoch);
         }

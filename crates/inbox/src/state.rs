@@ -248,6 +248,7 @@ impl State {
             fragment_count: fragments.len() as u32,
             fragments_root: merkle::root(&fragments),
             state_root: view.root(),
+            queue: None,
         };
         (self.period, self.last) = (self.period_at(time_ms), Some((block, Arc::new(view))));
         Sealed { block, fragments, epochs }

@@ -11,7 +11,10 @@ impl Trial {
     /// The seed is fixed, so that a newcomer gains nothing by being tried again in each epoch.
     pub fn of(genesis: &Genesis, members: Vec<Member>) -> Trial {
         let end_slot = Slot(TRIAL_SLOTS.next_multiple_of(members.len()) as u64);
-        let draw = Draw::new(genesis, Epoch { number: 0, first_slot: Slot(0), end_slot, seed: Hash::ZERO, members });
+        let draw = Draw::new(
+            genesis,
+            Epoch { number: 0, first_slot: Slot(0), end_slot, seed: Hash::ZERO, members, terms: None },
+        );
         Trial(Slot(0).until(end_slot).map(|slot| *draw.duty(slot)).collect())
     }
 

@@ -60,6 +60,7 @@ mod tests {
             end_slot: Slot(1),
             seed: Hash::ZERO,
             members: (0..8).map(member).collect(),
+            terms: None,
         };
         let (mut clocks, now) = (GatewayClocks::default(), Instant::now());
         for (id, wall_ms) in [(0, u64::MAX), (1, u64::MAX), (2, 5_000), (3, 5_000), (4, 5_000), (99, 0)] {

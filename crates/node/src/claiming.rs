@@ -266,7 +266,7 @@ mod tests {
     fn one_page_serves_for_every_fragment_of_a_lost_tail() {
         let (chain, at) = (ChainId::new(Hash::ZERO), |sequence| Position { slot: Slot(1), sequence });
         let parent = Header::genesis(&chain);
-        let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+        let opening = Some((Slot(2), Opening::new(Vec::new(), Basis::Closing(parent))));
         let page = [Arc::new(Fragment::sign(
             &chain,
             &SecretKey::from_seed([1; 32]),

@@ -8,7 +8,7 @@ use crate::{
     error::{require, require_count},
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     /// The first block has height 1, and the chain id as its parent.
     pub height: u64,
@@ -24,6 +24,16 @@ pub struct Block {
     pub fragments_root: Hash,
     /// Commits to the registry, the balances and the slashings after this block.
     pub state_root: Hash,
+    /// Absent until the first message is queued.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue: Option<Queue>,
+}
+
+/// Commits to all the messages that the ledger has queued for the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Queue {
+    pub count: u64,
+    pub hash: Hash,
 }
 
 impl Block {

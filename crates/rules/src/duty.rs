@@ -18,13 +18,13 @@ pub struct WitnessRule {
 }
 
 impl WitnessRule {
-    /// For sets of 8 to 10 gateways, and for every set of a chain whose genesis has version 1 or 2.
+    /// For sets of 8 to 10 gateways, and for every set under version 1 or 2 of the rules.
     pub const SMALL: WitnessRule = WitnessRule { witnesses: 7, receipts: 5, seals: 5 };
     /// For larger sets. Saving and takeovers both go on when one zone of four is lost.
     pub const LARGE: WitnessRule = WitnessRule { witnesses: 10, receipts: 7, seals: 6 };
 
-    pub fn of(genesis_version: u32, gateways: usize) -> WitnessRule {
-        if genesis_version >= 3 && gateways > Self::LARGE.witnesses { Self::LARGE } else { Self::SMALL }
+    pub fn of(rules: u32, gateways: usize) -> WitnessRule {
+        if rules >= 3 && gateways > Self::LARGE.witnesses { Self::LARGE } else { Self::SMALL }
     }
 
     /// How many witnesses can be down while saving goes on.
@@ -98,7 +98,7 @@ mod tests {
 
     #[test]
     fn every_set_has_a_safe_rule_that_one_seal_or_receipt_fewer_would_break() {
-        for version in 1..=4 {
+        for version in 1..=crate::LATEST_RULES {
             for gateways in MIN_GATEWAYS..=MAX_GATEWAYS {
                 let rule = WitnessRule::of(version, gateways);
                 assert!(rule.is_safe() && rule.witnesses < gateways);

@@ -7,6 +7,9 @@ pub enum Invalid {
     /// Not a fault of the data: the checker lacks the epoch that holds this slot.
     #[error("the schedule for slot {0} is not known")]
     UnknownSlot(Slot),
+    /// Nor is this: the slot runs under rules that are newer than the checker.
+    #[error("slot {slot} runs under version {version} of the rules, which this program lacks; upgrade it")]
+    UnknownRules { slot: Slot, version: u32 },
     /// The data may be sound: the checker may have forgotten that gateway, or not have heard of it yet.
     #[error("gateway {0} is in no known epoch")]
     UnknownGateway(GatewayId),
@@ -27,7 +30,7 @@ impl Invalid {
     /// the checker learns more of the schedule, and must be neither remembered nor held against the sender.
     pub fn is_senders_fault(&self) -> bool {
         match self {
-            Invalid::UnknownSlot(_) | Invalid::UnknownGateway(_) => false,
+            Invalid::UnknownSlot(_) | Invalid::UnknownRules { .. } | Invalid::UnknownGateway(_) => false,
             Invalid::WrongSigner(_)
             | Invalid::Signature
             | Invalid::TooFewSignatures { .. }

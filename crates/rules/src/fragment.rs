@@ -49,6 +49,7 @@ impl Fragment {
             entries_root: tree.root(),
             closing,
             opening: opening.as_ref().map(Opening::hash),
+            ..*parent
         };
         let (id, header) = (header.id(), SignedHeader::sign(chain, key, header));
         Fragment { header, opening, entries, id, tree: tree.into(), verdict: OnceLock::new() }

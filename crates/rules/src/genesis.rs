@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainId, Epoch, Hash, Invalid, Member, PublicKey, SLOT_MS, Slot, error::require, naming};
+use crate::{
+    ChainId, Epoch, Hash, Invalid, LATEST_RULES, Member, PublicKey, SLOT_MS, Slot, Terms, error::require,
+    layout::is_zero, naming,
+};
 
 /// A replica of the base ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -20,7 +23,7 @@ pub struct Replica {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// 1 to 4. Versions 2 and 4 draw the schedule differently, and version 3 has more witnesses and other penalties.
+    /// The version of the rules that the chain starts on. Later epochs may name a higher one, and other settings.
     pub version: u32,
     pub name: String,
     /// When slot 0 starts, in Unix milliseconds.
@@ -43,15 +46,11 @@ pub struct Genesis {
     pub balances: Vec<(PublicKey, u64)>,
 }
 
-fn is_zero(number: &u64) -> bool {
-    *number == 0
-}
-
 impl Genesis {
     /// A genesis with the default settings.
     pub fn new(name: &str, time_ms: u64, ledger: Vec<Replica>, gateways: Vec<Member>) -> Genesis {
         Genesis {
-            version: 4,
+            version: LATEST_RULES,
             name: name.into(),
             time_ms,
             block_ms: 12_000,
@@ -95,7 +94,10 @@ impl Genesis {
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
-        require(matches!(self.version, 1..=4), "the genesis version is not 1, 2, 3 or 4")?;
+        require(self.version > 0, "the genesis version is 0")?;
+        if self.version > LATEST_RULES {
+            return Err(Invalid::UnknownRules { slot: Slot(0), version: self.version });
+        }
         require(!self.ledger.is_empty(), "the ledger has no replica")?;
         let replicas: BTreeSet<_> = self.ledger.iter().map(|replica| replica.key).collect();
         require(replicas.len() == self.ledger.len(), "two ledger replicas share a key")?;
@@ -103,9 +105,7 @@ impl Genesis {
         require(!weak, "a key has small order, so anyone can sign for it")?;
         require((100..=600_000).contains(&self.block_ms), "block_ms must be from 100 to 600000")?;
         require((1..=10_000).contains(&self.epoch_slots), "epoch_slots must be from 1 to 10000")?;
-        require((1..=100_000).contains(&self.lookahead_slots), "lookahead_slots must be from 1 to 100000")?;
-        require(self.lookahead_slots * SLOT_MS > self.block_ms, "lookahead_slots must cover more than one block")?;
-        require((1..=1_000_000).contains(&self.claim_blocks), "claim_blocks must be from 1 to 1000000")?;
+        self.terms().validate(self.block_ms)?;
         require(self.supply().is_some(), "the stakes and balances add up to more than 64 bits hold")?;
         self.first_epoch().validate()
     }
@@ -120,6 +120,12 @@ impl Genesis {
         ChainId::new(Hash::tagged("genesis", self))
     }
 
+    /// The terms of every epoch that names none.
+    pub fn terms(&self) -> Terms {
+        let Genesis { version: rules, stake, lookahead_slots, claim_blocks, .. } = *self;
+        Terms { rules, stake, lookahead_slots, claim_blocks, extension: Vec::new() }
+    }
+
     /// The epoch that needs no word from the ledger.
     pub fn first_epoch(&self) -> Epoch {
         let end_slot = self.lookahead_slots + self.epoch_slots;
@@ -129,6 +135,7 @@ impl Genesis {
             end_slot: Slot(end_slot),
             seed: self.chain().hash,
             members: self.gateways.clone(),
+            terms: None,
         }
     }
 

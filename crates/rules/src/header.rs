@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, ChainId, Hash, Invalid, Purpose, Schedule, SecretKey, Signature, Slot, Verify, encode, error::require,
+    layout::is_zero,
 };
 
 /// Where a fragment stands. "Higher" always means this order, never the log index.
@@ -37,7 +38,7 @@ pub struct FragmentId {
     pub hash: Hash,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub slot: Slot,
     pub sequence: u32,
@@ -51,6 +52,13 @@ pub struct Header {
     pub closing: bool,
     /// In a slot's first fragment, the hash of the [`crate::Opening`] that justifies its parent.
     pub opening: Option<Hash>,
+    /// The time of its entries, in Unix milliseconds. It never falls along the log, and is 0 before version 5.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub time_ms: u64,
+    /// The messages that the ledger had queued by this block come before the slot's entries. It never falls either, and
+    /// only an opening raises it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub ledger_height: u64,
 }
 
 impl Header {
@@ -66,7 +74,14 @@ impl Header {
             entries_root,
             closing: true,
             opening: None,
+            time_ms: 0,
+            ledger_height: 0,
         }
+    }
+
+    /// Whether it uses the fields of version 5.
+    pub(crate) fn is_stamped(&self) -> bool {
+        (self.time_ms, self.ledger_height) != (0, 0)
     }
 
     pub fn position(&self) -> Position {
@@ -89,10 +104,16 @@ impl Header {
     /// Whether this header can come right after `parent`. Across slots the opening must be valid as well.
     pub fn follows(&self, parent: &Header) -> bool {
         let placed = match self.sequence.checked_sub(1) {
-            None => parent.slot < self.slot,
-            Some(previous) => parent.slot == self.slot && parent.sequence == previous && !parent.closing,
+            None => parent.slot < self.slot && parent.ledger_height <= self.ledger_height,
+            Some(previous) => {
+                (parent.slot, parent.sequence, parent.ledger_height) == (self.slot, previous, self.ledger_height)
+                    && !parent.closing
+            }
         };
-        placed && self.first_index == parent.end_index() && self.parent == parent.hash()
+        placed
+            && parent.time_ms <= self.time_ms
+            && self.first_index == parent.end_index()
+            && self.parent == parent.hash()
     }
 
     /// Whether the two headers are of one slot and cannot lie on one chain.
@@ -133,6 +154,9 @@ impl Verify for SignedHeader {
         require(self.slot > Slot(0), "nobody signs in slot 0")?;
         require(self.opening.is_some() == (self.sequence == 0), "exactly the first fragment of a slot has an opening")?;
         require(self.first_index.checked_add(self.count.into()).is_some(), "the log indexes overflow")?;
+        require(schedule.rules(self.slot)? >= 5 || !self.is_stamped(), "a header has a time before version 5")?;
+        // Its parent's time is within this bound too, since slots never fall. So the rule needs no parent, and no clock.
+        require(self.time_ms <= schedule.genesis().slot_start_ms(self.slot + 1), "a header's time is after its slot")?;
         let leader = schedule.key(schedule.duty(self.slot)?.leader)?;
         batch.push(Purpose::Header, leader, encode(&self.id()), self.signature);
         Ok(())

@@ -15,6 +15,7 @@ mod fragment;
 mod genesis;
 mod hash;
 mod header;
+mod layout;
 mod lengths;
 mod loss;
 pub mod merkle;
@@ -28,11 +29,12 @@ mod schedule;
 mod seal;
 mod seats;
 mod slot;
+mod terms;
 mod transaction;
 pub mod walk;
 
 pub use arming::ArmVote;
-pub use block::{Block, LedgerSigned, LedgerStatement, SignedBlock, SignedEpoch};
+pub use block::{Block, LedgerSigned, LedgerStatement, Queue, SignedBlock, SignedEpoch};
 pub use certificate::{Certificate, Vote, VoteKind};
 pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signature, SignatureCheck, Verify};
 pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};
@@ -51,6 +53,7 @@ pub use refusal::Refusal;
 pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};
 pub use seal::{MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
 pub use slot::Slot;
+pub use terms::{FIRST_NAMED_RULES, LATEST_RULES, Terms};
 pub use transaction::{
     Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS, first_valid_slot,
 };

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Batch, Certificate, FragmentId, Hash, Header, Invalid, Schedule, Seal, SignedSeal, Slot, Verify,
+    ArmVote, Batch, Certificate, FragmentId, Hash, Header, Invalid, Schedule, Seal, SignedBlock, SignedSeal, Slot,
+    Verify,
     error::{require, require_count},
     walk::Counting,
 };
@@ -23,14 +24,22 @@ pub enum Basis {
     Takeover { floor: Arc<Certificate>, seals: Vec<Arc<SignedSeal>> },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     /// In order of signer.
     pub votes: Vec<ArmVote>,
     pub basis: Basis,
+    /// The ledger's block at the slot's [`Header::ledger_height`], if that is above the parent's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub block: Option<Arc<SignedBlock>>,
 }
 
 impl Opening {
+    /// One that leaves the ledger's height as it is.
+    pub fn new(votes: Vec<ArmVote>, basis: Basis) -> Opening {
+        Opening { votes, basis, block: None }
+    }
+
     pub fn hash(&self) -> Hash {
         Hash::tagged("opening", self)
     }

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, Duty, Genesis, Hash, Invalid, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey, Slot, WitnessRule, Witnesses,
-    error::require, seats,
+    ChainId, Duty, FIRST_NAMED_RULES, Genesis, Hash, Invalid, LATEST_RULES, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey,
+    Slot, Terms, WitnessRule, Witnesses, error::require, seats,
 };
 
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
@@ -48,7 +48,7 @@ impl Member {
 }
 
 /// A run of slots with one gateway set. Each epoch starts where the one before it ends.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     pub number: u64,
     pub first_slot: Slot,
@@ -57,6 +57,9 @@ pub struct Epoch {
     pub seed: Hash,
     /// In order of id.
     pub members: Vec<Member>,
+    /// Without them it runs under those of the genesis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<Terms>,
 }
 
 /// The size of a quorum in a set of `gateways`. Any two quorums share four gateways.
@@ -67,10 +70,21 @@ pub fn quorum(gateways: usize) -> usize {
 impl Epoch {
     pub fn validate(&self) -> Result<(), Invalid> {
         require(self.first_slot < self.end_slot, "the epoch has no slot")?;
+        let named = self.terms.as_ref().map(|terms| terms.rules);
+        require(named.is_none_or(|rules| rules >= FIRST_NAMED_RULES), "the epoch names rules that name no terms")?;
         require((MIN_GATEWAYS..=MAX_GATEWAYS).contains(&self.members.len()), "there must be 8 to 256 gateways")?;
         require(self.members.is_sorted_by(|a, b| a.id < b.id), "gateway ids must be distinct and ascending")?;
         let keys: BTreeSet<_> = self.members.iter().map(|member| member.key).collect();
         require(keys.len() == self.members.len(), "two gateways share a key")
+    }
+
+    /// The version of the rules that it runs under.
+    pub fn rules(&self, genesis: &Genesis) -> u32 {
+        self.terms.as_ref().map_or(genesis.version, |terms| terms.rules)
+    }
+
+    pub fn terms(&self, genesis: &Genesis) -> Terms {
+        self.terms.clone().unwrap_or_else(|| genesis.terms())
     }
 
     pub fn quorum(&self) -> usize {
@@ -91,7 +105,7 @@ impl Epoch {
     }
 }
 
-/// How an epoch's duties follow from its seed. That depends on the genesis's version, so a chain keeps its draw for good.
+/// How an epoch's duties follow from its seed. That depends on the version of its rules.
 #[derive(Debug)]
 pub struct Draw {
     epoch: Epoch,
@@ -107,15 +121,15 @@ pub struct Draw {
 
 impl Draw {
     pub fn new(genesis: &Genesis, epoch: Epoch) -> Draw {
-        let members = epoch.members.len();
-        let rule = WitnessRule::of(genesis.version, members);
-        let (rounds, spacing) = match genesis.version {
+        let (members, version) = (epoch.members.len(), epoch.rules(genesis));
+        let rule = WitnessRule::of(version, members);
+        let (rounds, spacing) = match version {
             1 => (1, 0),
             _ => (ROUNDS, (members.saturating_sub(rule.witnesses + 1) / 4).min(MAX_SPACING)),
         };
         let turns = epoch.end_slot.since(epoch.first_slot).min((rounds * members) as u64);
         let duties = vec![OnceLock::new(); turns as usize];
-        Draw { epoch, version: genesis.version, rule, leaders: OnceLock::new(), duties, spacing }
+        Draw { epoch, version, rule, leaders: OnceLock::new(), duties, spacing }
     }
 
     pub fn spacing(&self) -> u64 {
@@ -262,8 +276,23 @@ impl Schedule {
         Ok(epochs)
     }
 
+    /// The draw that holds `slot`, unless this program lacks its rules.
+    fn understood(&self, slot: Slot) -> Result<&Draw, Invalid> {
+        let draw = self.scheduled(slot)?;
+        if draw.version <= LATEST_RULES { Ok(draw) } else { Err(Invalid::UnknownRules { slot, version: draw.version }) }
+    }
+
+    /// The version of the rules that `slot` is drawn, verified and walked under.
+    pub fn rules(&self, slot: Slot) -> Result<u32, Invalid> {
+        Ok(self.understood(slot)?.version)
+    }
+
+    pub fn terms(&self, slot: Slot) -> Result<Terms, Invalid> {
+        Ok(self.understood(slot)?.epoch.terms(&self.genesis))
+    }
+
     pub fn duty(&self, slot: Slot) -> Result<&Duty, Invalid> {
-        Ok(self.scheduled(slot)?.duty(slot))
+        Ok(self.understood(slot)?.duty(slot))
     }
 
     /// A member of any epoch kept, as the newest describes it.

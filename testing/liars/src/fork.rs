@@ -77,7 +77,7 @@ impl Case {
         let open = |seals: &[Arc<SignedSeal>]| {
             let floor = seals.iter().map(|seal| &seal.floor).min_by_key(|floor| floor.position())?.clone();
             let basis = Basis::Takeover { floor, seals: seals.to_vec() };
-            let opening = Opening { votes: honest.votes.clone(), basis };
+            let opening = Opening::new(honest.votes.clone(), basis);
             Some((opening.parent(slot, &stage.schedule).ok()?, opening))
         };
         let mut seals: Vec<_> = self.seals.values().filter(|seal| seal.slot == slot).cloned().collect();

@@ -51,7 +51,7 @@ pub fn pass_over(
     let schedule = world.schedule();
     let seals = schedule.epoch(Slot(1)).unwrap().members.iter().filter_map(|member| seal(member.id)).collect();
     let arm = |id| ArmVote::sign(&world.chain, &gateway_key(id), id, next_slot, Slot(0));
-    let opening = Opening { votes: (0..8).map(arm).collect(), basis: Basis::Takeover { floor, seals } };
+    let opening = Opening::new((0..8).map(arm).collect(), Basis::Takeover { floor, seals });
     let (leader, others) = (gateway_key(schedule.duty(next_slot).unwrap().leader), world.transactions(others, 0));
     let opens = Some((next_slot, opening.clone()));
     let next = Arc::new(Fragment::sign(&world.chain, &leader, first.header(), opens, others.iter().collect(), false));
@@ -306,7 +306,7 @@ async fn a_claim_convicts_a_leader_whose_lie_forks_from_where_a_takeover_has_end
             false => (on_last, Vec::new()),
         };
         let seal = Seal { reports, ..Seal::blank(Slot(2), 0, floor.clone()) }.sign(&world.chain, &gateway_key(0));
-        let opening = Opening { votes: Vec::new(), basis: Basis::Takeover { floor, seals: vec![Arc::new(seal)] } };
+        let opening = Opening::new(Vec::new(), Basis::Takeover { floor, seals: vec![Arc::new(seal)] });
         let (leader, others) = (gateway_key(world.schedule().duty(Slot(2)).unwrap().leader), world.transactions(1, 0));
         let opens = Some((Slot(2), opening));
         world.store(&Arc::new(Fragment::sign(

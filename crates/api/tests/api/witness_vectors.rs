@@ -71,8 +71,14 @@ impl Chain {
         for (number, size) in (1..).zip(&sizes[1..]) {
             let first_slot = schedule.end_slot();
             let end_slot = first_slot + genesis.epoch_slots;
-            let value =
-                Epoch { number, first_slot, end_slot, seed: Hash::of(&[number as u8]), members: members(*size) };
+            let value = Epoch {
+                number,
+                first_slot,
+                end_slot,
+                seed: Hash::of(&[number as u8]),
+                members: members(*size),
+                terms: None,
+            };
             let signatures = [0, 1].map(|replica| (replica, value.sign(&chain, &key(1, replica)))).to_vec();
             schedule.insert(value.clone());
             epochs.push(Arc::new(SignedEpoch { value, signatures }));
@@ -85,7 +91,7 @@ impl Chain {
         let chain = self.schedule.chain();
         let transaction = Transaction::sign(chain, &user(), 0, slot, b"").unwrap();
         let (parent, leader) = (Header::genesis(chain), gateway_key(self.schedule.duty(slot).unwrap().leader));
-        let opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+        let opening = Some((slot, Opening::new(Vec::new(), Basis::Closing(parent))));
         let header =
             *Fragment::sign(chain, &leader, &parent, opening, [&transaction].into_iter().collect(), false).header();
         let sign =

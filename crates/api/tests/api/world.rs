@@ -131,8 +131,7 @@ impl World {
     /// Signs a child of `parent` in `slot`, and keeps it to itself.
     pub fn fragment(&self, parent: &Header, slot: Slot, transactions: &[Transaction]) -> Arc<Fragment> {
         let leader = gateway_key(self.schedule().duty(slot).unwrap().leader);
-        let opening =
-            (slot > parent.slot).then(|| (slot, Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
+        let opening = (slot > parent.slot).then(|| (slot, Opening::new(Vec::new(), Basis::Closing(*parent))));
         Arc::new(Fragment::sign(&self.chain, &leader, parent, opening, transactions.iter().collect(), false))
     }
 
@@ -143,7 +142,7 @@ impl World {
         }
         let leader = gateway_key(self.schedule().duty(slot).unwrap().leader);
         let votes = (0..4).map(|id| ArmVote::sign(&self.chain, &gateway_key(id), id, slot, Slot(0))).collect();
-        let (opening, entries) = (Opening { votes, basis: Basis::Closing(*parent) }, transactions.iter().collect());
+        let (opening, entries) = (Opening::new(votes, Basis::Closing(*parent)), transactions.iter().collect());
         let fragment = Arc::new(Fragment::sign(&self.chain, &leader, parent, Some((slot, opening)), entries, false));
         self.writer.append(Record::Fragment(fragment.clone()));
         let (notify, notices) = std::sync::mpsc::channel();

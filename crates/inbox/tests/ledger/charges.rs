@@ -41,7 +41,7 @@ impl SignOff {
             Arc::new(seal.sign(&world.chain, &key(id)))
         };
         let seals = (0..GATEWAYS).filter(|id| !absent.contains(id)).map(seal).collect();
-        let opening = Opening { votes: Vec::new(), basis: Basis::Takeover { floor, seals } };
+        let opening = Opening::new(Vec::new(), Basis::Takeover { floor, seals });
         let (leader, opens) = (key(world.leader(slot + 1)), Some((slot + 1, opening.clone())));
         let next = Fragment::sign(&world.chain, &leader, kept.header(), opens, entries(100).iter().collect(), false);
         let next = Arc::new(next);

@@ -13,4 +13,4 @@ mod slashing;
 mod world;
 mod zones;
 
-const GENESIS_VERSION: u32 = 4;
+const GENESIS_VERSION: u32 = tidewater_rules::LATEST_RULES;

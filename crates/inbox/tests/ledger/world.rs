@@ -135,7 +135,7 @@ impl World {
     pub fn fragment(&self, slot: Slot, parent: &Header, entries: &[Transaction]) -> Arc<Fragment> {
         let votes = || self.signers(VoteKind::Checkpoint, slot).into_iter();
         let arm = |signer| ArmVote::sign(&self.chain, &key(signer), signer, slot, parent.slot);
-        let opening = || (slot, Opening { votes: votes().map(arm).collect(), basis: Basis::Closing(*parent) });
+        let opening = || (slot, Opening::new(votes().map(arm).collect(), Basis::Closing(*parent)));
         let (opening, entries) = ((parent.slot < slot).then(opening), entries.iter().collect());
         Arc::new(Fragment::sign(&self.chain, &key(self.leader(slot)), parent, opening, entries, false))
     }

@@ -44,7 +44,7 @@ impl Chain {
     pub fn extend(&mut self, slot: Slot, contents: impl IntoIterator<Item = Entries>) -> Segment {
         let (chain, mut fragments) = (*self.schedule.chain(), Vec::new());
         for entries in contents {
-            let opening = (slot, Opening { votes: Vec::new(), basis: Basis::Closing(self.tip) });
+            let opening = (slot, Opening::new(Vec::new(), Basis::Closing(self.tip)));
             let opening = (slot > self.tip.slot).then_some(opening);
             let fragment = Fragment::sign(&chain, &self.leader(slot), &self.tip, opening, entries, false);
             self.tip = fragment.header().header;

@@ -81,7 +81,7 @@ fn denied_receipt(chain: &Chain, slot: Slot) -> Offence {
             Backing::Certificate { links: Vec::new(), certificate: Arc::new(Certificate { kind, header, signatures }) };
         Promise { id: fragment.entries().ids()[0], index: 0, fragment: header, path: Vec::new(), backing }
     };
-    let first = Opening { votes: Vec::new(), basis: Basis::Closing(floor.header.header) };
+    let first = Opening::new(Vec::new(), Basis::Closing(floor.header.header));
     let saved = promise(Slot(1), first, VoteKind::Receipt, witnesses.to_vec());
     let seal = |signer| {
         let blank = Seal::blank(slot, signer, floor.clone());
@@ -91,7 +91,7 @@ fn denied_receipt(chain: &Chain, slot: Slot) -> Offence {
     };
     let votes = (0..GATEWAYS).map(|signer| ArmVote::sign(id, &key(signer), signer, slot, Slot(1))).collect();
     let opening =
-        Opening { votes, basis: Basis::Takeover { floor: floor.clone(), seals: (0..GATEWAYS).map(seal).collect() } };
+        Opening::new(votes, Basis::Takeover { floor: floor.clone(), seals: (0..GATEWAYS).map(seal).collect() });
     let winner = promise(slot, opening.clone(), VoteKind::Checkpoint, (0..GATEWAYS).collect());
     let takeover = FinalOpening { header: winner.fragment, backing: winner.backing.clone(), opening };
     LostPromise { saved, winner }.proofs(schedule, &takeover, &[]).unwrap().swap_remove(0)

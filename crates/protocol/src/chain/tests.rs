@@ -22,7 +22,7 @@ fn a_settled_batch_becomes_final_though_it_has_more_fragments_than_may_lie_loose
         now,
     );
 
-    let mut opening = Some((Slot(1), Opening { votes: Vec::new(), basis: Basis::Closing(tip.header) }));
+    let mut opening = Some((Slot(1), Opening::new(Vec::new(), Basis::Closing(tip.header))));
     for _page in 0..9 {
         let extend = |_| {
             let fragment = Fragment::sign(&chain, &leader, &tip, opening.take(), Entries::default(), false);

@@ -152,7 +152,7 @@ impl Candidate {
         let last =
             unsaved.filter(|closing| closing.position() > chain.best.position()).unwrap_or(chain.best.header.header);
         // The votes are tried on the last saved fragment as if it were the closing.
-        let opening = Opening { votes: votes.to_vec(), basis: Basis::Closing(Header { closing: true, ..last }) };
+        let opening = Opening::new(votes.to_vec(), Basis::Closing(Header { closing: true, ..last }));
         if !last.closing {
             if self.notify.due(ctx.now, 40 * MS) && opening.parent(slot, &ctx.schedule).is_ok() {
                 ctx.send(ctx.leader(last.slot), Delivery::Urgent, Message::Armed { slot });
@@ -290,9 +290,8 @@ pub(super) fn fitted(
     mut seals: Vec<Arc<SignedSeal>>,
     parent: FragmentId,
 ) -> Opening {
-    let with = |seals: &[Arc<SignedSeal>]| Opening {
-        votes: votes.clone(),
-        basis: Basis::Takeover { floor: floor.clone(), seals: seals.to_vec() },
+    let with = |seals: &[Arc<SignedSeal>]| {
+        Opening::new(votes.clone(), Basis::Takeover { floor: floor.clone(), seals: seals.to_vec() })
     };
     let mut excess = with(&seals).size().saturating_sub(MAX_OPENING_BYTES);
     let size = |seal: &SignedSeal| borsh::object_length(seal).unwrap_or(0);

@@ -93,8 +93,7 @@ impl Rig {
 
     /// The next fragment of slot 1, and receipts for it. A gateway takes its input as verified.
     fn saved(&self, parent: &Header, entries: &[Transaction]) -> (Arc<Fragment>, Arc<Certificate>) {
-        let opening =
-            (parent.slot == Slot(0)).then(|| (Slot(1), Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
+        let opening = (parent.slot == Slot(0)).then(|| (Slot(1), Opening::new(Vec::new(), Basis::Closing(*parent))));
         let (chain, entries) = (self.base.ctx.schedule.chain(), entries.iter().collect());
         let fragment = Fragment::sign(chain, &key(self.leader), parent, opening, entries, false);
         let signatures = vec![(0, Signature([0; 64]))];
@@ -353,7 +352,7 @@ fn the_arming_votes_of_a_saved_slot_that_the_final_log_passes_over_are_kept() {
     let (genesis, id) = (chain.held.header.header, *ctx.schedule.chain());
     let arm = |slot| tidewater_rules::ArmVote::sign(&id, &key(0), 0, slot, Slot(0));
     for (slot, kind) in [(Slot(1), VoteKind::Receipt), (Slot(2), VoteKind::Checkpoint)] {
-        let opening = Some((slot, Opening { votes: vec![arm(slot)], basis: Basis::Closing(genesis) }));
+        let opening = Some((slot, Opening::new(vec![arm(slot)], Basis::Closing(genesis))));
         let fragment = Fragment::sign(&id, &key(rig.leader), &genesis, opening, [].iter().collect(), false);
         let certificate = Certificate { kind, header: *fragment.header(), signatures: Vec::new() };
         chain.insert(ctx, Arc::new(fragment), false);

@@ -42,8 +42,7 @@ impl Follower {
         let entries = [Transaction::sign(ctx.schedule.chain(), &key(50), 0, Slot(9), payload).unwrap()];
         for _ in 0..fragments {
             let parent = chain.held.header.header;
-            let opening = (parent.slot == Slot(0))
-                .then(|| (Slot(1), Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+            let opening = (parent.slot == Slot(0)).then(|| (Slot(1), Opening::new(Vec::new(), Basis::Closing(parent))));
             let fragment =
                 Fragment::sign(ctx.schedule.chain(), &key(0), &parent, opening, entries.iter().collect(), false);
             let (header, signatures) = (*fragment.header(), vec![(0, Signature([0; 64]))]);
@@ -254,7 +253,7 @@ fn followers_that_all_lack_one_long_tail_get_it_from_one_gateway_and_each_other(
 /// An opening of `slot` on the `n`th fragment of the log, as its leader can sign at any time.
 fn stray(follower: &Follower, n: usize, slot: Slot) -> Segment {
     let parent = follower.chain.log_after(Position::default()).nth(n).unwrap().header().header;
-    let opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(parent) }));
+    let opening = Some((slot, Opening::new(Vec::new(), Basis::Closing(parent))));
     let fragment = Fragment::sign(follower.ctx.schedule.chain(), &key(1), &parent, opening, Default::default(), false);
     Segment { fragments: vec![Arc::new(fragment)], certificates: Vec::new() }
 }

@@ -11,7 +11,18 @@ fn chain(slot: Slot, length: u32, split: u32, colour: u8) -> Vec<SignedHeader> {
     let next = |sequence: u32| {
         let entries_root = Hash([if sequence < split { 0 } else { colour }; 32]);
         let (first_index, opening) = (sequence.into(), (sequence == 0).then_some(Hash::ZERO));
-        let header = Header { slot, sequence, first_index, count: 1, parent, entries_root, closing: false, opening };
+        let header = Header {
+            slot,
+            sequence,
+            first_index,
+            count: 1,
+            parent,
+            entries_root,
+            closing: false,
+            opening,
+            time_ms: 0,
+            ledger_height: 0,
+        };
         parent = header.hash();
         SignedHeader { header, signature: UNSIGNED }
     };

@@ -40,7 +40,7 @@ fn sample() -> Sample {
     let floor = Arc::new(Certificate::genesis(chain));
     let votes = (0..6).map(|id| ArmVote::sign(chain, &key(id), id, Slot(1), Slot(0))).collect();
     let seals = (0..2).map(|id| Arc::new(seal(&schedule, Slot(1), id).sign(chain, &key(id)))).collect();
-    let opening = Some((Slot(1), Opening { votes, basis: Basis::Takeover { floor: floor.clone(), seals } }));
+    let opening = Some((Slot(1), Opening::new(votes, Basis::Takeover { floor: floor.clone(), seals })));
     let first =
         Fragment::sign(chain, &key(duty.leader), &floor.header, opening, transactions[..3].iter().collect(), false);
     let second =

@@ -32,7 +32,7 @@ pub fn fragment(rng: &mut StdRng, parent: &Header, slot: Slot, count: usize) -> 
         Transaction::parse(bytes.into()).unwrap()
     };
     let entries: Entries = (0..count).map(transaction).collect::<Vec<_>>().iter().collect();
-    let opening = (slot != parent.slot).then(|| Opening { votes: Vec::new(), basis: Basis::Closing(*parent) });
+    let opening = (slot != parent.slot).then(|| Opening::new(Vec::new(), Basis::Closing(*parent)));
     let header = Header {
         slot,
         sequence: if opening.is_some() { 0 } else { parent.sequence + 1 },
@@ -42,6 +42,7 @@ pub fn fragment(rng: &mut StdRng, parent: &Header, slot: Slot, count: usize) -> 
         entries_root: merkle::root(entries.ids()),
         closing: false,
         opening: opening.as_ref().map(Opening::hash),
+        ..*parent
     };
     Arc::new(Fragment::assemble(SignedHeader { header, signature: Signature([7; 64]) }, opening, entries).unwrap())
 }
@@ -184,6 +185,7 @@ impl Model {
             fragment_count: hashes.len() as u32,
             fragments_root: merkle::root(&hashes),
             state_root: Hash::ZERO,
+            queue: None,
         };
         SignedBlock { value, signatures: Vec::new() }
     }

@@ -39,7 +39,7 @@ pub fn fragment(
 ) -> Arc<Fragment> {
     let chain = schedule.chain();
     let votes = (0..8).map(|id| ArmVote::sign(chain, &key(id), id, slot, parent.slot)).collect();
-    let opening = (slot > parent.slot).then_some((slot, Opening { votes, basis: Basis::Closing(*parent) }));
+    let opening = (slot > parent.slot).then_some((slot, Opening::new(votes, Basis::Closing(*parent))));
     let leader = key(schedule.duty(slot).unwrap().leader);
     Arc::new(Fragment::sign(chain, &leader, parent, opening, entries.iter().collect::<Entries>(), closing))
 }

@@ -56,6 +56,7 @@ impl Cluster {
             end_slot: Slot(4),
             seed: Hash::ZERO,
             members: later.map(member).collect(),
+            terms: None,
         };
         let mut schedule = Schedule::new(genesis).with_scheme(&Credulous);
         schedule.insert(second);
@@ -116,7 +117,7 @@ fn opening(slot: Slot, votes: &[(GatewayId, Slot)], basis: Basis) -> Opening {
     let vote = |&(signer, previous)| ArmVote { slot, previous, signer, signature: UNCHECKED };
     let mut votes: Vec<ArmVote> = votes.iter().map(vote).collect();
     votes.sort_by_key(|vote| vote.signer);
-    Opening { votes, basis }
+    Opening::new(votes, basis)
 }
 
 /// A fragment with no entries, so that log indexes tell nothing apart. `branch` makes it unlike its siblings.

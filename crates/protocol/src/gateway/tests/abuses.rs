@@ -96,7 +96,7 @@ fn ordered_with_keys_of(key_bytes: usize) -> (u32, bool) {
     let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
     (base.ctx.me, base.ctx.key) = (Some(*me), key(*me));
     let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
-    let opening = Opening { votes: Vec::new(), basis: Basis::Closing(parent) };
+    let opening = Opening::new(Vec::new(), Basis::Closing(parent));
     let (mut leader, mut intake) = (Leader::new(base, Slot(1), duty, parent, opening, 16 * MS), Intake::default());
     let piece = Piece { entries: transactions.iter().collect(), relies_on: Vec::new(), copied: false };
     intake.add(origin, 0, (0, 1), piece, false);
@@ -132,7 +132,7 @@ fn a_witness_is_supplied_no_share_twice() {
 }
 
 fn closing_of(fragment: &Fragment) -> Opening {
-    Opening { votes: Vec::new(), basis: Basis::Closing(fragment.header().header) }
+    Opening::new(Vec::new(), Basis::Closing(fragment.header().header))
 }
 
 /// The false copy passes its checksum, as one that the gateway has searched for would.

@@ -96,7 +96,7 @@ fn a_transaction_in_an_adopted_tail_is_not_taken_for_left_out() {
     rig.gateway.outbox.follow_slot(Slot(2));
     ctx.now += 20 * MS;
     rig.gateway.outbox.forward(ctx, Some(Slot(2)), None, false);
-    let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
+    let opening = Some((Slot(2), Opening::new(Vec::new(), Basis::Closing(tail.header().header))));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), tail.header(), opening, all[2..].iter().collect(), false);
     let origin = Origin { gateway: rig.me, first: 0, count: 1, taken: 3, collector: rig.leader };
     rig.gateway.outbox.placed(

@@ -136,7 +136,7 @@ fn a_gateway_keeps_the_chains_time_when_half_of_the_others_started_on_wrong_cloc
 fn a_chain_that_is_far_ahead_of_the_clock_still_gets_past_a_failure() {
     let mut rig = Rig::among(24).into_voting();
     let (ctx, genesis) = (&rig.base.ctx, rig.base.chain.held.header.header);
-    let opening = Some((Slot(70), Opening { votes: Vec::new(), basis: Basis::Closing(genesis) }));
+    let opening = Some((Slot(70), Opening::new(Vec::new(), Basis::Closing(genesis))));
     let first = Fragment::sign(ctx.schedule.chain(), &key(0), &genesis, opening, Default::default(), false);
     let receipts = Certificate { kind: VoteKind::Receipt, header: *first.header(), signatures: Vec::new() };
     let down = ctx.leader(Slot(71)).unwrap();

@@ -32,7 +32,7 @@ impl Rig {
         let Base { ctx, chain, .. } = &mut self.base;
         let mut tip = chain.held.header.header;
         for slot in slots {
-            let mut opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(tip) }));
+            let mut opening = Some((slot, Opening::new(Vec::new(), Basis::Closing(tip))));
             for _ in 0..MAX_REPORT_HEADERS {
                 let leader = key(ctx.leader(slot).unwrap());
                 let fragment =

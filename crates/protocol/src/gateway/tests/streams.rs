@@ -20,7 +20,7 @@ fn taken(gateway: &mut Rig, leader: &mut Rig) -> Vec<Transaction> {
 /// Has a fragment saved, that opens `slot` on `parent`.
 fn open(rig: &mut Rig, slot: Slot, parent: &Header, entries: &[Transaction]) -> Header {
     let Base { ctx, chain, .. } = &mut rig.base;
-    let opening = Some((slot, Opening { votes: Vec::new(), basis: Basis::Closing(*parent) }));
+    let opening = Some((slot, Opening::new(Vec::new(), Basis::Closing(*parent))));
     let (signer, entries) = (key(ctx.leader(slot).unwrap()), entries.iter().collect());
     let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &signer, parent, opening, entries, false));
     let header = *fragment.header();

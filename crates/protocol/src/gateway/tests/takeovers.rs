@@ -91,7 +91,7 @@ fn a_takeover_among_256_gateways_fits_in_an_opening_though_every_seal_is_padded(
     let votes: Vec<_> = (0..256)
         .map(|signer| ArmVote { slot: Slot(2), previous: Slot(1), signer, signature: Signature([0; 64]) })
         .collect();
-    let whole = Opening { votes: votes.clone(), basis: Basis::Takeover { floor: floor.clone(), seals: seals.clone() } };
+    let whole = Opening::new(votes.clone(), Basis::Takeover { floor: floor.clone(), seals: seals.clone() });
     assert!(whole.size() > MAX_OPENING_BYTES);
     assert_eq!(
         candidate::fitted(schedule, Slot(2), votes, floor, seals, tip.id()).parent(Slot(2), schedule),
@@ -116,7 +116,7 @@ fn a_schedule_forgets_a_gateway_with_its_last_epoch() {
 fn a_slot_that_arrives_before_its_parent_waits_for_it_and_the_gap_shows() {
     let mut rig = Rig::voting();
     let (tail, tail_receipts) = rig.saved(&rig.base.chain.held.header, &rig.transactions(1, 0));
-    let opening = Some((Slot(2), Opening { votes: Vec::new(), basis: Basis::Closing(tail.header().header) }));
+    let opening = Some((Slot(2), Opening::new(Vec::new(), Basis::Closing(tail.header().header))));
     let next =
         Fragment::sign(rig.base.ctx.schedule.chain(), &key(0), tail.header(), opening, Default::default(), false);
     let receipts = Arc::new(Certificate { header: *next.header(), ..Certificate::clone(&tail_receipts) });

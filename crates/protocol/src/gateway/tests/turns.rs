@@ -196,7 +196,7 @@ fn is_shown_the_beat(unsaved: u64) -> bool {
     let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
     (base.ctx.me, base.ctx.key) = (Some(*me), key(*me));
     let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
-    let opening = Opening { votes: Vec::new(), basis: Basis::Closing(parent) };
+    let opening = Opening::new(Vec::new(), Basis::Closing(parent));
     let mut leader = Leader::new(base, Slot(1), duty, parent, opening, 16 * MS);
     let (mut intake, mut grant) = (Intake::default(), Grant::new(0));
     let piece = |part: &[Transaction]| Piece { entries: part.iter().collect(), relies_on: Vec::new(), copied: true };
@@ -311,7 +311,7 @@ fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it
     let Rig { base, gateway: Gateway { seen, .. }, leader: me, .. } = &mut rig;
     (base.ctx.me, base.ctx.key, base.ctx.line.is_in_doubt) = (Some(*me), key(*me), true);
     let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
-    let opening = Opening { votes: Vec::new(), basis: Basis::Closing(parent) };
+    let opening = Opening::new(Vec::new(), Basis::Closing(parent));
     let mut leader = Leader::new(base, Slot(1), duty, parent, opening, 16 * MS);
     leader.extend(base, seen, &mut Intake::default(), &mut Grant::new(0), 0);
     let receipts = round::tally::Tally::new(VoteKind::Receipt, duty.rule.receipts);

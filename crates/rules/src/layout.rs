@@ -1,0 +1,89 @@
+//! Structures that gained fields with version 5 of the rules.
+//!
+//! One that uses none of them keeps the bytes that it always had, and so its hash and its signatures. One that does says
+//! so in its own bytes, so journals and proofs are read with no schedule at hand. No value has two encodings.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Block, Epoch, Header, Opening};
+
+/// Stands in front of the longer layout. No height, epoch number or count of votes is this large.
+const MARK: [u8; 8] = [0xff; 8];
+
+fn malformed(why: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why)
+}
+
+/// Gives a structure the layout `fields`, or `MARK`, `fields` and `added` if it has that.
+macro_rules! marked_layout {
+    ($name:ident { $($field:ident),+ } + $added:ident) => {
+        impl BorshSerialize for $name {
+            fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+                let $name { $($field,)+ $added } = self;
+                match $added {
+                    None => ($($field),+).serialize(writer),
+                    Some(added) => (MARK, $($field,)+ added).serialize(writer),
+                }
+            }
+        }
+
+        impl BorshDeserialize for $name {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<$name> {
+                let start = <[u8; 8]>::deserialize_reader(reader)?;
+                if start != MARK {
+                    let ($($field),+) = BorshDeserialize::deserialize_reader(&mut start.chain(reader))?;
+                    return Ok($name { $($field,)+ $added: None });
+                }
+                let ($($field,)+ added) = BorshDeserialize::deserialize_reader(reader)?;
+                Ok($name { $($field,)+ $added: Some(added) })
+            }
+        }
+    };
+}
+
+marked_layout!(Epoch { number, first_slot, end_slot, seed, members } + terms);
+marked_layout!(Block { height, time_ms, parent, tip, settled, fragment_count, fragments_root, state_root } + queue);
+marked_layout!(Opening { votes, basis } + block);
+
+/// A header is sent with every answer, so its mark is a bit of the byte that held `closing` alone.
+const CLOSING: u8 = 1;
+const STAMPED: u8 = 2;
+
+impl BorshSerialize for Header {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.closing) * CLOSING + u8::from(self.is_stamped()) * STAMPED;
+        (self.slot, self.sequence, self.first_index, self.count).serialize(writer)?;
+        (&self.parent, &self.entries_root, flags, &self.opening).serialize(writer)?;
+        if self.is_stamped() { (self.time_ms, self.ledger_height).serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Header> {
+        let (slot, sequence, first_index, count) = BorshDeserialize::deserialize_reader(reader)?;
+        let (parent, entries_root, flags, opening): (_, _, u8, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let (closing, is_stamped) = (flags & CLOSING != 0, flags & STAMPED != 0);
+        let (time_ms, ledger_height) = if is_stamped { BorshDeserialize::deserialize_reader(reader)? } else { (0, 0) };
+        let header = Header {
+            slot,
+            sequence,
+            first_index,
+            count,
+            parent,
+            entries_root,
+            closing,
+            opening,
+            time_ms,
+            ledger_height,
+        };
+        let is_canonical = flags <= CLOSING + STAMPED && header.is_stamped() == is_stamped;
+        if is_canonical { Ok(header) } else { Err(malformed("a header's flags are wrong")) }
+    }
+}
+
+/// JSON leaves out the numbers that an older layout lacks.
+pub(crate) fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
