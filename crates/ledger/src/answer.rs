@@ -48,8 +48,9 @@ impl Shared {
         }
     }
 
-    /// Makes sure that this replica leads and has applied everything committed so far.
-    async fn confirm(&self) -> Result<(), Failure> {
+    /// Makes sure that this replica leads and has applied everything committed so far. Every read that safety relies on
+    /// calls it last, since [`Shared::leading`] stays true for a while after another leader has been elected.
+    pub async fn confirm(&self) -> Result<(), Failure> {
         self.leading()?;
         let raft = self.raft().ok_or_else(|| unavailable("it does not lead"))?;
         let confirmed = timeout(QUEUE_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
@@ -82,6 +83,7 @@ impl Shared {
             Request::Tip => {
                 self.leading()?;
                 self.uploads.quiet().await;
+                self.confirm().await?;
                 Some(Response::Tip(*self.views.state.borrow().inbox.tip()))
             }
             Request::Starts => {

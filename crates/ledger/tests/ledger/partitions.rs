@@ -125,6 +125,17 @@ async fn a_leader_without_a_majority_lets_its_last_follower_vote() {
     settle(&mut cluster).await;
 }
 
+/// The others may already have elected another, and accepted more.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_has_just_been_cut_off_names_no_tip() {
+    let (network, cluster) = Network::with_cluster(3).await;
+    let [leader, first, second] = cluster.by_rank().await[..] else { unreachable!() };
+    assert_eq!(cluster.client.tip().await, Ok(cluster.chain.tip));
+    network.set([first, second].into_iter().flat_map(|other| [leader, POSTER].map(|end| (end, other, Harm::Cut))));
+    let tip = cluster.client.clone().with_timeout(Duration::ZERO).tip().await;
+    assert!(matches!(tip, Err(Error::Unavailable(_))), "{tip:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_poster_reaches_the_leader_through_two_replicas() {
     let (network, mut cluster) = Network::with_cluster(3).await;
