@@ -103,6 +103,19 @@ def struct(**fields: Codec) -> Codec:
     return Codec(encode, lambda c: {name: codec.read(c) for name, codec in fields.items()})
 
 
+def marked(added: str, codec: Codec, **fields: Codec) -> Codec:
+    """A structure that may have one more field at its end, and then has eight bytes ff in front."""
+    mark, short, long = b"\xff" * 8, struct(**fields), struct(**fields, **{added: codec})
+
+    def read(cursor: Cursor) -> Json:
+        if not cursor.data.startswith(mark, cursor.at):
+            return short.read(cursor)
+        cursor.take(len(mark))
+        return long.read(cursor)
+
+    return Codec(lambda v: mark + long.encode(v) if added in v else short.encode(v), read)
+
+
 def variant(value: Json) -> tuple[str, Json]:
     """The name and contents of an enum's value."""
     if isinstance(value, str):

@@ -156,18 +156,27 @@ class Chain:
         require(epoch["first_slot"] < epoch["end_slot"], "an epoch has no slots")
         require(8 <= len({m["key"] for m in members}) == len(members) <= 256, "a bad gateway set")
         require_ascending(member["id"] for member in members)
+        require("terms" not in epoch or epoch["terms"]["rules"] >= 5, "terms of too low a version")
         if epoch not in self.epochs:
             self.epochs.append(epoch)
         return epoch
 
-    def _draw(self, slot: int) -> Duty:
+    def _epoch(self, slot: int) -> Json:
         epoch = next((e for e in self.epochs if e["first_slot"] <= slot < e["end_slot"]), None)
         if epoch is None:
             raise UnscheduledError(f"slot {slot} is not scheduled")
+        return epoch
+
+    def rules(self, slot: int) -> int:
+        """The version of the rules that a slot runs under."""
+        version = self._epoch(slot).get("terms", {"rules": self.genesis["version"]})["rules"]
+        require(1 <= version <= f.LATEST_RULES, f"version {version} of the rules is not known")
+        return int(version)
+
+    def _draw(self, slot: int) -> Duty:
+        epoch, version = self._epoch(slot), self.rules(slot)
         members = {member["id"]: member for member in epoch["members"]}
         size = len(members)
-        version = self.genesis["version"]
-        require(version in (1, 2, 3, 4, 5), "an unknown genesis version")
         rule = LARGE if version >= 3 and size > LARGE.witnesses else SMALL
         seats = rule.witnesses
         rounds, spacing = (1, 0) if version == 1 else (16, min(4, (size - seats - 1) // 4))
@@ -199,6 +208,10 @@ class Chain:
         require(header.slot > 0, "a header of slot 0 is signed")
         opens = signed["header"]["opening"] is not None
         require(opens == (header.sequence == 0), "an opening is misplaced")
+        stamped = header.time_ms or header.ledger_height
+        require(self.rules(header.slot) >= 5 or not stamped, "a header has a time before version 5")
+        end_ms = self.genesis["time_ms"] + (header.slot + 1) * f.SLOT_MS
+        require(header.time_ms <= end_ms, "a header's time is after its slot")
         duty = self.duty(header.slot)
         message = f.FRAGMENT_ID.encode(header.id)
         self.signature(duty.members[duty.leader]["key"], "header", message, signed["signature"])

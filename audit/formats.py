@@ -8,14 +8,17 @@ from .borsh import (
     BOOL,
     BYTES,
     STRING,
+    U8,
     U32,
     U64,
     Codec,
+    Cursor,
     Json,
     array,
     choice,
     enum,
     fixed,
+    marked,
     optional,
     require,
     row,
@@ -23,6 +26,7 @@ from .borsh import (
 )  # fmt: skip
 
 SLOT_MS = 2000
+LATEST_RULES = 5
 LEVELS = ("signed", "saved", "final", "settled")
 SIGNED, SAVED, FINAL, SETTLED = range(4)
 
@@ -37,22 +41,47 @@ GENESIS = struct(
     ledger=array(struct(name=STRING, key=KEY, address=STRING)),
     gateways=array(MEMBER), balances=array(row(KEY, U64)),
 )  # fmt: skip
-EPOCH = struct(number=U64, first_slot=U64, end_slot=U64, seed=HASH, members=array(MEMBER))
-HEADER = struct(
+TERMS = struct(rules=U32, stake=U64, lookahead_slots=U64, claim_blocks=U64, extension=BYTES)
+EPOCH = marked(
+    "terms", TERMS, number=U64, first_slot=U64, end_slot=U64, seed=HASH, members=array(MEMBER)
+)
+_FLAGGED = struct(
     slot=U64, sequence=U32, first_index=U64, count=U32, parent=HASH, entries_root=HASH,
-    closing=BOOL, opening=optional(HASH),
+    closing=U8, opening=optional(HASH),
 )  # fmt: skip
+_STAMP = ("time_ms", "ledger_height")
+
+
+def _encode_header(header: Json) -> bytes:
+    stamp = [header.get(name, 0) for name in _STAMP]
+    flagged = {name: value for name, value in header.items() if name not in _STAMP}
+    flagged["closing"] = header["closing"] + 2 * any(stamp)
+    return _FLAGGED.encode(flagged) + (row(U64, U64).encode(stamp) if any(stamp) else b"")
+
+
+def _read_header(cursor: Cursor) -> Json:
+    header = _FLAGGED.read(cursor)
+    stamped, closing = divmod(header["closing"], 2)
+    stamp = row(U64, U64).read(cursor) if stamped else [0, 0]
+    require(stamped == any(stamp), "a header's flags are wrong")
+    given = {name: number for name, number in zip(_STAMP, stamp, strict=True) if number}
+    return header | {"closing": bool(closing)} | given
+
+
+HEADER = Codec(_encode_header, _read_header)
 SIGNED_HEADER = struct(header=HEADER, signature=SIG)
 FRAGMENT_ID = struct(position=struct(slot=U64, sequence=U32), hash=HASH)
 CERTIFICATE = struct(kind=choice("receipt checkpoint"), header=SIGNED_HEADER, signatures=SIGNATURES)
-BLOCK = struct(
+BLOCK = marked(
+    "queue", struct(count=U64, hash=HASH),
     height=U64, time_ms=U64, parent=HASH, tip=FRAGMENT_ID, settled=U64, fragment_count=U32,
     fragments_root=HASH, state_root=HASH,
 )  # fmt: skip
+SIGNED_BLOCK = struct(value=BLOCK, signatures=SIGNATURES)
 BACKING = enum(
     none=None,
     certificate=struct(links=array(HEADER), certificate=CERTIFICATE),
-    block=struct(block=struct(value=BLOCK, signatures=SIGNATURES), offset=U32, path=PATH),
+    block=struct(block=SIGNED_BLOCK, offset=U32, path=PATH),
 )
 PAGE = struct(fragments=array(struct(fragment=SIGNED_HEADER, transactions=BYTES)), backing=BACKING)
 REFUSAL = choice(
@@ -96,7 +125,9 @@ SEAL = struct(
 )  # fmt: skip
 ARM_VOTE = struct(slot=U64, previous=U64, signer=U32, signature=SIG)
 TAKEOVER = struct(floor=CERTIFICATE, seals=array(struct(seal=SEAL, signature=SIG)))
-OPENING = struct(votes=array(ARM_VOTE), basis=enum(closing=HEADER, takeover=TAKEOVER))
+OPENING = marked(
+    "block", SIGNED_BLOCK, votes=array(ARM_VOTE), basis=enum(closing=HEADER, takeover=TAKEOVER)
+)
 
 
 def tagged(tag: str, codec: Codec, value: Json) -> str:
@@ -139,12 +170,15 @@ class Header(NamedTuple):
     parent: str
     closing: bool
     hash: str
+    time_ms: int = 0
+    ledger_height: int = 0
 
     @staticmethod
     def of(value: Json) -> "Header":
         return Header(
             value["slot"], value["sequence"], value["first_index"], value["count"],
             value["parent"], value["closing"], tagged("header", HEADER, value),
+            value.get("time_ms", 0), value.get("ledger_height", 0),
         )  # fmt: skip
 
     @property
@@ -158,10 +192,12 @@ class Header(NamedTuple):
     def follows(self, parent: "Header") -> bool:
         if self.parent != parent.hash or self.first_index != parent.end:
             return False
+        if self.time_ms < parent.time_ms:
+            return False
         if self.sequence == 0:
-            return parent.slot < self.slot
+            return parent.slot < self.slot and parent.ledger_height <= self.ledger_height
         adjacent = parent.slot == self.slot and parent.sequence == self.sequence - 1
-        return adjacent and not parent.closing
+        return adjacent and not parent.closing and parent.ledger_height == self.ledger_height
 
     def conflicts(self, other: "Header") -> bool:
         if self.slot != other.slot:

@@ -183,7 +183,8 @@ def _counted(chain: Chain, slot: int, basis: Json) -> list[Json]:
     duty = chain.duty(slot)
     seals = [s for s in _seals(basis) if s["signer"] in duty.members and s["covers_from"] <= slot]
     late = _are_a_quorum(chain, slot, (s for s in seals if s["late_below"] > slot))
-    if chain.genesis["version"] >= 3 or late or _is_signed_off(chain, slot, basis):
+    opened = max((seal["slot"] for seal in _seals(basis)), default=slot)
+    if chain.rules(opened) >= 3 or late or _is_signed_off(chain, slot, basis):
         return seals
     # On an older chain, restarted seals count only if the takeover could not do without them.
     fresh = [seal for seal in seals if seal["restarted_below"] <= slot]

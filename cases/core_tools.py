@@ -113,9 +113,9 @@ class Reader:
 
     def header(self):
         slot, _, first = struct.unpack("<QIQ", self.take(20))
-        self.take(69)
-        if self.number(1):
-            self.take(32)
+        self.take(68)
+        is_stamped = self.number(1) & 2
+        self.take(32 * self.number(1) + 16 * bool(is_stamped))
         return slot, first
 
     def answer(self):

@@ -91,6 +91,17 @@ def tagged(tag, data):
     return hashlib.sha256(b"tidewater/1/" + tag.encode() + b"\0" + data).digest()
 
 
+def encode_header(h):
+    stamp = (h.get("time_ms", 0), h.get("ledger_height", 0))
+    return (
+        struct.pack("<QIQI", h["slot"], h["sequence"], h["first_index"], h["count"])
+        + bytes.fromhex(h["parent"] + h["entries_root"])
+        + bytes([h["closing"] + 2 * any(stamp)])
+        + (b"\1" + bytes.fromhex(h["opening"]) if h["opening"] else b"\0")
+        + (struct.pack("<QQ", *stamp) if any(stamp) else b"")
+    )
+
+
 class LedgerChain(Chain):
     """As Chain, with any number of replicas, and a key `funded` that has a balance."""
 

@@ -188,6 +188,31 @@ export function struct<F extends Fields>(fields: F, others: "refuse" | "ignore" 
   };
 }
 
+/** A structure that has the fields `added` too since version 5 of the rules. `write` tells the two layouts apart. */
+export function extended<F extends Fields, A extends Fields>(
+  fields: F,
+  added: A,
+  write: (value: Struct<F> & Partial<Struct<A>>, out: number[]) => void,
+): Codec<Struct<F> & Partial<Struct<A>>> {
+  return {
+    read(json) {
+      const present = Object.entries(added).filter(([name]) => isObject(json) && Object.hasOwn(json, name));
+      return struct({ ...fields, ...Object.fromEntries(present) }).read(json) as Struct<F> & Partial<Struct<A>>;
+    },
+    write,
+  };
+}
+
+/** An extended structure whose longer layout has eight bytes 0xff in front, and its one added field at the end. */
+export function marked<F extends Fields, A extends Fields>(fields: F, added: A) {
+  const [short, long] = [struct(fields), struct({ ...fields, ...added })];
+  return extended(fields, added, (value, out) => {
+    if (!Object.keys(added).some((name) => name in value)) return short.write(value, out);
+    out.push(...Array<number>(8).fill(0xff));
+    long.write(value as Value<typeof long>, out);
+  });
+}
+
 /** Variants in encoding order; null stands for one with no contents. */
 export function variants<V extends Record<string, Codec<unknown> | null>>(all: V): Codec<Variant<V>> {
   const names = Object.keys(all);

@@ -13,6 +13,17 @@ export class UnknownSlotError extends InvalidError {
   }
 }
 
+/** Evidence names a slot whose rules are newer than this library. No node can mend that. */
+export class UnknownRulesError extends InvalidError {
+  override name = "UnknownRulesError";
+  constructor(
+    readonly slot: number,
+    readonly version: number,
+  ) {
+    super(`slot ${slot} runs under version ${version} of the rules, which this program lacks; upgrade it`);
+  }
+}
+
 /** A node's refusal or error. It is that node's own word. */
 export class NodeError extends Error {
   override name = "NodeError";

@@ -6,8 +6,10 @@ import {
   bytes32,
   bytes64,
   defaulted,
+  extended,
   hex,
   list,
+  marked,
   option,
   pair,
   struct,
@@ -43,21 +45,31 @@ export type Genesis = Value<typeof Genesis>;
 const Signatures = list(pair(u32, bytes64));
 export type Signatures = Value<typeof Signatures>;
 
-export const Epoch = struct({ number: u64, first_slot: u64, end_slot: u64, seed: bytes32, members: list(Member) });
+const Terms = struct({ rules: u32, stake: u64, lookahead_slots: u64, claim_blocks: u64, extension: hex });
+
+export const Epoch = marked(
+  { number: u64, first_slot: u64, end_slot: u64, seed: bytes32, members: list(Member) },
+  { terms: Terms },
+);
 export type Epoch = Value<typeof Epoch>;
 export const SignedEpoch = struct({ value: Epoch, signatures: Signatures });
 export type SignedEpoch = Value<typeof SignedEpoch>;
 
-export const Header = struct({
-  slot: u64,
-  sequence: u32,
-  first_index: u64,
-  count: u32,
-  parent: bytes32,
-  entries_root: bytes32,
-  closing: bool,
-  opening: option(bytes32),
-});
+const place = { slot: u64, sequence: u32, first_index: u64, count: u32, parent: bytes32, entries_root: bytes32 };
+const [Place, OpeningHash] = [struct(place), option(bytes32)];
+
+export const Header = extended(
+  { ...place, closing: bool, opening: OpeningHash },
+  { time_ms: u64, ledger_height: u64 },
+  (header, out) => {
+    const stamp = [header.time_ms ?? 0, header.ledger_height ?? 0];
+    const isStamped = stamp.some((number) => number > 0);
+    Place.write(header, out);
+    out.push((header.closing ? 1 : 0) + (isStamped ? 2 : 0));
+    OpeningHash.write(header.opening, out);
+    if (isStamped) for (const number of stamp) u64.write(number, out);
+  },
+);
 export type Header = Value<typeof Header>;
 export const SignedHeader = struct({ header: Header, signature: bytes64 });
 export type SignedHeader = Value<typeof SignedHeader>;
@@ -70,16 +82,19 @@ const Certificate = struct({
 });
 export type Certificate = Value<typeof Certificate>;
 
-export const Block = struct({
-  height: u64,
-  time_ms: u64,
-  parent: bytes32,
-  tip: FragmentId,
-  settled: u64,
-  fragment_count: u32,
-  fragments_root: bytes32,
-  state_root: bytes32,
-});
+export const Block = marked(
+  {
+    height: u64,
+    time_ms: u64,
+    parent: bytes32,
+    tip: FragmentId,
+    settled: u64,
+    fragment_count: u32,
+    fragments_root: bytes32,
+    state_root: bytes32,
+  },
+  { queue: struct({ count: u64, hash: bytes32 }) },
+);
 export type Block = Value<typeof Block>;
 export const SignedBlock = struct({ value: Block, signatures: Signatures });
 export type SignedBlock = Value<typeof SignedBlock>;

@@ -32,11 +32,13 @@ export function endOf(header: Header): number {
 }
 
 export function follows(child: Header, parent: Header): boolean {
+  const raised = (child.ledger_height ?? 0) - (parent.ledger_height ?? 0);
   const placed =
     child.sequence === 0
-      ? parent.slot < child.slot
-      : parent.slot === child.slot && parent.sequence === child.sequence - 1 && !parent.closing;
-  return placed && child.first_index === endOf(parent) && child.parent === headerHash(parent);
+      ? parent.slot < child.slot && raised >= 0
+      : parent.slot === child.slot && parent.sequence === child.sequence - 1 && !parent.closing && raised === 0;
+  const inTime = (child.time_ms ?? 0) >= (parent.time_ms ?? 0);
+  return placed && inTime && child.first_index === endOf(parent) && child.parent === headerHash(parent);
 }
 
 /** Whether `one` has a later position than `other`, as each of its descendants has. */

@@ -7,6 +7,7 @@ export {
   NoAnswerError,
   NodeError,
   UnconfirmedError,
+  UnknownRulesError,
 } from "./errors.js";
 export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, StageTime, Status } from "./formats.js";
 export type { Fate } from "./ledger.js";

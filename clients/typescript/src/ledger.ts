@@ -14,7 +14,7 @@ import {
 } from "./formats.js";
 import { certificateOf } from "./fragment.js";
 import { rootOfRun } from "./merkle.js";
-import { SLOT_MS } from "./schedule.js";
+import { rulesOf, SLOT_MS } from "./schedule.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_ITEMS = 4096;
@@ -97,11 +97,11 @@ function openPayer(penalties: Item[], gateway: number, slot: number, blockMs: nu
 
 /** Whether the ledger refuses claims about `slot` as of the judgement's block, which has been verified. */
 function isTooOld(verifier: Verifier, slot: number, { block: { value: block }, horizon }: Judgement): boolean {
-  const { version, block_ms: blockMs, claim_blocks: claimBlocks } = verifier.genesis;
+  const { block_ms: blockMs, claim_blocks: claimBlocks } = verifier.genesis;
   const keptSlots = HOUR_SLOTS + Math.ceil((10 * claimBlocks * blockMs) / SLOT_MS);
   const day = Math.ceil(DAY_MS / blockMs);
   const [height, margin] =
-    version >= 3
+    rulesOf(verifier.genesis, verifier.epoch(slot), slot) >= 3
       ? [(Math.floor(block.height / day) - 1) * day, HOUR_SLOTS]
       : [block.height - Math.min(Math.ceil(4_200_000 / blockMs), 3600), 0];
   if (height <= 0 || verifier.epoch(slot).end_slot > block.tip.position.slot - keptSlots) return false;

@@ -1,9 +1,11 @@
 import { bytes32, struct, u32 } from "./codec.js";
 import { tagged } from "./crypto.js";
-import { check } from "./errors.js";
+import { check, UnknownRulesError } from "./errors.js";
 import type { Epoch, Genesis, Member } from "./formats.js";
 
 export const SLOT_MS = 2000;
+/** The highest version of the rules that this library knows. */
+export const LATEST_RULES = 5;
 /** How many witnesses a slot has, and how many of their receipts save a fragment. */
 const RULES = { small: { seats: 7, receipts: 5 }, large: { seats: 10, receipts: 7 } };
 const Ticket = struct({ seed: bytes32, turn: u32, id: u32 });
@@ -24,7 +26,15 @@ export function firstEpoch(genesis: Genesis, chain: string): Epoch {
   return { number: 0, first_slot: 0, end_slot, seed: chain, members: genesis.gateways };
 }
 
-export function checkEpoch({ first_slot, end_slot, members }: Epoch) {
+/** The version of the rules that `slot` of `epoch` runs under. Throws if this library lacks them. */
+export function rulesOf(genesis: Genesis, epoch: Epoch, slot: number): number {
+  const version = epoch.terms?.rules ?? genesis.version;
+  if (version > LATEST_RULES) throw new UnknownRulesError(slot, version);
+  return version;
+}
+
+export function checkEpoch({ first_slot, end_slot, members, terms }: Epoch) {
+  check(!terms || terms.rules >= 5, "the epoch names rules that name no terms");
   check(first_slot < end_slot, "the epoch has no slots");
   check(members.length >= 8 && members.length <= 256, "an epoch has 8 to 256 gateways");
   check(isAscending(members.map((member) => member.id)), "the gateways' ids are not ascending");
@@ -71,8 +81,8 @@ function weightedPasses(order: Member[], quorum: number, seats: number, spare: n
   return [due, caps].map((limits) => (zone) => limits.get(zone) ?? 0);
 }
 
-export function drawDuty({ version }: Genesis, epoch: Epoch, slot: number): Duty {
-  const size = epoch.members.length;
+export function drawDuty(genesis: Genesis, epoch: Epoch, slot: number): Duty {
+  const [version, size] = [rulesOf(genesis, epoch, slot), epoch.members.length];
   const { seats, receipts } = version >= 3 && size > RULES.large.seats ? RULES.large : RULES.small;
   const [rounds, spacing] = version === 1 ? [1, 0] : [16, Math.min(4, Math.floor((size - seats - 1) / 4))];
   const turn = (slot - epoch.first_slot) % (rounds * size);

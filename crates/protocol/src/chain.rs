@@ -244,7 +244,7 @@ impl Chain {
             let Some(header) = self.connected(&parent).copied() else { continue };
             for child in self.orphans.remove(&parent).unwrap_or_default() {
                 let link = self.links.get_mut(&child).expect("an orphan has a link");
-                if link.fragment.header().follows(&header) {
+                if link.fragment.follows(&header) {
                     link.connected = true;
                     connected.push(link.fragment.id());
                     parents.push(child);

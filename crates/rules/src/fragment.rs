@@ -27,7 +27,7 @@ pub struct Fragment {
 }
 
 impl Fragment {
-    /// Signs the fragment after `parent`: the next of its slot, or with an opening the first of a later `slot`.
+    /// [`Fragment::sign_at`] its parent's time.
     pub fn sign(
         chain: &ChainId,
         key: &SecretKey,
@@ -36,10 +36,24 @@ impl Fragment {
         entries: Entries,
         closing: bool,
     ) -> Fragment {
+        Fragment::sign_at(chain, key, parent, opening, entries, closing, parent.time_ms)
+    }
+
+    /// Signs the fragment after `parent`: the next of its slot, or with an opening the first of a later `slot`.
+    pub fn sign_at(
+        chain: &ChainId,
+        key: &SecretKey,
+        parent: &Header,
+        opening: Option<(Slot, Opening)>,
+        entries: Entries,
+        closing: bool,
+        time_ms: u64,
+    ) -> Fragment {
         let (slot, sequence) =
             opening.as_ref().map_or_else(|| (parent.slot, parent.sequence + 1), |(slot, _)| (*slot, 0));
         let opening = opening.map(|(_, opening)| opening);
         let tree = Arc::new(merkle::Tree::new(entries.ids()));
+        let block = opening.as_ref().and_then(|opening| opening.block.as_ref());
         let header = Header {
             slot,
             sequence,
@@ -49,7 +63,8 @@ impl Fragment {
             entries_root: tree.root(),
             closing,
             opening: opening.as_ref().map(Opening::hash),
-            ..*parent
+            time_ms,
+            ledger_height: block.map_or(parent.ledger_height, |block| block.value.height),
         };
         let (id, header) = (header.id(), SignedHeader::sign(chain, key, header));
         Fragment { header, opening, entries, id, tree: tree.into(), verdict: OnceLock::new() }
@@ -73,6 +88,12 @@ impl Fragment {
 
     pub fn opening(&self) -> Option<&Opening> {
         self.opening.as_ref()
+    }
+
+    /// [`Header::follows`], and whether its opening has a block just if it raises the ledger's height.
+    pub fn follows(&self, parent: &Header) -> bool {
+        let has_block = self.opening.as_ref().is_some_and(|opening| opening.block.is_some());
+        self.header.follows(parent) && has_block == (self.header.ledger_height > parent.ledger_height)
     }
 
     pub fn entries(&self) -> &Entries {

@@ -62,14 +62,14 @@ impl Opening {
     }
 
     /// Checks that it leads to the parent of `first`, its slot's first fragment. Gives that parent, and how the seals
-    /// were counted: on a chain that an earlier version may have run, first as that version did.
+    /// were counted: in a slot that an earlier release may have run, first as that version did.
     pub(crate) fn justify(&self, first: &Header, schedule: &Schedule) -> Result<(FragmentId, Counting), Invalid> {
         let by = |counting| {
             let parent = self.parent_by(counting, first.slot, schedule)?;
             require(parent.hash == first.parent, "the opening leads to another parent")?;
             Ok((parent, counting))
         };
-        match schedule.genesis().version {
+        match schedule.rules(first.slot)? {
             1 | 2 => by(Counting::WithLateSeals).or_else(|_| by(Counting::Current)),
             _ => by(Counting::Current),
         }
@@ -107,6 +107,10 @@ impl Opening {
     /// Checks that it leads to the parent of `first`, its slot's first fragment, and adds every signature to `batch`.
     pub fn collect(&self, first: &Header, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         self.votes.iter().try_for_each(|vote| vote.collect(schedule, batch))?;
+        if let Some(block) = &self.block {
+            require(block.value.height == first.ledger_height, "the opening's block is not at the header's height")?;
+            block.collect(schedule, batch)?;
+        }
         if let Basis::Takeover { floor, seals } = &self.basis {
             floor.collect(schedule, batch)?;
             // Most seals have one of a few floors, and a floor has many times the signatures of the seal itself.

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, Duty, FIRST_NAMED_RULES, Genesis, Hash, Invalid, LATEST_RULES, MAX_GATEWAYS, MIN_GATEWAYS, PublicKey,
-    Slot, Terms, WitnessRule, Witnesses, error::require, seats,
+    ChainId, Duty, FIRST_NAMED_RULES, Genesis, Hash, Header, Invalid, LATEST_RULES, MAX_GATEWAYS, MIN_GATEWAYS,
+    PublicKey, Slot, Terms, WitnessRule, Witnesses, error::require, seats,
 };
 
 /// A gateway's number in the ledger's registry. It keeps its key and is never reused.
@@ -121,7 +121,12 @@ pub struct Draw {
 
 impl Draw {
     pub fn new(genesis: &Genesis, epoch: Epoch) -> Draw {
-        let (members, version) = (epoch.members.len(), epoch.rules(genesis));
+        Draw::under(epoch.rules(genesis), epoch)
+    }
+
+    /// The draw that `epoch` would have under that version of the rules.
+    pub fn under(version: u32, epoch: Epoch) -> Draw {
+        let members = epoch.members.len();
         let rule = WitnessRule::of(version, members);
         let (rounds, spacing) = match version {
             1 => (1, 0),
@@ -179,6 +184,8 @@ pub struct Schedule {
     members: Arc<BTreeMap<GatewayId, Member>>,
     slashed: Arc<BTreeSet<GatewayId>>,
     forgot_slashed: bool,
+    /// The highest version of the rules that its holder runs.
+    known_rules: u32,
 }
 
 impl Schedule {
@@ -186,8 +193,16 @@ impl Schedule {
     pub fn new(genesis: Genesis) -> Schedule {
         let (chain, first) = (genesis.chain(), genesis.first_epoch());
         let (epochs, ids, members, slashed, forgot_slashed) = Default::default();
-        let mut schedule =
-            Schedule { genesis: Arc::new(genesis), chain, epochs, ids, members, slashed, forgot_slashed };
+        let mut schedule = Schedule {
+            genesis: Arc::new(genesis),
+            chain,
+            epochs,
+            ids,
+            members,
+            slashed,
+            forgot_slashed,
+            known_rules: LATEST_RULES,
+        };
         schedule.insert(first);
         schedule
     }
@@ -195,6 +210,11 @@ impl Schedule {
     pub fn with_scheme(mut self, scheme: &'static dyn crate::Scheme) -> Schedule {
         self.chain = self.chain.with_scheme(scheme);
         self
+    }
+
+    /// The schedule as a program sees it that lacks the rules above `version`. A simulator can so run nodes that lag.
+    pub fn knowing(self, version: u32) -> Schedule {
+        Schedule { known_rules: version.min(LATEST_RULES), ..self }
     }
 
     /// Adds an epoch that the caller has verified, or has made as the ledger.
@@ -252,6 +272,27 @@ impl Schedule {
         self.epochs.last_key_value().map_or(Slot(0), |(_, known)| known.epoch.end_slot)
     }
 
+    /// The first slot known whose rules this program lacks, and their version. Versions never fall, so it can check nothing
+    /// from there on.
+    pub fn lacked_rules(&self) -> Option<(Slot, u32)> {
+        let lacked = self.epochs.values().rev().take_while(|known| known.version > self.known_rules).last();
+        lacked.map(|known| (known.epoch.first_slot, known.version))
+    }
+
+    /// The terms of the newest epoch known, by which the ledger publishes the next.
+    pub fn newest_terms(&self) -> Terms {
+        self.epochs().next_back().map_or_else(|| self.genesis.terms(), |epoch| epoch.terms(&self.genesis))
+    }
+
+    /// The time that an honest leader of `slot` gives the fragment after `parent`, when the gateways' agreed time is
+    /// `clock_ms`.
+    pub fn fragment_time_ms(&self, slot: Slot, parent: &Header, clock_ms: u64) -> u64 {
+        match self.rules(slot) {
+            Ok(5..) => clock_ms.min(self.genesis.slot_start_ms(slot + 1)).max(parent.time_ms),
+            _ => parent.time_ms,
+        }
+    }
+
     pub fn epochs(&self) -> impl DoubleEndedIterator<Item = &Epoch> {
         self.epochs.values().map(|known| &known.epoch)
     }
@@ -279,7 +320,11 @@ impl Schedule {
     /// The draw that holds `slot`, unless this program lacks its rules.
     fn understood(&self, slot: Slot) -> Result<&Draw, Invalid> {
         let draw = self.scheduled(slot)?;
-        if draw.version <= LATEST_RULES { Ok(draw) } else { Err(Invalid::UnknownRules { slot, version: draw.version }) }
+        if draw.version <= self.known_rules {
+            Ok(draw)
+        } else {
+            Err(Invalid::UnknownRules { slot, version: draw.version })
+        }
     }
 
     /// The version of the rules that `slot` is drawn, verified and walked under.

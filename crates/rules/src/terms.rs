@@ -34,6 +34,8 @@ impl Terms {
         require((1..=100_000).contains(&self.lookahead_slots), "lookahead_slots must be from 1 to 100000")?;
         require(self.lookahead_slots * SLOT_MS > block_ms, "lookahead_slots must cover more than one block")?;
         require((1..=1_000_000).contains(&self.claim_blocks), "claim_blocks must be from 1 to 1000000")?;
-        require(self.extension.is_empty() || self.rules > LATEST_RULES, "those rules have no further settings")
+        // Epochs are part of a printed preconfirmation, which must pass through programs whose numbers are doubles.
+        require(self.rules < FIRST_NAMED_RULES || self.stake < 1 << 53, "stake must be below 2^53")?;
+        require(self.extension.is_empty() || self.rules > FIRST_NAMED_RULES, "those rules have no further settings")
     }
 }

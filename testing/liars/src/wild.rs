@@ -100,6 +100,9 @@ fn own_header(stage: &mut Stage, model: &Header) -> SignedHeader {
     let mut header = Header { slot, closing: stage.rng.u32(..4) == 0, ..*model };
     twist_short(stage, &mut header.sequence);
     twist(stage, &mut header.first_index);
+    if header.time_ms > 0 {
+        twist_all(stage, [&mut header.time_ms, &mut header.ledger_height]);
+    }
     SignedHeader::sign(stage.chain(), &stage.key, header)
 }
 

@@ -418,8 +418,8 @@ impl Gateway {
             } else if base.ctx.loopback.is_empty() {
                 // A leader that declines is at the end of its turn, and closes as soon as it has a successor.
                 let declines = self.strain.reason().is_some() && voter.bound() > slot;
-                let clock_ms = if declines { u64::MAX } else { clock_ms };
-                leader.extend(base, &mut self.seen, &mut round.intake, &mut round.grant, clock_ms);
+                (leader.clock_ms, leader.declines) = (clock_ms, declines);
+                leader.extend(base, &mut self.seen, &mut round.intake, &mut round.grant);
                 leader.resend(&mut base.ctx, &round.receipts);
             }
         }

@@ -82,6 +82,9 @@ pub(in crate::gateway) struct Leader {
     pub routes: Routes,
     pub outliner: Outliner,
     pub tip: Header,
+    /// The gateways' agreed time, and whether its turn is over whatever that shows.
+    pub clock_ms: u64,
+    pub declines: bool,
     /// Goes into the first fragment.
     opening: Option<Opening>,
     /// Takeovers have been failing. Each adds its fragments to the tail that the next must fetch, and they crowd out its opening
@@ -135,6 +138,8 @@ impl Leader {
             routes: Routes::new(ctx, duty),
             outliner: Outliner::default(),
             tip: parent,
+            clock_ms: 0,
+            declines: false,
             opening: Some(opening),
             is_wary: is_takeover && (parent.slot > chain.running() || ctx.line.is_in_doubt),
             successor: None,
@@ -193,7 +198,7 @@ impl Leader {
     }
 
     /// Signs the next fragment, if it is time.
-    pub fn extend(&mut self, base: &mut Base, seen: &mut Seen, intake: &mut Intake, grant: &mut Grant, clock_ms: u64) {
+    pub fn extend(&mut self, base: &mut Base, seen: &mut Seen, intake: &mut Intake, grant: &mut Grant) {
         let Base { ctx, chain, .. } = base;
         let saved = chain.held.position();
         let mut unsaved_bytes = self.unsaved_bytes();
@@ -221,7 +226,8 @@ impl Leader {
         if self.is_wary {
             return self.cut(base, seen, None, false, self.duty.witnesses.to_vec());
         }
-        let left_ms = ctx.schedule.genesis().slot_start_ms(self.slot + 1).saturating_sub(clock_ms);
+        let end_ms = ctx.schedule.genesis().slot_start_ms(self.slot + 1);
+        let left_ms = if self.declines { 0 } else { end_ms.saturating_sub(self.clock_ms) };
         let closing =
             left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
         let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
@@ -307,7 +313,9 @@ impl Leader {
         let origins = outline::origins(&shares);
         let opening = self.opening.take().map(|opening| (self.slot, opening));
         let entries = chosen.iter().collect();
-        let fragment = Arc::new(Fragment::sign(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing));
+        let time_ms = ctx.schedule.fragment_time_ms(self.slot, &self.tip, self.clock_ms);
+        let fragment =
+            Arc::new(Fragment::sign_at(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing, time_ms));
         let propose = Message::Propose { fragment: fragment.clone(), origins: origins.clone() };
         if shares.iter().any(|share| share.copied > 0) {
             self.outliner.send(ctx, &self.duty, &fragment, shares);

@@ -100,7 +100,7 @@ fn ordered_with_keys_of(key_bytes: usize) -> (u32, bool) {
     let (mut leader, mut intake) = (Leader::new(base, Slot(1), duty, parent, opening, 16 * MS), Intake::default());
     let piece = Piece { entries: transactions.iter().collect(), relies_on: Vec::new(), copied: false };
     intake.add(origin, 0, (0, 1), piece, false);
-    leader.extend(base, seen, &mut intake, &mut Grant::new(0), 0);
+    leader.extend(base, seen, &mut intake, &mut Grant::new(0));
     let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
     (fragment.header().count, Seen::default().push(fragment))
 }

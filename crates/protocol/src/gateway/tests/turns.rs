@@ -202,14 +202,14 @@ fn is_shown_the_beat(unsaved: u64) -> bool {
     let piece = |part: &[Transaction]| Piece { entries: part.iter().collect(), relies_on: Vec::new(), copied: true };
 
     intake.add(answered, 0, (0, 1), piece(&transactions[..1]), false);
-    leader.extend(base, seen, &mut intake, &mut grant, 0);
+    leader.extend(base, seen, &mut intake, &mut grant);
     let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
     let signatures = vec![(0, Signature([0; 64]))];
     let receipts = Certificate { kind: VoteKind::Receipt, header: *fragment.header(), signatures };
     base.chain.certify(&mut base.ctx, Arc::new(receipts));
     for (transactions, offset) in transactions[1..].chunks(2).zip(1..) {
         intake.add(answered, 0, (offset, offset + 1), piece(transactions), false);
-        leader.extend(base, seen, &mut intake, &mut grant, 0);
+        leader.extend(base, seen, &mut intake, &mut grant);
     }
 
     base.ctx.outputs.clear();
@@ -313,7 +313,7 @@ fn a_leader_on_a_narrow_line_repeats_its_fragment_within_seconds_however_long_it
     let (duty, parent) = (base.ctx.duty(Slot(1)).unwrap(), base.chain.held.header.header);
     let opening = Opening::new(Vec::new(), Basis::Closing(parent));
     let mut leader = Leader::new(base, Slot(1), duty, parent, opening, 16 * MS);
-    leader.extend(base, seen, &mut Intake::default(), &mut Grant::new(0), 0);
+    leader.extend(base, seen, &mut Intake::default(), &mut Grant::new(0));
     let receipts = round::tally::Tally::new(VoteKind::Receipt, duty.rule.receipts);
     for _ in 0..60 {
         base.ctx.outputs.clear();
