@@ -135,7 +135,7 @@ export class Rivals {
         }
       };
       const rival = new Peer(url, verifier, signal, (bytes) => (own.bytes += bytes));
-      return Promise.race([rival.call("tw_read", { index, level }, option(Page)), compare()]);
+      return Promise.race([rival.call("tw_read", { index, level, linked: true }, option(Page)), compare()]);
     });
   }
 }

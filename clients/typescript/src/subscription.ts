@@ -190,7 +190,8 @@ export class Reader {
     if (this.#trail.length >= MAX_TRAIL) return undefined;
 
     const [index, level] = [this.#next, this.#level];
-    const page = ahead ?? (await peer.call("tw_read", { index, level, timeout_ms: POLL_MS }, option(Page)));
+    const page =
+      ahead ?? (await peer.call("tw_read", { index, level, timeout_ms: POLL_MS, linked: true }, option(Page)));
     if (!page) return this.#final > this.#reported ? this.#report([]) : undefined;
     const entries = await peer.verify((verifier) => verifier.page(page, index, level));
     const headers = page.fragments.map(({ fragment }) => fragment.header);
@@ -201,7 +202,12 @@ export class Reader {
       if (lost !== undefined) return this.#rewind(lost);
       check(this.#trail.length < open, "the node withholds a final entry");
     }
-    if (headers[0] && !(await this.#trail.continues(peer, headers[0], final))) {
+    const fit = () => headers[0] && this.#trail.fit(headers[0]);
+    if (fit() === "loose") {
+      const lost = await this.#trail.audit(peer, Infinity);
+      if (lost !== undefined) return this.#rewind(lost);
+    }
+    if (fit() !== "continues") {
       // Only the final log can say which of the two branches has lost, and the next step's audit asks it.
       throw new NodeError("its log is on another branch", "other_branch", RETRY_MS);
     }

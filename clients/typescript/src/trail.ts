@@ -3,20 +3,12 @@ import { type Header, Progress } from "./formats.js";
 import { endOf, follows, headerHash, isLater, outruns } from "./fragment.js";
 import type { Peer } from "./peer.js";
 
-/** How many fragments one audit asks about, which bounds the delay that it adds. */
-const MAX_PROBES = 8;
 /** Asking for the outcome of any id gives the node's checkpoint. */
 const NO_ID = "0".repeat(64);
 
-interface Step {
-  header: Header;
-  /** No hash ties the next step to this one, so the next being final says nothing of this. */
-  loose: boolean;
-}
-
-/** The fragments that a reader has delivered and that are not known to be final. */
+/** The fragments that a reader has delivered and that are not known to be final. They lie on one chain of hashes. */
 export class Trail {
-  #steps: Step[] = [];
+  #steps: Header[] = [];
   /** The last fragment delivered, final or not. After a rewind there is none, since the next page is final. */
   #tip?: Header;
 
@@ -26,46 +18,40 @@ export class Trail {
 
   /** The index below which nothing delivered can be taken back, if any can. */
   get firstOpen(): number | undefined {
-    return this.#steps[0]?.header.first_index;
+    return this.#steps[0]?.first_index;
   }
 
   /**
-   * Whether a page that starts with `next` can go on from the last fragment delivered. Empty fragments may lie between
-   * the two, and then only the final log proves it. Until it does, the node must at least hold that fragment itself.
+   * How a page that starts with `next` stands to the last fragment delivered. A loose one leaves out empty fragments, so
+   * it continues only what is final.
    */
-  async continues(peer: Peer, next: Header, final: boolean): Promise<boolean> {
+  fit(next: Header): "continues" | "loose" | "apart" {
     const tip = this.#tip;
-    if (!tip || follows(next, tip)) return true;
-    if (next.first_index !== endOf(tip) || !isLater(next, tip)) return false;
-    return (final && this.length === 0) || (await holds(peer, tip, "saved")) === true;
+    if (!tip || follows(next, tip)) return "continues";
+    if (next.first_index !== endOf(tip) || !isLater(next, tip)) return "apart";
+    return this.length === 0 ? "continues" : "loose";
   }
 
   /** `headers` are the fragments of one verified page. A final one needs an empty trail. */
   extend(headers: readonly Header[], final: boolean) {
-    const [last, [first], tip] = [this.#steps.at(-1), headers, this.#tip];
-    if (last && first && tip) last.loose = !follows(first, tip);
     const filled = headers.filter(({ count }) => count > 0);
     this.#tip = filled.at(-1);
-    if (!final) for (const header of filled) this.#steps.push({ header, loose: false });
+    if (!final) for (const header of filled) this.#steps.push(header);
   }
 
   /** Compares the trail with the final log. Drops what has become final, and returns the index of what has lost, if any. */
   async audit(peer: Peer, finalLength: number): Promise<number | undefined> {
-    const due = this.#steps.filter(({ header }) => header.first_index < finalLength);
-    const ends = due.filter((step) => step.loose || step === due.at(-1)).slice(0, MAX_PROBES);
-    const verdicts = await Promise.all(ends.map(({ header }) => holds(peer, header, "final")));
-    for (const [place, end] of ends.entries()) {
-      if (verdicts[place] === undefined) break;
-      const upTo = this.#steps.indexOf(end);
-      if (!verdicts[place]) return this.#takeBack(peer, upTo);
-      this.#steps.splice(0, upTo + 1);
-    }
+    const due = this.#steps.filter(({ first_index }) => first_index < finalLength);
+    const last = due.at(-1);
+    const held = last && (await holds(peer, last));
+    if (held === false) return this.#takeBack(peer, due.length - 1);
+    if (held) this.#steps.splice(0, due.length);
     return undefined;
   }
 
   /** Takes back the whole trail if the node's final log has passed it without growing that long. Returns its index. */
   async outrun(peer: Peer): Promise<number | undefined> {
-    const first = this.#steps[0]?.header;
+    const first = this.#steps[0];
     if (!first) return undefined;
     const { checkpoint } = await peer.call("tw_outcome", { id: NO_ID }, Progress);
     if (!outruns(checkpoint.header.header, first)) return undefined;
@@ -78,19 +64,19 @@ export class Trail {
     for (let kept = 0; kept < lost;) {
       const middle = (kept + lost) >> 1;
       const step = this.#steps[middle];
-      const held = step && (await holds(peer, step.header, "final"));
+      const held = step && (await holds(peer, step));
       check(held !== undefined, "the node withholds a final entry");
       if (held) kept = middle + 1;
       else lost = middle;
     }
-    const index = this.#steps[lost]?.header.first_index;
+    const index = this.#steps[lost]?.first_index;
     [this.#steps, this.#tip] = [[], undefined];
     return index;
   }
 }
 
-/** Whether the node's log has this very fragment at a level; undefined if it does not reach that far. */
-async function holds(peer: Peer, header: Header, level: "saved" | "final"): Promise<boolean | undefined> {
-  const promise = await peer.promiseAt(header.first_index, level);
+/** Whether the node's final log has this very fragment; undefined if it does not reach that far. */
+async function holds(peer: Peer, header: Header): Promise<boolean | undefined> {
+  const promise = await peer.promiseAt(header.first_index, "final");
   return promise ? headerHash(promise.fragment.header) === headerHash(header) : undefined;
 }

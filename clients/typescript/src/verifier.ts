@@ -81,7 +81,10 @@ export class Verifier {
 
   /** Returns the entries from `index` on, if the page answers a read of that index at that level. */
   page({ fragments, backing }: Page, index: number, level: Level): Entry[] {
-    const [first, last] = [fragments[0]?.fragment.header, fragments.at(-1)?.fragment];
+    const [first, last] = [
+      fragments.find(({ fragment }) => fragment.header.count > 0)?.fragment.header,
+      fragments.at(-1)?.fragment,
+    ];
     check(first && last && first.first_index <= index && index < endOf(first), "the page starts at another entry");
     check(isChain(fragments.map(({ fragment }) => fragment.header)), "the page's fragments are not one chain");
     check(backing !== "none" && reaches(levelOf(backing), level), "the page's level is too low");

@@ -54,9 +54,11 @@ export function signHeader(header: SignedHeader["header"]): SignedHeader {
 /** One log, in slot 1 unless told otherwise, of one or two transactions a fragment, with its first `final` entries final. */
 export class Branch {
   final = 0;
+  /** The empty fragments since the last entry. */
+  #empty: SignedHeader[] = [];
   #tip?: SignedHeader;
   #slot = 1;
-  #entries: { fragment: SignedHeader; transaction: Transaction; all: Transaction[] }[] = [];
+  #entries: { fragment: SignedHeader; transaction: Transaction; all: Transaction[]; empty: SignedHeader[] }[] = [];
 
   /** Each letter is an entry with that payload. `(ab)` is one fragment, a dot an empty one, and `|` the next slot. */
   constructor(letters = "") {
@@ -93,7 +95,8 @@ export class Branch {
     const link = tip ? { first_index: endOf(tip), parent: headerHash(tip) } : { first_index: 0, parent: chain };
     const header = { slot, count: ids.length, entries_root: merkleRoot(ids), closing: false, ...place, ...link };
     this.#tip = signHeader(header);
-    for (const transaction of all) this.#entries.push({ fragment: this.#tip, transaction, all });
+    for (const transaction of all) this.#entries.push({ fragment: this.#tip, transaction, all, empty: this.#empty });
+    this.#empty = all.length > 0 ? [] : [...this.#empty, this.#tip];
     return header.first_index;
   }
 
@@ -133,11 +136,14 @@ export class Branch {
     return { id: entry.transaction.id, index, fragment: entry.fragment, path, backing };
   }
 
-  page(index: number, level: Level): Page | null {
+  page(index: number, level: Level, linked = false): Page | null {
     const [promise, entry] = [this.promise(index, level), this.#entries[index]];
     if (!promise || !entry) return null;
     return {
-      fragments: [{ fragment: entry.fragment, transactions: entry.all.map(({ bytes }) => bytesToHex(bytes)) }],
+      fragments: [
+        ...(linked && level !== "final" ? entry.empty : []).map((fragment) => ({ fragment, transactions: [] })),
+        { fragment: entry.fragment, transactions: entry.all.map(({ bytes }) => bytesToHex(bytes)) },
+      ],
       backing: promise.backing,
     };
   }
@@ -147,6 +153,7 @@ export interface Params {
   index: number;
   level: Level;
   transaction: string;
+  linked?: boolean;
 }
 export type Methods = Record<string, (params: Params) => unknown>;
 
@@ -175,7 +182,7 @@ export function reads(current: () => Branch): Methods {
     tw_status: () => statusAt(1),
     tw_lengths: () => ({ saved: current().saved, final: current().final, settled: 0 }),
     tw_promise: ({ index, level }) => current().promise(index, level),
-    tw_read: ({ index, level }) => current().page(index, level),
+    tw_read: ({ index, level, linked }) => current().page(index, level, linked),
     tw_outcome: () => ({ checkpoint: current().finalCheckpoint() ?? refuse("unknown", 0) }),
   };
 }

@@ -117,12 +117,12 @@ test("a node on the losing branch cannot take back or extend the winner", async 
   assert.deepEqual(copy.rewinds, []);
 });
 
-test("a node that splices two branches is found out by the final log", async (context) => {
+test("a node that splices two branches gets nothing of the second delivered", async (context) => {
   const [loser, winner] = [new Branch("ab"), new Branch("aX.YZ")];
   const spliced = ({ index }: { index: number }) => (index < 2 ? loser : winner);
   const splicer = await serve(context, {
     ...reads(() => loser),
-    tw_read: (at) => spliced(at).page(at.index, at.level),
+    tw_read: (at) => spliced(at).page(at.index, at.level, at.linked),
     tw_promise: (at) => spliced(at).promise(at.index, at.level),
   });
   const copy = follow(context, [
@@ -132,7 +132,8 @@ test("a node that splices two branches is found out by the final log", async (co
       reads(() => winner),
     ),
   ]);
-  await copy.reaches("abYZ");
+  await until("both nodes to be turned down", () => copy.errors.length > 1);
+  assert.equal(copy.log, "ab");
   winner.final = 4;
   await copy.reaches("aXYZ");
   assert.deepEqual(copy.rewinds, [1]);

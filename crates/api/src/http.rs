@@ -14,7 +14,7 @@ use futures_util::{StreamExt, TryFutureExt};
 use serde::Deserialize;
 use tidewater_client::{
     stream::PROTOCOL,
-    wire::{At, Cause, RpcError},
+    wire::{Cause, Read, RpcError},
 };
 use tungstenite::handshake::server::create_response_with_body;
 
@@ -39,7 +39,7 @@ pub(crate) fn router() -> Router {
         .route("/page/{file}", get(page::file))
         .route("/stream", get(open_stream))
         .route("/log", get(read_log))
-        .layer(map_response(allow_any_origin))
+        .layer(map_response(add_common_headers))
 }
 
 /// For a connection that is past the limits.
@@ -47,17 +47,19 @@ pub(crate) fn spare_router() -> Router {
     let refuse = async |Extension(peer): Extension<Peer>| {
         failure(&peer, StatusCode::TOO_MANY_REQUESTS, Resource::Connections.exhausted())
     };
-    monitoring().fallback(refuse).layer(map_response(allow_any_origin))
+    monitoring().fallback(refuse).layer(map_response(add_common_headers))
 }
 
 fn monitoring() -> Router {
     Router::new().route("/healthz", get(async || "ok\n")).route("/readyz", get(ready)).route("/metrics", get(metrics))
 }
 
-/// No call depends on cookies or on where it comes from, so any page may make one.
-pub(crate) async fn allow_any_origin(mut response: Response) -> Response {
+/// No call depends on cookies or on where it comes from, so any page may make one. Any answer, a refusal too, may be
+/// another a moment later, so no cache may keep one unless its route says so.
+pub(crate) async fn add_common_headers(mut response: Response) -> Response {
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response.headers_mut().entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     response
 }
 
@@ -168,7 +170,7 @@ async fn open_stream(
     (StatusCode::SWITCHING_PROTOCOLS, UPGRADE).into_response()
 }
 
-async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<At>, QueryRejection>) -> Response {
+async fn read_log(Extension(peer): Extension<Peer>, at: Result<Query<Read>, QueryRejection>) -> Response {
     let read = async {
         let Query(at) = at.map_err(|error| RpcError::new(Cause::InvalidParams, error))?;
         peer.quota.admit_request()?;

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_client::wire::{
-    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, OutcomeOf, Report, RpcError, SignOff, Slots,
-    Submit, Subscribe, Unsubscribe,
+    At, BlockAt, Cause, ClaimFor, EpochOf, FateOf, LedgerQuery, Lookup, OutcomeOf, Read, Report, RpcError, SignOff,
+    Slots, Submit, Subscribe, Unsubscribe,
 };
 use tidewater_inbox::Query;
 
@@ -51,7 +51,7 @@ methods! {
     "tw_lookup" => Lookup(Lookup),
     "tw_outcome" => Outcome(OutcomeOf),
     "tw_promise" => Promise(At),
-    "tw_read" => Read(At),
+    "tw_read" => Read(Read),
     "tw_lengths" => Lengths(At),
     "tw_subscribe" => Subscribe(Subscribe),
     "tw_unsubscribe" => Unsubscribe(Unsubscribe),
@@ -75,7 +75,12 @@ fn parse<T: DeserializeOwned>(params: &str) -> Result<T, RpcError> {
 impl Call {
     /// Whether the client has asked it to wait for the log.
     pub fn waits(&self) -> bool {
-        matches!(self, Call::Read(at) | Call::Lengths(at) | Call::Promise(at) if at.timeout_ms > 0)
+        matches!(
+            self,
+            Call::Read(Read { timeout_ms: 1.., .. })
+                | Call::Lengths(At { timeout_ms: 1.., .. })
+                | Call::Promise(At { timeout_ms: 1.., .. })
+        )
     }
 
     /// The result as JSON.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_client::wire::{At, Cause, Lengths, Page, PageFragment, RpcError};
+use tidewater_client::wire::{At, Cause, Lengths, Page, PageFragment, Read, RpcError};
 use tidewater_rules::{Fragment, Header, Level, Promise, encode};
 use tidewater_store::{Log, ReadError};
 
@@ -18,6 +18,9 @@ pub(crate) const MAX_WAIT_MS: u64 = 120_000;
 const MIN_CHARGE_BYTES: usize = 4 * 1024;
 /// A page is read only for a client that has this much room. Most are about 1 MiB.
 const PAGE_ROOM_BYTES: u64 = 3 << 19;
+
+/// The most empty fragments that a linked page begins with: 25 s of an idle leader's, where a checkpoint comes each second.
+const MAX_LINKS: u64 = 1024;
 
 pub(crate) fn wait_time(timeout_ms: u64) -> Result<Duration, RpcError> {
     let too_long = || RpcError::new(Cause::InvalidParams, format!("timeout_ms must be at most {MAX_WAIT_MS}"));
@@ -52,15 +55,16 @@ impl Peer {
     }
 
     /// An optional page, encoded.
-    pub async fn read(&self, at: At, format: Format) -> Result<Leased, RpcError> {
-        self.await_lengths(at).await?;
+    pub async fn read(&self, read: Read, format: Format) -> Result<Leased, RpcError> {
+        let Read { index, level, timeout_ms, linked } = read;
+        self.await_lengths(At { index, level, timeout_ms }).await?;
         // Paid ahead, so that a burst of calls cannot all pass before the first is charged.
         self.quota.admit_read(HEAVY_CALL_BYTES)?;
         let write = move |page: Option<Page>| match format {
             Format::Json => to_json(&page),
             Format::Borsh => encode(&page),
         };
-        let page = self.page(at.index, at.level, format.page_bytes(), move |page| write(Some(page))).await?;
+        let page = self.page(index, level, linked, format.page_bytes(), move |page| write(Some(page))).await?;
         page.map_or_else(|| self.charge(write(None)), |(encoded, _)| Ok(encoded))
     }
 }
@@ -104,6 +108,19 @@ fn page_backed_at(log: &Log, index: u64, level: Level, max_bytes: usize) -> Resu
     Ok(Page { fragments, backing })
 }
 
+/// Puts the empty fragments that are not final in front of a page that starts at `index`.
+fn link(log: &Log, index: u64, mut page: Page) -> Result<Page, ReadError> {
+    let first = page.fragments[0].fragment;
+    if page.level() < Level::Final && first.first_index == index {
+        let empty = log.empty_before(index, MAX_LINKS)?;
+        if empty.last().is_some_and(|last| first.follows(last)) {
+            let parts = empty.into_iter().map(|fragment| PageFragment { fragment, transactions: Default::default() });
+            page.fragments.splice(..0, parts);
+        }
+    }
+    Ok(page)
+}
+
 impl Server {
     pub fn lengths(&self) -> Lengths {
         self.backend.log().lengths().entries
@@ -141,6 +158,7 @@ impl Peer {
         &self,
         index: u64,
         level: Level,
+        linked: bool,
         max_bytes: usize,
         write: impl Fn(Page) -> Vec<u8> + Copy + Send + 'static,
     ) -> Result<Option<(Leased, Vec<Header>)>, RpcError> {
@@ -160,7 +178,9 @@ impl Peer {
         };
         let quota = self.quota.clone();
         let stored = self.read_store(move |log| match quota.expect_room(room(&quota)) {
-            Ok(()) => stored_page(log, index, level, max_bytes).map(|page| finish(&quota, page)),
+            Ok(()) => stored_page(log, index, level, max_bytes)
+                .and_then(|page| if linked { link(log, index, page) } else { Ok(page) })
+                .map(|page| finish(&quota, page)),
             Err(error) => Ok(Err(error)),
         });
         let from_ledger = async {

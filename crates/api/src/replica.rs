@@ -24,7 +24,7 @@ use tokio::{
 use tower_service::Service;
 
 use crate::{
-    http::{JSON, allow_any_origin, preflight, readiness},
+    http::{JSON, add_common_headers, preflight, readiness},
     jsonrpc,
     listener::{MAX_HEAD_BYTES, next_client},
     page,
@@ -57,7 +57,7 @@ pub async fn serve(listener: TcpListener, monitor: Arc<dyn Monitor>) {
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(async |State(monitor): Shared| readiness(monitor.why_not_ready())))
         .route("/metrics", get(metrics))
-        .layer(map_response(allow_any_origin))
+        .layer(map_response(add_common_headers))
         .with_state(monitor);
     let (room, descriptors) = (Room::open(MAX_CONNECTIONS), Arc::new(Semaphore::new(MAX_CONNECTIONS + CLOSING_PLACES)));
     while let Ok(descriptor) = descriptors.clone().acquire_owned().await {

@@ -60,7 +60,7 @@ fn encode(subscription: u64, result: Notice) -> Vec<u8> {
 
 /// Runs until the connection or the ledger fails.
 pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::Sender<(u64, Leased)>) {
-    let (Subscribe { index: start, level }, log) = (asked, peer.backend.log());
+    let (Subscribe { index: start, level, linked }, log) = (asked, peer.backend.log());
     let small = |notice| Leased { bytes: encode(number, notice), lease: Lease::new(&peer.quota) };
     let (mut next, mut lengths) = (start, log.watch());
     let (mut rewinds, mut caught_up) = (lengths.borrow().rewinds, false);
@@ -115,7 +115,7 @@ pub(crate) async fn feed(peer: Peer, number: u64, asked: Subscribe, out: mpsc::S
             sleep(delay).await;
         }
         let write = move |page| encode(number, Notice::Page(page));
-        match peer.page(next, level, Format::Json.page_bytes(), write).await {
+        match peer.page(next, level, linked, Format::Json.page_bytes(), write).await {
             // The page may be of either history.
             Ok(_) if log.lengths().rewinds != rewinds => {}
             Ok(None) => sleep(RETRY).await,

@@ -34,6 +34,10 @@ pub(crate) struct Address {
 
 impl Address {
     pub fn parse(url: &str) -> io::Result<Address> {
+        if url.parse().is_ok_and(|uri: Uri| has_credentials(&uri)) {
+            let why = "bad node URL: a user, a password or a query would not be sent; put a proxy's key into the path";
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+        }
         let bad = |why: &str| io::Error::new(io::ErrorKind::InvalidInput, format!("bad node URL {url:?}: {why}"));
         let uri: Uri = url.parse().map_err(|_| bad("expected http://HOST:PORT"))?;
         let secure = match uri.scheme_str() {
@@ -67,6 +71,10 @@ impl Address {
         let socket = self.connector.clone().call(uri).await.map_err(|error| io::Error::other(root_cause(&*error)))?;
         Ok(TokioIo::new(socket))
     }
+}
+
+fn has_credentials(uri: &Uri) -> bool {
+    uri.query().is_some() || uri.authority().is_some_and(|authority| authority.as_str().contains('@'))
 }
 
 /// The HTTP library wraps an error in layers that say little.

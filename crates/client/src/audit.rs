@@ -7,19 +7,19 @@ use tidewater_rules::{Hash, Header, Level};
 use crate::{Client, Error, Rpc, error::require, trail::Trail, wire::OutcomeOf};
 
 impl Client {
-    /// Settles the trail's first run of tied fragments, as far as it starts below `final_length`: each is final, or is
+    /// Settles the trail's fragments that start below `final_length`: each is final, or is
     /// taken back. False if no fragment starts there.
     pub(crate) async fn audit(&self, node: &Rpc, trail: &mut Trail, final_length: u64) -> Result<bool, Error> {
-        let Some(last) = trail.tied_below(final_length).checked_sub(1) else { return Ok(false) };
+        let Some(last) = trail.open_below(final_length).checked_sub(1) else { return Ok(false) };
         if self.confirm(node, trail, last).await? {
             return Ok(true);
         }
-        // The run is one chain, so those that the final log holds come first.
+        // The trail is one chain, so those that the final log holds come first.
         let lost_index = trail.index_at(last);
-        let mut doubted = trail.tied_below(lost_index);
+        let mut doubted = trail.open_below(lost_index);
         while doubted > 0 {
             let (middle, below) = (doubted / 2, trail.index_at(doubted));
-            doubted = if self.confirm(node, trail, middle).await? { trail.tied_below(below) } else { middle };
+            doubted = if self.confirm(node, trail, middle).await? { trail.open_below(below) } else { middle };
         }
         trail.rewind();
         Ok(true)

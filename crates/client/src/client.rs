@@ -256,11 +256,12 @@ impl Client {
 
     /// The verified page that holds entry `from`. `None` if each node's log at `level` ends before it.
     pub async fn read(&self, from: u64, level: Level) -> Result<Option<Page>, Error> {
-        self.find(|node| async move { self.page_from(&node, from, level).await }).await
+        let page = self.find(|node| async move { self.page_from(&node, from, level).await }).await?;
+        Ok(page.map(|page| Page { fragments: page.body().to_vec(), ..page }))
     }
 
     pub(crate) async fn page_from(&self, node: &Rpc, from: u64, level: Level) -> Result<Option<Page>, Error> {
-        let Some(page) = node.read(from, level).await? else { return Ok(None) };
+        let Some(page) = node.read_page(from, level, level < Level::Final).await? else { return Ok(None) };
         page.answers(from, level)?;
         self.verify(&page).await?;
         Ok(Some(page))

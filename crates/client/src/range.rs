@@ -45,7 +45,8 @@ impl Client {
         let mut ends = self.ask_all(|node| async move {
             let length = self.status_of(node.clone(), CALL_TIME).await?.lengths.at(level);
             let Some(last) = length.checked_sub(1) else { return Ok(Vec::new()) };
-            let proof = self.persist_at(|| self.promise_from(&node, last, level, Duration::ZERO)).await?;
+            // Behind a load balancer, this call may reach a node that trails the one that gave the length.
+            let proof = self.persist_at(|| self.promise_from(&node, last, level, self.patience)).await?;
             held(&node, proof).map(|proof| vec![(length, proof.fragment.header)])
         });
         let mut all = ends.next().await.expect("a client has at least one node");
@@ -95,14 +96,15 @@ impl Range {
     async fn page_from(&self, node: Rpc) -> Result<Page, Error> {
         let level = if self.next < self.final_end { self.level.max(Level::Final) } else { self.level };
         let page = held(&node, self.client.page_from(&node, self.next, level).await?)?;
-        if page.fragments.iter().any(|part| has_lost(&part.fragment.header, self.checkpoint)) {
+        if page.body().iter().any(|part| has_lost(&part.fragment.header, self.checkpoint)) {
             return Err(node.no_answer("its log is on a branch that has lost"));
         }
         let first = &page.fragments[0].fragment.header;
         let Some(tip) = self.tip.filter(|tip| !first.follows(tip)) else { return Ok(page) };
         let mut continues = may_descend(first, &tip);
         if continues && self.next > self.final_end {
-            let own = self.client.promise_from(&node, tip.first_index, Level::Saved, Duration::ZERO).await?;
+            // No hash ties the page to the entries so far, so those must be final.
+            let own = self.client.promise_from(&node, tip.first_index, Level::Final, Duration::ZERO).await?;
             continues = own.is_some_and(|own| own.fragment.header == tip);
         }
         if continues { Ok(page) } else { Err(node.no_answer("its log is on another branch than the entries so far")) }

@@ -148,8 +148,13 @@ impl Rpc {
 
     /// The page that starts with entry `index`, read in binary. `None` if the log at `level` ends before it.
     pub async fn read(&self, index: u64, level: Level) -> Result<Option<Page>, Error> {
+        self.read_page(index, level, false).await
+    }
+
+    pub(crate) async fn read_page(&self, index: u64, level: Level, linked: bool) -> Result<Option<Page>, Error> {
+        let linked = if linked { "&linked=true" } else { "" };
         let level = serde_json::to_value(level).map_err(io::Error::from)?;
-        let url = format!("{}/log?index={index}&level={}", self.address, level.as_str().unwrap_or_default());
+        let url = format!("{}/log?index={index}&level={}{linked}", self.address, level.as_str().unwrap_or_default());
         let response = timeout(3 * CALL_TIME, self.send(Request::get(url).body(Full::default()))).await;
         let response = response.map_err(|_| self.silent(3 * CALL_TIME))??;
         let status = response.status();

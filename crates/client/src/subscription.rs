@@ -47,8 +47,6 @@ type WebSocket = WebSocketStream<Pin<Box<TimeoutReader<InspectReader<Socket, Tal
 struct Connection {
     socket: WebSocket,
     stale_notices: u32,
-    /// Whether it has given a page. From then on, an honest node says if it changes its branch.
-    has_delivered: bool,
 }
 
 /// Where a subscription stands: its next index, and its first fragment that is not known to be final.
@@ -208,10 +206,10 @@ impl Reader {
         }
         let Some(connection) = &mut self.connection else {
             sleep_until(self.connect_at).await;
-            let subscribe = Subscribe { index: self.trail.next(), level: self.level };
+            let subscribe = Subscribe { index: self.trail.next(), level: self.level, linked: true };
             let socket =
                 timeout(CALL_TIME, connect(node, subscribe)).await.map_err(|error| node.no_answer(error))??;
-            self.connection = Some(Connection { socket, stale_notices: 0, has_delivered: false });
+            self.connection = Some(Connection { socket, stale_notices: 0 });
             return Ok(());
         };
         let size = |message: &Option<Result<Message, _>>| message.iter().flatten().map(Message::len).sum();
@@ -254,30 +252,26 @@ impl Reader {
 
     async fn take_page(&mut self, node: &Rpc) -> Result<(), Error> {
         let Some(page) = &self.page else { return Ok(()) };
-        let has_delivered = self.connection.as_ref().is_some_and(|connection| connection.has_delivered);
         page.answers(self.trail.next(), self.level)?;
         self.client.verify(page).await?;
         let is_final = page.level() >= Level::Final;
         if is_final && self.trail.first_open().is_some() {
             return self.audit_below(node, u64::MAX).await;
         }
-        let continues = match self.trail.fit(page) {
-            Fit::Apart => false,
-            Fit::Loose(tip) if !is_final && !has_delivered => {
-                let held = self.client.promise_from(node, tip.first_index, Level::Saved, Duration::ZERO).await?;
-                held.is_some_and(|held| held.fragment.header == tip)
+        match self.trail.fit(page) {
+            Fit::Continues => {}
+            Fit::Loose => {
+                self.audit(node).await?;
+                return if self.trail.first_open().is_some() { self.part(node) } else { Ok(()) };
             }
-            Fit::Tied | Fit::Loose(_) => true,
-        };
-        if !continues {
-            return self.part(node);
+            Fit::Apart => return self.part(node),
         }
         if self.trail.is_full() {
             return Err(node.no_answer("too much of its log is not final"));
         }
         self.trail.extend(page);
         if let Some(connection) = &mut self.connection {
-            (connection.stale_notices, connection.has_delivered) = (0, true);
+            connection.stale_notices = 0;
         }
         (self.page, self.failures, self.apart_since) = (None, 0, None);
         Ok(())

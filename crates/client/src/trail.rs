@@ -1,7 +1,7 @@
 //! What a subscription has delivered, and how much of that is known to be final.
 //!
-//! Empty fragments can lie between two pages, and then no hash ties one to the other. So a fragment stays on the trail
-//! until evidence shows that the final log has it, or that it never can. No node's word removes one.
+//! The fragments that are not known to be final lie on one chain of hashes. Each stays on the trail until evidence shows
+//! that the final log has it, or that it never can. No node's word removes one.
 
 use std::collections::VecDeque;
 
@@ -24,9 +24,9 @@ pub enum Update {
 /// How a page stands to what has been delivered.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Fit {
-    Tied,
-    /// It can go on from this fragment, with empty ones in between.
-    Loose(Header),
+    Continues,
+    /// It leaves out empty fragments, so it continues only what is final.
+    Loose,
     Apart,
 }
 
@@ -35,17 +35,11 @@ pub(crate) fn may_descend(next: &Header, tip: &Header) -> bool {
     next.first_index == tip.end_index() && next.position() > tip.position()
 }
 
-struct Step {
-    header: Header,
-    /// No hash ties the next step to this one, so the next being final says nothing of this.
-    is_loose: bool,
-}
-
 pub(crate) struct Trail {
     from: u64,
     next: u64,
     /// The delivered fragments that are not known to be final.
-    open: VecDeque<Step>,
+    open: VecDeque<Header>,
     /// The last fragment delivered, and the last of them that is known to be final.
     tip: Option<Header>,
     final_tip: Option<Header>,
@@ -70,7 +64,7 @@ impl Trail {
     }
 
     pub fn first_open(&self) -> Option<Header> {
-        self.open.front().map(|step| step.header)
+        self.open.front().copied()
     }
 
     pub fn is_full(&self) -> bool {
@@ -81,58 +75,50 @@ impl Trail {
     pub fn fit(&self, page: &Page) -> Fit {
         let first = &page.fragments[0].fragment.header;
         match self.tip {
-            _ if self.lost == Some(*first) => Fit::Apart,
-            Some(tip) if !first.follows(&tip) => {
-                if may_descend(first, &tip) {
-                    Fit::Loose(tip)
-                } else {
-                    Fit::Apart
-                }
-            }
-            _ => Fit::Tied,
+            _ if self.lost == Some(page.body()[0].fragment.header) => Fit::Apart,
+            Some(tip) if !may_descend(first, &tip) => Fit::Apart,
+            Some(tip) if !first.follows(&tip) && !self.open.is_empty() => Fit::Loose,
+            _ => Fit::Continues,
         }
     }
 
-    /// Delivers a page that is not [`Fit::Apart`].
+    /// Delivers a page that [`Fit::Continues`].
     pub fn extend(&mut self, page: &Page) {
         let is_final = page.level() >= Level::Final;
         assert!(!is_final || self.open.is_empty(), "a final page says nothing of the fragments before it");
-        let is_loose = self.fit(page) != Fit::Tied;
-        self.open.back_mut().into_iter().for_each(|last| last.is_loose = is_loose);
         for header in page.fragments.iter().map(|part| part.fragment.header).filter(|header| header.count > 0) {
             self.tip = Some(header);
             match is_final {
                 true => self.final_tip = self.tip,
-                false => self.open.push_back(Step { header, is_loose: false }),
+                false => self.open.push_back(header),
             }
         }
         self.updates.push_back(Update::Entries(page.entries(self.next).collect()));
         self.next = page.end_index();
     }
 
-    /// How many open fragments are tied to the first, and start below `index`.
-    pub fn tied_below(&self, index: u64) -> usize {
-        let due = self.open.partition_point(|step| step.header.first_index < index);
-        self.open.range(..due).position(|step| step.is_loose).map_or(due, |last| last + 1)
+    /// How many open fragments start below `index`.
+    pub fn open_below(&self, index: u64) -> usize {
+        self.open.partition_point(|header| header.first_index < index)
     }
 
     /// Where the open fragment at `place` starts.
     pub fn index_at(&self, place: usize) -> u64 {
-        self.open[place].header.first_index
+        self.open[place].first_index
     }
 
-    /// Takes the final promise at the index of the open fragment at `place`, which is tied to the first. If it shows that
+    /// Takes the final promise at the index of the open fragment at `place`. If it shows that
     /// very fragment, the trail is final up to there, and as far as the promise's own links go.
     pub fn confirm(&mut self, place: usize, promise: &Promise) -> bool {
-        if promise.fragment.header != self.open[place].header {
+        if promise.fragment.header != self.open[place] {
             return false;
         }
         let mut count = place + 1;
         if let Backing::Certificate { links, certificate } = &promise.backing {
             let mut later = links.iter().chain([&certificate.header.header]);
-            count += self.open.range(count..).take_while(|step| later.any(|link| *link == step.header)).count();
+            count += self.open.range(count..).take_while(|open| later.any(|link| link == *open)).count();
         }
-        self.final_tip = self.open.drain(..count).next_back().map(|step| step.header);
+        self.final_tip = self.open.drain(..count).next_back();
         true
     }
 

@@ -71,7 +71,7 @@ pub struct Lookup {
     pub id: Hash,
 }
 
-/// `tw_promise`, `tw_read` and `tw_lengths`: each waits up to `timeout_ms` for entry `index` to reach `level`.
+/// `tw_promise` and `tw_lengths`: each waits up to `timeout_ms` for entry `index` to reach `level`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct At {
@@ -83,6 +83,21 @@ pub struct At {
     pub timeout_ms: u64,
 }
 
+/// `tw_read`, which waits like [`At`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Read {
+    #[serde(default)]
+    pub index: u64,
+    #[serde(default = "saved")]
+    pub level: Level,
+    #[serde(default)]
+    pub timeout_ms: u64,
+    /// Whether the page is to begin with the empty fragments that tie it to the one before. See [`Page`].
+    #[serde(default)]
+    pub linked: bool,
+}
+
 /// `tw_subscribe`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -90,6 +105,9 @@ pub struct Subscribe {
     pub index: u64,
     #[serde(default = "saved")]
     pub level: Level,
+    /// As in [`Read`].
+    #[serde(default)]
+    pub linked: bool,
 }
 
 /// `tw_unsubscribe`.

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use tidewater_rules::{Certificate, Fragment, Hash, Header, Level, Position, Segment, Slot};
+use tidewater_rules::{Certificate, Fragment, Hash, Header, Level, Position, Segment, SignedHeader, Slot};
 use tokio::sync::watch;
 
 use crate::{
@@ -169,6 +169,22 @@ impl Log {
     /// The saved fragment that holds an entry.
     pub fn fragment_at(&self, index: u64) -> Result<Arc<Fragment>, ReadError> {
         self.reading(|cursor| Ok(holder(cursor, index)?.1))
+    }
+
+    /// The empty fragments above the checkpoint that lead up to the one that holds an entry, or the last `most` of them.
+    pub fn empty_before(&self, index: u64, most: u64) -> Result<Vec<SignedHeader>, ReadError> {
+        self.reading(|cursor| {
+            let (end, mut headers) = (cursor.seek_entry(index)?, Vec::new());
+            for number in (cursor.finalized.rows.max(end.saturating_sub(most))..end).rev() {
+                let row = cursor.row(number)?;
+                if row.header.count > 0 {
+                    break;
+                }
+                headers.push(*cursor.fragment(row.fragment)?.header());
+            }
+            headers.reverse();
+            Ok(headers)
+        })
     }
 
     /// The index of a saved transaction, searching all that is held. [`ReadError::NotHeld`] if it was not found but

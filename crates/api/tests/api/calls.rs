@@ -126,6 +126,9 @@ async fn health_metrics_and_cors() {
     assert!(http(&node, "GET /readyz", b"").await.starts_with("HTTP/1.1 503"));
     assert!(http(&node, "GET /healthz", b"").await.starts_with("HTTP/1.1 200"));
     assert!(http(&node, "GET /stream", b"").await.starts_with("HTTP/1.1 426"));
+    for path in ["/healthz", "/readyz", "/metrics", "/log?index=9", "/log?index=x", "/absent"] {
+        assert!(http(&node, &format!("GET {path}"), b"").await.contains("cache-control: no-store"), "{path}");
+    }
     let preflight = http(&node, "OPTIONS /", b"").await;
     assert!(preflight.contains("allow-origin: *") && preflight.contains("allow-headers: content-type"));
     assert!(http(&node, "POST /", br#"{"jsonrpc":"2.0","method":"tw_status"}"#).await.starts_with("HTTP/1.1 204"));

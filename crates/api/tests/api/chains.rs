@@ -333,6 +333,64 @@ async fn a_range_does_not_join_two_branches_before_either_is_final() {
     assert!(read.is_err(), "{read:?}");
 }
 
+/// A node that answers from `low` about the entries below index 2, and from `high` about all else.
+async fn splicer(low: &Node, high: &Node) -> String {
+    let (listener, nodes) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), [low, high].map(|n| n.address().to_owned()));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let relay = async move |mut socket: TcpStream, [low, high]: [String; 2]| {
+        let mut request = Vec::new();
+        while !(request.ends_with(b"}") || request.starts_with(b"GET") && request.ends_with(b"\r\n\r\n")) {
+            socket.read_buf(&mut request).await.ok().filter(|read| *read > 0)?;
+        }
+        let request = String::from_utf8(request).ok()?.replacen("\r\n", "\r\nConnection: close\r\n", 1);
+        let is_low = ["index=0", "index=1", "index\":0", "index\":1"].iter().any(|part| request.contains(part));
+        let mut node = TcpStream::connect(if is_low { low } else { high }).await.ok()?;
+        node.write_all(request.as_bytes()).await.ok()?;
+        copy(&mut node, &mut socket).await.ok()
+    };
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(relay(socket, nodes.clone()));
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_lying_node_cannot_join_two_saved_branches_across_empty_fragments() {
+    let world = World::new();
+    world.save(&world.transactions(1, 0));
+    let loser = View::with_tail(&world, &[1]);
+    world.save_in(Slot(2), &world.transactions(1, 0));
+    world.save(&[]);
+    world.save(&world.transactions(1, 0));
+    let winner = Node::start(&world);
+    let liar = Client::new(genesis(), [splicer(&loser.node, &winner).await]).unwrap();
+    let read = read_range(&liar.with_timeout(Duration::from_secs(1)), Level::Saved).await;
+    assert!(read.as_ref().is_err_and(|error| error.to_string().contains("another branch")), "{read:?}");
+}
+
+#[tokio::test]
+async fn empty_fragments_join_saved_pages_and_come_only_to_those_who_ask() {
+    let world = World::new();
+    world.save(&world.transactions(1, 0));
+    world.save(&[]);
+    world.save_in(Slot(2), &[]);
+    world.save(&world.transactions(1, 0));
+    let node = Node::start(&world);
+    assert_eq!(node.rpc().read(1, Level::Saved).await.unwrap().unwrap().fragments.len(), 1);
+    let client = client(&[&node]);
+    assert_eq!(read_range(&client, Level::Saved).await.unwrap(), ids(&world.log));
+    let mut reader = Reader { subscription: client.subscribe(0, Level::Saved), copy: Vec::new() };
+    reader.reach(&ids(&world.log), || true, "above the checkpoint").await;
+    world.save(&[]);
+    world.finalize();
+    world.save(&[]);
+    world.save(&world.transactions(1, 0));
+    reader.reach(&ids(&world.log), || true, "across the checkpoint").await;
+}
+
 #[tokio::test]
 async fn a_range_waits_out_the_limit_on_reads() {
     let world = World::new();

@@ -37,7 +37,7 @@ pub fn examples(world: &World) -> Vec<Value> {
         call("tw_lookup", json!({ "id": first.entries().ids()[0] })),
         call("tw_outcome", json!({ "id": first.entries().ids()[0], "expiry": 30 })),
         call("tw_promise", at.clone()),
-        call("tw_read", at.clone()),
+        call("tw_read", json!({ "index": 1, "level": "final", "timeout_ms": 5, "linked": true })),
         call("tw_lengths", at),
         call("tw_schedule", json!({ "slot": 6, "count": 4 })),
         call("tw_epoch", json!({ "slot": 8 })),
@@ -51,7 +51,7 @@ pub fn examples(world: &World) -> Vec<Value> {
         call("tw_signOff", json!(SignOff::sign(&world.chain, &gateway_key(0), Slot(3), unix_ms()))),
         call("rpc.discover", json!({})),
         call("tw_unsubscribe", json!({ "subscription": 9 })),
-        call("tw_subscribe", json!({ "index": 0, "level": "settled" })),
+        call("tw_subscribe", json!({ "index": 0, "level": "settled", "linked": true })),
     ]
 }
 

@@ -9,6 +9,9 @@ use tidewater_rules::{
 use super::Hex;
 
 /// Consecutive whole fragments, of which the first and the last hold entries, and the evidence for the last.
+///
+/// A linked page that is not final begins instead with the empty fragments since the last entry before it, as far as those
+/// are not final either. So a hash ties it to the previous page, unless that one is final.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Page {
     pub fragments: Vec<PageFragment>,
@@ -46,6 +49,11 @@ impl Page {
         self.backing.level()
     }
 
+    /// The fragments from the first one with entries on.
+    pub fn body(&self) -> &[PageFragment] {
+        &self.fragments[self.fragments.iter().take_while(|part| part.fragment.count == 0).count()..]
+    }
+
     /// Where the next page starts.
     pub fn end_index(&self) -> u64 {
         self.fragments.last().map_or(0, |last| last.fragment.end_index())
@@ -58,7 +66,7 @@ impl Page {
 
     /// Checks that it answers a read from index `from` at `level`.
     pub fn answers(&self, from: u64, level: Level) -> Result<(), Invalid> {
-        let first = self.fragments.first().map(|first| first.fragment);
+        let first = self.body().first().map(|first| first.fragment);
         if !first.is_some_and(|first| (first.first_index..first.end_index()).contains(&from)) {
             return Err(Invalid::Malformed("the page does not start at the index asked for"));
         }
@@ -71,7 +79,7 @@ impl Page {
 
 impl Verify for Page {
     fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
-        let Some((last, earlier)) = self.fragments.split_last() else {
+        let Some((last, earlier)) = self.body().split_last() else {
             return Err(Invalid::Malformed("the page is empty"));
         };
         self.backing.collect(&last.fragment, schedule, batch)?;
@@ -79,7 +87,7 @@ impl Verify for Page {
             return Err(Invalid::Malformed("the page's fragments are not consecutive"));
         }
         if let Backing::Certificate { certificate, .. } = &self.backing
-            && !certificate.covers(&self.fragments[0].fragment)
+            && !certificate.covers(&self.body()[0].fragment)
         {
             return Err(Invalid::Malformed("receipts of a later slot do not save the page's first fragment"));
         }
