@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, Epoch, GatewayId, Hash, Offence, PublicKey, Slot};
 
-use crate::{BatchSummary, Loss, NamedOrder, Order, Rejection};
+use crate::{BatchSummary, Loss, NamedOrder, Order, Rejection, StallRequest};
 
 /// One entry of the replicated log. Its signatures have been checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -57,6 +57,7 @@ pub enum Command {
     Seal {
         entropy: Hash,
     },
+    Stall(StallRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

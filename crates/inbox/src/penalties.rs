@@ -12,6 +12,7 @@ use crate::{
     payment::{Advances, Rates, Split, late_blocks},
     registry::Registry,
     rejection::ensure,
+    stall::Stall,
 };
 
 /// The most claims of each of the two kinds against one pool: three slots at peak.
@@ -169,10 +170,16 @@ impl Penalties {
     }
 
     /// The witnesses that a sign-off's proof would add to the charge of its slot.
-    pub fn uncharged(&self, registry: &Registry, offence: &Offence) -> Result<Vec<GatewayId>, Rejection> {
+    pub fn uncharged(
+        &self,
+        registry: &Registry,
+        stall: &Stall,
+        offence: &Offence,
+    ) -> Result<Vec<GatewayId>, Rejection> {
         let charge = self.v2.charges.get(&offence.slot());
         ensure(charge.is_none_or(|charge| charge.window().is_some()), Rejection::WindowClosed)?;
         let mut witnesses = offence.absent_witnesses();
+        witnesses.retain(|id| !stall.excuses(*id, offence));
         witnesses.retain(|id| registry.gateways.get(id).is_some_and(|gateway| concerns(offence, gateway)));
         ensure(!witnesses.is_empty(), Rejection::NotRegistered)?;
         witnesses.retain(|id| !self.slashings.contains_key(id) && charge.is_none_or(|charge| !charge.lists(*id)));
@@ -181,8 +188,14 @@ impl Penalties {
     }
 
     /// Charges every absent witness that the proof shows, so that its reporter cannot pick one to pay alone.
-    pub fn charge(&mut self, genesis: &Genesis, registry: &Registry, report: Report) -> Result<Slot, Rejection> {
-        let witnesses = self.uncharged(registry, &report.offence)?;
+    pub fn charge(
+        &mut self,
+        genesis: &Genesis,
+        registry: &Registry,
+        stall: &Stall,
+        report: Report,
+    ) -> Result<Slot, Rejection> {
+        let witnesses = self.uncharged(registry, stall, &report.offence)?;
         let slot = report.offence.slot();
         let charge = self.v2.charges.entry(slot).or_insert_with(|| Charge {
             slot,

@@ -52,6 +52,8 @@ pub enum Rejection {
     AlreadyClaimed,
     #[error("the order is too old to tell whether it was carried out")]
     Forgotten,
+    #[error("the ledger has that already, or has no use for it")]
+    NothingNew,
 }
 
 impl From<Invalid> for Rejection {

@@ -10,7 +10,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Claim, Command, NamedOrder, OrderId, Rejection, claim,
+    Claim, Command, NamedOrder, OrderId, Rejection, StallRequest, claim,
     rejection::{ensure, valid},
 };
 
@@ -105,6 +105,8 @@ pub enum Request {
         order: NamedOrder,
         signature: Signature,
     },
+    /// A post for the board, or an order to sign off.
+    Stall(StallRequest),
 }
 
 impl Request {
@@ -133,6 +135,7 @@ impl Request {
                 offence.verify(schedule)?;
                 Ok(Command::Slash { offender: offence.offender(schedule)?, offence, reporter })
             }
+            Request::Stall(request) => request.check(schedule).map(|()| Command::Stall(request)),
             Request::Claims(claims) => Ok(Command::Claims(claim::check(schedule, &claims)?)),
         }
     }

@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    Block, Epoch, GatewayId, Genesis, Hash, Header, LedgerStatement, Member, Offence, PublicKey, Schedule, Scheme,
-    Slot, merkle,
+    Block, Board, Epoch, Fragment, GatewayId, Genesis, Hash, Header, LedgerStatement, Member, Offence, PublicKey,
+    Schedule, Scheme, Slot, merkle,
 };
 
 use crate::{
     Account, Action, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, Item, Loss, NamedOrder, Order,
-    Outcome, Posting, Query, Rejection, Sealed, Slashing, Standing, Totals,
+    Outcome, Posting, Query, Rejection, Sealed, Slashing, StallRequest, Standing, Totals,
     accounts::Accounts,
     batch::Inbox,
     doubt::Progress,
@@ -22,10 +22,12 @@ use crate::{
     query::View,
     registry::Registry,
     rejection::ensure,
+    stall::Stall,
 };
 
-/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, 3 before the dates, and 4 before the lead.
-const VERSION: u8 = 5;
+/// The version of a snapshot. Version 1 ends before the charges, 2 before the advances, 3 before the dates, 4 before the lead,
+/// and 5 before the board.
+const VERSION: u8 = 6;
 /// The least balance that a transfer may leave is one part in this many of the stake.
 const DUST_PARTS: u64 = 10_000;
 
@@ -41,6 +43,7 @@ pub struct State {
     penalties: Penalties,
     horizon: Horizon,
     verdicts: Verdicts,
+    stall: Stall,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
     period: u64,
     /// How many slots the chain was ahead of the clock at the genesis time. The schedule follows it that far ahead, and no further.
@@ -63,6 +66,7 @@ impl State {
             penalties: Penalties::default(),
             horizon: Horizon::default(),
             verdicts: Verdicts::default(),
+            stall: Stall::default(),
             period: 0,
             lead_slots: 0,
             last: None,
@@ -100,7 +104,9 @@ impl State {
             Command::NamedOrder(named) => self.named_order(&named),
             Command::Slash { offence, .. } if !offence.convicts() => {
                 let report = self.take_report(offence, time_ms)?;
-                self.penalties.charge(self.schedule.genesis(), &self.registry, report).map(Outcome::Charged)
+                self.penalties
+                    .charge(self.schedule.genesis(), &self.registry, &self.stall, report)
+                    .map(Outcome::Charged)
             }
             Command::Slash { offender, offence, reporter }
             | Command::SlashForAnyProof { offender, offence, reporter } => {
@@ -109,6 +115,10 @@ impl State {
                 let reward = self.penalties.slash(gateway, report, reporter)?;
                 self.accounts.credit(reporter, reward);
                 Ok(Outcome::Slashed(offender))
+            }
+            Command::Stall(request) => {
+                self.stall.apply(request, &self.schedule, &self.inbox.tip, self.schedule.genesis().slot_at(time_ms))?;
+                Ok(Outcome::Done { gateway: None })
             }
             Command::Claims(losses) => Ok(self.claim(losses, Raising::Any)),
             Command::ClaimsRaisingUnpaid(losses) => Ok(self.claim(losses, Raising::Unpaid)),
@@ -126,9 +136,14 @@ impl State {
             ensure(self.proof(offender).is_none(), Rejection::Slashed)?;
             require_slashable(self.registry.gateways.get(&offender).ok_or(Rejection::NotRegistered)?, offence)?;
         } else {
-            self.penalties.uncharged(&self.registry, offence)?;
+            self.penalties.uncharged(&self.registry, &self.stall, offence)?;
         }
         self.require_recent(offence.slot())
+    }
+
+    /// Refuses a checked request to the board that would change nothing.
+    pub fn screen_stall(&self, request: &StallRequest) -> Result<(), Rejection> {
+        self.stall.clone().apply(request.clone(), &self.schedule, &self.inbox.tip, Slot(0))
     }
 
     /// A block can be sealed between a request's check and its turn, and forget the records that prevent a repeat.
@@ -146,9 +161,11 @@ impl State {
     }
 
     fn post(&mut self, batch: &BatchSummary, time_ms: u64) -> Result<Outcome, Rejection> {
-        let last = self.inbox.tip.slot;
+        let last = self.inbox.tip;
+        self.stall.admits(batch.tip.position())?;
         let skipped = self.inbox.accept(batch, self.schedule.genesis().slot_at(time_ms))?;
-        self.registry.observe(&self.schedule, last, batch);
+        self.registry.observe(&self.schedule, last.slot, batch);
+        self.stall.follow(&last, &self.inbox.tip);
         Ok(Outcome::Batch { skipped: skipped as u32, added: (batch.fragments.len() - skipped) as u32 })
     }
 
@@ -232,6 +249,7 @@ impl State {
         let sealing = Sealing { genesis, height, settled: tip.slot };
         self.penalties.pay_from_slashings(sealing, &mut self.accounts);
         self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
+        self.stall.end_block(genesis, &tip, self.period_at(time_ms).abs_diff(self.period + 1));
         self.horizon.advance(sealing);
         self.forget_old(height);
         if sealer == Sealer::Current {
@@ -257,6 +275,7 @@ impl State {
     fn forget_old(&mut self, height: u64) {
         self.schedule.forget_before(epochs::kept_after(self.genesis(), self.inbox.tip.slot));
         let oldest_evidence = self.oldest_evidence_slot();
+        self.stall.forget_before(oldest_evidence);
         let sealing = Sealing { genesis: self.schedule.genesis(), height, settled: self.inbox.tip.slot };
         self.penalties.forget_old(sealing, &mut self.registry, oldest_evidence);
         let keys: BTreeSet<_> = self.gateways().map(|gateway| gateway.member.key).collect();
@@ -292,6 +311,7 @@ impl State {
 
     /// Whether an upload for this posting is worth starting. It checks no signature.
     pub fn wants(&self, posting: &Posting, time_ms: u64) -> Result<(), Rejection> {
+        self.stall.admits(posting.checkpoint.position())?;
         self.inbox.wants(posting.slot, &posting.checkpoint.header, 0, self.genesis().slot_at(time_ms))
     }
 
@@ -314,6 +334,16 @@ impl State {
     /// The last fragment that the inbox has accepted, which the next batch must continue.
     pub fn tip(&self) -> &Header {
         &self.inbox.tip
+    }
+
+    /// The board, unless its version is `after` or lower.
+    pub fn board(&self, after: Option<u64>) -> Option<Board> {
+        (Some(self.stall.version()) > after).then(|| self.stall.board(&self.schedule, &self.inbox.tip))
+    }
+
+    /// As many of these fragments from the board as fit in one answer.
+    pub fn posted(&self, wanted: &[Hash]) -> Vec<Arc<Fragment>> {
+        self.stall.fragments(wanted)
     }
 
     /// The last block.
@@ -384,7 +414,8 @@ impl BorshSerialize for State {
         (&self.inbox, &self.registry, &self.accounts, &self.penalties, self.period, &self.last).serialize(writer)?;
         (&self.penalties.v2, self.horizon).serialize(writer)?;
         (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
-        (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)
+        (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)?;
+        self.stall.serialize(writer)
     }
 }
 
@@ -396,9 +427,20 @@ impl BorshDeserialize for State {
         }
         let schedule = read_schedule(reader)?;
         let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;
-        let (horizon, verdicts, lead_slots) = Default::default();
-        let mut state =
-            State { schedule, inbox, registry, accounts, penalties, horizon, verdicts, period, lead_slots, last };
+        let (horizon, verdicts, stall, lead_slots) = Default::default();
+        let mut state = State {
+            schedule,
+            inbox,
+            registry,
+            accounts,
+            penalties,
+            horizon,
+            verdicts,
+            stall,
+            period,
+            lead_slots,
+            last,
+        };
         if version > 1 {
             (state.penalties.v2, state.horizon) = BorshDeserialize::deserialize_reader(reader)?;
         }
@@ -411,6 +453,9 @@ impl BorshDeserialize for State {
         }
         if version > 4 {
             state.lead_slots = u64::deserialize_reader(reader)?;
+        }
+        if version > 5 {
+            state.stall = Stall::deserialize_reader(reader)?;
         }
         Ok(state)
     }

@@ -2,6 +2,8 @@
 
 #[path = "ledger/batches.rs"]
 mod batches;
+#[path = "ledger/board.rs"]
+mod board;
 #[path = "ledger/charges.rs"]
 mod charges;
 #[path = "ledger/decoding.rs"]

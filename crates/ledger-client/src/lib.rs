@@ -1,5 +1,6 @@
 //! The base ledger's wire format, and a client that fails over between replicas and verifies their answers.
 
+mod board;
 mod calls;
 mod client;
 mod held;
@@ -17,6 +18,7 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
+pub use board::SignedBoard;
 pub use calls::PIECE_BYTES;
 pub use client::{Client, Error, PATIENCE};
 pub use link::{Direction, Gate};

@@ -5,9 +5,11 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::{Answer, Outcome, Posting, Query, Rejection};
-use tidewater_rules::{ChainId, GatewayId, Hash, Header, Offence, Position, PublicKey, SignedBlock, SignedEpoch, Slot};
+use tidewater_rules::{
+    ChainId, Fragment, GatewayId, Hash, Header, Offence, Position, PublicKey, SignedBlock, SignedEpoch, Slot,
+};
 
-use crate::{ClockReport, Times};
+use crate::{ClockReport, SignedBoard, Times};
 
 pub const VERSION: u32 = 1;
 /// How long a replica waits for a block before it answers [`Request::BlockAbove`] with [`Response::Missing`].
@@ -88,6 +90,13 @@ pub enum Request {
     Step,
     /// Which gateways have lately reported their clocks to this replica.
     Heard,
+    /// The board, if its version is above `after`. With `None` the leader answers.
+    Board {
+        after: Option<u64>,
+        with_seals: bool,
+    },
+    /// Fragments from the board.
+    Posted(Vec<Hash>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -116,6 +125,8 @@ pub enum Response {
     Starts(Vec<Header>),
     /// Each with the milliseconds since its last report.
     Heard(Vec<(GatewayId, u64)>),
+    Board(Box<SignedBoard>),
+    Posted(Vec<Arc<Fragment>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,7 +5,10 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use openraft::ReadPolicy;
 use tidewater_inbox::{Outcome, Query, Rejection};
-use tidewater_ledger_client::wire::{LONG_POLL, Request, Response};
+use tidewater_ledger_client::{
+    SignedBoard,
+    wire::{LONG_POLL, Request, Response},
+};
 use tokio::time::timeout;
 
 use crate::{replica::Shared, state::Command};
@@ -90,6 +93,8 @@ impl Shared {
                 self.leading()?;
                 Some(Response::Starts(self.awaited_starts().await))
             }
+            Request::Board { after, with_seals } => self.board(after, with_seals).await?,
+            Request::Posted(ref wanted) => Some(Response::Posted(self.views.state.borrow().inbox.posted(wanted))),
             Request::Query(query) => self.query(&query).await?,
             _ => {
                 if let Some(reply) = self.archived(request).await? {
@@ -133,6 +138,16 @@ impl Shared {
         Ok(None)
     }
 
+    async fn board(&self, after: Option<u64>, with_seals: bool) -> Result<Option<Response>, Failure> {
+        match after {
+            Some(_) => self.why_stale().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?,
+            None => self.confirm().await?,
+        }
+        let Some(mut board) = self.views.state.borrow().inbox.board(after) else { return Ok(None) };
+        board.seals.retain(|_| with_seals);
+        Ok(Some(Response::Board(SignedBoard::sign(self.base.chain(), &self.key, self.me as u32, board).into())))
+    }
+
     async fn query(&self, query: &Query) -> Result<Option<Response>, Failure> {
         self.confirm().await?;
         let mut state = self.views.state.subscribe();
@@ -144,7 +159,7 @@ impl Shared {
     }
 
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
-        use tidewater_inbox::Command::{Claims, NamedOrder, Order, Slash};
+        use tidewater_inbox::Command::{Claims, NamedOrder, Order, Slash, Stall};
         self.leading()?;
         let command = self.check_request(body).await?;
         if let NamedOrder(named) = &command {
@@ -157,6 +172,7 @@ impl Shared {
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
             (Slash { offender, offence, .. }, state) => state.screen_proof(*offender, offence).map(|()| None)?,
+            (Stall(request), state) => state.screen_stall(request).map(|()| None)?,
             (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
             (Claims(losses), _) => losses.iter().map(|loss| loss.clone().err().map(Err)).collect::<Option<Vec<_>>>(),
             _ => None,

@@ -17,7 +17,7 @@ use crate::{
 
 /// Replicas take part together only if they have the same number here. A release that adds a kind of entry raises it, since
 /// an earlier program stops at such an entry.
-pub const RULES: u8 = 4;
+pub const RULES: u8 = 5;
 
 /// A replica's place in the genesis file, and its signatures on a block and then on each of the block's epochs.
 pub type Endorsement = (u32, Vec<Signature>);

@@ -5,6 +5,7 @@
 
 mod arming;
 mod block;
+mod board;
 mod certificate;
 mod crypto;
 mod duty;
@@ -35,6 +36,7 @@ pub mod walk;
 
 pub use arming::ArmVote;
 pub use block::{Block, LedgerSigned, LedgerStatement, Queue, SignedBlock, SignedEpoch};
+pub use board::{Anchor, Board, Errand, POST_BYTES, Post, SignOff};
 pub use certificate::{Certificate, Vote, VoteKind};
 pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signature, SignatureCheck, Verify};
 pub use duty::{Duty, MAX_WITNESSES, WitnessRule, Witnesses};
@@ -51,7 +53,7 @@ pub use promise::{Backing, Level, Promise};
 pub use record::{Record, Recovered, Votes};
 pub use refusal::Refusal;
 pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};
-pub use seal::{MAX_REPORT_HEADERS, Report, Seal, SignedSeal};
+pub use seal::{MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Report, Seal, SignedSeal};
 pub use slot::Slot;
 pub use terms::{FIRST_NAMED_RULES, LATEST_RULES, Terms};
 pub use transaction::{

@@ -12,6 +12,8 @@ use crate::{
 
 /// The longest report, and so the furthest that a witness runs ahead of the last fragment that it knows to be saved.
 pub const MAX_REPORT_HEADERS: usize = 128;
+/// No honest seal is larger, since its lists are bounded. A quorum of larger ones would not fit in an opening.
+pub const MAX_SEAL_BYTES: usize = 64 * 1024;
 
 /// The end of a chain in one slot, reaching down to the sealer's floor or to the slot's opening.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -61,7 +63,8 @@ pub struct Seal {
     pub restarted_below: Slot,
     /// Zero, but in the late seals that versions before 0.2.0 stored.
     pub late_below: Slot,
-    /// Its operator has signed off the slots below this one.
+    /// The ledger has signed off the slots below this one, and `floor` is at least that sign-off's. Up to release 0.3.0 it was
+    /// the word of the signer's own operator.
     pub signed_off_below: Slot,
     /// The highest saved fragment that it knows.
     pub floor: Arc<Certificate>,
@@ -111,6 +114,10 @@ pub struct SignedSeal {
 }
 
 impl SignedSeal {
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).unwrap_or(usize::MAX)
+    }
+
     pub(crate) fn collect_but_floor(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
         let floor = &self.floor.header;
         require(floor.slot < self.slot, "a seal's floor must be below its slot")?;

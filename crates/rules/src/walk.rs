@@ -37,7 +37,7 @@ pub(crate) enum Counting {
     WithLateSeals,
 }
 
-/// The parent of the opening of `slot`. The seals are verified, are for `slot`, and have distinct signers; `floor` is a
+/// The parent of the opening of `slot`. The seals are verified and have distinct signers; `floor` is a
 /// saved fragment below `slot`, which counts beside the seals' own floors.
 pub fn walk(schedule: &Schedule, slot: Slot, floor: &Header, seals: &[&Seal]) -> Result<Outcome, Invalid> {
     Counting::Current.walk(schedule, slot, floor, seals)
@@ -93,7 +93,8 @@ impl Counting {
     }
 
     pub(crate) fn count<'a>(self, epoch: &Epoch, slot: Slot, seals: &[&'a Seal]) -> Counted<'a> {
-        let members = || seals.iter().copied().filter(|seal| epoch.member(seal.signer).is_some());
+        // A seal promises nothing about its own slot or a later one.
+        let members = || seals.iter().copied().filter(|seal| slot < seal.slot && epoch.member(seal.signer).is_some());
         let mut counted = Counted {
             seals: members().filter(|seal| slot >= seal.covers_from).collect(),
             signed_off: members().filter(|seal| slot < seal.signed_off_below).count() >= epoch.quorum(),

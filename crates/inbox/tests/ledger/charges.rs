@@ -28,7 +28,12 @@ impl SignOff {
         SignOff::in_world(World::of_version(version, GATEWAYS), victims)
     }
 
-    fn in_world(mut world: World, victims: u32) -> SignOff {
+    fn in_world(world: World, victims: u32) -> SignOff {
+        SignOff::after(world, victims, |_, _, _| {})
+    }
+
+    /// `meanwhile` is given the lost fragment and its receipts' signers, before the takeover.
+    fn after(mut world: World, victims: u32, meanwhile: fn(&mut World, &Arc<Fragment>, &[GatewayId])) -> SignOff {
         world.run(1);
         let (slot, kept) = (world.now, world.log[world.log.len() - 1].clone());
         let entries = |first: u32| Vec::from_iter((0..victims).map(|n| world.transaction(first + n, slot.0)));
@@ -45,6 +50,7 @@ impl SignOff {
         let (leader, opens) = (key(world.leader(slot + 1)), Some((slot + 1, opening.clone())));
         let next = Fragment::sign(&world.chain, &leader, kept.header(), opens, entries(100).iter().collect(), false);
         let next = Arc::new(next);
+        meanwhile(&mut world, &lost, &absent);
         world.idle(1);
         world.log.push(next.clone());
         world.run(3);
@@ -203,4 +209,16 @@ fn a_sign_off_that_an_earlier_release_stored_still_slashes() {
     let stored = borsh::to_vec(&(3u8, offender, offence, reporter)).unwrap();
     assert_eq!(case.world.apply(borsh::from_slice(&stored).unwrap()), Ok(Outcome::Slashed(offender)));
     assert_eq!(case.costs(), [STAKE, 0, 0, 0, 0]);
+}
+
+/// Its seal may have moved on to later slots, or a lying leader and its witnesses may have left it out.
+#[test]
+fn a_witness_that_brought_the_lost_fragment_to_the_sign_off_is_not_charged() {
+    let mut case = SignOff::after(World::new(GATEWAYS), 1, |world, lost, absent| {
+        world.order_as_quorum(Slot(1));
+        world.bring_witnessed(absent[0], std::slice::from_ref(lost)).unwrap();
+        world.wait_out_grace();
+    });
+    assert_eq!(case.report(case.absent[0]), Ok(Outcome::Charged(Slot(1))));
+    assert_eq!(Vec::from_iter(case.charge().witnesses.iter().map(|share| share.gateway)), case.absent[1..]);
 }

@@ -1,6 +1,7 @@
 //! The ledger's state, driven through its public interface with real signatures.
 
 mod batches;
+mod board;
 mod charges;
 mod decoding;
 mod duties;

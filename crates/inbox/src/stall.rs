@@ -1,0 +1,333 @@
+//! The board: what the ledger does for a chain that waits.
+//!
+//! A quorum's seals *announce* a takeover, which gateways that are cut off from their peers then join through the board. If
+//! that is not enough, a quorum of operators *order* a sign-off. Once nobody has brought more of the log for a grace
+//! period, a block *signs off*: it fixes the floor that the chain goes on from, and refuses the checkpoints above that.
+
+mod request;
+mod tails;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_rules::{
+    Anchor, Board, Epoch, Fragment, FragmentId, GatewayId, Genesis, Hash, Header, Offence, POST_BYTES, Position, Post,
+    PublicKey, Schedule, SignOff, SignedSeal, Slot, VoteKind,
+};
+
+use self::tails::Tails;
+pub use self::{
+    request::StallRequest,
+    tails::{MAX_CERTIFIED_BYTES, MAX_UNCERTIFIED_BYTES},
+};
+use crate::{
+    Rejection,
+    rejection::{ensure, valid},
+};
+
+/// A node that reaches the ledger reads the board and answers within this time.
+pub const GRACE_MS: u64 = 4_000;
+
+/// The first block may come at once, so it does not count.
+pub fn grace_blocks(genesis: &Genesis) -> u64 {
+    GRACE_MS.div_ceil(genesis.block_ms) + 1
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Order {
+    slot: Slot,
+    /// A checkpoint of a later slot shows that the chain has gone on by itself.
+    lapses_after: Slot,
+}
+
+/// A sign-off, for as long as proofs about its slots are taken.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Record {
+    sign_off: SignOff,
+    /// The end of the tail that each witness has brought, unless it then failed to seal.
+    brought: BTreeMap<GatewayId, Position>,
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stall {
+    version: u64,
+    round: u64,
+    seals: BTreeMap<(GatewayId, Slot), Arc<SignedSeal>>,
+    announced: Option<Slot>,
+    /// Blocks since the announcement or the sign-off, whichever came last.
+    announced_blocks: u64,
+    tails: Tails,
+    orders: BTreeMap<GatewayId, Order>,
+    ordered: Option<Slot>,
+    /// Blocks since the order, or since more of the log came.
+    quiet_blocks: u64,
+    /// The most certified bytes since the last batch. Fragments that only displace others are not more of the log.
+    most_bytes: u64,
+    records: Vec<Record>,
+}
+
+/// The highest slot that a quorum of its own set has reached, given how far each gateway has.
+fn reached_by_quorum(schedule: &Schedule, reached: &BTreeMap<GatewayId, Slot>) -> Option<Slot> {
+    let in_epoch = |epoch: &Epoch| {
+        let mut slots = Vec::from_iter(epoch.members.iter().filter_map(|member| reached.get(&member.id).copied()));
+        slots.sort_unstable();
+        let slot = slots.into_iter().nth_back(epoch.quorum() - 1)?;
+        (slot >= epoch.first_slot).then_some(slot.min(epoch.end_slot - 1))
+    };
+    schedule.epochs().rev().find_map(in_epoch)
+}
+
+impl Stall {
+    /// What changes nothing is refused, and so stays out of the replicas' logs.
+    pub fn apply(
+        &mut self,
+        request: StallRequest,
+        schedule: &Schedule,
+        tip: &Header,
+        now: Slot,
+    ) -> Result<(), Rejection> {
+        match request {
+            StallRequest::Post(Post::Seal(seal)) => self.take_seal(seal, schedule, tip)?,
+            StallRequest::Post(Post::Tail { anchor, fragments }) => self.take_tail(anchor, fragments, tip)?,
+            StallRequest::SignOff { slot, round, signer, .. } => {
+                valid(round == self.round, "the orders of that round have lapsed")?;
+                self.take_order(signer, Order { slot, lapses_after: slot.min(now) }, schedule, tip)?;
+            }
+        }
+        self.version += 1;
+        Ok(())
+    }
+
+    fn take_seal(&mut self, seal: Arc<SignedSeal>, schedule: &Schedule, tip: &Header) -> Result<(), Rejection> {
+        let SignedSeal { seal: said, .. } = &*seal;
+        let (signer, slot) = (said.signer, said.slot);
+        let mut sets = schedule.epochs().filter(|epoch| epoch.end_slot > tip.slot);
+        ensure(sets.any(|epoch| epoch.member(signer).is_some()), Rejection::NotRegistered)?;
+        ensure(slot > tip.slot, Rejection::AlreadySettled)?;
+        let progress = |seal: &SignedSeal| (seal.signed_off_below, seal.floor.position());
+        let is_new = match self.seals.get(&(signer, slot)) {
+            Some(old) => progress(old) < progress(&seal),
+            None => {
+                Some(slot) == self.announced
+                    || Some(&slot) > self.highest_seals().get(&signer).max(self.announced.as_ref())
+            }
+        };
+        ensure(is_new, Rejection::NothingNew)?;
+
+        // Gateways wait for a holder's seal, so it must be one that a leader can use.
+        let tail = self.held_by(signer).filter(|_| said.signed_off_below >= self.signed_off_below());
+        let reported = said.reports.last().filter(|report| report.tip.slot >= said.covers_from);
+        let keeps = |tail| reported.is_some_and(|report| report.tip.id() == tail) && !self.drops(said.floor.position());
+        if tail.is_some_and(|tail| !keeps(tail)) {
+            self.tails.receipts.remove(&signer);
+            if reported.map(|report| report.tip.position()) <= tail.map(|tail| tail.position) {
+                self.blame(signer);
+            }
+        }
+        self.seals.insert((signer, slot), seal);
+        self.announce(schedule);
+        Ok(())
+    }
+
+    fn highest_seals(&self) -> BTreeMap<GatewayId, Slot> {
+        self.seals.keys().copied().collect()
+    }
+
+    fn announce(&mut self, schedule: &Schedule) {
+        let highest = self.highest_seals();
+        let announced = reached_by_quorum(schedule, &highest);
+        if announced > self.announced {
+            (self.announced, self.announced_blocks) = (announced, 0);
+        }
+        self.seals.retain(|(signer, slot), _| Some(*slot) == self.announced || highest[signer] == *slot);
+    }
+
+    fn take_tail(&mut self, anchor: Anchor, fragments: Vec<Arc<Fragment>>, tip: &Header) -> Result<(), Rejection> {
+        valid(self.announced.is_some() || self.ordered.is_some(), "no takeover is announced and no sign-off ordered")?;
+        let mut tails = self.tails.clone();
+        match anchor {
+            Anchor::Certificate(certificate) => {
+                self.admits(certificate.position())?;
+                tails.certificates.entry((certificate.header.id(), certificate.kind)).or_insert(certificate);
+            }
+            Anchor::Receipt(receipt) => {
+                self.admits(receipt.fragment.position)?;
+                let last = tails.receipts.entry(receipt.signer).or_insert(receipt);
+                if last.fragment.position < receipt.fragment.position {
+                    *last = receipt;
+                }
+            }
+        }
+        tails.fragments.extend(fragments.into_iter().map(|fragment| (fragment.id().hash, fragment)));
+        tails.prune(tip);
+        let is_same = tails.receipts == self.tails.receipts
+            && tails.certificates.keys().eq(self.tails.certificates.keys())
+            && tails.fragments.keys().eq(self.tails.fragments.keys());
+        ensure(!is_same, Rejection::NothingNew)?;
+        if tails.certified_bytes > self.most_bytes || tails.floor(tip) > self.tails.floor(tip) {
+            self.quiet_blocks = 0;
+        }
+        (self.most_bytes, self.tails) = (self.most_bytes.max(tails.certified_bytes), tails);
+        Ok(())
+    }
+
+    fn take_order(&mut self, key: PublicKey, order: Order, schedule: &Schedule, tip: &Header) -> Result<(), Rejection> {
+        ensure(order.slot >= tip.slot.max(self.signed_off_below()), Rejection::NothingNew)?;
+        let member = schedule.epoch(order.slot)?.members.iter().find(|member| member.key == key);
+        let id = member.ok_or(Rejection::Invalid(format!("the gateway is not in the set of slot {}", order.slot)))?.id;
+        ensure(self.orders.get(&id).is_none_or(|old| old.slot < order.slot), Rejection::NothingNew)?;
+        self.orders.insert(id, order);
+        let ordered = reached_by_quorum(schedule, &self.orders.iter().map(|(id, order)| (*id, order.slot)).collect());
+        if ordered > self.ordered {
+            (self.ordered, self.quiet_blocks) = (ordered, 0);
+        }
+        Ok(())
+    }
+
+    fn signed_off_below(&self) -> Slot {
+        self.records.last().map_or(Slot(0), |record| record.sign_off.below)
+    }
+
+    fn drops(&self, position: Position) -> bool {
+        self.records.iter().any(|record| record.sign_off.drops(position))
+    }
+
+    /// Refuses a certificate that a sign-off has dropped.
+    pub fn admits(&self, position: Position) -> Result<(), Rejection> {
+        valid(!self.drops(position), "a sign-off has dropped that part of the log")
+    }
+
+    /// The tail that a witness holds above a sign-off's floor.
+    fn held_by(&self, witness: GatewayId) -> Option<FragmentId> {
+        self.tails.receipts.get(&witness).map(|receipt| receipt.fragment).filter(|tail| self.drops(tail.position))
+    }
+
+    fn is_empty(&self, tip: &Header) -> bool {
+        self.seals.is_empty() && self.orders.is_empty() && self.ordered.is_none() && self.signed_off_below() <= tip.slot
+    }
+
+    /// The inbox's log has grown from `before` to `tip`.
+    pub fn follow(&mut self, before: &Header, tip: &Header) {
+        if self.is_empty(before) {
+            return;
+        }
+        self.version += 1;
+        self.seals.retain(|(_, slot), _| *slot > tip.slot);
+        self.announced.take_if(|slot| *slot <= tip.slot);
+        self.ordered.take_if(|slot| *slot < tip.slot);
+        let orders = self.orders.len();
+        self.orders.retain(|_, order| order.lapses_after >= tip.slot);
+        self.round += u64::from(self.orders.len() < orders);
+        if self.announced.is_none() && self.ordered.is_none() && self.signed_off_below() <= tip.slot {
+            self.tails = Tails::default();
+        }
+        self.tails.prune(tip);
+        self.most_bytes = self.tails.certified_bytes;
+    }
+
+    /// A block is being sealed. Nobody could post while the ledger was down, so the grace periods start anew
+    /// if many blocks were `missed`.
+    pub fn end_block(&mut self, genesis: &Genesis, tip: &Header, missed: u64) {
+        let after_outage = missed.saturating_mul(genesis.block_ms) >= GRACE_MS / 2;
+        let waits_for_room = self.tails.certified_bytes > (MAX_CERTIFIED_BYTES / 2) as u64
+            && self.tails.highest(VoteKind::Checkpoint, tip.id()) != tip.id();
+        let count = |blocks: u64, anew: bool| if anew { 1 } else { blocks + 1 };
+        self.quiet_blocks = count(self.quiet_blocks, after_outage || waits_for_room);
+        self.announced_blocks = count(self.announced_blocks, after_outage);
+        if let Some(slot) = self.ordered.take_if(|_| self.quiet_blocks >= grace_blocks(genesis)) {
+            self.sign_off(slot + 1, tip);
+        } else if let Some(slot) = self.announced.filter(|_| self.announced_blocks >= grace_blocks(genesis)) {
+            self.drop_silent(slot, tip);
+        }
+    }
+
+    fn sign_off(&mut self, below: Slot, tip: &Header) {
+        let sign_off = SignOff { below, floor: self.tails.floor(tip) };
+        let (whole, kept) = (self.tails.above(tip.id()), self.tails.above(sign_off.floor));
+        let tails = self.tails.receipts.values().filter(|receipt| whole.contains(&receipt.fragment.hash));
+        let brought = tails.map(|receipt| (receipt.signer, receipt.fragment.position)).collect();
+        self.tails.certificates.retain(|(id, _), _| !sign_off.drops(id.position));
+        self.tails
+            .receipts
+            .retain(|_, receipt| !sign_off.drops(receipt.fragment.position) || kept.contains(&receipt.fragment.hash));
+        self.tails.prune(tip);
+        self.records.push(Record { sign_off, brought });
+        self.orders.clear();
+        (self.round, self.version, self.announced_blocks) = (self.round + 1, self.version + 1, 0);
+    }
+
+    /// Nobody waits any longer for those that have not sealed for the announced slot.
+    fn drop_silent(&mut self, announced: Slot, tip: &Header) {
+        let below = self.signed_off_below();
+        let has_sealed = |id| self.seals.get(&(id, announced)).is_some_and(|seal| seal.signed_off_below >= below);
+        let holders = self.tails.receipts.keys().copied().filter(|id| self.held_by(*id).is_some());
+        let silent = Vec::from_iter(holders.filter(|id| announced >= below && !has_sealed(*id)));
+        let seals = self.seals.len();
+        self.seals.retain(|(_, slot), _| *slot >= announced);
+        if silent.is_empty() && self.seals.len() == seals {
+            return;
+        }
+        for id in silent {
+            self.tails.receipts.remove(&id);
+            self.blame(id);
+        }
+        self.tails.prune(tip);
+        self.version += 1;
+    }
+
+    /// Its tail may be lost though it has brought it.
+    fn blame(&mut self, witness: GatewayId) {
+        if let Some(record) = self.records.last_mut() {
+            record.brought.remove(&witness);
+        }
+    }
+
+    pub fn forget_before(&mut self, slot: Slot) {
+        self.records.retain(|record| record.sign_off.below > slot);
+    }
+
+    /// Whether a witness that an opening did without had brought its tail, as far as the lost promise or further, to the
+    /// sign-off. Its seal may no longer speak of that slot, but the loss is not its doing.
+    pub fn excuses(&self, witness: GatewayId, offence: &Offence) -> bool {
+        let lost = match offence {
+            Offence::SignedOff { loss, .. } => loss.saved.fragment.position(),
+            Offence::VacatedBySignOff { saved, .. } => saved.fragment.position(),
+            _ => return false,
+        };
+        let record = self.records.iter().find(|record| record.sign_off.drops(lost));
+        record.and_then(|record| record.brought.get(&witness)).is_some_and(|brought| *brought >= lost)
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn board(&self, schedule: &Schedule, tip: &Header) -> Board {
+        let sign_offs = self.records.iter().map(|record| record.sign_off);
+        Board {
+            version: self.version,
+            end_slot: schedule.end_slot(),
+            accepted: tip.position(),
+            finalized: self.tails.highest(VoteKind::Checkpoint, tip.id()).position,
+            announced: self.announced,
+            round: self.round,
+            orders: self.orders.iter().map(|(id, order)| (*id, order.slot)).collect(),
+            ordered: self.ordered,
+            sign_offs: sign_offs.filter(|sign_off| sign_off.below > tip.slot).collect(),
+            seals: self.seals.values().cloned().collect(),
+            receipts: self.tails.receipts.values().copied().collect(),
+            certificates: self.tails.certificates.values().cloned().collect(),
+            fragments: self.tails.ids(),
+        }
+    }
+
+    /// About [`POST_BYTES`] of the fragments that are `wanted`.
+    pub fn fragments(&self, wanted: &[Hash]) -> Vec<Arc<Fragment>> {
+        let mut bytes = 0;
+        let fits = |fragment: &&Arc<Fragment>| {
+            bytes += fragment.size();
+            bytes - fragment.size() < POST_BYTES
+        };
+        wanted.iter().filter_map(|hash| self.tails.fragments.get(hash)).take_while(fits).cloned().collect()
+    }
+}

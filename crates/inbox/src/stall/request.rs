@@ -1,0 +1,65 @@
+//! What nodes and operators send to the board.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use tidewater_rules::{
+    ChainId, Hash, Invalid, Post, PublicKey, Purpose, Schedule, SecretKey, Signature, Slot, Verify, encode,
+};
+
+use crate::{Rejection, rejection::ensure};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum StallRequest {
+    Post(Post),
+    /// An operator's order to sign off `slot` and all before it. It names the board's round, so that it cannot be sent again
+    /// once it has lapsed.
+    SignOff {
+        slot: Slot,
+        round: u64,
+        signer: PublicKey,
+        signature: Signature,
+    },
+}
+
+fn digest(slot: Slot, round: u64) -> Hash {
+    Hash::tagged("sign-off", &(slot, round))
+}
+
+impl StallRequest {
+    pub fn sign_off(chain: &ChainId, key: &SecretKey, slot: Slot, round: u64) -> StallRequest {
+        let signature = key.sign(Purpose::Ledger, chain, &digest(slot, round).0);
+        StallRequest::SignOff { slot, round, signer: key.public(), signature }
+    }
+
+    pub(crate) fn check(&self, schedule: &Schedule) -> Result<(), Rejection> {
+        match self {
+            StallRequest::Post(post) => Ok(post.verify(schedule)?),
+            StallRequest::SignOff { slot, round, signer, signature } => {
+                let is_signed = signer.verify(Purpose::Ledger, schedule.chain(), &digest(*slot, *round).0, signature);
+                ensure(is_signed, Invalid::Signature.into())
+            }
+        }
+    }
+}
+
+// Fragments have only their Borsh form, so that stands for the whole request.
+
+impl PartialEq for StallRequest {
+    fn eq(&self, other: &StallRequest) -> bool {
+        encode(self) == encode(other)
+    }
+}
+
+impl Eq for StallRequest {}
+
+impl Serialize for StallRequest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Serialize::serialize(&encode(self), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for StallRequest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<StallRequest, D::Error> {
+        borsh::from_slice(&<Vec<u8> as Deserialize>::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}

@@ -1,0 +1,218 @@
+//! The board: announcements, orders, and what a sign-off keeps and refuses.
+
+use std::sync::Arc;
+
+use tidewater_inbox::{MAX_UNCERTIFIED_BYTES, Outcome, Rejection, Request, StallRequest, grace_blocks};
+use tidewater_rules::{
+    Anchor, Board, Certificate, Fragment, GatewayId, Post, Report, Seal, SignOff, Slot, Transaction, VoteKind,
+};
+
+use crate::world::{World, key};
+
+const GATEWAYS: u32 = 24;
+const QUORUM: u32 = 14;
+
+impl World {
+    /// Slot 1 has settled, and slot 2 has this many fragments that the ledger lacks.
+    fn stalled(version: u32, fragments: u64) -> (World, Vec<Arc<Fragment>>) {
+        let mut world = World::of_version(version, GATEWAYS);
+        world.run(1);
+        world.idle(1);
+        assert_eq!(world.schedule().epoch(Slot(2)).unwrap().quorum(), QUORUM as usize);
+        let tail = (0..fragments).map(|nonce| world.extend(&[world.transaction(100, nonce)])).collect();
+        (world, tail)
+    }
+
+    fn board(&self) -> Board {
+        self.state.board(None).unwrap()
+    }
+
+    fn send(&mut self, request: StallRequest) -> Result<(), Rejection> {
+        let screened = self.state.screen_stall(&request);
+        let outcome = self.apply(Request::Stall(request).check(self.schedule())?).map(drop);
+        assert_eq!(screened, outcome, "a request gets into the log exactly if it will be taken");
+        outcome
+    }
+
+    fn order_sign_off(&mut self, operator: u32, slot: Slot) -> Result<(), Rejection> {
+        self.send(StallRequest::sign_off(&self.chain, &key(operator), slot, self.board().round))
+    }
+
+    pub fn order_as_quorum(&mut self, slot: Slot) {
+        (0..QUORUM).for_each(|operator| self.order_sign_off(operator, slot).unwrap());
+    }
+
+    fn seal_for(&mut self, signer: GatewayId, slot: u64, tail: &[Arc<Fragment>]) -> Result<(), Rejection> {
+        let report = tail.split_last().map(|(tip, ancestors)| Report {
+            ancestors: ancestors.iter().map(|fragment| fragment.header().header).collect(),
+            tip: *tip.header(),
+        });
+        let blank = Seal::blank(Slot(slot), signer, Arc::new(Certificate::genesis(&self.chain)));
+        let seal = Seal { signed_off_below: self.board().signed_off_below(), reports: Vec::from_iter(report), ..blank };
+        self.send(StallRequest::Post(Post::Seal(Arc::new(seal.sign(&self.chain, &key(signer))))))
+    }
+
+    fn bring(&mut self, anchor: Anchor, tail: &[Arc<Fragment>]) -> Result<(), Rejection> {
+        let posts = self.board().posts(anchor, tail.iter().rev().cloned());
+        posts.into_iter().try_for_each(|post| self.send(StallRequest::Post(post)))
+    }
+
+    fn bring_certified(&mut self, kind: VoteKind, tail: &[Arc<Fragment>]) -> Result<(), Rejection> {
+        self.bring(Anchor::Certificate(self.certificate(kind, tail.last().unwrap())), tail)
+    }
+
+    pub fn bring_witnessed(&mut self, witness: GatewayId, tail: &[Arc<Fragment>]) -> Result<(), Rejection> {
+        self.bring(Anchor::Receipt(self.vote(witness, VoteKind::Receipt, tail.last().unwrap())), tail)
+    }
+
+    pub fn wait_out_grace(&mut self) {
+        self.idle(2 * grace_blocks(self.state.genesis()));
+    }
+
+    fn witness(&self, place: usize) -> GatewayId {
+        self.schedule().duty(Slot(2)).unwrap().witnesses[place]
+    }
+}
+
+#[test]
+fn only_a_quorums_seals_announce_a_slot_and_open_the_board() {
+    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 1);
+    (0..2).for_each(|liar| world.seal_for(liar, 15, &[]).unwrap());
+    (2..QUORUM - 1).for_each(|id| world.seal_for(id, 3, &[]).unwrap());
+    assert_eq!(world.board().announced, None);
+    assert!(world.bring_certified(VoteKind::Receipt, &tail).is_err());
+    world.seal_for(QUORUM - 1, 3, &[]).unwrap();
+    assert_eq!(world.board().announced, Some(Slot(3)));
+    assert_eq!(world.seal_for(5, 3, &[]), Err(Rejection::NothingNew));
+    world.bring_certified(VoteKind::Receipt, &tail).unwrap();
+
+    world.run(1);
+    let Board { version, end_slot, accepted, finalized, .. } = world.board();
+    let seals = world.board().seals;
+    assert_eq!(seals.len(), 2);
+    assert_eq!(world.board(), Board { version, end_slot, accepted, finalized, seals, ..Board::default() });
+}
+
+#[test]
+fn orders_lapse_when_the_chain_goes_on_and_cannot_be_sent_again() {
+    let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 1);
+    let first = StallRequest::sign_off(&world.chain, &key(0), Slot(12), 0);
+    (0..QUORUM - 1).for_each(|operator| world.order_sign_off(operator, Slot(12)).unwrap());
+    world.run(1);
+    assert_eq!(world.board().orders, []);
+    assert!(world.send(first).is_err());
+    world.order_sign_off(QUORUM - 1, Slot(12)).unwrap();
+    world.wait_out_grace();
+    assert!(!world.board().is_in_use());
+}
+
+#[test]
+fn strangers_order_nothing_and_two_operators_cannot_raise_the_slot() {
+    let (mut world, _) = World::stalled(crate::GENESIS_VERSION, 1);
+    assert!(world.order_sign_off(GATEWAYS, Slot(2)).is_err());
+    assert_eq!(world.order_sign_off(0, Slot(9_999)), Err(Rejection::UnknownSlot(Slot(9_999))));
+    let StallRequest::SignOff { signer, signature, .. } = StallRequest::sign_off(&world.chain, &key(0), Slot(2), 0)
+    else {
+        unreachable!()
+    };
+    assert!(
+        Request::Stall(StallRequest::SignOff { slot: Slot(3), round: 0, signer, signature })
+            .check(world.schedule())
+            .is_err()
+    );
+    (20..22).for_each(|liar| world.order_sign_off(liar, Slot(15)).unwrap());
+    world.order_as_quorum(Slot(2));
+    assert_eq!(world.board().ordered, Some(Slot(2)));
+}
+
+#[test]
+fn a_sign_off_keeps_what_was_brought_and_what_it_dropped_never_settles() {
+    for version in 1..=5 {
+        let (mut world, tail) = World::stalled(version, 4);
+        world.order_as_quorum(Slot(2));
+        world.bring_certified(VoteKind::Checkpoint, &tail[..1]).unwrap();
+        // One node has the receipts, and another the fragment.
+        world.bring(Anchor::Certificate(world.certificate(VoteKind::Receipt, &tail[1])), &[]).unwrap();
+        world.bring_witnessed(world.witness(0), &tail[..3]).unwrap();
+        world.bring(Anchor::Certificate(world.certificate(VoteKind::Checkpoint, &tail[3])), &[]).unwrap();
+        world.restart();
+        world.wait_out_grace();
+        let board = world.board();
+        assert_eq!(board.sign_offs, [SignOff { below: Slot(3), floor: tail[1].id() }]);
+        assert_eq!(Vec::from_iter(board.holders().map(|receipt| receipt.fragment)), [tail[2].id()]);
+
+        assert!(world.post(&tail).is_err());
+        assert!(world.state.wants(&world.posting(&tail[3]), world.time_ms()).is_err());
+        world.post(&tail[..1]).unwrap();
+        world.log.pop();
+        world.run(1);
+        assert!(!world.board().is_in_use() && world.board().fragments.is_empty());
+    }
+}
+
+#[test]
+fn a_final_fragment_beats_a_longer_saved_rival() {
+    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 3);
+    let rival = world.fragment(Slot(2), tail[0].header(), &[]);
+    world.order_as_quorum(Slot(2));
+    world.bring_certified(VoteKind::Receipt, &tail).unwrap();
+    world.bring_certified(VoteKind::Checkpoint, &[tail[0].clone(), rival.clone()]).unwrap();
+    world.bring_witnessed(world.witness(0), &tail).unwrap();
+    world.wait_out_grace();
+    assert_eq!((world.board().sign_offs[0].floor, world.board().holders().count()), (rival.id(), 0));
+}
+
+#[test]
+fn the_grace_period_starts_anew_when_more_of_the_log_comes_or_the_ledger_was_down() {
+    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 3);
+    world.order_as_quorum(Slot(2));
+    for length in 1..=3 {
+        world.idle(2);
+        world.bring_certified(VoteKind::Receipt, &tail[..length]).unwrap();
+    }
+    world.idle(2);
+    world.now += 4;
+    world.idle(1);
+    assert_eq!(world.board().sign_offs, []);
+    world.idle(2);
+    assert_eq!(world.board().sign_offs[0].floor, tail[2].id());
+}
+
+#[test]
+fn a_holder_is_waited_for_only_while_it_seals_in_time_and_reports_its_tail() {
+    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 2);
+    let [honest, silent, denier] = [0, 1, 2].map(|place| world.witness(place));
+    world.order_as_quorum(Slot(2));
+    [honest, silent, denier].into_iter().for_each(|id| world.bring_witnessed(id, &tail).unwrap());
+    world.wait_out_grace();
+    let holders = |world: &World| Vec::from_iter(world.board().holders().map(|receipt| receipt.signer));
+    assert_eq!(holders(&world).len(), 3);
+    assert!(world.bring_witnessed(world.witness(3), &tail).is_err());
+
+    let others = (0..GATEWAYS).filter(|id| ![honest, silent, denier].contains(id));
+    others.for_each(|id| world.seal_for(id, 8, &[]).unwrap());
+    world.seal_for(honest, 8, &tail).unwrap();
+    world.seal_for(denier, 8, &[]).unwrap();
+    // No opening of slot 8 can use this one.
+    world.seal_for(silent, 9, &tail).unwrap();
+    assert_eq!(holders(&world).len(), 2);
+    world.wait_out_grace();
+    assert_eq!(holders(&world), [honest]);
+}
+
+#[test]
+fn only_what_is_vouched_for_takes_room_and_a_witness_has_a_limit() {
+    let (mut world, tail) = World::stalled(crate::GENESIS_VERSION, 2);
+    world.order_as_quorum(Slot(2));
+    world.bring_certified(VoteKind::Receipt, &tail[..1]).unwrap();
+    let anchor = Anchor::Certificate(world.certificate(VoteKind::Receipt, &tail[0]));
+    let loose = Post::Tail { anchor, fragments: tail[1..].to_vec() };
+    assert_eq!(world.send(StallRequest::Post(loose)), Err(Rejection::NothingNew));
+
+    let large = |nonce| Transaction::sign(&world.chain, &key(100), nonce, Slot(9), &[0; 120_000]).unwrap();
+    let entries = Vec::from_iter((0..4).map(large));
+    let junk = Vec::from_iter((0..40).map(|_| world.extend(&entries)));
+    assert_eq!(world.bring_witnessed(world.witness(0), &junk), Err(Rejection::NothingNew));
+    assert_eq!(world.board().fragments.len(), 1 + MAX_UNCERTIFIED_BYTES / junk[0].size());
+    assert!(matches!(world.post(&tail), Ok(Outcome::Batch { .. })));
+}

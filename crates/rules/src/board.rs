@@ -1,0 +1,205 @@
+//! The ledger's board, on which nodes post their seals and tails while the chain waits.
+//!
+//! It carries a takeover past a partition between gateways, and tells a sign-off what it must keep.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Batch, Certificate, Fragment, FragmentId, GatewayId, Hash, Invalid, MAX_SEAL_BYTES, Position, Schedule, Segment,
+    SignedSeal, Slot, Verify, Vote, VoteKind, error::require,
+};
+
+/// About how much of a tail goes to the board, or comes from it, in one request.
+pub const POST_BYTES: usize = 1 << 20;
+
+/// The ledger's decision to do without the missing witnesses of the slots under `below`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignOff {
+    pub below: Slot,
+    /// The highest final fragment that was posted or settled, or the highest saved one that was posted on top of it.
+    pub floor: FragmentId,
+}
+
+impl SignOff {
+    /// Whether certificates at this position no longer count.
+    pub fn drops(&self, position: Position) -> bool {
+        position > self.floor.position && position.slot < self.below
+    }
+}
+
+/// What the board shows. It is empty while the chain runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Board {
+    /// Rises with each change.
+    pub version: u64,
+    /// Where the published schedule ends.
+    pub end_slot: Slot,
+    /// Where the inbox's log ends.
+    pub accepted: Position,
+    /// Where the final log ends that the inbox and the board hold together.
+    pub finalized: Position,
+    /// The highest slot for which a quorum has posted seals.
+    pub announced: Option<Slot>,
+    /// An order counts only if it names this number.
+    pub round: u64,
+    /// The slot that each operator has ordered to sign off.
+    pub orders: Vec<(GatewayId, Slot)>,
+    /// The highest slot that a quorum has ordered, until it is signed off.
+    pub ordered: Option<Slot>,
+    /// Those that the inbox's log has yet to pass, oldest first.
+    pub sign_offs: Vec<SignOff>,
+    /// Each gateway's highest seal, and that for the announced slot.
+    pub seals: Vec<Arc<SignedSeal>>,
+    /// Each witness's last receipt.
+    pub receipts: Vec<Vote>,
+    /// In order of position.
+    pub certificates: Vec<Arc<Certificate>>,
+    /// The fragments that it holds, in order.
+    pub fragments: Vec<FragmentId>,
+}
+
+impl Board {
+    /// Whether it takes tails.
+    pub fn is_open(&self) -> bool {
+        self.announced.is_some() || self.ordered.is_some()
+    }
+
+    /// Whether nodes have to keep reading it.
+    pub fn is_in_use(&self) -> bool {
+        self.is_open() || !self.sign_offs.is_empty()
+    }
+
+    pub fn drops(&self, position: Position) -> bool {
+        self.sign_offs.iter().any(|sign_off| sign_off.drops(position))
+    }
+
+    pub fn signed_off_below(&self) -> Slot {
+        self.sign_offs.last().map_or(Slot(0), |sign_off| sign_off.below)
+    }
+
+    /// The receipts for tails above a sign-off's floor. No certificate covers those, so an opening can keep one only with
+    /// its holder's seal.
+    pub fn holders(&self) -> impl Iterator<Item = &Vote> {
+        self.receipts.iter().filter(|receipt| self.drops(receipt.fragment.position))
+    }
+
+    pub fn seal(&self, signer: GatewayId, slot: Slot) -> Option<&Arc<SignedSeal>> {
+        self.seals.iter().find(|seal| seal.signer == signer && seal.slot == slot)
+    }
+
+    /// The posts that bring what it lacks of a tail, which is given newest first. `anchor` names the newest, so each
+    /// fragment is vouched for by the time that it arrives.
+    pub fn posts(&self, anchor: Anchor, tail: impl IntoIterator<Item = Arc<Fragment>>) -> Vec<Post> {
+        let is_known = match &anchor {
+            Anchor::Certificate(new) => {
+                let is_same = |old: &Arc<Certificate>| (old.header.id(), old.kind) == (new.header.id(), new.kind);
+                new.position() <= self.accepted || self.certificates.iter().any(is_same)
+            }
+            Anchor::Receipt(new) => new.fragment.position <= self.accepted || self.receipts.contains(new),
+        };
+        let (mut runs, mut bytes) = (Vec::<Vec<Arc<Fragment>>>::new(), 0);
+        let tail = tail.into_iter().take_while(|fragment| fragment.id().position > self.accepted);
+        for fragment in tail.filter(|fragment| self.fragments.binary_search(&fragment.id()).is_err()) {
+            let goes_on = |run: &&mut Vec<Arc<Fragment>>| {
+                bytes < POST_BYTES && run.last().is_some_and(|child| child.header().parent == fragment.id().hash)
+            };
+            let size = fragment.size();
+            match runs.last_mut().filter(goes_on) {
+                Some(run) => {
+                    run.push(fragment);
+                    bytes += size;
+                }
+                None => {
+                    runs.push(vec![fragment]);
+                    bytes = size;
+                }
+            }
+        }
+        if runs.is_empty() && !is_known {
+            runs.push(Vec::new());
+        }
+        let post = |run: Vec<_>| Post::Tail { anchor: anchor.clone(), fragments: run.into_iter().rev().collect() };
+        runs.into_iter().map(post).collect()
+    }
+
+    /// The posts that bring the final log on from [`Board::finalized`] to its next checkpoints. `read_after` gives the next
+    /// stretch of a node's final log.
+    pub fn final_posts<E>(&self, mut read_after: impl FnMut(Position) -> Result<Segment, E>) -> Result<Vec<Post>, E> {
+        let mut tail: Vec<Arc<Fragment>> = Vec::new();
+        loop {
+            let stretch = read_after(tail.last().map_or(self.finalized, |last| last.id().position))?;
+            if stretch.fragments.is_empty() {
+                return Ok(Vec::new());
+            }
+            tail.extend(stretch.fragments);
+            let counts = |found: &Arc<Certificate>| found.is_checkpoint() && found.position() > self.finalized;
+            if let Some(checkpoint) = stretch.certificates.into_iter().rfind(counts) {
+                tail.retain(|fragment| fragment.id().position <= checkpoint.position());
+                let is_dropped = self.drops(checkpoint.position());
+                let posts = self.posts(Anchor::Certificate(checkpoint), tail.into_iter().rev());
+                return Ok(if is_dropped { Vec::new() } else { posts });
+            }
+        }
+    }
+
+    /// The first of its fragments that a node `lacks`, as many as one request can name.
+    pub fn wanted(&self, lacks: impl Fn(&FragmentId) -> bool) -> Vec<Hash> {
+        self.fragments.iter().filter(|id| lacks(id)).map(|id| id.hash).take(512).collect()
+    }
+
+    /// The gateways that have posted a seal for `from` or a later slot, and have a record of `slot`.
+    pub fn speakers(&self, slot: Slot, from: Slot) -> BTreeSet<GatewayId> {
+        let speaks = |seal: &&Arc<SignedSeal>| seal.slot >= from && (seal.covers_from..seal.slot).contains(&slot);
+        self.seals.iter().filter(speaks).map(|seal| seal.signer).collect()
+    }
+}
+
+/// What a node asks of the board. Each reading of the board brings up anew what is still needed.
+#[derive(Debug)]
+pub enum Errand {
+    /// Send these in order, until one is refused.
+    Post(Vec<Post>),
+    /// Bring these fragments.
+    Fetch(Vec<Hash>),
+}
+
+/// What earns a tail its room on the board.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Anchor {
+    Certificate(Arc<Certificate>),
+    Receipt(Vote),
+}
+
+/// Anyone may bring one, since all of it is signed or vouched for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Post {
+    Seal(Arc<SignedSeal>),
+    /// Consecutive fragments, oldest first, from the chain that ends on the anchor's.
+    Tail {
+        anchor: Anchor,
+        fragments: Vec<Arc<Fragment>>,
+    },
+}
+
+impl Verify for Post {
+    fn collect(&self, schedule: &Schedule, batch: &mut Batch) -> Result<(), Invalid> {
+        match self {
+            Post::Seal(seal) => {
+                require(seal.size() <= MAX_SEAL_BYTES, "the seal is too large")?;
+                seal.collect(schedule, batch)
+            }
+            Post::Tail { anchor, fragments } => {
+                match anchor {
+                    Anchor::Certificate(certificate) => certificate.collect(schedule, batch)?,
+                    Anchor::Receipt(vote) => {
+                        require(vote.kind == VoteKind::Receipt, "a tail needs a receipt or a certificate")?;
+                        vote.collect(schedule, batch)?;
+                    }
+                }
+                Segment { fragments: fragments.clone(), certificates: Vec::new() }.collect(schedule, batch)
+            }
+        }
+    }
+}
