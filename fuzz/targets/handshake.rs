@@ -10,6 +10,8 @@ mod code;
 mod handshake;
 #[path = "../../crates/net/src/message.rs"]
 mod message;
+#[path = "../../crates/net/src/version.rs"]
+mod version;
 #[path = "../../crates/net/src/wire.rs"]
 mod wire;
 
@@ -38,7 +40,7 @@ fn edited(mut message: Handshake, edits: &[u8]) -> Handshake {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let ([caller, called], Some((split, edits))) = (&*PAIR, input.split_first()) else { return };
     let (first, second) = edits.split_at(edits.len().min(usize::from(split % 8) * 3));
-    let (mut state, hello) = caller.hello(1, &called.key).unwrap();
+    let (mut state, hello) = caller.hello(1, &called.key, false).unwrap();
     let Some((keys, welcome)) = called.welcome(1, &edited(hello, first)) else { return };
     assert_eq!(keys.peer, caller.key);
     // The cookie is no part of the key exchange.

@@ -181,8 +181,11 @@ impl Driver {
             }
             Err(error) => {
                 counters.send_errors.add(1);
-                if error.kind() != io::ErrorKind::WouldBlock && !self.warned.swap(true, Relaxed) {
-                    tracing::warn!(%to, %error, datagram_bytes = segment, "cannot send; later failures are only counted");
+                // A name often has an address of an IP version that this host lacks. A node that hears nobody says so itself.
+                let is_usual = matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NetworkUnreachable)
+                    || error.raw_os_error() == Some(libc::EAFNOSUPPORT);
+                if !is_usual && !self.warned.swap(true, Relaxed) {
+                    tracing::warn!(to = %to.remote, %error, datagram_bytes = segment, "cannot send; later failures are only counted");
                 }
             }
         });
@@ -334,8 +337,8 @@ impl Driver {
     /// little more for twenty than for one.
     fn receive(&self, reception: &mut Reception<impl Fn(Vec<(PublicKey, Bytes)>) + Send + Sync + 'static>) -> Next {
         let Reception { handler, greeters, out } = reception;
-        let result = self.socket.receive(&mut |from, batch, segment| {
-            self.endpoint.receive(self.now(), from, batch, segment, out);
+        let result = self.socket.receive(&mut |arrival, batch, segment| {
+            self.endpoint.receive(self.now(), arrival, batch, segment, out);
             for hello in out.hellos.drain(..) {
                 let greeter =
                     greeters.as_ref().map(|both| if hello.reserved { &both.reserved } else { &both.strangers });

@@ -23,7 +23,9 @@ use crate::{
     message::Outgoing,
     output::Output,
     peer::Peer,
+    reach::Reach,
     redundancy::{HEAVY_RATE, Loss, Tally},
+    route::{Arrival, Route},
     stats::Counters,
     wire::{self, Kind, PREFIX_BYTES, SHARD_OVERHEAD_BYTES},
 };
@@ -42,6 +44,7 @@ pub struct Shared {
     pub prior_loss: Mutex<Tally>,
     pub ration: Ration,
     pub pool: Pool,
+    pub reach: Reach,
     /// See [`Network::set_feeders`](crate::Network::set_feeders).
     pub feeders: RwLock<HashSet<PublicKey>>,
     /// See [`Network::set_sends_are_dear`](crate::Network::set_sends_are_dear).
@@ -57,6 +60,7 @@ impl Shared {
             counters: Counters::default(),
             prior_loss: Mutex::default(),
             pool: Pool::default(),
+            reach: Reach::default(),
             feeders: RwLock::default(),
             sends_are_dear: AtomicBool::new(false),
         }
@@ -82,7 +86,7 @@ struct Entry {
     ids: Vec<u32>,
     timer: Micros,
     stranger: bool,
-    reserved: Option<SocketAddr>,
+    reserved: Vec<SocketAddr>,
     removed: bool,
 }
 
@@ -166,7 +170,7 @@ impl Endpoint {
         entry.removed |= stranger && entry.peer.heard_at().is_none();
         let live = !entry.removed;
 
-        if std::mem::take(&mut entry.peer.ids_changed) || !live || stranger != entry.stranger {
+        if entry.peer.take_ids_changed() || !live || stranger != entry.stranger {
             let mut tables = self.tables.write();
             for id in entry.ids.drain(..) {
                 tables.by_id.remove(&id);
@@ -180,9 +184,10 @@ impl Endpoint {
             tables.strangers = tables.strangers + usize::from(stranger && live) - usize::from(entry.stranger);
             entry.stranger = stranger;
         }
-        let reserved = entry.peer.address.filter(|_| live && entry.peer.path.priority);
+        let reserved = if live && entry.peer.path.priority { entry.peer.addresses() } else { &[] };
         if reserved != entry.reserved {
-            self.gate.lock().reserve(std::mem::replace(&mut entry.reserved, reserved), reserved);
+            self.gate.lock().reserve(&entry.reserved, reserved);
+            entry.reserved = reserved.to_vec();
         }
         // A deadline that has moved later is left alone: the timer fires early, finds nothing, and is set again.
         let deadline = if live { entry.peer.deadline(now) } else { NEVER };
@@ -205,7 +210,7 @@ impl Endpoint {
                 ids: Vec::new(),
                 timer: NEVER,
                 stranger: false,
-                reserved: None,
+                reserved: Vec::new(),
                 removed: false,
             }))
         };
@@ -259,7 +264,7 @@ impl Endpoint {
         }
     }
 
-    pub fn receive(&self, now: Micros, from: SocketAddr, mut batch: &mut [u8], segment: usize, out: &mut Output) {
+    pub fn receive(&self, now: Micros, arrival: Arrival, mut batch: &mut [u8], segment: usize, out: &mut Output) {
         let segment = segment.max(1);
         self.shared.counters.bytes_received.add(batch.len());
         self.shared.counters.datagrams_received.add(batch.len().div_ceil(segment));
@@ -268,7 +273,7 @@ impl Endpoint {
             let alike = batch.chunks(segment).take_while(|datagram| wire::read_prefix(datagram) == prefix).count();
             let run;
             (run, batch) = batch.split_at_mut(batch.len().min(alike * segment));
-            if prefix.and_then(|prefix| self.dispatch(now, from, prefix, run, segment, out)).is_none() {
+            if prefix.and_then(|prefix| self.dispatch(now, arrival, prefix, run, segment, out)).is_none() {
                 self.shared.counters.datagrams_rejected.add(alike);
             }
         }
@@ -278,7 +283,7 @@ impl Endpoint {
     fn dispatch(
         &self,
         now: Micros,
-        from: SocketAddr,
+        Arrival { route, waited }: Arrival,
         (kind, id): (Kind, u32),
         run: &mut [u8],
         segment: usize,
@@ -288,15 +293,17 @@ impl Endpoint {
         let first = &run[..segment.min(run.len())];
         let slot = self.tables.read().by_id.get(&id).cloned();
         match kind {
+            // The firewall's rules for the listening port do not cover a spare one, so that takes no calls.
+            Kind::Hello if route.is_spare() => return None,
             Kind::Hello if slot.is_some() => {}
             Kind::Hello => {
                 for datagram in run.chunks(segment) {
-                    self.on_hello(now, from, id, datagram.try_into().ok()?, out);
+                    self.on_hello(now, route, id, datagram.try_into().ok()?, out);
                 }
             }
             Kind::Cookie => {
                 let cookie = first[PREFIX_BYTES..].try_into().ok()?;
-                self.update(now, &slot?, out, |entry, out| entry.peer.on_cookie(now, shared, id, cookie, out));
+                self.update(now, &slot?, out, |entry, out| entry.peer.on_cookie(id, cookie, out));
             }
             Kind::Welcome => {
                 let welcome = first.try_into().ok()?;
@@ -307,20 +314,23 @@ impl Endpoint {
             }
             Kind::Sealed => {
                 let slot = slot.or_else(|| {
-                    let (keys, address) = self.gate.lock().on_sealed(now, from, id, first, out)?;
-                    self.admit(now, id, address, keys, out)
+                    let (keys, route) = self.gate.lock().on_sealed(now, route, id, first, out)?;
+                    self.admit(now, id, route, keys, out)
                 })?;
-                self.update(now, &slot, out, |entry, out| entry.peer.on_sealed(now, shared, id, run, segment, out));
+                let datagrams = run.chunks_mut(segment);
+                self.update(now, &slot, out, |entry, out| {
+                    entry.peer.on_sealed(now, shared, id, datagrams, waited, out)
+                });
             }
         }
         Some(())
     }
 
     /// Does only what is cheap, unless this node has no threads for hellos.
-    fn on_hello(&self, now: Micros, from: SocketAddr, id: u32, mut datagram: Handshake, out: &mut Output) {
-        let cookie = replace_cookie(&mut datagram, NO_COOKIE);
+    fn on_hello(&self, now: Micros, route: Route, id: u32, mut datagram: Handshake, out: &mut Output) {
+        let (from, cookie) = (route.remote, replace_cookie(&mut datagram, NO_COOKIE));
         let reserved = self.gate.lock().is_reserved(from);
-        let mut hello = Hello { from, id, datagram, reserved };
+        let mut hello = Hello { route, id, datagram, reserved };
         if reserved {
             let expected = self.shared.config.identity.cookie(now, from);
             if !self.gate.lock().admit_reserved(now, &hello, &cookie, &expected, out) {
@@ -342,9 +352,9 @@ impl Endpoint {
         if self.gate.lock().answer(now, hello, out) {
             return;
         }
-        let allowed = hello.reserved || self.gate.lock().admit_stranger(now, hello.from);
+        let allowed = hello.reserved || self.gate.lock().admit_stranger(now, hello.route.remote);
         if !allowed {
-            send_cookie(hello, &self.shared.config.identity.cookie(now, hello.from), out);
+            send_cookie(hello, &self.shared.config.identity.cookie(now, hello.route.remote), out);
         }
         match allowed.then(|| self.shared.config.identity.welcome(hello.id, &hello.datagram)).flatten() {
             Some((keys, welcome)) => self.gate.lock().welcome(now, hello, keys, welcome, out),
@@ -353,14 +363,14 @@ impl Endpoint {
     }
 
     /// Opens a session that a peer has confirmed.
-    fn admit(&self, now: Micros, id: u32, address: SocketAddr, keys: Keys, out: &mut Output) -> Option<Slot> {
-        let key = keys.peer;
+    fn admit(&self, now: Micros, id: u32, route: Route, keys: Keys, out: &mut Output) -> Option<Slot> {
+        let key = keys.version.and(Some(keys.peer))?;
         let full = self.tables.read().strangers >= self.shared.config.max_strangers;
-        if full && self.by_key(&key).is_none() && self.evict_stranger(now, address, out).is_none() {
+        if full && self.by_key(&key).is_none() && self.evict_stranger(now, route.remote, out).is_none() {
             self.shared.counters.handshakes_refused.add(1);
             return None;
         }
-        self.configure(now, key, out, |peer| _ = peer.open(now, &self.shared, id, address, keys));
+        self.configure(now, key, out, |peer| _ = peer.open(now, &self.shared, id, route, keys));
         self.by_key(&key)
     }
 

@@ -13,6 +13,7 @@ use crate::{
     handshake::{Cookie, Handshake, Keys},
     limits::Bucket,
     output::Output,
+    route::Route,
     session,
     wire::{Kind, prefix},
 };
@@ -37,7 +38,7 @@ const RESETS_PER_S: u64 = 5000;
 
 #[derive(Clone, Copy)]
 pub struct Hello {
-    pub from: SocketAddr,
+    pub route: Route,
     pub id: u32,
     /// Without its cookie.
     pub datagram: Handshake,
@@ -114,7 +115,7 @@ impl Newcomers {
 
 /// Tells the sender of a hello what to put into it. These have no limit, or a forger could use that up instead.
 pub fn send_cookie(hello: &Hello, cookie: &Cookie, out: &mut Output) {
-    out.datagram(hello.from, |wire| wire.extend(prefix(Kind::Cookie, hello.id).iter().chain(cookie)));
+    out.datagram(hello.route, |wire| wire.extend(prefix(Kind::Cookie, hello.id).iter().chain(cookie)));
 }
 
 struct Unconfirmed {
@@ -148,13 +149,13 @@ impl Gate {
         }
     }
 
-    /// Moves a peer's reserved allowance from one address to another.
-    pub fn reserve(&mut self, old: Option<SocketAddr>, new: Option<SocketAddr>) {
-        if old != new {
-            old.and_then(|address| self.reserved.remove(&address));
+    /// Moves a peer's reserved allowances from its old addresses to its new ones.
+    pub fn reserve(&mut self, old: &[SocketAddr], new: &[SocketAddr]) {
+        old.iter().for_each(|address| _ = self.reserved.remove(address));
+        for address in new {
             let unproven = Bucket::new(UNPROVEN_HELLOS_PER_S, UNPROVEN_HELLOS_AT_ONCE);
             let proven = Bucket::new(PRIORITY_HELLOS_PER_S, PRIORITY_HELLOS_PER_S);
-            self.reserved.extend(new.map(|at| (at, Reservation { unproven, proven })));
+            self.reserved.insert(*address, Reservation { unproven, proven });
         }
     }
 
@@ -169,9 +170,9 @@ impl Gate {
         }
         let known = self.unconfirmed.get(&hello.id);
         if let Some(known) =
-            known.filter(|known| (known.hello.from, known.hello.datagram) == (hello.from, hello.datagram))
+            known.filter(|known| (known.hello.route, known.hello.datagram) == (hello.route, hello.datagram))
         {
-            out.datagram(hello.from, |wire| wire.extend_from_slice(&known.welcome));
+            out.datagram(hello.route, |wire| wire.extend_from_slice(&known.welcome));
         }
         known.is_some()
     }
@@ -185,8 +186,8 @@ impl Gate {
     pub fn admit_proven(&mut self, now: Micros, hello: &Hello, cookie: &Cookie, expected: &Cookie) -> bool {
         verify_slices_are_equal(cookie, expected).is_ok()
             && !self.unconfirmed.contains_key(&hello.id)
-            && (self.proven.iter_mut().any(|spare| spare.admit(now, hello.from))
-                || self.newcomers.admit(now, hello.from))
+            && (self.proven.iter_mut().any(|spare| spare.admit(now, hello.route.remote))
+                || self.newcomers.admit(now, hello.route.remote))
     }
 
     /// Likewise for a hello from a reserved address. If it lacks the `expected` cookie and needs it, that is sent.
@@ -201,7 +202,7 @@ impl Gate {
         if self.answer(now, hello, out) {
             return false;
         }
-        let Some(reservation) = self.reserved.get_mut(&hello.from) else { return false };
+        let Some(reservation) = self.reserved.get_mut(&hello.route.remote) else { return false };
         if verify_slices_are_equal(cookie, expected).is_ok() {
             return reservation.proven.admit(now, 1);
         }
@@ -223,19 +224,19 @@ impl Gate {
     pub fn on_sealed(
         &mut self,
         now: Micros,
-        from: SocketAddr,
+        route: Route,
         id: u32,
         datagram: &[u8],
         out: &mut Output,
-    ) -> Option<(Keys, SocketAddr)> {
+    ) -> Option<(Keys, Route)> {
         let Some(known) = self.unconfirmed.get(&id) else {
             let reset = prefix(Kind::Reset, id);
             if self.resets.admit(now, 1) {
-                out.datagram(from, |wire| wire.extend_from_slice(&reset));
+                out.datagram(route, |wire| wire.extend_from_slice(&reset));
             }
             return None;
         };
         session::unseal(&known.keys, &mut datagram.to_vec())?;
-        self.unconfirmed.remove(&id).map(|known| (known.keys, known.hello.from))
+        self.unconfirmed.remove(&id).map(|known| (known.keys, known.hello.route))
     }
 }

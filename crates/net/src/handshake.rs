@@ -22,14 +22,18 @@ use tidewater_rules::{ChainId, PublicKey, Purpose, SecretKey, Signature};
 
 use crate::{
     Micros, SECOND,
+    version::Versions,
     wire::{Kind, PREFIX_BYTES, prefix},
 };
 
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
 /// An identity and its signature of the link key.
 const PROOF_BYTES: usize = 32 + 64;
+/// The oldest and the newest wire version, and flags. Those that are not known are ignored.
+const TERMS_BYTES: usize = 3;
+const COLD: u8 = 1;
 /// The length of a hello and of a welcome. The hello is padded, so that answering it amplifies nothing.
-pub const HANDSHAKE_BYTES: usize = PREFIX_BYTES + 32 + (32 + 16) + (PROOF_BYTES + 16);
+pub const HANDSHAKE_BYTES: usize = PREFIX_BYTES + 32 + (32 + 16) + (PROOF_BYTES + TERMS_BYTES + 16);
 const HELLO_PADDING_BYTES: usize = 32 - COOKIE_BYTES;
 const COOKIE_BYTES: usize = 16;
 /// Cookies change this often, so that one is of no lasting use to whoever has seen it.
@@ -104,17 +108,26 @@ impl CryptoResolver for Entropy {
 pub struct Identity {
     pub key: PublicKey,
     pub entropy: Entropy,
+    pub versions: Versions,
     chain: ChainId,
     link_secret: Vec<u8>,
     cookie_key: hmac::Key,
     proof: Vec<u8>,
 }
 
+/// What a peer says of itself in a handshake.
+type Claim = (PublicKey, [u8; TERMS_BYTES]);
+
 /// The outcome of a handshake.
 pub struct Keys {
     pub peer: PublicKey,
     /// The peer's link key, which tells one of its processes from another.
     pub instance: [u8; 32],
+    /// What the peer speaks, and the newest of those that this node speaks too.
+    pub versions: Versions,
+    pub version: Option<u8>,
+    /// The peer has dialled without having heard from this node lately, so not through a hole that this node had opened.
+    pub is_cold: bool,
     pub seal: LessSafeKey,
     pub open: LessSafeKey,
 }
@@ -127,7 +140,7 @@ impl Identity {
         let mut cookie_secret = [0; 32];
         (entropy.0)(&mut cookie_secret);
         let cookie_key = hmac::Key::new(hmac::HMAC_SHA256, &cookie_secret);
-        Self { key, entropy, chain, link_secret: link.private, cookie_key, proof }
+        Self { key, entropy, versions: Versions::SPOKEN, chain, link_secret: link.private, cookie_key, proof }
     }
 
     fn state(&self, session: u32, responder: &PublicKey, initiator: bool) -> Option<HandshakeState> {
@@ -136,10 +149,15 @@ impl Identity {
         if initiator { builder.build_initiator().ok() } else { builder.build_responder().ok() }
     }
 
+    fn payload(&self, flags: u8) -> Vec<u8> {
+        [&self.proof[..], &[self.versions.oldest, self.versions.newest, flags]].concat()
+    }
+
     /// Starts a handshake with `peer`.
-    pub fn hello(&self, session: u32, peer: &PublicKey) -> Option<(HandshakeState, Handshake)> {
+    pub fn hello(&self, session: u32, peer: &PublicKey, is_cold: bool) -> Option<(HandshakeState, Handshake)> {
         let mut state = self.state(session, peer, true)?;
-        let hello = write(&mut state, Kind::Hello, session, &[&self.proof[..], &[0; HELLO_PADDING_BYTES]].concat())?;
+        let payload = [&self.payload(u8::from(is_cold) * COLD)[..], &[0; HELLO_PADDING_BYTES]].concat();
+        let hello = write(&mut state, Kind::Hello, session, &payload)?;
         Some((state, hello))
     }
 
@@ -156,28 +174,46 @@ impl Identity {
         *tag.sign().as_ref().first_chunk().expect("a tag is longer than a cookie")
     }
 
-    /// Answers a hello.
+    /// Answers a hello, also if no version is common: only the welcome can tell the peer so in a way that it can trust.
     pub fn welcome(&self, session: u32, hello: &Handshake) -> Option<(Keys, Handshake)> {
         let mut state = self.state(session, &self.key, false)?;
-        let peer = self.read(&mut state, &hello[..HANDSHAKE_BYTES - COOKIE_BYTES]).filter(|peer| *peer != self.key)?;
-        let welcome = write(&mut state, Kind::Welcome, session, &self.proof)?;
-        Some((keys(&mut state, peer)?, welcome))
+        let peer =
+            self.read(&mut state, &hello[..HANDSHAKE_BYTES - COOKIE_BYTES]).filter(|(peer, _)| *peer != self.key)?;
+        let welcome = write(&mut state, Kind::Welcome, session, &self.payload(0))?;
+        Some((self.keys(&mut state, peer)?, welcome))
     }
 
     /// Completes the handshake that `hello` started.
     pub fn finish(&self, state: &mut HandshakeState, welcome: &Handshake) -> Option<Keys> {
         let peer = self.read(state, welcome)?;
-        keys(state, peer)
+        self.keys(state, peer)
     }
 
-    /// Reads a handshake message, and returns the identity that signed the link key in it.
-    fn read(&self, state: &mut HandshakeState, message: &[u8]) -> Option<PublicKey> {
+    /// Reads a handshake message, and returns the identity that signed the link key in it, with its terms.
+    fn read(&self, state: &mut HandshakeState, message: &[u8]) -> Option<Claim> {
         let mut payload = [0; HANDSHAKE_BYTES];
         state.read_message(&message[PREFIX_BYTES..], &mut payload).ok()?;
         let (key, rest) = payload.split_first_chunk()?;
-        let (key, signature) = (PublicKey(*key), Signature(*rest.first_chunk()?));
+        let (signature, rest) = rest.split_first_chunk()?;
+        let (key, signature) = (PublicKey(*key), Signature(*signature));
         let signed = key.verify(Purpose::Link, &self.chain, state.get_remote_static()?, &signature);
-        (signed && !key.is_weak()).then_some(key)
+        (signed && !key.is_weak()).then_some((key, *rest.first_chunk()?))
+    }
+
+    fn keys(&self, state: &mut HandshakeState, (peer, [oldest, newest, flags]): Claim) -> Option<Keys> {
+        let (forward, back) = state.dangerously_get_raw_split();
+        let (seal, open) = if state.is_initiator() { (forward, back) } else { (back, forward) };
+        let key = |bytes: [u8; 32]| UnboundKey::new(&AES_256_GCM, &bytes).ok().map(LessSafeKey::new);
+        let versions = Versions { oldest, newest };
+        Some(Keys {
+            peer,
+            instance: state.get_remote_static()?.try_into().ok()?,
+            versions,
+            version: self.versions.agree(versions),
+            is_cold: flags & COLD != 0 && !state.is_initiator(),
+            seal: key(seal)?,
+            open: key(open)?,
+        })
     }
 }
 
@@ -187,11 +223,4 @@ fn write(state: &mut HandshakeState, kind: Kind, session: u32, payload: &[u8]) -
     message[..PREFIX_BYTES].copy_from_slice(&prefix(kind, session));
     state.write_message(payload, &mut message[PREFIX_BYTES..]).ok()?;
     message.first_chunk().copied()
-}
-
-fn keys(state: &mut HandshakeState, peer: PublicKey) -> Option<Keys> {
-    let (forward, back) = state.dangerously_get_raw_split();
-    let (seal, open) = if state.is_initiator() { (forward, back) } else { (back, forward) };
-    let key = |bytes: [u8; 32]| UnboundKey::new(&AES_256_GCM, &bytes).ok().map(LessSafeKey::new);
-    Some(Keys { peer, instance: state.get_remote_static()?.try_into().ok()?, seal: key(seal)?, open: key(open)? })
 }

@@ -36,11 +36,16 @@ impl Network {
         Ok(network)
     }
 
-    /// Says where a peer listens. It is dialled when there is something to send, and remembered until `forget`.
-    pub fn set_address(&self, key: PublicKey, mut address: SocketAddr) {
-        address.set_ip(address.ip().to_canonical());
+    /// Says where a peer listens, best first. It is dialled when there is something to send, at any of the addresses that
+    /// answers, and remembered until `forget`.
+    pub fn set_addresses(&self, key: PublicKey, addresses: &[SocketAddr]) {
         let driver = &self.driver;
-        driver.inline(|out| driver.endpoint.configure(driver.now(), key, out, |peer| peer.address = Some(address)));
+        driver.inline(|out| driver.endpoint.configure(driver.now(), key, out, |peer| peer.set_addresses(addresses)));
+    }
+
+    /// For a peer with one address.
+    pub fn set_address(&self, key: PublicKey, address: SocketAddr) {
+        self.set_addresses(key, &[address]);
     }
 
     /// A peer with priority is dialled at once and kept warm, and does not compete with strangers for handshakes
@@ -72,7 +77,7 @@ impl Network {
         self.driver.inline(|out| self.driver.endpoint.forget(self.driver.now(), key, out));
     }
 
-    /// The configured address of a peer, or else the verified address that it dialled in from.
+    /// The configured address of a peer that is in use, or else the verified address that it dialled in from.
     pub fn address_of(&self, key: &PublicKey) -> Option<SocketAddr> {
         self.driver.endpoint.address_of(self.driver.now(), key)
     }
@@ -141,6 +146,21 @@ impl Network {
     /// Whether a `Bulk` message of over 128 KiB from a peer has begun to arrive, and more of it has come within a second.
     pub fn is_arriving(&self, key: &PublicKey) -> bool {
         self.driver.endpoint.is_arriving(self.driver.now(), key)
+    }
+
+    /// When this node last heard from any peer, on its runtime's clock. Zero if it never has.
+    pub fn heard_at(&self) -> u64 {
+        self.driver.endpoint.shared.reach.heard_at()
+    }
+
+    /// Whether some peer that it still talks to has reached this node unasked, which a NAT or a firewall would prevent.
+    pub fn is_callable(&self) -> bool {
+        self.driver.endpoint.shared.reach.is_callable(self.driver.now())
+    }
+
+    /// Describes a peer that was dialled in the last minute and speaks none of this node's wire versions.
+    pub fn version_mismatch(&self) -> Option<String> {
+        self.driver.endpoint.shared.reach.mismatch(self.driver.now())
     }
 
     pub fn stats(&self) -> Stats {

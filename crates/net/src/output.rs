@@ -1,14 +1,14 @@
 //! What the core hands to its driver.
 
-use std::{net::SocketAddr, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 use tidewater_rules::PublicKey;
 
-use crate::{gate::Hello, packer::Packer};
+use crate::{gate::Hello, packer::Packer, route::Route};
 
 struct Batch {
-    to: SocketAddr,
+    to: Route,
     range: Range<usize>,
     segment: usize,
 }
@@ -41,7 +41,7 @@ impl Output {
     }
 
     /// Adds the datagram that `write` appends, to the last batch if it fits there.
-    pub fn datagram(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn datagram(&mut self, to: Route, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.wire.len();
         write(&mut self.wire);
         let (end, bytes) = (self.wire.len(), self.wire.len() - start);
@@ -54,7 +54,7 @@ impl Output {
     }
 
     /// Calls `send(to, batch, segment)` for each batch, and forgets them.
-    pub fn drain_batches(&mut self, mut send: impl FnMut(SocketAddr, &[u8], usize)) {
+    pub fn drain_batches(&mut self, mut send: impl FnMut(Route, &[u8], usize)) {
         for batch in self.batches.drain(..) {
             send(batch.to, &self.wire[batch.range], batch.segment);
         }

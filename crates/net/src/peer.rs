@@ -2,74 +2,65 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use snow::HandshakeState;
 use tidewater_rules::PublicKey;
 
 use crate::{
     Class, LinkStats, MS, Micros, NEVER, SECOND,
+    dialler::{Callee, Dialler, Need},
     endpoint::Shared,
-    handshake::{Cookie, Handshake, Keys, NO_COOKIE, replace_cookie},
+    handshake::{Cookie, Handshake, Keys},
     message::{Outgoing, SMALL_BYTES},
     on_tick,
     outbound::Block,
     output::Output,
     path::Path,
     queue::Queue,
-    session::{Session, Step, persistence},
+    reach::Acquaintance,
+    route::Route,
+    session::{Session, Step},
 };
 
 /// Room for both sides dialling at once, and for a second process with the same key.
 const MAX_SESSIONS: usize = 4;
 /// Sessions with one process that open this close together are taken for both sides dialling at once.
 const CROSSED_WITHIN: Micros = SECOND;
-const HELLO_INTERVALS: [Micros; 8] = [20 * MS, 20 * MS, 30 * MS, 50 * MS, 80 * MS, 100 * MS, 200 * MS, 400 * MS];
-const DIAL_LIFETIME: Micros = 10 * SECOND;
-/// Each welcome costs key exchanges, so a peer cannot make us try many, nor a stranger make us start over often.
-const MAX_WELCOMES: u8 = 8;
-const STRANGER_DIAL_INTERVAL: Micros = SECOND;
+/// Each address costs hellos for as long as the peer is down.
+const MAX_ADDRESSES: usize = 8;
+/// A peer that speaks none of this node's versions is left alone for this long.
+const MISMATCH_PAUSE: Micros = 5 * SECOND;
 /// A peer that has been unreachable for this long is down, and little is kept for it.
 const DOWN_AFTER: Micros = SECOND;
 /// How soon a message that found the ration used up tries again.
 const RATION_WAIT: Micros = 20 * MS;
 
-struct Dial {
-    id: u32,
-    to: SocketAddr,
-    state: HandshakeState,
-    hello: Handshake,
-    started_at: Micros,
-    resend_at: Micros,
-    welcomes: u8,
-}
-
 pub struct Peer {
     pub key: PublicKey,
     /// Configured, not learnt.
-    pub address: Option<SocketAddr>,
+    addresses: Vec<SocketAddr>,
+    /// The process that last had a session at one of those. On whatever route it comes, it is preferred to another with its key.
+    home: Option<[u8; 32]>,
     pub path: Path,
     /// Later sessions are preferred.
     sessions: Vec<Session>,
-    dial: Option<Box<Dial>>,
-    /// Hellos sent since the peer last answered in a session. A peer that is full finishes the handshake, then resets.
-    hellos: usize,
-    dial_at: Micros,
+    dialler: Dialler,
+    acquaintance: Acquaintance,
     queues: [Queue; 4],
     unreachable_since: Micros,
     rationed_until: Micros,
-    /// Set whenever `ids` changes.
-    pub ids_changed: bool,
+    /// Set whenever the sessions' ids change.
+    ids_changed: bool,
 }
 
 impl Peer {
     pub fn new(key: PublicKey, shared: &Shared) -> Self {
         Self {
             key,
-            address: None,
+            addresses: Vec::new(),
+            home: None,
             path: Path::new(&shared.config),
             sessions: Vec::new(),
-            dial: None,
-            hellos: 0,
-            dial_at: 0,
+            dialler: Dialler::default(),
+            acquaintance: Acquaintance::default(),
             queues: Class::ALL.map(|class| Queue::new(class, &shared.pool)),
             unreachable_since: NEVER,
             rationed_until: 0,
@@ -77,22 +68,45 @@ impl Peer {
         }
     }
 
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
+    pub fn set_addresses(&mut self, addresses: &[SocketAddr]) {
+        let mut addresses = Vec::from_iter(addresses.iter().copied().take(MAX_ADDRESSES));
+        addresses.iter_mut().for_each(|address| address.set_ip(address.ip().to_canonical()));
+        if addresses != self.addresses {
+            let listed = self.sessions.iter().rfind(|session| addresses.contains(&session.route.remote));
+            (self.home, self.addresses) = (listed.map(|session| session.keys.instance), addresses);
+            self.dialler.stop();
+        }
+    }
+
+    fn is_home(&self, session: &Session) -> bool {
+        self.home == Some(session.keys.instance)
+    }
+
     pub fn is_stranger(&self) -> bool {
-        self.address.is_none() && !self.path.priority
+        self.addresses.is_empty() && !self.path.priority
     }
 
     /// The ids under which this peer's datagrams arrive.
     pub fn ids(&self) -> Vec<u32> {
-        self.sessions.iter().map(|session| session.id).chain(self.dial.iter().map(|dial| dial.id)).collect()
+        self.sessions.iter().map(|session| session.id).chain(self.dialler.ids()).collect()
+    }
+
+    /// Whether `ids` has changed since the last call.
+    pub fn take_ids_changed(&mut self) -> bool {
+        std::mem::take(&mut self.ids_changed) | std::mem::take(&mut self.dialler.ids_changed)
     }
 
     pub fn heard_at(&self) -> Option<Micros> {
         self.sessions.iter().map(|session| session.heard_at).max()
     }
 
-    /// The session for new messages: one that works, at the configured address if there is a choice, and the newest.
+    /// The session for new messages: one that works, with the process at home if there is a choice, and the newest.
     fn current(&self, now: Micros) -> Option<usize> {
-        let merit = |session: &Session| (session.is_usable(now), Some(session.address) == self.address);
+        let merit = |session: &Session| (session.is_usable(now), self.is_home(session));
         (0..self.sessions.len()).max_by_key(|&at| merit(&self.sessions[at]))
     }
 
@@ -101,13 +115,21 @@ impl Peer {
     }
 
     pub fn known_address(&self, now: Micros) -> Option<SocketAddr> {
-        self.address.or_else(|| Some(self.sessions[self.current(now)?].address))
+        let used = self.current(now).map(|at| self.sessions[at].route.remote);
+        used.filter(|used| self.addresses.contains(used)).or(self.addresses.first().copied()).or(used)
     }
 
     pub fn link_stats(&mut self, now: Micros, shared: &Shared) -> LinkStats {
         let loss = self.path.loss(now, shared);
         let round_trip = Duration::from_micros(self.path.round_trip);
-        LinkStats { up: self.usable(now).is_some(), round_trip, loss: loss.rate, burst: 1.0 / (1.0 - loss.stay) }
+        let version = self.usable(now).and_then(|at| self.sessions[at].keys.version);
+        LinkStats {
+            up: self.usable(now).is_some(),
+            version,
+            round_trip,
+            loss: loss.rate,
+            burst: 1.0 / (1.0 - loss.stay),
+        }
     }
 
     pub fn is_backed_up(&self, now: Micros, class: Class) -> bool {
@@ -193,86 +215,82 @@ impl Peer {
         }
     }
 
-    /// Where a handshake is called for, if anywhere.
-    fn dial_target(&self, now: Micros) -> Option<SocketAddr> {
+    /// Why a handshake is called for, if it is.
+    fn need(&self, now: Micros) -> Option<Need> {
         let wanted = self.path.priority || self.queues.iter().any(|queue| !queue.is_empty());
-        let missing = self.address.filter(|address| self.sessions.iter().all(|session| session.address != *address));
-        if wanted && missing.is_some() {
-            return missing;
+        let is_sought = wanted && !self.addresses.is_empty();
+        if is_sought && !self.sessions.iter().any(|session| self.is_home(session)) {
+            return Some(Need::Missing);
         }
         let current = &self.sessions[self.current(now)?];
         let in_use = wanted || current.doubted || current.is_usable(now);
-        (in_use && current.needs_replacing(now)).then_some(current.address)
+        if in_use && current.needs_replacing(now) {
+            return Some(Need::Worn(current.route));
+        }
+        (is_sought && current.is_silent(now)).then_some(Need::Silent(current.route))
     }
 
-    /// Starts, repeats or ends a handshake, as needed.
+    /// Starts, repeats or ends handshakes, as needed.
     fn connect(&mut self, now: Micros, shared: &Shared, out: &mut Output) {
-        let (target, interval) = (self.dial_target(now), HELLO_INTERVALS[self.hellos.min(HELLO_INTERVALS.len() - 1)]);
-        if self.dial.take_if(|dial| Some(dial.to) != target || now > dial.started_at + DIAL_LIFETIME).is_some() {
-            self.ids_changed = true;
-        }
-        if let Some(to) = target.filter(|_| self.dial.is_none() && now >= self.dial_at) {
-            self.dial_at = now + if self.is_stranger() { STRANGER_DIAL_INTERVAL } else { interval };
-            let id = shared.config.identity.entropy.u64() as u32;
-            let dial = |(state, hello)| Dial { id, to, state, hello, started_at: now, resend_at: now, welcomes: 0 };
-            self.dial = shared.config.identity.hello(id, &self.key).map(dial).map(Box::new);
-            self.ids_changed = true;
-        }
-        if let Some(dial) = self.dial.as_mut().filter(|dial| now >= dial.resend_at) {
-            (0..persistence(self.hellos))
-                .for_each(|_| out.datagram(dial.to, |wire| wire.extend_from_slice(&dial.hello)));
-            dial.resend_at = on_tick(now + interval);
-            self.hellos += 1;
+        let Some(need) = self.need(now) else { return self.dialler.stop() };
+        if now >= self.dialler.due_at() {
+            let (is_stranger, is_cold) = (self.is_stranger(), self.acquaintance.is_cold(now));
+            let callee = Callee { key: &self.key, addresses: &self.addresses, is_stranger, is_cold };
+            self.dialler.dial(now, &shared.config.identity, callee, need, out);
+            self.acquaintance.on_dial(now);
         }
     }
 
-    /// Puts a cookie into the hello. Only the first one hastens it, since cookies are not authenticated.
-    pub fn on_cookie(&mut self, now: Micros, shared: &Shared, id: u32, cookie: Cookie, out: &mut Output) {
-        if let Some(dial) = self.dial.as_mut().filter(|dial| dial.id == id && cookie != NO_COOKIE)
-            && replace_cookie(&mut dial.hello, cookie) == NO_COOKIE
-        {
-            dial.resend_at = now;
-            self.connect(now, shared, out);
-        }
+    pub fn on_cookie(&mut self, id: u32, cookie: Cookie, out: &mut Output) {
+        self.dialler.on_cookie(id, cookie, out);
     }
 
     pub fn on_welcome(&mut self, now: Micros, shared: &Shared, id: u32, welcome: &Handshake, out: &mut Output) {
-        let Some(dial) = self.dial.as_mut().filter(|dial| dial.id == id && dial.welcomes < MAX_WELCOMES) else {
+        if self.dialler.ids().all(|dialled| dialled != id) {
             return;
-        };
-        dial.welcomes += 1;
-        let Some(keys) = shared.config.identity.finish(&mut dial.state, welcome).filter(|keys| keys.peer == self.key)
-        else {
+        }
+        let identity = &shared.config.identity;
+        let Some((route, keys)) = self.dialler.on_welcome(identity, &self.key, id, welcome) else {
             return shared.counters.handshakes_refused.add(1);
         };
-        let address = dial.to;
-        self.dial = None;
-        let at = self.open(now, shared, id, address, keys);
+        if keys.version.is_none() {
+            shared.counters.version_mismatches.add(1);
+            shared.reach.on_mismatch(now, &self.key, route.remote, identity.versions.mismatch(keys.versions));
+            return self.dialler.pause_until(now + MISMATCH_PAUSE);
+        }
+        let at = self.open(now, shared, id, route, keys);
         self.sessions[at].ping(&mut Step { now, shared, path: &mut self.path, out });
         self.resume(now, shared, out);
     }
 
     /// Adds a session, and returns its place.
-    pub fn open(&mut self, now: Micros, shared: &Shared, id: u32, address: SocketAddr, keys: Keys) -> usize {
+    pub fn open(&mut self, now: Micros, shared: &Shared, id: u32, route: Route, keys: Keys) -> usize {
         shared.counters.handshakes.add(1);
         (self.ids_changed, self.unreachable_since) = (true, NEVER);
+        if self.sessions.is_empty() {
+            self.acquaintance.on_first_session(now, keys.is_cold);
+        }
+        let instance = keys.instance;
+        if self.addresses.contains(&route.remote) {
+            self.home = Some(instance);
+        }
         // Two processes cannot share an address, so the one that was there has gone.
-        self.sessions.retain(|old| old.address != address || (old.keys.instance == keys.instance && !old.doubted));
+        self.sessions.retain(|old| old.route.remote != route.remote || (old.keys.instance == instance && !old.doubted));
         if self.sessions.len() == MAX_SESSIONS {
             let current = self.current(now);
             let others = (0..MAX_SESSIONS).filter(|at| Some(*at) != current);
             self.sessions.remove(others.min_by_key(|&at| self.sessions[at].heard_at).unwrap_or(0));
         }
         // When dials cross, both sides settle on the lower id, so that reports can ride on messages.
-        let yields = self
-            .sessions
-            .last()
-            .is_some_and(|last| last.address == address && now < last.opened_at + CROSSED_WITHIN && last.id < id);
+        let yields = self.sessions.last().is_some_and(|last| {
+            last.keys.instance == instance && !last.doubted && now < last.opened_at + CROSSED_WITHIN && last.id < id
+        });
         let at = self.sessions.len() - usize::from(yields);
-        let mut session = Session::new(now, shared, id, address, keys);
+        let mut session = Session::new(now, shared, id, route, keys);
         session.retired = yields;
+        // Whichever side has dialled again, it may be because the old route fails in a way that only that side can see.
         for old in &mut self.sessions[..at] {
-            old.retired |= old.address == address;
+            old.retired |= old.keys.instance == instance;
         }
         self.sessions.insert(at, session);
         at
@@ -281,28 +299,33 @@ impl Peer {
     pub fn on_reset(&mut self, now: Micros, shared: &Shared, id: u32, out: &mut Output) {
         if let Some(session) = self.sessions.iter_mut().find(|session| session.id == id && !session.doubted) {
             session.doubted = true;
+            // A peer that was long silent has restarted, and is worth eager rounds again.
+            if session.is_silent(now) {
+                self.dialler.restart();
+            }
             session.ping(&mut Step { now, shared, path: &mut self.path, out });
             self.connect(now, shared, out);
         }
     }
 
-    /// Takes sealed datagrams of one session.
-    pub fn on_sealed(
+    /// Takes sealed datagrams of one session, which have `waited` in the socket.
+    pub fn on_sealed<'a>(
         &mut self,
         now: Micros,
         shared: &Shared,
         id: u32,
-        batch: &mut [u8],
-        segment: usize,
+        datagrams: impl Iterator<Item = &'a mut [u8]>,
+        waited: Micros,
         out: &mut Output,
     ) {
         let Some(session) = self.sessions.iter_mut().find(|session| session.id == id) else { return };
         let mut step = Step { now, shared, path: &mut self.path, out };
-        for datagram in batch.chunks_mut(segment) {
-            if !session.receive(&mut step, datagram) {
+        for datagram in datagrams {
+            if session.receive(&mut step, datagram, waited) {
+                self.dialler.on_heard();
+                self.acquaintance.on_heard(now, &shared.reach);
+            } else {
                 shared.counters.datagrams_rejected.add(1);
-            } else if self.dial.is_none() {
-                self.hellos = 0;
             }
         }
         session.after_receiving(&mut step);
@@ -342,10 +365,8 @@ impl Peer {
     pub fn deadline(&self, now: Micros) -> Micros {
         let mut deadline = self.sessions.iter().map(Session::deadline).min().unwrap_or(NEVER);
         let mut consider = |time: Micros| deadline = deadline.min(time);
-        match &self.dial {
-            Some(dial) => consider(dial.resend_at),
-            None if self.dial_target(now).is_some() => consider(self.dial_at),
-            None => {}
+        if self.need(now).is_some() {
+            consider(self.dialler.due_at());
         }
         if let Some(current) = self.current(now).map(|at| &self.sessions[at]) {
             if self.path.priority {

@@ -71,9 +71,21 @@ impl Reporter {
     }
 
     /// Takes an authentic datagram for which `is_new` held, from a peer with `priority` or without.
-    pub fn on_datagram(&mut self, now: Micros, number: u32, body: &Body, line_bytes: usize, priority: bool) {
+    ///
+    /// What it has `waited` in the socket is no queue in the network. But the socket may have overflowed meanwhile, so
+    /// what is missing beside it is not taken for loss either.
+    pub fn on_datagram(
+        &mut self,
+        now: Micros,
+        waited: Micros,
+        number: u32,
+        body: &Body,
+        line_bytes: usize,
+        priority: bool,
+    ) {
         let queued_from = if priority { QUEUED } else { QUEUED_WITHOUT_PRIORITY };
-        self.arrivals.record(now, number, self.transit.record(now, body.stamp) >= queued_from, body.follows);
+        let queueing = self.transit.record(now.saturating_sub(waited), body.stamp);
+        self.arrivals.record(now, number, queueing + waited >= queued_from, body.follows);
         self.received_bytes = self.received_bytes.wrapping_add(line_bytes as u32);
         self.heard_at = now;
     }

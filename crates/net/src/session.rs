@@ -2,7 +2,7 @@
 
 mod plain;
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::collections::VecDeque;
 
 use aws_lc_rs::aead::{Aad, Nonce};
 
@@ -20,6 +20,7 @@ use crate::{
     plan::Plan,
     redundancy::{Aim, Tally},
     reporter::{HOLE_DELAY, Reporter},
+    route::Route,
     transmissions::Transmissions,
     wire::{
         Body, DATAGRAM_OVERHEAD_BYTES, Kind, LossCounts, PREFIX_BYTES, Report, SEALED_HEADER_BYTES, Shard, Stamp,
@@ -29,6 +30,8 @@ use crate::{
 
 /// A session is replaced after this many datagrams, well inside the limits of AES-GCM.
 const REKEY_AFTER: u32 = if cfg!(test) { 1 << 16 } else { 1 << 23 };
+/// One on a spare port is replaced after this long, to try the listening port again. A NAT has forgotten that flow by then.
+const SPARE_PORT_FOR: Micros = 300 * SECOND;
 /// Numbers are nonces, so nothing is sent once they run out.
 const LAST_NUMBER: u32 = 1 << 31;
 /// A sender that has had no report for this long asks for one: of a peer with priority, and of any other.
@@ -94,7 +97,7 @@ pub fn unseal<'a>(keys: &Keys, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
 pub struct Session {
     pub id: u32,
     /// Verified by the handshake. Nothing in this session is sent anywhere else.
-    pub address: SocketAddr,
+    pub route: Route,
     pub keys: Keys,
     pub opened_at: Micros,
     pub heard_at: Micros,
@@ -126,10 +129,10 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(now: Micros, shared: &Shared, id: u32, address: SocketAddr, keys: Keys) -> Self {
+    pub fn new(now: Micros, shared: &Shared, id: u32, route: Route, keys: Keys) -> Self {
         Self {
             id,
-            address,
+            route,
             keys,
             opened_at: now,
             heard_at: now,
@@ -154,7 +157,7 @@ impl Session {
         }
     }
 
-    fn is_silent(&self, now: Micros) -> bool {
+    pub fn is_silent(&self, now: Micros) -> bool {
         now.saturating_sub(self.unanswered_since) > SILENT_AFTER
     }
 
@@ -167,7 +170,8 @@ impl Session {
     }
 
     pub fn needs_replacing(&self, now: Micros) -> bool {
-        self.doubted || self.retired || self.is_stale(now) || self.next_number >= REKEY_AFTER
+        let is_detour = self.route.is_spare() && now > self.opened_at + SPARE_PORT_FOR;
+        self.doubted || self.retired || self.is_stale(now) || self.next_number >= REKEY_AFTER || is_detour
     }
 
     pub fn ends_at(&self) -> Micros {
@@ -319,7 +323,7 @@ impl Session {
         }
         self.next_number += 1;
         self.datagrams += 1;
-        out.datagram(self.address, |wire| {
+        out.datagram(self.route, |wire| {
             let start = wire.len();
             wire.extend_from_slice(&prefix(Kind::Sealed, self.id));
             wire.extend_from_slice(&number.to_le_bytes());
@@ -337,12 +341,12 @@ impl Session {
     }
 
     /// Takes one datagram, and returns whether it was authentic and new. Call `after_receiving` after a batch.
-    pub fn receive(&mut self, step: &mut Step, datagram: &mut [u8]) -> bool {
+    pub fn receive(&mut self, step: &mut Step, datagram: &mut [u8], waited: Micros) -> bool {
         let Some(number) = number_of(datagram).filter(|number| self.reporter.is_new(*number)) else { return false };
         let line_bytes = datagram.len() + UDP_IP_HEADER_BYTES;
         let Some(body) = unseal(&self.keys, datagram).and_then(Body::decode) else { return false };
         let now = step.now;
-        self.reporter.on_datagram(now, number, &body, line_bytes, step.path.priority);
+        self.reporter.on_datagram(now, waited, number, &body, line_bytes, step.path.priority);
         (self.heard_at, self.doubted, self.unanswered_since) = (now, false, NEVER);
         if body.ask {
             self.reporter.on_ask(now);

@@ -1,36 +1,47 @@
 //! The only I/O in the crate.
 
+mod port;
+mod spares;
+
 use std::{
     io::{self, IoSliceMut, PipeReader, PipeWriter},
-    net::SocketAddr,
-    os::fd::{AsFd, AsRawFd, BorrowedFd},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    os::fd::{AsFd, BorrowedFd},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::Mutex;
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use quinn_udp::RecvMeta;
 use rustix::event::{PollFd, PollFlags, poll};
 
-const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+use self::{port::Port, spares::Spares};
+use crate::{
+    Micros,
+    route::{Arrival, Local, Route},
+};
+
 /// The most that one UDP send can carry, segmented or not.
 const MAX_SEND_BYTES: usize = 65_507;
 const RECEIVE_SLOTS: usize = 32;
 const SLOT_BYTES: usize = 1 << 16;
+/// The spare port from which a node that listens on `0.0.0.0` calls IPv6 addresses.
+const IPV6_SPARE: u32 = 0;
 
 /// Moves batches of datagrams. A batch is datagrams of `segment` bytes laid end to end; the last may be shorter.
 pub trait Socket: Send + Sync {
-    /// Sends a batch of any length without blocking.
-    fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()>;
+    /// Sends a batch of any length without blocking. A socket with one port and one address may ignore the local end.
+    fn send(&self, route: Route, batch: &[u8], segment: usize) -> io::Result<()>;
 
-    /// Waits for datagrams, then calls `each(from, batch, segment)` for those that have come.
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()>;
+    /// Waits for datagrams, then calls `each(arrival, batch, segment)` for those that have come.
+    fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()>;
 
     /// A count that changes whenever the kernel drops datagrams because the receive buffer is full.
     fn overflows(&self) -> u32 {
         0
     }
 
-    /// For waiting on it among other things: while this can be read, `receive` does not wait.
+    /// For waiting on the listening port among other things: while this can be read, `receive` does not wait.
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
     }
@@ -39,60 +50,62 @@ pub trait Socket: Send + Sync {
     fn close(&self);
 }
 
-/// A UDP socket with segmentation and receive offload, and 4 MiB buffers if the system allows them.
+/// What the receiving thread keeps.
+struct Reading {
+    slots: Vec<u8>,
+    /// Nothing unread on the listening port is older. It bounds what a step of the wall clock can do to a time of arrival.
+    emptied_at: Instant,
+}
+
+/// A listening UDP port and its spare ones, with segmentation and receive offload, and 4 MiB buffers if the system allows.
 pub struct UdpSocket {
-    socket: std::net::UdpSocket,
-    state: UdpSocketState,
+    listening: Port,
+    listening_ip: IpAddr,
+    spares: Spares,
     /// The most datagrams in one send. The library's own count drops to 1 at the first address that the kernel refuses,
     /// such as port 0, and anybody can make a node answer to one.
     max_segments: AtomicUsize,
-    slots: Mutex<Vec<u8>>,
+    reading: Mutex<Reading>,
     closed: PipeReader,
     open: Mutex<Option<PipeWriter>>,
 }
 
 impl UdpSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = std::net::UdpSocket::bind(address)?;
-        let state = UdpSocketState::new((&socket).into())?;
-        state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
-        state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
-        let receiving = ("rmem_max", state.recv_buffer_size((&socket).into())?);
-        let sending = ("wmem_max", state.send_buffer_size((&socket).into())?);
-        for (setting, reported) in [receiving, sending] {
-            // Linux reports twice what it granted, to cover its own bookkeeping.
-            let granted = reported / 2;
-            if granted < KERNEL_BUFFER_BYTES {
-                tracing::warn!(granted, "small UDP buffer; raise net.core.{setting} to {KERNEL_BUFFER_BYTES}");
-            }
-        }
+        let reading = Reading { slots: vec![0; RECEIVE_SLOTS * SLOT_BYTES], emptied_at: Instant::now() };
+        let listening = Port::bind(address)?;
+        listening.warn_of_small_buffers()?;
         let (closed, open) = io::pipe()?;
-        let slots = Mutex::new(vec![0; RECEIVE_SLOTS * SLOT_BYTES]);
-        let max_segments = AtomicUsize::new(state.max_gso_segments());
-        Ok(Self { socket, state, max_segments, slots, closed, open: Mutex::new(Some(open)) })
+        Ok(Self {
+            max_segments: AtomicUsize::new(listening.max_segments()),
+            listening,
+            listening_ip: address.ip(),
+            spares: Spares::new(address.ip())?,
+            reading: Mutex::new(reading),
+            closed,
+            open: Mutex::new(Some(open)),
+        })
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        self.listening.local_addr()
     }
 
-    fn transmit(&self, to: SocketAddr, contents: &[u8], segment: usize) -> io::Result<()> {
-        let segment_size = (contents.len() > segment).then_some(segment);
-        let transmit = Transmit { destination: to, ecn: None, contents, segment_size, src_ip: None };
-        self.state.try_send((&self.socket).into(), &transmit)
-    }
-}
-
-impl Socket for UdpSocket {
-    fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()> {
-        let segment = segment.max(1);
+    fn send_on(
+        &self,
+        port: &Port,
+        from: Option<IpAddr>,
+        to: SocketAddr,
+        batch: &[u8],
+        segment: usize,
+    ) -> io::Result<()> {
         let per_send = (MAX_SEND_BYTES / segment).clamp(1, self.max_segments.load(Relaxed));
-        batch.chunks(per_send * segment).try_for_each(|contents| match self.transmit(to, contents, segment) {
+        batch.chunks(per_send * segment).try_for_each(|contents| match port.send(from, to, contents, segment) {
             Err(error)
                 if contents.len() > segment && matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL)) =>
             {
                 // Offload is to blame only if the same datagrams pass one by one.
-                contents.chunks(segment).try_for_each(|datagram| self.transmit(to, datagram, segment))?;
+                contents.chunks(segment).try_for_each(|datagram| port.send(from, to, datagram, segment))?;
                 if self.max_segments.swap(1, Relaxed) > 1 {
                     tracing::warn!(%to, %error, "UDP segmentation offload fails, and is now off");
                 }
@@ -102,38 +115,62 @@ impl Socket for UdpSocket {
         })
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
-        let mut ready = [PollFd::new(&self.socket, PollFlags::IN), PollFd::new(&self.closed, PollFlags::IN)];
-        rustix::io::retry_on_intr(|| poll(&mut ready, None))?;
-
-        let mut memory = self.slots.lock();
+    /// Reads the listening port, or the one with a `spare`'s number.
+    fn read(&self, port: &Port, spare: Option<u32>, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        let Reading { slots: memory, emptied_at } = &mut *self.reading.lock();
         let mut chunks = memory.chunks_mut(SLOT_BYTES);
         let mut slots: [_; RECEIVE_SLOTS] = std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let mut metas = [RecvMeta::default(); RECEIVE_SLOTS];
-        let count = match self.state.recv((&self.socket).into(), &mut slots, &mut metas) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-            other => other?,
-        };
+        let (mut metas, started) = ([RecvMeta::default(); RECEIVE_SLOTS], Instant::now());
+        let count = port.receive(&mut slots, &mut metas)?;
         for (slot, meta) in slots.iter_mut().zip(&metas).take(count).filter(|(_, meta)| meta.len > 0) {
-            let mut from = meta.addr;
-            from.set_ip(from.ip().to_canonical());
-            each(from, &mut slot[..meta.len], meta.stride);
+            let mut remote = meta.addr;
+            remote.set_ip(remote.ip().to_canonical());
+            let called = meta.dst_ip.filter(|_| self.listening_ip.is_unspecified()).map(|ip| ip.to_canonical());
+            let local = spare.map(Local::Spare).or(called.map(Local::Ip)).unwrap_or(Local::Any);
+            let waited = meta.timestamp.map_or(Duration::ZERO, age).min(emptied_at.elapsed()).as_micros() as Micros;
+            each(Arrival { route: Route { remote, local }, waited }, &mut slot[..meta.len], meta.stride);
+        }
+        if spare.is_none() && count < RECEIVE_SLOTS {
+            *emptied_at = started;
         }
         Ok(())
     }
+}
+
+/// How long ago a Unix time was.
+fn age(timestamp: Duration) -> Duration {
+    (SystemTime::UNIX_EPOCH + timestamp).elapsed().unwrap_or_default()
+}
+
+impl Socket for UdpSocket {
+    fn send(&self, Route { remote, local }: Route, batch: &[u8], segment: usize) -> io::Result<()> {
+        let send = |port: &Port, from| self.send_on(port, from, remote, batch, segment.max(1));
+        match local {
+            Local::Any if remote.is_ipv6() && self.listening_ip == Ipv4Addr::UNSPECIFIED => {
+                send(&*self.spares.for_sending(IPV6_SPARE)?, None)
+            }
+            Local::Any => send(&self.listening, None),
+            Local::Ip(ip) => send(&self.listening, Some(ip)),
+            Local::Spare(number) => send(&*self.spares.for_sending(number)?, None),
+        }
+    }
+
+    fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        let watched = [self.listening.as_fd(), self.spares.as_fd(), self.closed.as_fd()];
+        let mut ready = watched.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        rustix::io::retry_on_intr(|| poll(&mut ready, None))?;
+        if !ready[1].revents().is_empty() {
+            self.spares.readable()?.iter().try_for_each(|(number, port)| self.read(port, Some(*number), each))?;
+        }
+        self.read(&self.listening, None, each)
+    }
 
     fn overflows(&self) -> u32 {
-        let mut counters = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
-        let (socket, mut bytes) = (self.socket.as_raw_fd(), size_of_val(&counters) as libc::socklen_t);
-        // SAFETY: the kernel writes at most `bytes` bytes to `counters`.
-        unsafe {
-            libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, counters.as_mut_ptr().cast(), &mut bytes)
-        };
-        counters[libc::SK_MEMINFO_DROPS as usize]
+        self.listening.overflows()
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.socket.as_fd())
+        Some(self.listening.as_fd())
     }
 
     fn close(&self) {

@@ -68,6 +68,8 @@ counters! {
     handshakes,
     /// Handshakes turned away by a limit or a bad proof.
     handshakes_refused,
+    /// Dials of a peer that speaks none of this node's wire versions.
+    version_mismatches,
     /// Sends that the socket refused.
     send_errors,
     /// Times that the kernel dropped datagrams because the receive buffer was full.
@@ -79,6 +81,8 @@ counters! {
 pub struct LinkStats {
     /// Whether a session exists and the peer answers.
     pub up: bool,
+    /// The wire version agreed for the session that new messages would take.
+    pub version: Option<u8>,
     pub round_trip: Duration,
     /// The estimated share of datagrams lost toward the peer, from 0 to 1.
     pub loss: f32,

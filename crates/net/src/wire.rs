@@ -64,7 +64,7 @@ impl Stamp {
     }
 }
 
-/// The first byte of a datagram. Its high half is the format's version.
+/// The first byte of a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Hello = 0x11,

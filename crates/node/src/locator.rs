@@ -1,5 +1,5 @@
-//! Gives the network the gateways' addresses and the relay those of the seeds, as far as they are known. It never waits
-//! for a name server.
+//! Gives the network all addresses of the gateways and the seeds, as far as they are known. It never waits for a name
+//! server.
 
 use std::{collections::HashSet, net::SocketAddr};
 
@@ -23,12 +23,16 @@ impl Locator {
     /// To be called at the start, and whenever the schedule or an address has changed.
     pub fn locate(&self, shared: &Shared) {
         let schedule = shared.schedule();
-        // Of a host's addresses, the socket is most likely to reach one of its own family.
-        let address_of = |name: &str| {
-            shared.names.known(name).into_iter().min_by_key(|found| found.is_ipv4() != self.local.is_ipv4())
+        // The listening port reaches its own IP version, so those addresses are tried first.
+        let addresses_of = |name: &str| {
+            let mut found = shared.names.known(name);
+            found.sort_by_key(|found| found.is_ipv4() != self.local.is_ipv4());
+            found
         };
-        let gateways = shared.peers.set_gateways(shared.network(), &schedule, address_of, shared.gateway);
-        let seeds = self.seeds.iter().filter_map(|seed| Some((seed.key, address_of(&seed.address)?)));
+        let gateways = shared.peers.set_gateways(shared.network(), &schedule, addresses_of, shared.gateway);
+        let seeds = Vec::from_iter(self.seeds.iter().map(|seed| (seed.key, addresses_of(&seed.address))));
+        shared.peers.set_seeds(shared.network(), &seeds);
+        let seeds = seeds.iter().filter_map(|(key, addresses)| Some((*key, *addresses.first()?)));
         shared.relay.give(Job::Seeds(seeds.collect()));
 
         let mut in_use: HashSet<&str> = gateways.iter().map(String::as_str).collect();

@@ -21,8 +21,10 @@ struct Followers {
 
 #[derive(Default)]
 pub struct Peers {
-    /// Each member of a current epoch, with the address that the network has for it.
-    gateways: RwLock<BTreeMap<PublicKey, Option<SocketAddr>>>,
+    /// Each member of a current epoch, with the addresses that the network has for it.
+    gateways: RwLock<BTreeMap<PublicKey, Vec<SocketAddr>>>,
+    /// Those whose addresses are known.
+    seeds: RwLock<BTreeSet<PublicKey>>,
     /// The addresses in the ledger's latest block, which are newer than those of any epoch.
     registered: Mutex<BTreeMap<PublicKey, String>>,
     followers: Mutex<Followers>,
@@ -44,12 +46,12 @@ impl Peers {
     }
 
     /// Follows the members of the schedule's epochs. A gateway keeps its links to them `warm`. One for which
-    /// `address_of` has no answer stays where it was, and can still dial in. Returns the addresses in use.
+    /// `addresses_of` has no answer stays where it was, and can still dial in. Returns the addresses in use.
     pub fn set_gateways(
         &self,
         network: &Network,
         schedule: &Schedule,
-        address_of: impl Fn(&str) -> Option<SocketAddr>,
+        addresses_of: impl Fn(&str) -> Vec<SocketAddr>,
         warm: bool,
     ) -> Vec<String> {
         // Held throughout, so that a call with older addresses cannot end after one with newer.
@@ -65,22 +67,32 @@ impl Peers {
             self.remember(network, key);
         }
         for (&key, name) in &members {
-            let known = self.gateways.read().get(&key).copied();
-            let address = address_of(name).or(known.flatten());
-            if known != Some(address) {
-                self.gateways.write().insert(key, address);
-                if let Some(address) = address {
-                    network.set_address(key, address);
+            let (known, found) = (self.gateways.read().get(&key).cloned(), addresses_of(name));
+            if known.is_none_or(|known| !found.is_empty() && known != found) {
+                if !found.is_empty() {
+                    network.set_addresses(key, &found);
                 }
+                self.gateways.write().insert(key, found);
                 network.set_priority(key, warm);
             }
         }
         members.into_values().cloned().collect()
     }
 
-    /// Takes another node's word for where a follower is. It never moves a gateway.
+    pub fn set_seeds(&self, network: &Network, seeds: &[(PublicKey, Vec<SocketAddr>)]) {
+        for (key, addresses) in seeds.iter().filter(|(key, addresses)| !addresses.is_empty() && !self.is_gateway(key)) {
+            self.seeds.write().insert(*key);
+            network.set_addresses(*key, addresses);
+        }
+    }
+
+    fn is_configured(&self, key: &PublicKey) -> bool {
+        self.is_gateway(key) || self.seeds.read().contains(key)
+    }
+
+    /// Takes another node's word for where a follower is. It never moves a gateway or a seed.
     pub fn set_follower(&self, network: &Network, key: PublicKey, address: SocketAddr) {
-        if !self.is_gateway(&key) {
+        if !self.is_configured(&key) {
             network.set_address(key, address);
             self.remember(network, key);
         }
@@ -92,7 +104,7 @@ impl Peers {
         named.insert(key, *namings);
         if named.len() > MAX_FOLLOWERS {
             let old = named.extract_if(.., |_, last| *last + MAX_FOLLOWERS as u64 * 3 / 4 < *namings);
-            old.filter(|(key, _)| !self.is_gateway(key)).for_each(|(key, _)| network.forget(&key));
+            old.filter(|(key, _)| !self.is_configured(key)).for_each(|(key, _)| network.forget(&key));
         }
     }
 }

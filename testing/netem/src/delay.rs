@@ -84,7 +84,9 @@ fn run(held: &Mutex<Held>, socket: Weak<dyn Socket>) {
         drop(guard);
         match (due, wait) {
             // A datagram that the socket refuses is one more lost on the way.
-            (Some((_, batch)), _) => _ = socket.upgrade().map(|to| to.send(batch.to, &batch.datagrams, batch.segment)),
+            (Some((_, batch)), _) => {
+                _ = socket.upgrade().map(|to| to.send(batch.to.into(), &batch.datagrams, batch.segment))
+            }
             (None, Some(wait)) => thread::park_timeout(wait - WAKE_TIME / 2),
             (None, None) => thread::park(),
         }

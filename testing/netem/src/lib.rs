@@ -17,7 +17,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_net::Socket;
+use tidewater_net::{Arrival, Route, Socket};
 
 use crate::{delay::DelayLine, mailbox::Mailbox, model::Link};
 pub use crate::{lines::Lines, model::Conditions};
@@ -107,7 +107,8 @@ impl Netem {
 }
 
 impl Socket for Netem {
-    fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()> {
+    /// Links and blocks go by a node's listening address, so all leaves from there: a spare port would get around them.
+    fn send(&self, Route { remote: to, .. }: Route, batch: &[u8], segment: usize) -> io::Result<()> {
         if self.outgoing.read().covers(&to) {
             return Ok(());
         }
@@ -118,7 +119,7 @@ impl Socket for Netem {
             return Ok(());
         }
         if (one_way + wait).is_zero() && self.conditions.is_harmless() {
-            return self.inner.send(to, batch, segment);
+            return self.inner.send(to.into(), batch, segment);
         }
         let parts = {
             let (seeds, links) = &mut *self.links.lock();
@@ -130,7 +131,7 @@ impl Socket for Netem {
         };
         for (extra, part) in parts {
             match one_way + wait + extra {
-                Duration::ZERO => self.inner.send(to, &part, segment)?,
+                Duration::ZERO => self.inner.send(to.into(), &part, segment)?,
                 delay => match self
                     .mailbox
                     .as_ref()
@@ -145,10 +146,10 @@ impl Socket for Netem {
         Ok(())
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
-        let mut unless_blocked = |from, batch: &mut [u8], segment| {
-            if !self.incoming.read().covers(&from) {
-                each(from, batch, segment);
+    fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
+        let mut unless_blocked = |arrival: Arrival, batch: &mut [u8], segment| {
+            if !self.incoming.read().covers(&arrival.route.remote) {
+                each(arrival, batch, segment);
             }
         };
         match &self.mailbox {

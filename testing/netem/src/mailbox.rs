@@ -15,7 +15,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tidewater_net::{Socket, UdpSocket};
+use tidewater_net::{Arrival, Socket, UdpSocket};
 
 use crate::{
     delay::{MAX_HELD_BYTES, WAKE_TIME},
@@ -144,7 +144,7 @@ impl Mailbox {
         let mailbox = mailbox_of(to).filter(|_| delay >= LEAD && (1..=MAX_DATAGRAM_BYTES).contains(&segment))?;
         let stamp = ((now() + delay).as_nanos() as u64).to_le_bytes();
         let stamped = batch.chunks(segment).flat_map(|datagram| [&stamp[..], datagram]).collect::<Vec<_>>().concat();
-        Some(socket.send(mailbox, &stamped, STAMP_BYTES + segment))
+        Some(socket.send(mailbox.into(), &stamped, STAMP_BYTES + segment))
     }
 
     /// Like [`Socket::receive`] on `direct`, and for this mailbox's batches when they are due. All cross `line`.
@@ -152,7 +152,7 @@ impl Mailbox {
         &self,
         direct: &dyn Socket,
         line: &Mutex<Line>,
-        each: &mut dyn FnMut(SocketAddr, &mut [u8], usize),
+        each: &mut dyn FnMut(Arrival, &mut [u8], usize),
     ) -> io::Result<()> {
         let is_limited = line.lock().is_limited();
         let held = &mut *self.held.lock();
@@ -167,8 +167,8 @@ impl Mailbox {
             held.in_line.push(due + carried.wait, batch);
         }
         if arrived && is_limited {
-            direct.receive(&mut |from, batch, segment| {
-                let now = now();
+            direct.receive(&mut |arrival, batch, segment| {
+                let (from, now) = (arrival.route.remote, now());
                 let carried = line.lock().receive_since(held.direct_emptied_at, now, batch.len(), segment);
                 held.in_line
                     .push(now + carried.wait, Batch { from, datagrams: batch[..carried.bytes].to_vec(), segment });
@@ -177,7 +177,7 @@ impl Mailbox {
             direct.receive(each)?;
         }
         while let Some((_, mut batch)) = held.in_line.pop_due() {
-            each(batch.from, &mut batch.datagrams, batch.segment);
+            each(batch.from.into(), &mut batch.datagrams, batch.segment);
         }
         Ok(())
     }
@@ -209,7 +209,8 @@ impl Mailbox {
                 held.emptied_at = started;
                 break;
             }
-            socket.receive(&mut |from, batch, segment| held.on_the_way.push_stamped(from, batch, segment))?;
+            socket
+                .receive(&mut |from, batch, segment| held.on_the_way.push_stamped(from.route.remote, batch, segment))?;
         }
         Ok(())
     }

@@ -7,23 +7,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidewater_net::Socket;
+use tidewater_net::{Arrival, Route, Socket};
 use tidewater_netem::{Conditions, Netem};
 
 /// Notes each four-byte datagram's number, with its port and time.
 struct Recorder(mpsc::Sender<(u32, u16, Instant)>);
 
 impl Socket for Recorder {
-    fn send(&self, to: SocketAddr, batch: &[u8], _: usize) -> io::Result<()> {
+    fn send(&self, to: Route, batch: &[u8], _: usize) -> io::Result<()> {
         batch
             .as_chunks()
             .0
             .iter()
-            .for_each(|number| _ = self.0.send((u32::from_le_bytes(*number), to.port(), Instant::now())));
+            .for_each(|number| _ = self.0.send((u32::from_le_bytes(*number), to.remote.port(), Instant::now())));
         Ok(())
     }
 
-    fn receive(&self, _: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
+    fn receive(&self, _: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
         Ok(())
     }
 
@@ -38,7 +38,9 @@ fn netem(conditions: Conditions) -> (Netem, mpsc::Receiver<(u32, u16, Instant)>)
 
 fn send(netem: &Netem, port: u16, count: u32) {
     let datagrams: Vec<u8> = (0..count).flat_map(u32::to_le_bytes).collect();
-    datagrams.chunks(4 * 14).for_each(|batch| netem.send(([127, 0, 0, 1], port).into(), batch, 4).unwrap());
+    datagrams
+        .chunks(4 * 14)
+        .for_each(|batch| netem.send(SocketAddr::from(([127, 0, 0, 1], port)).into(), batch, 4).unwrap());
 }
 
 fn survivors(conditions: Conditions) -> Vec<u32> {

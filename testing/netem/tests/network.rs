@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidewater_net::{Class, Config, MAX_MESSAGE_BYTES, Network, Socket, UdpSocket};
+use tidewater_net::{Arrival, Class, Config, MAX_MESSAGE_BYTES, Network, Socket, UdpSocket};
 use tidewater_netem::{Blocked, Conditions, Lines, Netem, model::Capacity};
 use tidewater_rules::{ChainId, Hash, PublicKey, SecretKey};
 
@@ -139,11 +139,11 @@ fn mailboxes_deliver_whole_batches_when_they_are_due() {
     let (receiver, to) = open(0);
     let (senders, start) = ([300, 5, 1, 40].map(|delay_ms| (delay_ms, open(delay_ms))), Instant::now());
     let batch: Vec<u8> = (0..2500).map(|n| n as u8).collect();
-    senders.iter().for_each(|(_, (sender, _))| sender.send(to, &batch, 1200).unwrap());
+    senders.iter().for_each(|(_, (sender, _))| sender.send(to.into(), &batch, 1200).unwrap());
     let mut got = vec![Vec::new(); senders.len()];
     while got.iter().any(|datagrams| datagrams.len() < 3) {
-        let mut note = |from, batch: &mut [u8], segment| {
-            let place = senders.iter().position(|(_, (_, address))| *address == from).unwrap();
+        let mut note = |from: Arrival, batch: &mut [u8], segment| {
+            let place = senders.iter().position(|(_, (_, address))| *address == from.route.remote).unwrap();
             assert!(start.elapsed() + Duration::from_micros(50) >= Duration::from_millis(senders[place].0));
             got[place].extend(batch.chunks(segment).map(<[u8]>::to_vec));
         };
@@ -170,7 +170,7 @@ fn an_incoming_line_holds_and_drops_what_senders_bring_together() {
         let ((receiver, to), (sender, _)) = (open(lines.clone()), open(Arc::default()));
         let start = Instant::now();
         receiver.receive(&mut |_, _, _| panic!("nothing was sent yet")).unwrap();
-        (0..40).for_each(|_| sender.send(to, &[0; 972], 972).unwrap());
+        (0..40).for_each(|_| sender.send(to.into(), &[0; 972], 972).unwrap());
         let mut arrived = 0;
         while arrived + lines.dropped() < 40 {
             receiver.receive(&mut |_, batch, segment| arrived += batch.chunks(segment).len() as u64).unwrap();

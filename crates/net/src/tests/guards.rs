@@ -131,10 +131,11 @@ fn unfinished_messages_are_bounded_and_freed() {
 fn a_lying_peer_cannot_break_a_session() {
     for seed in 0..20 {
         let (shared, liar, mut random) = (Shared::new(config(0)), config(1).identity, fastrand::Rng::with_seed(seed));
-        let (mut state, hello) = liar.hello(1, &shared.config.identity.key).unwrap();
+        let (mut state, hello) = liar.hello(1, &shared.config.identity.key, false).unwrap();
         let (keys, welcome) = shared.config.identity.welcome(1, &hello).unwrap();
         let liar = liar.finish(&mut state, &welcome).unwrap();
-        let (mut session, mut path) = (Session::new(0, &shared, 1, super::address(1), keys), Path::new(&shared.config));
+        let (mut session, mut path) =
+            (Session::new(0, &shared, 1, super::address(1).into(), keys), Path::new(&shared.config));
         let mut accepted = 0;
         for round in 0..3000 {
             // Mostly plausible values, and extreme ones near the end.
@@ -189,7 +190,7 @@ fn a_lying_peer_cannot_break_a_session() {
             let class = Class::ALL[round as usize % 4];
             let message = Outgoing::new(class, vec![0; 3000].into(), 1200).unwrap().into();
             session.add_block(&mut step, Block { message, id: session.next_sequence(class), at: 0 });
-            accepted += usize::from(session.receive(&mut step, &mut [head, body].concat()));
+            accepted += usize::from(session.receive(&mut step, &mut [head, body].concat(), 0));
             session.after_receiving(&mut step);
             session.on_timer(&mut step);
             assert!(session.deadline() > step.now);

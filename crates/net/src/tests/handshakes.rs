@@ -34,8 +34,8 @@ fn a_damaged_hello_names_nobody_else_and_opens_no_session() {
     let (caller, called, stranger, mut random) = (identity(0), identity(1), identity(2), fastrand::Rng::with_seed(1));
     let mut answered = 0;
     for session in 0..600 {
-        let (mut state, hello) = caller.hello(session, &called.key).unwrap();
-        let other = stranger.hello(session, &called.key).unwrap().1;
+        let (mut state, hello) = caller.hello(session, &called.key, false).unwrap();
+        let other = stranger.hello(session, &called.key, false).unwrap().1;
         // The cookie is no part of the key exchange, so a change there alone is no damage.
         let without_cookie = |mut hello| (replace_cookie(&mut hello, NO_COOKIE), hello).1;
         let mut copies = std::iter::repeat_with(|| damaged(&mut random, &hello, &other));
@@ -54,7 +54,7 @@ fn a_damaged_hello_names_nobody_else_and_opens_no_session() {
 fn a_damaged_welcome_is_refused_and_the_true_one_still_counts() {
     let (caller, called, mut random) = (identity(0), identity(1), fastrand::Rng::with_seed(2));
     for session in 0..100 {
-        let (mut state, hello) = caller.hello(session, &called.key).unwrap();
+        let (mut state, hello) = caller.hello(session, &called.key, false).unwrap();
         let [welcome, other] = [(); 2].map(|()| called.welcome(session, &hello).unwrap().1);
         for _ in 0..8 {
             assert!(caller.finish(&mut state, &damaged(&mut random, &welcome, &other)).is_none());

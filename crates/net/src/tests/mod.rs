@@ -8,6 +8,7 @@ mod formats;
 mod guards;
 mod handshakes;
 mod queues;
+mod routes;
 mod sessions;
 mod sockets;
 mod spreading;
@@ -171,7 +172,7 @@ impl World {
         self.nodes[node].inbox.extend(out.delivered.drain(..).map(|(from, message)| (self.now, from, message)));
         out.drain_batches(|to, batch, segment| {
             assert!(segment <= self.nodes[node].endpoint.shared.config.datagram_bytes);
-            let (to, due) = (usize::from(to.port()), self.now + self.delay + self.random.u64(..=self.jitter));
+            let (to, due) = (usize::from(to.remote.port()), self.now + self.delay + self.random.u64(..=self.jitter));
             self.sends += 1;
             *self.bytes.entry(node).or_default() += batch.len();
             for (at, datagram) in batch.chunks(segment).enumerate() {
@@ -201,7 +202,8 @@ impl World {
         let key = self.key(peer);
         self.step(node, |endpoint, now, out| {
             endpoint.configure(now, key, out, |entry| {
-                (entry.address, entry.path.priority) = (Some(address(peer)), priority)
+                entry.set_addresses(&[address(peer)]);
+                entry.path.priority = priority;
             });
         });
     }
@@ -232,7 +234,9 @@ impl World {
     fn arrive(&mut self, from: usize, to: usize, mut datagram: Vec<u8>) {
         if self.nodes.get(to).is_some_and(|node| node.running) {
             let segment = datagram.len();
-            self.step(to, |endpoint, now, out| endpoint.receive(now, address(from), &mut datagram, segment, out));
+            self.step(to, |endpoint, now, out| {
+                endpoint.receive(now, address(from).into(), &mut datagram, segment, out)
+            });
         }
     }
 

@@ -145,7 +145,7 @@ fn the_wrong_key_or_chain_gets_nothing() {
         let mut world = World::new([config(0), second, actual]);
         let expected = world.key(2);
         world.step(0, |endpoint, now, out| {
-            endpoint.configure(now, expected, out, |peer| peer.address = Some(address(1)))
+            endpoint.configure(now, expected, out, |peer| peer.set_addresses(&[address(1)]))
         });
         world.send(0, 2, Class::Urgent, "secret");
         world.run(15 * SECOND);

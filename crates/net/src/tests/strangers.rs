@@ -51,7 +51,10 @@ fn hellos_forged_in_a_gateways_name_do_not_keep_it_out() {
     let mut world = World::new((0..2).map(config));
     let key = world.key(1);
     world.step(0, |endpoint, now, out| {
-        endpoint.configure(now, key, out, |peer| (peer.address, peer.path.priority) = (Some(address(1)), true));
+        endpoint.configure(now, key, out, |peer| {
+            peer.set_addresses(&[address(1)]);
+            peer.path.priority = true;
+        });
     });
     let mut ids = 0..;
     let mut flood_for = |world: &mut World, span| {
@@ -77,7 +80,7 @@ fn a_gateway_does_no_key_exchange_for_a_hello_on_the_receiving_thread() {
     let mut out = Output::default();
     for id in 0..1000 {
         let from = address(1 + id as usize % 2);
-        world.nodes[0].endpoint.receive(0, from, &mut junk_hello(id), HANDSHAKE_BYTES, &mut out);
+        world.nodes[0].endpoint.receive(0, from.into(), &mut junk_hello(id), HANDSHAKE_BYTES, &mut out);
     }
     assert_eq!(world.stats(0).handshakes_refused, 0, "junk is found out only by a key exchange");
     let reserved = out.hellos.iter().filter(|hello| hello.reserved).count();
@@ -162,7 +165,7 @@ fn newcomers_latency(true_addresses: u32) -> Vec<u64> {
             }
             // The flood is read first, and takes whatever has accrued.
             world.now += 100;
-            world.step(0, |endpoint, now, out| endpoint.receive(now, from, &mut hello, HANDSHAKE_BYTES, out));
+            world.step(0, |endpoint, now, out| endpoint.receive(now, from.into(), &mut hello, HANDSHAKE_BYTES, out));
             world.run(0);
         }
     };

@@ -90,8 +90,8 @@ impl Socket {
 
 /// The transport's own work is charged here too, since all of it passes through.
 impl tidewater_net::Socket for Socket {
-    fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()> {
-        let batch = Batch { peer: to, bytes: batch.to_vec(), segment: segment.max(1) };
+    fn send(&self, to: tidewater_net::Route, batch: &[u8], segment: usize) -> io::Result<()> {
+        let batch = Batch { peer: to.remote, bytes: batch.to_vec(), segment: segment.max(1) };
         charge(Unit::SealedDatagram, batch.datagrams());
         charge(Unit::SealedByte, batch.bytes.len());
         charge(Unit::SendCall, batch.calls());
@@ -100,7 +100,7 @@ impl tidewater_net::Socket for Socket {
         Ok(())
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(tidewater_net::Arrival, &mut [u8], usize)) -> io::Result<()> {
         let mut taken = 0;
         while taken < BATCHES_PER_CALL
             && let Some(mut batch) = self.take()
@@ -111,7 +111,7 @@ impl tidewater_net::Socket for Socket {
             charge(Unit::OpenedDatagram, batch.datagrams());
             charge(Unit::OpenedByte, batch.bytes.len());
             taken += self.pieces(&batch);
-            each(batch.peer, &mut batch.bytes, batch.segment);
+            each(batch.peer.into(), &mut batch.bytes, batch.segment);
         }
         if taken == 0 {
             cause(Effect::AwaitDatagrams);

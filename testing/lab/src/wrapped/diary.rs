@@ -14,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_net::Socket;
+use tidewater_net::{Arrival, Route, Socket};
 use tidewater_netem::Lines;
 
 use crate::{clock::unix_micros, trace::Mark};
@@ -91,14 +91,14 @@ pub struct Meter {
 }
 
 impl Socket for Meter {
-    fn send(&self, to: SocketAddr, batch: &[u8], segment: usize) -> io::Result<()> {
-        if self.followers.contains(&to) {
+    fn send(&self, to: Route, batch: &[u8], segment: usize) -> io::Result<()> {
+        if self.followers.contains(&to.remote) {
             self.diary.bytes_to_followers.fetch_add(batch.len() as u64, Relaxed);
         }
         self.socket.send(to, batch, segment)
     }
 
-    fn receive(&self, each: &mut dyn FnMut(SocketAddr, &mut [u8], usize)) -> io::Result<()> {
+    fn receive(&self, each: &mut dyn FnMut(Arrival, &mut [u8], usize)) -> io::Result<()> {
         self.socket.receive(each)
     }
 

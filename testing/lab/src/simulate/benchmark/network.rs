@@ -34,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub fn echo(listen: SocketAddr) -> Result<()> {
     let socket = UdpSocket::bind(listen)?;
     loop {
-        socket.receive(&mut |from, batch, segment| _ = socket.send(from, batch, segment))?;
+        socket.receive(&mut |from, batch, segment| _ = socket.send(from.route, batch, segment))?;
     }
 }
 
@@ -60,7 +60,7 @@ struct Exchange {
 
 impl Exchange {
     fn send(&self, bytes: usize) {
-        _ = self.socket.send(self.peer, &[0; SIZES[1]][..bytes], SEGMENT_BYTES);
+        _ = self.socket.send(self.peer.into(), &[0; SIZES[1]][..bytes], SEGMENT_BYTES);
     }
 
     /// Returns how many calls that took.
