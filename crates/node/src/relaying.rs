@@ -64,6 +64,7 @@ impl Relayer {
     fn refresh(&mut self, now: Now) {
         self.refresh_at = now.at.micros() + REFRESH_MICROS;
         self.shared.network().set_feeders(self.shared.peers.gateways().into_iter().chain(self.relay.parents()));
+        self.relay.set_callable(self.shared.network().is_callable());
         let known = self.shared.protocol.inspect(|driver| (driver.machine().status(now), driver.machine().alive(now)));
         if let Some((status, alive)) = known {
             self.relay.set_slot(status.slot);

@@ -66,10 +66,14 @@ pub struct Stats {
     pub repairs_served: u64,
     /// Malformed or forged messages.
     pub junk: u64,
+    /// Messages of a kind that only a later release knows.
+    pub unknown: u64,
     /// Shards dropped for their slot, or because their leader was over its rate.
     pub refused: u64,
     pub parent_changes: u64,
     pub parents: usize,
+    /// How many more a follower needs to get all of the log from the relay.
+    pub parents_missing: usize,
     pub children: usize,
     /// Followers between a gateway and this node, on its longest stripe.
     pub depth: usize,

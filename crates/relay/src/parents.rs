@@ -126,6 +126,8 @@ pub(crate) struct Entries<'a> {
 pub(crate) struct Own {
     /// It has too few places to be worth a high one itself.
     pub is_weak: bool,
+    /// Nobody can call it, so it could not get children from a high place.
+    pub is_hidden: bool,
     pub has_children: bool,
     /// See [`crate::Relay::set_far_behind`].
     pub is_far_behind: bool,
@@ -161,13 +163,13 @@ impl Parents {
     fn part(&self, me: &PublicKey, stripe: Stripe) -> Part {
         let is_sound = |feed: &Feed| feed.parent.as_ref().is_some_and(|parent| parent.lateness < SUSPECT);
         let mut others = self.feeds.iter().zip(0..).filter(|(_, other)| *other != stripe);
-        let Own { is_weak, has_children, is_far_behind } = self.own;
+        let Own { is_weak, is_hidden, has_children, is_far_behind } = self.own;
         let is_home = stripe == home_stripe(me);
         match () {
             () if is_home && has_children && !is_weak => Part::Feeder,
             () if is_home && has_children => Part::Leaf,
             () if is_far_behind => Part::Standby,
-            () if is_home && !is_weak => Part::Reserve,
+            () if is_home && !is_weak && !is_hidden => Part::Reserve,
             () if stripe == standby_stripe(me) && others.all(|(feed, _)| is_sound(feed)) => Part::Standby,
             () => Part::Leaf,
         }

@@ -9,7 +9,7 @@ use tidewater_rules::{GatewayId, Invalid, MAX_GATEWAYS, PublicKey, Schedule, Slo
 use crate::{
     Config, MAX_BUNDLE_BYTES, MS, Output, Stats,
     asking::AskDebt,
-    bundle::{STRIPES, Stripe, home_stripe},
+    bundle::{DATA_STRIPES, STRIPES, Stripe, home_stripe},
     bundles::{Bundles, LATE},
     children::{Capacity, Children, Offer},
     gateways::Gateways,
@@ -25,6 +25,8 @@ use crate::{
 const REVIEW: u64 = 100 * MS;
 /// How long a peer that has sent junk is ignored.
 const BAN: u64 = 30_000 * MS;
+/// A new follower claims to relay for this long without having been called. The claim has its address passed on.
+const PROBATION: u64 = 10_000 * MS;
 /// Bundles are taken from this many slots behind and ahead of the present one.
 const SLOTS_BEHIND: u64 = 4;
 const SLOTS_AHEAD: u64 = 8;
@@ -63,6 +65,8 @@ pub struct Relay {
     pub(crate) inbox: Inbox,
     pub(crate) outbox: Outbox,
     capacity: Capacity,
+    is_callable: bool,
+    probation_ends: u64,
     banned: Shunned,
     review_at: u64,
 }
@@ -83,6 +87,8 @@ impl Relay {
             inbox: Inbox::new(),
             outbox: Outbox::new(config.datagram_bytes, config.seed as u16),
             capacity: Capacity::new(),
+            is_callable: false,
+            probation_ends: now.at.micros() + PROBATION,
             banned: Shunned::default(),
             review_at: now.at.micros(),
             config,
@@ -140,6 +146,11 @@ impl Relay {
         self.parents.own.is_far_behind = is_far_behind;
     }
 
+    /// Whether others have reached this node unasked. One behind a NAT or a firewall leaves the high places to those.
+    pub fn set_callable(&mut self, is_callable: bool) {
+        self.is_callable = is_callable;
+    }
+
     /// The gateways that have said that they cannot keep up. As leader it asks them to spread nothing.
     pub fn set_weak(&mut self, ids: Vec<GatewayId>) {
         self.gateways.weak = ids;
@@ -187,6 +198,10 @@ impl Relay {
     ) -> Result<(), Junk> {
         if Record::begins(&bytes) {
             return self.on_plain(from, &bytes);
+        }
+        if Message::is_of_unknown_kind(&bytes) {
+            self.io.stats.unknown += 1;
+            return Ok(());
         }
         let (message, tail) = Message::decode(&bytes).ok_or(Junk)?;
         let io = &mut self.io;
@@ -316,6 +331,7 @@ impl Relay {
             self.capacity.review(io.now);
             self.gateways.zones.scout(io);
             self.parents.own.is_weak = !self.capacity.is_ample();
+            self.parents.own.is_hidden = !self.is_callable && io.now >= self.probation_ends;
             self.parents.own.has_children = !self.children.is_empty();
             self.parents.review(io);
         }
@@ -367,7 +383,8 @@ impl Relay {
 
     pub fn stats(&self) -> Stats {
         let (parents, children, depth) = (self.parents.keys().count(), self.children.len(), self.parents.depth());
-        Stats { parents, children, depth, ..self.io.stats.clone() }
+        let parents_missing = if self.gateways.seated() { 0 } else { DATA_STRIPES.saturating_sub(parents) };
+        Stats { parents, parents_missing, children, depth, ..self.io.stats.clone() }
     }
 
     fn advance(&mut self, now: Now) {

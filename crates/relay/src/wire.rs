@@ -11,6 +11,8 @@ use crate::bundle::{Bundle, Manifest, STRIPES, Stripe};
 /// The first byte of every relay message, by which a node tells them from the protocol's.
 pub const CHANNEL: u8 = 0x52;
 const VERSION: u8 = 3;
+/// The variants of [`Message`].
+const KINDS: u8 = 11;
 
 /// The most followers between a gateway and a node.
 pub(crate) const MAX_PATH: usize = 12;
@@ -125,6 +127,11 @@ impl Message {
 
     pub fn encode(&self, tail: &[u8]) -> Bytes {
         [&[CHANNEL, VERSION], &encode(self)[..], tail].concat().into()
+    }
+
+    /// A later release may send more kinds, so such a message is no sign of a bad peer.
+    pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
+        matches!(*bytes, [CHANNEL, version, kind, ..] if version != VERSION || kind >= KINDS)
     }
 
     /// The message and its tail, if they are well formed.

@@ -122,7 +122,7 @@ fn a_follower_leaves_a_parent_that_sends_junk_or_closes_a_loop() {
     let (above, other) = (parents[usize::from(home)], (home + 1) % STRIPES);
     let seen = bench.tell(above, Message::Accept { stripe: home, path: vec![me, above] });
     assert_eq!(seen.sent, [(above, Message::Leave { stripe: home, was_late: false })]);
-    let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x03\xff")]);
+    let seen = bench.give(parents[usize::from(other)], [&Bytes::from_static(b"R\x03\x04")]);
     assert_eq!(seen.sent, [(parents[usize::from(other)], Message::Leave { stripe: other, was_late: false })]);
     let asked = bench.wait(100).sent.into_iter().filter(|(_, message)| matches!(message, Message::Subscribe { .. }));
     assert_eq!(asked.filter(|(to, _)| !parents.contains(to)).count(), 2);
@@ -175,4 +175,40 @@ fn a_follower_without_parents_greets_its_seed_again_though_it_has_other_peers() 
     };
     greetings_in_ten_seconds();
     assert!((3..=10).contains(&greetings_in_ten_seconds()));
+}
+
+#[test]
+fn a_follower_that_nobody_can_call_gives_up_its_claim_to_a_high_place_until_somebody_does() {
+    let ((mut bench, parents), home) = (Bench::follower(), home_stripe(&key(100).public()));
+    let last_claim_in = |bench: &mut Bench, seconds: u64| {
+        let mut claim = None;
+        for _ in 0..seconds * 10 {
+            for (parent, stripe) in parents.iter().zip(0..) {
+                bench.tell(*parent, Message::Accept { stripe, path: Vec::new() });
+            }
+            for (_, message) in bench.wait(100).sent {
+                if let Message::Subscribe { stripe, part } | Message::Renew { stripe, part } = message {
+                    claim = Some(part).filter(|_| stripe == home).or(claim);
+                }
+            }
+        }
+        claim
+    };
+    assert_eq!(last_claim_in(&mut bench, 5), Some(Part::Reserve));
+    assert_eq!(last_claim_in(&mut bench, 6), Some(Part::Leaf));
+    bench.relay.set_callable(true);
+    assert_eq!(last_claim_in(&mut bench, 1), Some(Part::Reserve));
+}
+
+#[test]
+fn a_parent_keeps_its_place_after_a_message_of_an_unknown_kind() {
+    let (mut bench, parents) = Bench::follower();
+    for unknown in [&b"R\x03\x0b"[..], b"R\x03\xff more", b"R\x04\x00"] {
+        assert_eq!(bench.give(parents[0], [&Bytes::from_static(unknown)]), Seen::default());
+    }
+    let stats = bench.relay.stats();
+    assert_eq!((stats.parents, stats.junk, stats.unknown), (5, 0, 3));
+    // The last kind is known, and the next is not.
+    let last = Message::Renew { stripe: 0, part: Part::Leaf }.encode(&[]);
+    assert!(!Message::is_of_unknown_kind(&last) && last[2] == 0x0a);
 }
