@@ -103,6 +103,9 @@ enum Command {
         /// Print the plan, the faults and the nodes' events of the first seed, and run no other.
         #[arg(long)]
         trace: bool,
+        /// Draw the plans as releases up to 0.3.0 did, to replay a seed that a test or the journal names.
+        #[arg(long)]
+        pinned: bool,
     },
     /// Start a scenario's cluster and play its faults, with no traffic and no checks.
     ///
@@ -215,16 +218,17 @@ fn publish(parts: Vec<Part>, out: &Path) -> Result<()> {
     std::process::exit((!kinds.is_empty()).into())
 }
 
-fn campaign(mix: Mix, seed: u64, runs: u64, trace: bool) -> Result<()> {
+fn campaign(mix: Mix, seed: u64, runs: u64, trace: bool, pinned: bool) -> Result<()> {
+    let plan = |seed| if pinned { Plan::pinned(seed, mix) } else { Plan::of(seed, mix) };
     if trace {
-        let plan = Plan::of(seed, mix);
+        let plan = plan(seed);
         println!("{plan:?}");
         let outcome = tidewater_sim::run(&plan, true);
         println!("{outcome:#?}");
         ensure!(outcome.violations.is_empty(), "a promise was broken");
         return Ok(());
     }
-    let campaign = Campaign::run(seed..seed.checked_add(runs).context("the last seed is too large")?, mix);
+    let campaign = Campaign::run(seed..seed.checked_add(runs).context("the last seed is too large")?, plan);
     println!("{campaign}");
     ensure!(campaign.failures.is_empty(), "promises were broken; see one with the same --mix and --seed N --trace");
     let missed = campaign.paths_never_run(mix);
@@ -249,7 +253,7 @@ fn execute(command: Command) -> Result<()> {
         }
         Command::Costs { peer, dir } => simulate::benchmark::measure(peer, &dir).map(|costs| print!("{costs}")),
         Command::Echo { listen } => simulate::benchmark::echo(listen),
-        Command::Sim { mix, seed, runs, trace } => campaign(mix, seed, runs, trace),
+        Command::Sim { mix, seed, runs, trace, pinned } => campaign(mix, seed, runs, trace, pinned),
         Command::Cluster { common, linger } => {
             let scenario = common.play.scenario()?;
             let (placements, _ports) = scenario.cluster.shape().on_loopback()?;

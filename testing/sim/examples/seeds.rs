@@ -13,7 +13,7 @@ fn main() -> ExitCode {
     let numbers: Result<Vec<u64>, _> = arguments.map(|number| number.parse()).collect();
     let passed = match (mix, numbers.as_deref()) {
         (Some(mix), Ok(&[first, count])) => {
-            let campaign = Campaign::run(first..first.saturating_add(count), mix);
+            let campaign = Campaign::run(first..first.saturating_add(count), |seed| Plan::of(seed, mix));
             println!("{campaign}");
             campaign.failures.is_empty()
         }

@@ -38,7 +38,7 @@ pub use scheme::Checksum;
 pub use spells::FIRST_SPELL_SEED;
 pub use tape::{Credulous, Tape};
 pub use tidewater_liars::Lie;
-use tidewater_rules::Hash;
+use tidewater_rules::{Hash, LATEST_RULES};
 
 /// Paths that ordinary traffic never takes. A campaign fails if one of them never ran.
 const RARE_PATHS: &[&str] = &[
@@ -153,13 +153,14 @@ pub struct Campaign {
 
 impl Campaign {
     /// Runs each seed's plan, on all cores.
-    pub fn run(seeds: std::ops::Range<u64>, mix: Mix) -> Campaign {
+    pub fn run(seeds: std::ops::Range<u64>, plan: impl Fn(u64) -> Plan + Sync) -> Campaign {
         name_seeds_in_panics();
         let one = |seed| {
             SEED.set(Some(seed));
-            let plan = Plan::of(seed, mix);
+            let plan = plan(seed);
             let Outcome { violations, mut counts, .. } = run(&plan, false);
             counts.extend((plan.gateways == 64).then_some(("runs with 64 gateways", 1)));
+            counts.extend((plan.version < LATEST_RULES).then_some(("runs on earlier rules", 1)));
             SEED.set(None);
             Campaign {
                 runs: 1,

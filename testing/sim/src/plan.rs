@@ -2,7 +2,9 @@
 
 use fastrand::Rng;
 use tidewater_liars::Lie;
-use tidewater_rules::SLOT_MS;
+use tidewater_rules::{LATEST_RULES, SLOT_MS};
+
+use crate::{scenes, spells};
 
 /// The kinds of fault that random plans are made of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,9 +204,17 @@ impl Plan {
         self.faults.push(Fault { at_ms, target, action, for_ms });
     }
 
-    /// The plan that a campaign plays.
+    /// The plan that a campaign plays. Three in four have the newest rules.
     pub fn of(seed: u64, mix: Mix) -> Plan {
-        crate::scenes::vary(Plan::drawn(seed, mix), mix)
+        let rng = &mut Rng::with_seed(seed ^ 0x7275_6c65_7300_0000);
+        let version = if rng.u32(..4) > 0 { LATEST_RULES } else { rng.u32(2..LATEST_RULES) };
+        spells::add(scenes::add(Plan::drawn(seed, mix), mix, Some(version)), mix)
+    }
+
+    /// The plan that a seed gave before version 5 of the rules. Tests and the journal name such seeds.
+    pub fn pinned(seed: u64, mix: Mix) -> Plan {
+        let plan = scenes::add(Plan::drawn(seed, mix), mix, None);
+        if seed < spells::FIRST_SPELL_SEED { plan } else { spells::add(plan, mix) }
     }
 
     /// A seed's cluster and its single faults, before scenes are added.

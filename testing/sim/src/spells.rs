@@ -1,21 +1,18 @@
-//! Faults that outlast a schedule or a timer, and the newest genesis. They come on top of a plan's other faults.
+//! Faults that outlast a schedule or a timer, and uneven zones. They come on top of a plan's other faults.
 
 use fastrand::Rng;
 use tidewater_rules::SLOT_MS;
 
 use crate::{Action::*, Mix, Plan, Target::*, plan::pick};
 
-/// Lower seeds have none of this, so that those which tests and the journal name keep their plans.
+/// [`Plan::pinned`] gives lower seeds none of this.
 pub const FIRST_SPELL_SEED: u64 = 100_000_000;
 
-/// Gives most plans of genesis 3 genesis 4 and zones of any size, and one plan in four a spell.
+/// Gives most plans from genesis 3 on zones of any size, which need genesis 4, and one plan in four a spell.
 pub fn add(mut plan: Plan, mix: Mix) -> Plan {
-    if plan.seed < FIRST_SPELL_SEED {
-        return plan;
-    }
     let rng = &mut Rng::with_seed(plan.seed ^ 0x7370_656c_6c73_0000);
-    if plan.version == 3 && rng.u32(..3) > 0 {
-        (plan.version, plan.zones) = (4, pick(rng, [plan.zones, 2, 3, 5, 7]));
+    if plan.version >= 3 && rng.u32(..3) > 0 {
+        (plan.version, plan.zones) = (plan.version.max(4), pick(rng, [plan.zones, 2, 3, 5, 7]));
     }
     if mix == Mix::Losses || plan.has_only_nuisances() {
         return plan;

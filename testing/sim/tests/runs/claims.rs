@@ -55,7 +55,7 @@ fn gateways_that_are_away_for_the_first_window_claim_in_the_late_one() {
 #[test]
 fn a_gateway_whose_final_log_trails_the_ledger_claims_in_time() {
     let seeds = [2_002_990, 2_007_646, 2_014_958, 2_016_398];
-    let outcomes = each_seed(4, |n| Plan::of(seeds[n as usize], tidewater_sim::Mix::Liars));
+    let outcomes = each_seed(4, |n| Plan::pinned(seeds[n as usize], tidewater_sim::Mix::Liars));
     assert!(count(&outcomes, "claim by a gateway") > 0);
 }
 

@@ -51,7 +51,7 @@ fn gateways_that_start_while_all_clocks_are_wrong_do_not_take_the_others_along()
 #[test]
 fn gateways_that_start_on_wrong_clocks_do_not_raise_the_horizon_of_later_restarts() {
     let seeds = [3_048_721, 3_050_090, 3_059_904];
-    each_seed(3, |run| Plan::of(seeds[run as usize], Mix::Crashes));
+    each_seed(3, |run| Plan::pinned(seeds[run as usize], Mix::Crashes));
 }
 
 /// All gateways start on clocks that are `seconds` ahead, for so short a time that they may be corrected at any step of the
@@ -167,13 +167,13 @@ fn restarts_before_the_genesis_time_do_not_stop_saving() {
 /// One gateway's clock is an hour ahead just as it, or its peers, start on empty disks.
 #[test]
 fn a_clock_that_was_wrong_for_a_moment_does_not_raise_the_slot_to_sign_off() {
-    each_seed(2, |run| Plan::of([700_388, 700_560][run as usize], Mix::Losses));
+    each_seed(2, |run| Plan::pinned([700_388, 700_560][run as usize], Mix::Losses));
 }
 
 /// All start on clocks that are 120 s fast, and then no takeover succeeds for 40 s.
 #[test]
 fn a_chain_that_started_on_fast_clocks_stays_within_its_head_start() {
-    each_seed(1, |_| Plan::of(300_003_159, Mix::Crashes));
+    each_seed(1, |_| Plan::pinned(300_003_159, Mix::Crashes));
 }
 
 /// Expected to fail. Deposed leaders take the chain to its limit, and then all restart and take that lead for the clocks' doing.

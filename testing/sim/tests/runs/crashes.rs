@@ -4,14 +4,14 @@ use crate::{CHAINS, count, each_seed, longest_gap, short};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_rare_path() {
-    let campaign = Campaign::run(0..64, Mix::Crashes);
+    let campaign = Campaign::run(0..64, |seed| Plan::pinned(seed, Mix::Crashes));
     assert!(campaign.failures.is_empty(), "{campaign}");
     assert_eq!(campaign.paths_never_run(Mix::Crashes), Vec::<&str>::new());
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    for plan in (100..103).flat_map(|seed| [Mix::Crashes, Mix::Liars].map(|mix| Plan::of(seed, mix))) {
+    for plan in (100..103).flat_map(|seed| [Mix::Crashes, Mix::Liars].map(|mix| Plan::pinned(seed, mix))) {
         let (first, second) = (run(&plan, false), run(&plan, false));
         assert_eq!((first.digest, first.counts), (second.digest, second.counts));
     }
@@ -218,7 +218,7 @@ fn seeds_that_once_failed_pass() {
 /// The gateways with disks are a quorum only from the slot at which a wiped one has left the set.
 #[test]
 fn the_status_names_the_last_slot_of_a_set_that_has_no_quorum_of_disks() {
-    each_seed(1, |_| Plan::of(2_007_536, Mix::Losses));
+    each_seed(1, |_| Plan::pinned(2_007_536, Mix::Losses));
 }
 
 /// In the named seeds, the gateways' statuses once named different slots.
@@ -226,7 +226,7 @@ fn the_status_names_the_last_slot_of_a_set_that_has_no_quorum_of_disks() {
 fn a_sign_off_restarts_the_chain_after_random_losses() {
     let seeds = [65, 77, 136, 300, 424, 687, 1_201, 1_294, 1_349, 1_446];
     let mut outcomes = each_seed(10, |n| Plan { version: 2, ..Plan::drawn(seeds[n as usize], Mix::Losses) });
-    outcomes.extend(each_seed(12, |seed| Plan::of(seed, Mix::Losses)));
+    outcomes.extend(each_seed(12, |seed| Plan::pinned(seed, Mix::Losses)));
     assert!(count(&outcomes, "saved fragment signed off") > 0);
 }
 

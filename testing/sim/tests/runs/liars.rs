@@ -8,7 +8,7 @@ fn busy(seed: u64, gateways: usize) -> Plan {
 
 #[test]
 fn random_lies_break_no_promise_and_every_lie_fires() {
-    let campaign = Campaign::run(0..40, Mix::Liars);
+    let campaign = Campaign::run(0..40, |seed| Plan::pinned(seed, Mix::Liars));
     assert!(campaign.failures.is_empty(), "{campaign}");
     // These come once in some fifty runs, and have tests of their own.
     let too_rare = ["empty disk", "stale disk", "saved branch beat a longer one", "flood of proposals"];

@@ -1,6 +1,7 @@
 //! Particular failures, each on several seeds. A run checks every promise and demands progress afterwards.
 
 mod backups;
+mod campaigns;
 mod claims;
 mod clocks;
 mod crashes;

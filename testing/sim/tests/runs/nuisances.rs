@@ -56,7 +56,7 @@ fn false_appeals_depose_no_leader() {
 /// The running leader and the next declined within 2 ms, and the votes once split between two slots.
 #[test]
 fn two_declines_at_once_depose_no_leader() {
-    let outcomes = each_seed(1, |_| Plan::of(2_003_139, tidewater_sim::Mix::Liars));
+    let outcomes = each_seed(1, |_| Plan::pinned(2_003_139, tidewater_sim::Mix::Liars));
     assert_eq!((count(&outcomes, "runs with nuisances alone"), count(&outcomes, "takeover")), (1, 0));
 }
 
@@ -64,7 +64,7 @@ fn two_declines_at_once_depose_no_leader() {
 #[test]
 fn a_busy_leader_keeps_its_slot() {
     for seed in [3_020_255, 3_062_759, 3_065_571] {
-        let outcomes = each_seed(1, |_| Plan::of(seed, tidewater_sim::Mix::Liars));
+        let outcomes = each_seed(1, |_| Plan::pinned(seed, tidewater_sim::Mix::Liars));
         assert_eq!(count(&outcomes, "runs with nuisances alone"), 1);
     }
 }

@@ -37,7 +37,7 @@ fn a_node_that_cannot_reach_the_ledger_gets_proofs_within_a_slot() {
     let outcomes = each_seed(2, |seed| without_the_ledger(seed).with(24_500, Leader, Lie(Lie::Equivocate), Some(500)));
     assert_eq!(count(&outcomes, "equivocator exposed"), 2);
     // The ledger goes down when only some gateways have had its last epoch.
-    each_seed(1, |_| Plan::of(9_108_554, Mix::Liars));
+    each_seed(1, |_| Plan::pinned(9_108_554, Mix::Liars));
 }
 
 /// The schedule ends at slot 68. A quorum is lost in slot 33, and is back in slot 54.

@@ -17,7 +17,7 @@ fn the_loss_of_the_leaders_zone_costs_one_takeover_however_the_set_divides() {
 #[test]
 fn drawn_faults_cost_no_promise() {
     for mix in [Mix::Crashes, Mix::Liars, Mix::Losses] {
-        each_seed(8, |seed| match Plan::of(seed, mix) {
+        each_seed(8, |seed| match Plan::pinned(seed, mix) {
             plan if plan.version == 3 => Plan { version: 4, ..plan },
             plan => plan,
         });
@@ -27,7 +27,7 @@ fn drawn_faults_cost_no_promise() {
 #[test]
 fn long_faults_and_uneven_zones_cost_no_promise() {
     for mix in [Mix::Crashes, Mix::Liars] {
-        let campaign = Campaign::run(FIRST_SPELL_SEED..FIRST_SPELL_SEED + 24, mix);
+        let campaign = Campaign::run(FIRST_SPELL_SEED..FIRST_SPELL_SEED + 24, |seed| Plan::pinned(seed, mix));
         assert!(campaign.failures.is_empty(), "{campaign}");
     }
 }
