@@ -10,6 +10,7 @@ mod floor;
 mod load;
 mod measure;
 mod observe;
+mod packed;
 mod record;
 mod report;
 mod run;
@@ -29,11 +30,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use tidewater_node::{
-    Role,
-    cluster::{Deal, Placement},
-    read_json, read_text,
-};
+use tidewater_node::{read_json, read_text};
 use tidewater_sim::{Campaign, Mix, Plan};
 
 use crate::{
@@ -130,6 +127,9 @@ enum Command {
         /// When the warm-up begins, in Unix seconds. Every host needs the same.
         #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1 << 30..1 << 40))]
         start: u64,
+        /// Each node of a host takes the next two ports from here, and the probes the one below [default: one that follows from --start]
+        #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(2..))]
+        first_port: Option<u16>,
         /// Keep each node's data in DIR/NAME [default: in the node's folder]
         #[arg(long, value_name = "DIR")]
         data_root: Option<PathBuf>,
@@ -188,23 +188,6 @@ impl Play {
         let scenario = Scenario::load(&self.scenario, &self.overrides)?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
     }
-}
-
-fn on_hosts(scenario: &Scenario, file: &Path) -> Result<Vec<Placement>> {
-    let size = &scenario.cluster;
-    let list = read_text(file)?;
-    let counts = [size.ledger_replicas, size.gateways + size.spare_gateways, size.followers];
-    let names_roles = list.lines().any(|line| line.split('#').next().unwrap_or(line).split_whitespace().count() > 2);
-    let [ledger_replicas, gateways, followers] = counts.map(|count| Some(count as u16).filter(|_| !names_roles));
-    let deal = Deal { ledger_replicas, gateways, followers, zones: Some(size.zones as u16), first_port: None };
-    let mut placements = deal.place(&list).with_context(|| format!("bad list of hosts {}", file.display()))?;
-    for (role, count) in [Role::Ledger, Role::Gateway, Role::Follower].into_iter().zip(counts) {
-        let listed = placements.iter().filter(|node| node.role == role).count();
-        ensure!(listed == count, "the hosts have {listed} {} nodes, and the scenario has {count}", role.name());
-    }
-    let gateways = placements.iter_mut().filter(|node| node.role == Role::Gateway);
-    gateways.skip(size.gateways).for_each(|spare| spare.spare = true);
-    Ok(placements)
 }
 
 fn publish(parts: Vec<Part>, out: &Path) -> Result<()> {
@@ -267,16 +250,13 @@ fn execute(command: Command) -> Result<()> {
             ensure!(unfired.is_empty(), "a fault never fired");
             Ok(())
         }
-        Command::Host { common, hosts, me, start, data_root, linger } => {
+        Command::Host { common, hosts, me, start, first_port, data_root, linger } => {
             let scenario = common.play.scenario()?;
+            let placements = cluster::on_hosts(&scenario, &read_text(&hosts)?, first_port, start)
+                .with_context(|| format!("bad list of hosts {}", hosts.display()))?;
+            let _ports = cluster::claim_ports(&placements, &me)?;
             let host = Host { name: &me, start_unix_ms: start * 1000, data_root: data_root.as_deref() };
-            let run = Run::prepare(
-                &scenario,
-                on_hosts(&scenario, &hosts)?,
-                &common.play.out,
-                Some(host),
-                common.options(true),
-            )?;
+            let run = Run::prepare(&scenario, placements, &common.play.out, Some(host), common.options(true))?;
             let part = serde_json::to_string(&run.execute()?)?;
             tidewater_node::write_atomically(&common.play.out.join(Part::FILE), &part)?;
             println!("wrote {}", common.play.out.join(Part::FILE).display());

@@ -6,7 +6,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use anyhow::Result;
 use tidewater_client::Verifier;
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Request};
-use tidewater_rules::{Block, Header, Offence, Position, Promise, Schedule, Slot};
+use tidewater_rules::{Block, Header, Offence, Promise, Schedule, Slot};
 
 use crate::{
     chain::Sighting,
@@ -68,8 +68,8 @@ pub trait Site: Sync {
     fn order(&self, node: &Node, order: Order) -> Pending<'_>;
     /// Settled entries from `index` on.
     fn settled_from(&self, index: u64) -> Result<SettledRun>;
-    /// The ledger's fragments in `positions`. If `thorough`, every signature in them is checked.
-    fn read_ledger(&self, positions: Range<Position>, thorough: bool) -> Result<Vec<Stretch>>;
+    /// The settled log after `parent`, up to the end of `block`.
+    fn read_ledger(&self, parent: Header, block: &Block) -> Result<Vec<Stretch>>;
 
     fn schedule(&self) -> Arc<Schedule> {
         self.verifier().schedule()

@@ -20,6 +20,12 @@ const SMALL: &str = "duration_s = 4\nwarmup_s = 1\n\
     network = { zone_rtt_ms = 4, loss_percent = 1 }\n\
     traffic = { rate = [[0, 100]], resend_percent = 5, invalid_percent = 5 }\n";
 
+/// Those of `report.json` that scripts rely on.
+const FIELDS: &str = "violations stalled offered saved settled refused unanswered saved_ms handoff_p99_ms \
+    worst_gateway_p99_ms longest_gap_ms settle_p99_s follower_lag_p99_ms proof_max_ms faults_fired takeovers slashed \
+    compensated floor_ms slow_spell_s turns_kept_percent needless_takeovers duty_packets_per_s hog_saved_mbit_s \
+    follower_wire_ratio cpu_s_per_million max_rss_mb timeline";
+
 fn lab(dir: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
     command.current_dir(dir).args(arguments.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -58,8 +64,29 @@ fn a_leader_loses_power_and_everything_settles() {
     assert!(report["faults_fired"] == 1 && report["takeovers"].as_u64() > Some(0));
     assert!(report["follower_lag_p99_ms"].is_number() && report["proof_max_ms"].is_null());
     assert_eq!(report["timeline"].as_array().unwrap().len(), 4);
+    assert_eq!(Vec::from_iter(FIELDS.split_whitespace().filter(|field| report.get(field).is_none())), [""; 0]);
     let node = dir.path().join("out/nodes/gateway-0");
     assert!(node.join("node.log").exists() && !node.join("data").exists());
+}
+
+#[test]
+fn a_follower_that_no_fault_has_hit_must_end_with_the_settled_log() {
+    let _machine = MACHINE.lock();
+    let dir = with_faults("");
+    let mut running = lab(dir.path(), "run s.toml --out out").spawn().unwrap();
+    let cluster = dir.path().join("out/cluster.json");
+    while !cluster.exists() && running.try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    let cluster: Value = serde_json::from_slice(&fs::read(cluster).unwrap()).unwrap();
+    let follower = cluster["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "follower-1").unwrap();
+    kill_process(Pid::from_raw(follower["pid"].as_i64().unwrap() as i32).unwrap(), Signal::STOP).unwrap();
+    let output = running.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
+    let report: Value = serde_json::from_slice(&fs::read(dir.path().join("out/report.json")).unwrap()).unwrap();
+    let [violation] = &report["violations"].as_array().unwrap()[..] else { panic!("{}", report["violations"]) };
+    assert_eq!((&violation["kind"], &violation["count"]), (&json!("follower_behind"), &json!(1)));
+    assert!(violation["evidence"][0].as_str().unwrap().starts_with("follower-1"));
 }
 
 #[test]
@@ -138,7 +165,7 @@ fn hosts_that_never_talk_make_one_report() {
     );
     fs::write(dir.path().join("hosts"), list).unwrap();
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-    let command = |host| format!("host s.toml --hosts hosts --me {host} --start {start} --out {host}");
+    let command = |host| format!("host s.toml --hosts hosts --me {host} --start {start} --out {host} --set duration=6");
     let mut running = hosts.each_ref().map(|host| lab(dir.path(), &command(host)).spawn().unwrap());
     let parts = hosts.map(|host| format!("{host}/part.json"));
     while !parts.iter().all(|part| dir.path().join(part).exists()) {
@@ -155,6 +182,9 @@ fn hosts_that_never_talk_make_one_report() {
     assert_all_settled(&whole);
     assert!(whole["faults_fired"] == 1 && whole["follower_lag_p99_ms"].is_number());
     assert_eq!(whole["warnings"], json!([]));
+    // Two hosts have clients, and each has the whole log. The ledger gave it about once.
+    let [checked, fetched] = ["entries_checked", "entries_from_ledger"].map(|name| whole[name].as_u64().unwrap());
+    assert!((checked..checked * 5 / 4).contains(&fetched), "{fetched} of {checked}");
     assert!(whole["floor_ms"]["beside"]["p50"].is_number() && whole["hosts"].as_array().unwrap().len() == 3);
     let half = report(dir.path(), &format!("merge {} --out out", parts[0]), 1);
     assert_eq!(half["violations"][0]["kind"], "host_missing");

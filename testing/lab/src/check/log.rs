@@ -1,6 +1,7 @@
 //! The settled log, reduced to headers and ids while it streams past.
 
 use rayon::prelude::*;
+use tidewater_client::wire::PageFragment;
 use tidewater_rules::{Basis, Hash, Header, Position, Schedule, Segment, SignedHeader, Slot, Verify};
 
 use super::{Kind, Violations};
@@ -15,19 +16,19 @@ pub struct Stretch {
     checkpoint: Option<Header>,
     takeovers: Vec<Slot>,
     violations: Violations,
+    is_copy: bool,
 }
 
 impl Stretch {
-    /// Checks the leaders' signatures and the certificates, and if `thorough`, each opening and each entry too.
-    pub fn new(segment: &Segment, schedule: &Schedule, thorough: bool) -> Stretch {
+    /// Checks the leaders' signatures, the certificates, each opening and each entry.
+    pub fn new(segment: &Segment, schedule: &Schedule) -> Stretch {
         let mut stretch = Stretch::default();
         let checkpoints = segment.certificates.iter().filter(|certificate| certificate.is_checkpoint());
         let verified = checkpoints.rev().find(|checkpoint| checkpoint.verify(schedule).is_ok());
         stretch.checkpoint = verified.map(|checkpoint| checkpoint.header.header);
         for fragment in &segment.fragments {
             let header = fragment.header();
-            let verdict = || header.verify(schedule).and_then(|()| fragment.check_contents(schedule));
-            if thorough && let Err(invalid) = verdict() {
+            if let Err(invalid) = header.verify(schedule).and_then(|()| fragment.check_contents(schedule)) {
                 stretch.violations.add(Kind::InvalidEntry, || format!("{}: {invalid}", describe(header)));
             }
             let basis = fragment.opening().map(|opening| &opening.basis);
@@ -37,6 +38,16 @@ impl Stretch {
         }
         stretch
     }
+
+    /// From a node's verified page. Its opening and its entries' signatures are another host's to check.
+    pub fn copied(PageFragment { fragment, transactions }: &PageFragment) -> Stretch {
+        Stretch { headers: vec![*fragment], ids: transactions.ids().to_vec(), is_copy: true, ..Stretch::default() }
+    }
+}
+
+/// The lowest position that can follow.
+pub fn after(position: Position) -> Position {
+    Position { sequence: position.sequence + 1, ..position }
 }
 
 pub(super) fn describe(header: &Header) -> String {
@@ -57,7 +68,8 @@ pub struct Log {
     /// The ids from index `first` on.
     ids: Vec<Hash>,
     pub first: u64,
-    /// The slots that were opened on seals.
+    /// How many entries came from the ledger, and the slots among them that were opened on seals.
+    pub from_ledger: u64,
     pub takeovers: Vec<Slot>,
     /// Each id's first bytes and its index, in order.
     sorted: Vec<(u64, u64)>,
@@ -70,10 +82,11 @@ fn prefix(id: &Hash) -> u64 {
 impl Log {
     /// Adds consecutive stretches, from the genesis on, and checks that all is one final chain with no id twice.
     pub fn extend(&mut self, schedule: &Schedule, stretches: Vec<Stretch>, violations: &mut Violations) {
-        let mut parent = self.headers.last().map_or(Header::genesis(schedule.chain()), |last| last.header);
+        let mut parent = self.tip(schedule);
         let (known_headers, known_ids, mut checkpoint) = (self.headers.len(), self.entries(), None);
         for stretch in stretches {
             violations.merge(&stretch.violations);
+            self.from_ledger += if stretch.is_copy { 0 } else { stretch.ids.len() as u64 };
             self.headers.extend(stretch.headers);
             self.ids.extend(stretch.ids);
             self.takeovers.extend(stretch.takeovers);
@@ -100,6 +113,10 @@ impl Log {
                 }
             }
         }
+    }
+
+    pub fn tip(&self, schedule: &Schedule) -> Header {
+        self.headers.last().map_or(Header::genesis(schedule.chain()), |last| last.header)
     }
 
     /// Drops the ids of earlier slots. Their headers stay.

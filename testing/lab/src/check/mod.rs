@@ -12,7 +12,7 @@ mod tests;
 
 pub use history::check_record;
 pub use liars::{Noted, ProofHeld, check_deeds, check_liars, find_conflicts};
-pub use log::{Log, Stretch, View};
+pub use log::{Log, Stretch, View, after};
 pub use resumption::check_resumption;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,8 @@ pub enum Kind {
     /// A valid transaction was refused as invalid, or one that was refused every time was ordered.
     FalseRefusal,
     Unsettled,
+    /// A running, connected follower has ended without the settled log.
+    FollowerBehind,
     SavingNotResumed,
     FaultNeverFired,
     /// A node's process ended with no fault to explain it.

@@ -2,26 +2,18 @@
 
 use anyhow::{Context, Result};
 use tidewater_node::Role;
-use tidewater_rules::{Block, Position};
+use tidewater_rules::Block;
 
 use super::{Kind, Log, View, Violations};
 use crate::{
     cluster::{Layout, Node},
     faults::History,
-    site::{Site, Word},
+    site::{CATCH_UP, Site, Word},
 };
 
-/// Extends `log` with the ledger's, up to `block`. If `thorough`, every signature in it is checked.
-pub fn read_ledger(
-    site: &dyn Site,
-    block: &Block,
-    thorough: bool,
-    log: &mut Log,
-    violations: &mut Violations,
-) -> Result<()> {
-    let after = |position: Position| Position { sequence: position.sequence + 1, ..position };
-    let from = log.headers.last().map_or(Position::default(), |last| after(last.position()));
-    let stretches = site.read_ledger(from..after(block.tip.position), thorough)?;
+/// Extends `log` with the ledger's, up to `block`.
+pub fn read_ledger(site: &dyn Site, block: &Block, log: &mut Log, violations: &mut Violations) -> Result<()> {
+    let stretches = site.read_ledger(log.tip(&site.schedule()), block)?;
     log.extend(&site.schedule(), stretches, violations);
     if log.entries() != block.settled || log.headers.last().is_some_and(|last| last.id() != block.tip) {
         let evidence =
@@ -38,7 +30,18 @@ fn ask_running<'a>(layout: &'a Layout, site: &dyn Site, history: &History, index
     running.into_iter().zip(words).collect()
 }
 
-/// Holds the last settled entry of this host's running nodes against the ledger's. Returns those that lack it.
+/// Notes a running, connected node that has ended without the settled entry `last`. Gateways are only listed.
+fn note_behind(node: &Node, last: u64, gateways: &mut Vec<String>, violations: &mut Violations) {
+    let seconds = CATCH_UP.as_secs();
+    match node.role {
+        Role::Follower => violations.add(Kind::FollowerBehind, || {
+            format!("{} is running and connected, and lacked entry {last} for {seconds} s after it settled", node.name)
+        }),
+        _ => gateways.push(node.name.clone()),
+    }
+}
+
+/// Holds the last settled entry of this host's running nodes against the ledger's. Returns the gateways that lack it.
 ///
 /// For hosts without clients: a thousand of them cannot each read the whole log.
 pub fn compare_ends(
@@ -57,13 +60,13 @@ pub fn compare_ends(
                 violations.add(Kind::ReadersDisagree, || format!("{} has another settled entry {last}", node.name))
             }
             Some(Err(why)) => violations.add(Kind::ReadersDisagree, || why),
-            None => behind.push(node.name.clone()),
+            None => note_behind(node, last, &mut behind, violations),
         }
     }
     Ok(behind)
 }
 
-/// Holds this host's running nodes against `log`. Returns those that have not reached its end.
+/// Holds this host's running nodes against `log`. Returns the gateways that have not reached its end.
 pub fn compare_nodes(
     layout: &Layout,
     site: &dyn Site,
@@ -80,7 +83,7 @@ pub fn compare_nodes(
                 caught_up.push(node);
             }
             Some(Err(why)) => violations.add(Kind::ReadersDisagree, || why),
-            None => behind.push(node.name.clone()),
+            None => note_behind(node, last, &mut behind, violations),
         }
     }
     // In full: the gateway that faults have hit least, and of each role the node that they have hit most.

@@ -74,7 +74,7 @@ impl Story {
 
     fn settle(&self, fragments: &[Arc<Fragment>], kind: VoteKind, violations: &mut Violations) -> Log {
         let certificates = vec![certify(&self.schedule, fragments.last().unwrap(), kind)];
-        let stretch = Stretch::new(&Segment { fragments: fragments.to_vec(), certificates }, &self.schedule, true);
+        let stretch = Stretch::new(&Segment { fragments: fragments.to_vec(), certificates }, &self.schedule);
         let mut log = Log::default();
         log.extend(&self.schedule, vec![stretch], violations);
         log

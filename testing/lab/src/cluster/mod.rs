@@ -1,6 +1,7 @@
 //! A scenario's cluster: where its nodes are, and the processes of those on this host.
 
 mod folders;
+mod hosts;
 mod keeper;
 
 use std::{
@@ -10,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+pub use hosts::{claim_ports, on_hosts};
 pub use keeper::{Keepers, Usage, Wanted};
 use rayon::prelude::*;
 use tidewater_client::Rpc;

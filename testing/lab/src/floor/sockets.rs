@@ -17,9 +17,6 @@ use tidewater_node::Role;
 use super::{Floor, LEAD_US, Probe, Prober, Task};
 use crate::{chain::Chain, clock::Clock, cluster::Layout};
 
-/// Where the probers of many hosts find each other: just below the nodes' ports.
-const PORT: u16 = 7399;
-
 /// One socket stands for all the gateways of a host.
 pub struct Station {
     socket: UdpSocket,
@@ -41,7 +38,9 @@ impl Station {
             _ if own.is_ipv4() => Ipv4Addr::UNSPECIFIED.into(),
             _ => Ipv6Addr::UNSPECIFIED.into(),
         };
-        let port = if gateways().all(|node| node.is_local()) { 0 } else { PORT };
+        // The stations of many hosts find each other just below the nodes' ports.
+        let below = layout.nodes.iter().map(|node| node.address.port() - 1).min();
+        let port = below.filter(|_| !gateways().all(|node| node.is_local())).unwrap_or(0);
         let socket =
             UdpSocket::bind((listen, port)).with_context(|| format!("cannot open the probe's UDP port {port}"))?;
         socket.set_nonblocking(true)?;

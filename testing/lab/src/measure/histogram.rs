@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Histogram {
     /// By the highest value of each bucket.
+    #[serde(with = "crate::packed")]
     buckets: BTreeMap<u64, u64>,
     max: u64,
     /// Waits that never ended.

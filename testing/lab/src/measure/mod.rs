@@ -36,7 +36,7 @@ const SLOW_US: u64 = 100_000;
 
 /// How a count of entries grew: the time at which it was first seen at each length, in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Growth(pub Vec<(u64, u64)>);
+pub struct Growth(#[serde(with = "crate::packed")] pub Vec<(u64, u64)>);
 
 impl Growth {
     /// From sightings of time and length in any order. Keeps at most one in each `stride_us`.

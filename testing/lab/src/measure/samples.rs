@@ -1,15 +1,15 @@
 //! Samples of the slowest waits and of all waits, which hosts can add up.
 
 use serde::{Deserialize, Serialize};
-use tidewater_rules::Position;
+use tidewater_rules::{Position, Slot};
 
-use crate::{check::Log, record::Record, scenario::Scenario};
+use crate::{check::Log, packed::Table, record::Record, scenario::Scenario};
 
 /// About how many waits stand for the slowest 1%, and for all.
 const SLOWEST_SAMPLE: usize = 2_000;
 const EVEN_SAMPLE: usize = 5_000;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Wait {
     pub due_us: u64,
     /// The sender's own.
@@ -19,7 +19,7 @@ pub struct Wait {
     pub saved: Option<Saved>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Saved {
     pub fragment: Position,
     pub wait_us: u64,
@@ -31,13 +31,35 @@ impl Wait {
     }
 }
 
+impl Table<6> for Vec<Wait> {
+    fn rows(&self) -> Vec<[u64; 6]> {
+        let row = |wait: &Wait| {
+            let Saved { fragment, wait_us } =
+                wait.saved.unwrap_or(Saved { fragment: Position::default(), wait_us: u64::MAX });
+            [wait.due_us, wait.gateway.into(), wait.retried.into(), fragment.slot.0, fragment.sequence.into(), wait_us]
+        };
+        self.iter().map(row).collect()
+    }
+
+    fn from_rows(rows: impl Iterator<Item = [u64; 6]>) -> Self {
+        let wait = |[due_us, gateway, retried, slot, sequence, wait_us]: [u64; 6]| {
+            let fragment = Position { slot: Slot(slot), sequence: sequence as u32 };
+            let saved = (wait_us != u64::MAX).then_some(Saved { fragment, wait_us });
+            Wait { due_us, gateway: gateway as u16, retried: retried != 0, saved }
+        };
+        rows.map(wait).collect()
+    }
+}
+
 /// Both lists have the slowest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Samples {
     /// Any one host may have all of the slowest 1%, so each keeps enough for that.
+    #[serde(with = "crate::packed")]
     slowest: Vec<Wait>,
     /// How many waits those are the slowest of.
     sampled: usize,
+    #[serde(with = "crate::packed")]
     even: Vec<Wait>,
 }
 

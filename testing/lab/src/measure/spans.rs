@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// One bit for each millisecond of run time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Milliseconds(Vec<u32>);
+pub struct Milliseconds(#[serde(with = "crate::packed")] Vec<u32>);
 
 impl Milliseconds {
     pub fn insert(&mut self, range: Range<u64>) {

@@ -46,8 +46,11 @@ pub struct Findings {
     pub slashed: Option<BTreeSet<String>>,
     pub compensated: u64,
     pub saved_promises_lost: u64,
-    pub takeovers: u64,
+    /// Among the slots that this host has read from the ledger.
+    pub takeovers: BTreeSet<Slot>,
     pub entries_checked: u64,
+    /// Those that it did not copy from a gateway.
+    pub entries_from_ledger: u64,
     /// Over measured time.
     pub usage: Vec<Usage>,
     pub sizes: Vec<Sizes>,
@@ -67,7 +70,7 @@ pub struct Findings {
 
 impl Part {
     pub const FILE: &str = "part.json";
-    pub const VERSION: u32 = 5;
+    pub const VERSION: u32 = 6;
 
     pub fn new(layout: &Layout, findings: Findings) -> Part {
         let (scenario, chain) = (layout.scenario.clone(), layout.genesis.chain().hash);

@@ -31,7 +31,8 @@ pub fn add_up(parts: Vec<Part>) -> Findings {
         }
         sum.compensated += part.compensated;
         sum.saved_promises_lost += part.saved_promises_lost;
-        sum.takeovers = sum.takeovers.max(part.takeovers);
+        sum.takeovers.extend(part.takeovers);
+        sum.entries_from_ledger += part.entries_from_ledger;
         sum.entries_checked = sum.entries_checked.max(part.entries_checked);
         sum.usage.extend(part.usage);
         sum.sizes.resize_with(sum.sizes.len().max(part.sizes.len()), Sizes::default);
@@ -51,6 +52,7 @@ pub fn add_up(parts: Vec<Part>) -> Findings {
         sum.line_drops += part.line_drops;
         sum.hosts.extend(part.hosts);
     }
+    sum.turns.iter_mut().for_each(|(slot, turn)| turn.takeover |= sum.takeovers.contains(slot));
     sum.saving = Growth::new(sightings, 0);
     sum
 }
@@ -65,7 +67,13 @@ pub fn judge(sum: &mut Findings, cluster_size: usize) -> Option<u64> {
     let observers: Vec<&str> = usage.iter().filter(|node| node.role != Role::Ledger).map(|node| &*node.node).collect();
     let slowest = check_liars(&noted.conflicts, &noted.proofs, slashed.as_ref(), &observers, history, violations);
     if stalled.is_some() {
-        let waits = [Kind::Unsettled, Kind::SavingNotResumed, Kind::ClaimNotPaid, Kind::EquivocatorNotSlashed];
+        let waits = [
+            Kind::Unsettled,
+            Kind::SavingNotResumed,
+            Kind::ClaimNotPaid,
+            Kind::EquivocatorNotSlashed,
+            Kind::FollowerBehind,
+        ];
         violations.0.retain(|violation| !waits.contains(&violation.kind));
     }
     check_resumption(&tally.gaps(), history, stalled.is_some(), violations);

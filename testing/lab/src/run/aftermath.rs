@@ -213,17 +213,14 @@ impl Judge<'_> {
         });
         match readers::compare_ends(self.layout, self.site, history, &mut findings.violations) {
             Ok(behind) => findings.warnings.extend(warn_of(&behind)),
-            Err(error) => findings.warnings.push(format!("cannot read the end of the ledger's log: {error:#}")),
+            Err(error) => findings.violations.add(Kind::FollowerBehind, || {
+                format!("cannot read the end of the ledger's log, to check the followers: {error:#}")
+            }),
         }
     }
 
-    /// One host checking every signature in the log is enough: the others have the same blocks.
-    fn is_thorough(&self) -> bool {
-        self.layout.gateways().next().is_some_and(|gateway| gateway.is_local())
-    }
-
     pub fn read_ledger(&self, block: &Block, Books { log, findings }: &mut Books) -> Result<()> {
-        readers::read_ledger(self.site, block, self.is_thorough(), log, &mut findings.violations)
+        readers::read_ledger(self.site, block, log, &mut findings.violations)
     }
 
     /// Holds a record against the log, and adds up its figures.
@@ -287,14 +284,14 @@ impl Judge<'_> {
                 None => violations.add(Kind::ReadersDisagree, || why),
             }
         }
-        if self.is_thorough() {
+        if self.layout.gateways().next().is_some_and(|gateway| gateway.is_local()) {
             findings.warnings.extend(self.pending_membership(&history, &log));
         }
         // What happened while the nodes were starting is not the run's.
         let first_slot = log.holding(0).map_or(Slot(0), |header| header.slot);
-        findings.takeovers = log.takeovers.iter().filter(|slot| **slot > first_slot).count() as u64;
+        findings.takeovers = log.takeovers.iter().copied().filter(|slot| *slot > first_slot).collect();
         findings.turns = turns(&log, &self.site.schedule(), &self.layout.scenario, self.clock.start_unix_us);
-        findings.entries_checked = log.entries();
+        (findings.entries_checked, findings.entries_from_ledger) = (log.entries(), log.from_ledger);
         findings
     }
 

@@ -3,10 +3,12 @@
 mod aftermath;
 mod diaries;
 mod readers;
+mod sharing;
 mod site;
 mod stretches;
 
 use std::{
+    collections::BTreeSet,
     path::Path,
     pin::pin,
     sync::{Arc, Mutex, mpsc},
@@ -18,6 +20,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::{join, select};
 use rayon::prelude::*;
 pub use readers::GLANCE_US;
+use sharing::Share;
 use tidewater_client::unix_ms;
 use tidewater_node::{Role, cluster::Placement};
 use tidewater_rules::{SLOT_MS, Slot};
@@ -71,6 +74,7 @@ pub struct Run {
     traffic: Vec<Arc<Signed>>,
     /// Which gateways get their traffic from this host.
     local: Vec<bool>,
+    share: Share,
     busiest: usize,
     /// Measures the floor, in a run with traffic.
     station: Option<Station>,
@@ -91,7 +95,10 @@ impl Run {
         tidewater_node::allow_many_files()?;
         let gateways = placements.iter().filter(|node| node.role == Role::Gateway && !node.spare);
         let is_local = |node: &Placement| with_traffic && host.as_ref().is_none_or(|host| host.name == node.host);
-        let local: Vec<bool> = gateways.map(is_local).collect();
+        let local: Vec<bool> = gateways.clone().map(is_local).collect();
+        let hosts: BTreeSet<&str> = gateways.map(|node| &*node.host).collect();
+        let place = host.as_ref().map_or(0, |host| hosts.range(..host.name).count());
+        let share = Share { place: place as u64, hosts: hosts.len() as u64 };
         let draw = load::draw(scenario, scenario.stretches().swap_remove(0), &local);
         let signer = Signer::new(scenario, draw.offers.len());
         let busiest = draw.busiest();
@@ -129,6 +136,7 @@ impl Run {
             signer,
             traffic,
             local,
+            share,
             busiest,
             station,
             history,

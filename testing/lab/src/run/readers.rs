@@ -4,9 +4,12 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, future::try_join_all, stream};
-use tidewater_client::{Rpc, Verifier, wire::At};
+use tidewater_client::{
+    Rpc, Verifier,
+    wire::{At, PageFragment},
+};
 use tidewater_ledger_client::{Client, Cursor};
-use tidewater_rules::{Header, Level, Position, Promise, Schedule, Slot};
+use tidewater_rules::{Level, Position, Promise, Schedule, Slot};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use crate::{
@@ -26,33 +29,28 @@ fn shares(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> 
     (start..end).step_by(step as usize).map(move |start| start..end.min(start + step))
 }
 
-pub fn read_ledger(chain: &Chain, Range { start, end }: Range<Position>, thorough: bool) -> Result<Vec<Stretch>> {
+pub fn read_ledger(chain: &Chain, Range { start, end }: Range<Position>) -> Result<Vec<Stretch>> {
     let schedule = chain.verifier.schedule();
     let positions = |slots: Range<u64>| {
         start.max(Position { slot: Slot(slots.start), sequence: 0 })
             ..end.min(Position { slot: Slot(slots.end), sequence: 0 })
     };
     let read = |range| {
-        let task = chain.runtime.spawn(read_range(chain.ledger.clone(), schedule.clone(), range, thorough));
+        let task = chain.runtime.spawn(read_range(chain.ledger.clone(), schedule.clone(), range));
         async { task.await? }
     };
     let ranges = shares(start.slot.0..end.slot.0 + 1).map(positions).filter(|range| !range.is_empty());
     Ok(chain.runtime.block_on(try_join_all(ranges.map(read)))?.into_iter().flatten().collect())
 }
 
-async fn read_range(
-    ledger: Client,
-    schedule: Arc<Schedule>,
-    range: Range<Position>,
-    thorough: bool,
-) -> Result<Vec<Stretch>> {
+async fn read_range(ledger: Client, schedule: Arc<Schedule>, range: Range<Position>) -> Result<Vec<Stretch>> {
     let (mut pages, mut checks) = (ledger.pages(Cursor::At(range.start)), Vec::new());
     let mut running = None;
     while let Some(page) = pages.next().await? {
         let (last, mut segment, schedule) = (page.last().position(), page.segment, schedule.clone());
         segment.fragments.retain(|fragment| range.contains(&fragment.id().position));
         segment.certificates.retain(|certificate| range.contains(&certificate.position()));
-        if let Some(earlier) = running.replace(spawn_blocking(move || Stretch::new(&segment, &schedule, thorough))) {
+        if let Some(earlier) = running.replace(spawn_blocking(move || Stretch::new(&segment, &schedule))) {
             checks.push(earlier.await?);
         }
         if last >= range.end {
@@ -102,23 +100,33 @@ pub fn ask_for_settled(nodes: &[&Node], chain: &Chain, index: u64) -> Vec<Word> 
     chain.runtime.block_on(stream::iter(nodes.iter().copied()).map(ask).buffered(64).collect())
 }
 
-/// The headers of each verified page of a node's that covers `entries`.
-pub fn read_node(node: &Node, chain: &Chain, entries: Range<u64>) -> Result<Vec<Vec<Header>>> {
+/// For each verified page of a node's that covers `entries`, what `keep` makes of its fragments.
+pub fn read_node<T: Send + 'static>(
+    node: &Node,
+    chain: &Chain,
+    entries: Range<u64>,
+    keep: fn(&PageFragment) -> T,
+) -> Result<Vec<Vec<T>>> {
     let read = |range| {
-        let task = chain.runtime.spawn(read_share(node.rpc.clone(), chain.verifier.clone(), range));
+        let task = chain.runtime.spawn(read_share(node.rpc.clone(), chain.verifier.clone(), range, keep));
         async { task.await? }
     };
     Ok(chain.runtime.block_on(try_join_all(shares(entries).map(read)))?.into_iter().flatten().collect())
 }
 
-async fn read_share(rpc: Rpc, verifier: Arc<Verifier>, mut range: Range<u64>) -> Result<Vec<Vec<Header>>> {
+async fn read_share<T: Send + 'static>(
+    rpc: Rpc,
+    verifier: Arc<Verifier>,
+    mut range: Range<u64>,
+    keep: fn(&PageFragment) -> T,
+) -> Result<Vec<Vec<T>>> {
     let mut pages = Vec::new();
     while !range.is_empty() {
         let page = rpc.read(range.start, Level::Settled).await?;
         let Some(page) = page else { bail!("it has no settled entry {}", range.start) };
         page.answers(range.start, Level::Settled)?;
         let (start, verifier) = (std::mem::replace(&mut range.start, page.end_index()), verifier.clone());
-        let check = move || verifier.check(&page).map(|()| page.fragments.iter().map(|f| f.fragment.header).collect());
+        let check = move || verifier.check(&page).map(|()| page.fragments.iter().map(keep).collect());
         pages.push(spawn_blocking(check).await?.with_context(|| format!("the page at {start}"))?);
     }
     Ok(pages)

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use tidewater_client::{Verifier, wire::Evidence};
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Request};
 use tidewater_ledger_client::Cursor;
-use tidewater_rules::{Block, Header, Offence, Position, Slot};
+use tidewater_rules::{Block, Header, Offence, Slot};
 use tokio::time::timeout;
 
 use super::{Run, readers};
@@ -86,7 +86,7 @@ impl Site for Run {
     }
 
     fn read_node(&self, node: &Node, entries: Range<u64>) -> Result<Vec<Vec<Header>>> {
-        readers::read_node(node, &self.chain, entries)
+        readers::read_node(node, &self.chain, entries, |each| each.fragment.header)
     }
 
     fn verifier(&self) -> &Verifier {
@@ -122,7 +122,7 @@ impl Site for Run {
         Ok(Box::new(move |index| page.promise(index)))
     }
 
-    fn read_ledger(&self, positions: Range<Position>, thorough: bool) -> Result<Vec<Stretch>> {
-        readers::read_ledger(&self.chain, positions, thorough)
+    fn read_ledger(&self, parent: Header, block: &Block) -> Result<Vec<Stretch>> {
+        self.read_shared(parent, block)
     }
 }

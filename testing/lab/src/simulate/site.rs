@@ -11,12 +11,12 @@ use rayon::prelude::*;
 use tidewater_client::Verifier;
 use tidewater_inbox::{Action as Order, Outcome, Page, Query, Request};
 use tidewater_node::Core;
-use tidewater_rules::{Block, Header, Offence, Position, Segment, Slot};
+use tidewater_rules::{Block, Header, Offence, Segment, Slot};
 
 use super::{MS, Nanos, Simulation, world::World};
 use crate::{
     chain::Sighting,
-    check::Stretch,
+    check::{Stretch, after},
     cluster::{Node, Wanted},
     load::{self, Offer},
     record::PATIENCE_US,
@@ -200,14 +200,14 @@ impl Site for Simulation {
         Ok(Box::new(move |wanted| promise.as_ref().filter(|_| wanted == index).cloned()))
     }
 
-    fn read_ledger(&self, mut positions: Range<Position>, thorough: bool) -> Result<Vec<Stretch>> {
+    fn read_ledger(&self, parent: Header, block: &Block) -> Result<Vec<Stretch>> {
+        let mut positions = after(parent.position())..after(block.tip.position);
         let mut batches: Vec<Segment> = Vec::new();
         while let Some(batch) = self.world().replicas.batch_from(positions.start).filter(|_| !positions.is_empty()) {
-            let end = batch.certificates[0].position();
-            positions.start = Position { sequence: end.sequence + 1, ..end };
+            positions.start = after(batch.certificates[0].position());
             batches.push(batch);
         }
         let schedule = self.schedule();
-        Ok(batches.par_iter().map(|batch| Stretch::new(batch, &schedule, thorough)).collect())
+        Ok(batches.par_iter().map(|batch| Stretch::new(batch, &schedule)).collect())
     }
 }
