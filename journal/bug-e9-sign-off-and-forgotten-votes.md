@@ -31,14 +31,25 @@ If it ends ahead of the time, the bound is 34 slots past its end. That allows fo
 [The fix of bug 48](bug-48-restarts-before-the-start-time.md) lets a chain run far ahead before the genesis time, and an independent tester, a model, got an honest gateway slashed that way. For a start before that time the bound is
 therefore [near the schedule's end](bug-new-disks-lost-before-the-start-time.md).
 
-**What is left.** A chain that gets over 17 slots ahead of both clocks, and loses a quorum's disks before any of that has settled, leaves no trace of it. `a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers` is expected to fail.
-Only the schedule's end bounds that case. A second model tried taking it always. That test then passed, and seven other tests of sign-offs failed: saving took 40 s to resume, and the chain ran 150 slots ahead. So every such sign-off would break two promises, and it was undone.
-Nothing can pick out the rare run either. The gateways may have been down, or have restarted on wrong clocks without the ledger, and every disk and replica that is left is the same. To forbid a leap without the ledger would stop the chain after each outage that includes it.
+**The clocks' bound is gone.** A chain that got over 17 slots ahead of both clocks, and lost a quorum's disks before any of that had settled, left no trace of it, and an honest gateway was slashed
+(`a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers`). Only the schedule's end bounds that case, so it is now the only bound. That deleted the three estimates above.
+
+| Option | Result |
+| --- | --- |
+| The end at the sign-off, and a leap there | The test passed and seven others failed: the chain ran 150 slots ahead, and then had no slot to turn to for 40 s. Undone. |
+| The end at each gateway's start, and a wait for the clock (built) | The test passes, and the chain is never over 17 slots ahead. Saving resumes 332 s after the genesis in those runs, in which all disks go in the first seconds. |
+| No leap without the ledger | Stops the chain after each outage that includes the ledger. Not built. |
+
+The end at the start stays put while operators agree, so their time counts toward the wait. A gateway learns it from the ledger's leader, and tells its peers, whose statuses name the highest.
+The leap came from the head start, which took slots that gateways sit out for a lead of the chain. It now leaves out those that are signed off or have no record.
+
+**What is left.** Before the genesis time no clock will pass the slots, so the chain still leaps into the 18 that are kept back. Clocks that show a time after the genesis by mistake could have used two of those.
 With just enough disks left, two liars among them can understate. Final entries that had not settled are lost with a quorum's disks, and a follower that holds them stops.
 
 The simulator's `losses` plans still leave three disks. Named tests and the cases cover the loss of more. [Simulated nodes read the settled log](bug-w8-simulated-nodes-never-read-the-ledger.md) in those tests.
 
-**Cost.** After the loss of a quorum's disks, the next slot starts up to 32 s early and its leader keeps the log that long. A sign-off waits up to one block.
+**Cost.** After the loss of a quorum's disks, the chain waits until the lookahead and up to one epoch, less 32 s, have passed since the gateways' start: four and a half to five and a half minutes by default.
+One run of `a_sign_off_by_a_bare_quorum_takes_effect_within_five_seconds` loses 11 disks of 16. Its five seconds count from the end of that wait.
 
 ## Tests
 

@@ -27,8 +27,8 @@ pub struct NodeBackend {
     pub registration: OwnRegistration,
     /// The height of the first block that it has seen. A batch that the inbox took before its start is in the next at the latest.
     pub first_height: OnceLock<u64>,
-    /// Where the inbox's log ended when the ledger's leader first answered. See [`LedgerWord::posted_slot`].
-    pub posted: OnceLock<Position>,
+    /// The slots in which the inbox's log and the schedule ended when the ledger's leader first answered.
+    pub posted: OnceLock<(Slot, Slot)>,
     /// The last one, and until when it is given out.
     pub status: Mutex<(u64, Status)>,
 }
@@ -50,11 +50,18 @@ pub async fn watch_ledger(backend: Arc<NodeBackend>) {
 /// Fills in [`NodeBackend::posted`]. The last block can be many slots older than the inbox.
 pub async fn ask_inbox(backend: Arc<NodeBackend>, ledger: tidewater_ledger_client::Client) {
     loop {
-        if let Ok(tip) = ledger.tip().await {
-            backend.posted.get_or_init(|| tip.position());
+        if let (Ok(tip), Some(published_below)) = tokio::join!(ledger.tip(), published_below(&ledger)) {
+            backend.posted.get_or_init(|| (tip.slot, published_below));
             return backend.tell_of_ledger();
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn published_below(ledger: &tidewater_ledger_client::Client) -> Option<Slot> {
+    match ledger.latest().await.ok()?.map_or(0, |head| head.epoch) {
+        0 => Some(ledger.genesis().first_epoch().end_slot),
+        newest => Some(ledger.epoch(newest).await.ok()??.value.end_slot),
     }
 }
 
@@ -65,7 +72,8 @@ impl NodeBackend {
         let word = LedgerWord {
             unix_ms: ahead_ms.map(|ahead_ms| now.unix_ms.saturating_sub_signed(ahead_ms)),
             settled_slot: (status.height > 0).then_some(status.settled_slot),
-            posted_slot: self.posted.get().map(|posted| posted.slot),
+            posted_slot: self.posted.get().map(|(posted, _)| *posted),
+            published_below: self.posted.get().map(|(_, published_below)| *published_below),
             is_asking: self.posted.get().is_none(),
         };
         self.core.shared.protocol.inspect(|driver| driver.machine().hear_ledger(now, word));

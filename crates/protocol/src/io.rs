@@ -120,7 +120,9 @@ pub struct LedgerWord {
     pub settled_slot: Option<Slot>,
     /// The slot in which the inbox's log ended at some time since the start.
     pub posted_slot: Option<Slot>,
-    /// The node is asking for that.
+    /// Where the published schedule ended at that time.
+    pub published_below: Option<Slot>,
+    /// The node is asking for those.
     pub is_asking: bool,
 }
 

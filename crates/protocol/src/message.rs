@@ -75,6 +75,8 @@ pub struct Start {
     pub held: Position,
     /// If its folder is a copy, the last slot that the copy has voted in.
     pub copied_in: Option<Slot>,
+    /// If it has no record, the last slot that was published before its start.
+    pub forgotten: Option<Slot>,
 }
 
 /// One gateway's transactions in a fragment.

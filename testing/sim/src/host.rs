@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_liars::{Liar, Lie};
-use tidewater_protocol::{Config, Input, Loss, Machine, Moment, Node, Now, RecentIds};
+use tidewater_protocol::{Config, Input, LedgerWord, Loss, Machine, Moment, Node, Now, RecentIds};
 use tidewater_relay::Relay;
 use tidewater_rules::{PublicKey, Schedule, SecretKey, Slot};
 
@@ -25,6 +25,8 @@ pub struct Process {
     pub told_relay_at: u64,
     /// How many of the ledger's slashings it has been told of.
     pub told_slashings: usize,
+    /// What the ledger has told it since its start.
+    pub word: LedgerWord,
 }
 
 pub struct Host {
@@ -175,6 +177,7 @@ impl Host {
             busy_until: 0,
             told_relay_at: 0,
             told_slashings: 0,
+            word: LedgerWord::default(),
         }));
         self.switch_lies();
     }

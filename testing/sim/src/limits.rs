@@ -23,6 +23,8 @@ const TICK: u64 = SECOND / 10;
 #[derive(Default)]
 pub struct Handoffs {
     pub highest_wish: Slot,
+    /// Where the schedule ended when a node that had started last asked the ledger.
+    pub published_at_a_start: Slot,
     /// Each slot with each host that has voted to arm it.
     pub armed_by: BTreeSet<(Slot, usize)>,
 }
@@ -70,9 +72,19 @@ impl World<'_> {
 
     /// A fault in force excuses a stall only while the gateways without one are too few to go on.
     pub fn excuse_stall(&mut self) {
-        if self.oracle.in_force > 0 && !self.sound_gateways_suffice() {
+        if self.time <= self.forgotten_slots_pass_at() || (self.oracle.in_force > 0 && !self.sound_gateways_suffice()) {
             self.oracle.excused_at = self.time;
         }
+    }
+
+    /// If a whole quorum has lost its disks, any slot that was published by then may have been used. Once those are signed off,
+    /// the chain waits until the next may start. No other sign-off excuses a wait.
+    pub fn forgotten_slots_pass_at(&self) -> u64 {
+        let has_lost = |host: &&Host| host.troubles.iter().any(|(action, _)| action.loses_record());
+        let lost = self.hosts[..self.plan.gateways].iter().filter(has_lost).count();
+        let first = self.oracle.signed_off_below.min(self.oracle.handoffs.published_at_a_start);
+        let is_a_quorum = self.ledger.schedule.epoch(first.saturating_sub(1)).is_ok_and(|epoch| lost >= epoch.quorum());
+        if is_a_quorum { first.saturating_sub(MAX_EARLY_SLOTS).0 * SLOT_MS * 1_000 } else { 0 }
     }
 
     /// Operators are about to sign off, which must not be what ends a stall that the gateways could have ended.

@@ -1,6 +1,6 @@
 //! What goes on around the cluster: the users' traffic, and the dealings with the ledger.
 
-use tidewater_protocol::{Client, Input, LedgerWord, Machine, Message, Ticket};
+use tidewater_protocol::{Client, Input, Machine, Message, Ticket};
 use tidewater_rules::{Hash, Slot, Transaction};
 
 use crate::{
@@ -128,16 +128,26 @@ impl World<'_> {
                 self.happen(Happening::Schedule(index));
             }
             self.tell_of_slashings(index);
-            let (host, now) = (&self.hosts[index], self.hosts[index].now(self.time));
-            let is_far_ahead = now.unix_ms > unix_ms + self.plan.lookahead_slots / 2 * tidewater_rules::SLOT_MS;
-            if host.is_online() && (host.disk.copied || is_far_ahead) {
-                let settled_slot =
-                    self.ledger.log[..self.ledger.settled].last().map_or(Slot(0), |last| last.header().slot);
-                let (unix_ms, settled_slot) = (Some(unix_ms), host.disk.copied.then_some(settled_slot));
-                let word = LedgerWord { unix_ms, settled_slot, posted_slot: settled_slot, is_asking: false };
-                self.hosts[index].process.iter_mut().for_each(|process| process.machine.hear_ledger(now, word));
-            }
+            self.tell_of_ledger(index);
         }
+    }
+
+    /// Only a node whose clock is far ahead hears the ledger's time, which would hide faults in how the others keep theirs.
+    fn tell_of_ledger(&mut self, index: usize) {
+        let (unix_ms, ledger, host) = (self.unix_ms(), &self.ledger, &mut self.hosts[index]);
+        let (now, is_online) = (host.now(self.time), host.is_online());
+        let Some(process) = host.process.as_mut().filter(|_| is_online) else { return };
+        let is_far_ahead = now.unix_ms > unix_ms + self.plan.lookahead_slots / 2 * tidewater_rules::SLOT_MS;
+        let word = &mut process.word;
+        if word.published_below.is_none() {
+            word.published_below = Some(ledger.schedule.end_slot());
+            self.oracle.handoffs.published_at_a_start = ledger.schedule.end_slot();
+        }
+        if host.disk.copied {
+            word.posted_slot = Some(ledger.log[..ledger.settled].last().map_or(Slot(0), |last| last.header().slot));
+        }
+        word.unix_ms = (word.unix_ms.is_some() || host.disk.copied || is_far_ahead).then_some(unix_ms);
+        process.machine.hear_ledger(now, *word);
     }
 
     /// Once a second while saving has stopped for no reason, the slots that could end that and what each node waits for.

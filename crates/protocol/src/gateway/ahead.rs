@@ -7,7 +7,7 @@
 use tidewater_rules::{Epoch, MAX_EARLY_SLOTS, MAX_LIARS, SLOT_MS, Slot};
 
 use super::roster::Roster;
-use crate::{Span, context::Context};
+use crate::{Presence, Span, context::Context};
 
 /// A turn that lasts as long as this many slots is waited out.
 const BEARABLE_SLOTS: u64 = 3;
@@ -20,19 +20,25 @@ const SPARE_SLOTS: u64 = 2 * MAX_EARLY_SLOTS;
 #[derive(Default)]
 pub(super) struct HeadStart {
     pub slots: u64,
+    pub signed_off_below: Slot,
     /// The slot that was due at the last update.
     due: Slot,
 }
 
 impl HeadStart {
     pub fn update(&mut self, ctx: &Context, roster: &Roster, epoch: &Epoch, running: Slot, due: Slot) {
-        let reached = roster.ranked(ctx, epoch, |said| said.bound.max(said.arms_from.saturating_sub(1)));
+        // No slot comes due before the genesis time, so the slots that failures use up until then must not count.
+        let is_before_genesis = roster.clock_ms(ctx) < ctx.schedule.genesis().time_ms;
+        // Slots that a gateway sits out for a sign-off, or for want of a record, show no lead. The chain waits for their time.
+        let sat_out = |said: &Presence| {
+            let is_lead = is_before_genesis || said.arms_from > said.covers_from.max(self.signed_off_below);
+            if is_lead { said.arms_from.saturating_sub(1) } else { Slot(0) }
+        };
+        let reached = roster.ranked(ctx, epoch, |said| said.bound.max(sat_out(said)));
         let by_an_honest_one = reached.get(MAX_LIARS).map_or(running, |slot| running.max(*slot));
         let ahead = by_an_honest_one.min(ctx.schedule.end_slot()).since(due);
         // Another gateway's slot can be due a moment before this one's.
         let has_leapt = ahead > self.slots + MAX_EARLY_SLOTS + 1;
-        // No slot comes due before the genesis time, so the slots that failures use up until then must not count.
-        let is_before_genesis = roster.clock_ms(ctx) < ctx.schedule.genesis().time_ms;
         // If it has seen the clocks go back, it knows which part of the lead is theirs and which is the takeovers'.
         let by_the_clocks = self.slots + std::mem::replace(&mut self.due, due).since(due);
         let most = if has_leapt { by_the_clocks } else { self.slots };

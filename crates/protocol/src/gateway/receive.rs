@@ -202,7 +202,7 @@ impl Gateway {
             Message::Testimony(testimony) => self.inquest.hear(ctx, from, testimony),
             Message::Log(_) => self.stirred |= self.candidate.is_due(chain.running()),
             Message::Restarted { nonce } => {
-                self.roster.hear_restart(ctx, from, nonce);
+                self.roster.hear_restart(ctx, from);
                 if let Some(run_from) = self.roster.runs.hear_question(from, nonce) {
                     ctx.send([from], Delivery::Gossip, Message::LastRun { nonce, run_from });
                 }

@@ -57,10 +57,8 @@ pub(super) fn has_log(covers_from: Slot, held: Position) -> bool {
 pub(super) struct Rejoin {
     nonce: u64,
     started_at: Moment,
-    /// The last slot that the ledger had published at some time since, if that is known.
-    last_published: Slot,
-    /// The bound as of a sign-off, which no later step of a clock lowers.
-    at_least: Slot,
+    /// What [`Rejoin::furthest`] gave at the first sign-off.
+    at_sign_off: Option<Slot>,
     /// From each peer, its own highest wish and the highest that it has seen from this gateway.
     answers: BTreeMap<GatewayId, (Slot, Slot)>,
     /// Lower answers come from disks that are out of date.
@@ -82,8 +80,7 @@ impl Rejoin {
         Rejoin {
             nonce,
             started_at: ctx.now,
-            last_published: Slot::MAX,
-            at_least: Slot(0),
+            at_sign_off: None,
             answers: BTreeMap::new(),
             least_answer: Slot(0),
             last_runs: BTreeMap::new(),
@@ -179,6 +176,10 @@ impl Rejoin {
                 has_log: self.has_log(ctx, roster, chain, votes),
                 held: chain.held.position(),
                 copied_in: ctx.disk.copied_in(),
+                forgotten: self
+                    .believed(ctx, roster, chain.running(), votes)
+                    .is_none()
+                    .then(|| self.furthest(ctx, roster)),
             });
             ctx.send_keys(ctx.keys(roster.audience.iter().copied()), Delivery::Gossip, said);
         }
@@ -193,16 +194,18 @@ impl Rejoin {
         self.answers.contains_key(&from)
     }
 
-    /// No gateway can have wished for a later slot before this one started.
+    /// It cannot have wished for a later slot before this start, since the ledger had published none. No clock gives such a
+    /// bound: a quorum on wrong clocks may have leapt anywhere in the schedule, and left no trace.
     pub fn furthest(&self, ctx: &Context, roster: &Roster) -> Slot {
-        roster.furthest_wish_at(ctx, self.started_at).min(self.last_published).max(self.at_least)
+        let last_below = |end: Slot| roster.end_as_of(ctx, self.started_at, end) - 1;
+        let published = ctx.ledger.0.published_below.map(last_below);
+        published.max(self.at_sign_off).unwrap_or_else(|| last_below(ctx.schedule.end_slot()))
     }
 
-    /// With too few disks left, a sign-off comes only once the ledger has been read, so no vote lies beyond the schedule.
+    /// A sign-off comes only once the ledger has been read, so no vote lies beyond the schedule as it is then.
     pub fn sign_off(&mut self, ctx: &Context, roster: &Roster, running: Slot) {
         if !is_remembered(ctx, running, |id| self.has_answer(id)) {
-            self.last_published = self.last_published.min(ctx.schedule.end_slot() - 1);
-            self.at_least = self.furthest(ctx, roster);
+            self.at_sign_off = Some(self.furthest(ctx, roster));
         }
     }
 

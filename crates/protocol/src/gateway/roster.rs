@@ -6,7 +6,7 @@ use tidewater_rules::{Epoch, GatewayId, MAX_EARLY_SLOTS, MAX_LIARS, Position, SL
 
 use super::{
     clock::{Clock, Reading},
-    rejoin::{furthest_wish, has_log},
+    rejoin::has_log,
     runs::Runs,
 };
 use crate::{
@@ -21,8 +21,6 @@ pub(super) const PRESENCE_EVERY: Span = Span::from_ms(1_050);
 pub(super) const ALIVE_FOR: Span = Span::from_ms(2_400);
 /// No gateway is waited for longer than this on account of its distance.
 const MAX_LAG_MS: u64 = 300;
-/// How far wishes can lie beyond a settled log that is ahead of the time. A takeover may have followed the last batch.
-pub(super) const BEYOND_SETTLED: u64 = 2 * (1 + MAX_EARLY_SLOTS);
 
 struct Peer {
     presence: Presence,
@@ -49,8 +47,9 @@ fn waited_ms(ctx: &Context, age_ms: u64) -> u64 {
 
 /// Before the genesis time the schedule's last slots are kept back. After the loss of a quorum's disks, only those are known
 /// not to have run.
-fn end_before_genesis(ctx: &Context) -> Slot {
-    ctx.schedule.end_slot() - (ctx.schedule.genesis().lookahead_slots / 8).min(2 + MAX_EARLY_SLOTS)
+fn usable_end(ctx: &Context, unix_ms: u64, end: Slot) -> Slot {
+    let genesis = ctx.schedule.genesis();
+    if unix_ms < genesis.time_ms { end - (genesis.lookahead_slots / 8).min(2 + MAX_EARLY_SLOTS) } else { end }
 }
 
 #[derive(Default)]
@@ -58,8 +57,8 @@ pub(super) struct Roster {
     /// The members of every epoch that is not over, in order.
     pub audience: Vec<GatewayId>,
     peers: BTreeMap<GatewayId, Peer>,
-    /// Those that have asked for their horizon and not spoken since: the question's number, and when it first and last came.
-    starting: BTreeMap<GatewayId, (u64, Moment, Moment)>,
+    /// Those that have asked for their horizon and not spoken since, and when they last did.
+    starting: BTreeMap<GatewayId, Moment>,
     /// What each of those has last said of itself, and when.
     starts: BTreeMap<GatewayId, (Start, Moment)>,
     pub runs: Runs,
@@ -104,10 +103,9 @@ impl Roster {
     }
 
     /// A gateway that asks for its horizon is down until its next presence, however recent the last was.
-    pub fn hear_restart(&mut self, ctx: &Context, gateway: GatewayId, nonce: u64) {
+    pub fn hear_restart(&mut self, ctx: &Context, gateway: GatewayId) {
         self.peers.entry(gateway).and_modify(|peer| peer.restarted = true);
-        let asked = self.starting.get(&gateway).filter(|(asked, ..)| *asked == nonce);
-        self.starting.insert(gateway, (nonce, asked.map_or(ctx.now, |(_, first, _)| *first), ctx.now));
+        self.starting.insert(gateway, ctx.now);
     }
 
     pub fn hear_start(&mut self, ctx: &Context, gateway: GatewayId, start: Start) {
@@ -122,7 +120,7 @@ impl Roster {
         let voting = self.peers.get(&gateway).filter(|peer| peer.heard_since(since)).map(|peer| {
             let Presence { unix_ms, covers_from, held, .. } = peer.presence;
             let has_log = has_log(covers_from, held);
-            Start { unix_ms, has_votes: has_log, has_log, held, copied_in: None }
+            Start { unix_ms, has_votes: has_log, has_log, held, ..Start::default() }
         });
         voting.or_else(|| self.starts.get(&gateway).filter(|(_, at)| *at >= since).map(|(start, _)| *start))
     }
@@ -156,14 +154,6 @@ impl Roster {
         times
     }
 
-    /// The latest time that over a third of the gateways have reached, and more than can lie. So many can be the median of a
-    /// quorum, and so have moved the chain. It is its own time if that is near, or if too few are heard.
-    fn common_ms(&self, ctx: &Context) -> u64 {
-        let (own_ms, times) = (self.clock_ms(ctx), self.times_ms(ctx));
-        let common_ms = times.get(MAX_LIARS.max(times.len() / 3)).filter(|_| times.len() > 2 * MAX_LIARS);
-        common_ms.copied().filter(|unix_ms| unix_ms.abs_diff(own_ms) > SLOT_MS).unwrap_or(own_ms)
-    }
-
     /// Whether a gateway is in reach, and still asks for its horizon.
     pub fn is_starting(&self, ctx: &Context, gateway: GatewayId) -> bool {
         self.last_asked(gateway).is_some_and(|at| ctx.since(at) <= ALIVE_FOR)
@@ -171,37 +161,25 @@ impl Roster {
 
     /// When a gateway last asked for its horizon, if it has sent no presence since.
     pub fn last_asked(&self, gateway: GatewayId) -> Option<Moment> {
-        self.starting.get(&gateway).map(|(.., last)| *last)
+        self.starting.get(&gateway).copied()
     }
 
-    /// The highest slot that those who are starting can have wished for before, by this gateway's clock.
-    pub fn forgotten_by_the_clock(&self, ctx: &Context) -> Option<Slot> {
-        self.starting.values().map(|(_, at, _)| self.furthest_wish_at(ctx, *at)).max()
-    }
-
-    /// It counts back from the present time, since the clock may have been wrong then. The clock may also be slow now, so
-    /// the ledger's time counts if that is later.
-    pub fn furthest_wish_at(&self, ctx: &Context, then: Moment) -> Slot {
-        let (word, heard_at) = ctx.ledger;
-        let now_ms = self.common_ms(ctx).max(word.unix_ms.map_or(0, |ms| ms.saturating_add(ctx.since(heard_at) / MS)));
-        // The chain may have followed the wall clocks before the ledger's time stood in.
-        let now_ms = now_ms.max(self.clock.overruled_ms(ctx).unwrap_or(0));
-        let (genesis, unix_ms) = (ctx.schedule.genesis(), now_ms.saturating_sub(ctx.since(then) / MS));
-        // Until the genesis time a chain may run any distance ahead of the clock.
-        let by_the_clock =
-            if unix_ms < genesis.time_ms { end_before_genesis(ctx) - 1 } else { furthest_wish(genesis, unix_ms) };
-        // It keeps such a lead afterwards, as it does one from wrong clocks.
-        let settled_ahead = word.settled_slot.filter(|settled| *settled > genesis.slot_at(unix_ms) + 1);
-        settled_ahead.map_or(by_the_clock, |settled| by_the_clock.max(settled + BEYOND_SETTLED))
+    /// The highest slot that those who are starting without a record say that they may have wished for.
+    pub fn forgotten(&self) -> Option<Slot> {
+        self.starts.values().filter_map(|(start, _)| start.forgotten).max()
     }
 
     /// It wishes for no slot from this one on.
     pub fn end_slot(&self, ctx: &Context) -> Slot {
-        if self.clock_ms(ctx) < ctx.schedule.genesis().time_ms {
-            end_before_genesis(ctx)
-        } else {
-            ctx.schedule.end_slot()
-        }
+        usable_end(ctx, self.clock_ms(ctx), ctx.schedule.end_slot())
+    }
+
+    /// The same as of `then`, for a schedule that ended at `end`. It counts back from the present time, since the clock may have
+    /// been wrong then. The clock may also be slow now, so the ledger's time counts if that is later.
+    pub fn end_as_of(&self, ctx: &Context, then: Moment, end: Slot) -> Slot {
+        let (word, heard_at) = ctx.ledger;
+        let now_ms = self.clock_ms(ctx).max(word.unix_ms.map_or(0, |ms| ms.saturating_add(ctx.since(heard_at) / MS)));
+        usable_end(ctx, now_ms.saturating_sub(ctx.since(then) / MS), end)
     }
 
     pub fn highest_wish(&self, gateway: GatewayId) -> Slot {

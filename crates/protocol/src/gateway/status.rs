@@ -1,12 +1,8 @@
 //! What a gateway tells its operator.
 
-use tidewater_rules::Slot;
+use tidewater_rules::{MAX_EARLY_SLOTS, Slot};
 
-use super::{
-    Gateway, Standing, carriage, impasse, rejoin,
-    roster::{ALIVE_FOR, BEYOND_SETTLED},
-    voter::Voter,
-};
+use super::{Gateway, Standing, carriage, impasse, rejoin, roster::ALIVE_FOR, voter::Voter};
 use crate::{
     Status,
     context::{Context, MS},
@@ -29,7 +25,7 @@ impl Gateway {
         wishes.into_iter().filter(|wish| *wish <= credible).fold(own, Slot::max)
     }
 
-    /// If so many gateways are starting without a record that only the clock bounds their votes, the slot to sign off.
+    /// If so many gateways are starting without a record that only the schedule bounds their votes, the slot to sign off.
     fn forgotten_up_to(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
         let (is_remembered, own) = match &self.standing {
             Standing::Voting(_) => {
@@ -45,8 +41,7 @@ impl Gateway {
                 )
             }
         };
-        // Their clocks may be a little ahead of this one.
-        let furthest = own.max(self.roster.forgotten_by_the_clock(ctx)).filter(|_| !is_remembered)? + 1;
+        let furthest = own.max(self.roster.forgotten()).filter(|_| !is_remembered)?;
         Some(furthest.min(ctx.schedule.end_slot() - 1))
     }
 
@@ -54,24 +49,25 @@ impl Gateway {
     /// That depends on when each one started, and ends as soon as a few have signed off and answer in place of their disks.
     fn forgettable(&self, Base { ctx, chain, .. }: &Base) -> Option<Slot> {
         let running = chain.running();
-        let (votes, own) = match &self.standing {
-            Standing::Voting(voter) => (Some(&voter.votes), None),
+        let votes = match &self.standing {
+            Standing::Voting(voter) => Some(&voter.votes),
             Standing::Rejoining { rejoin, votes, .. } => {
-                let is_believed = rejoin.believed(ctx, &self.roster, running, votes.as_ref()).is_some();
-                (votes.as_ref().filter(|_| is_believed), Some(rejoin.furthest(ctx, &self.roster)))
+                votes.as_ref().filter(|votes| rejoin.believed(ctx, &self.roster, running, Some(votes)).is_some())
             }
         };
         let has_record = |id| {
             (Some(id) == ctx.me && votes.is_some_and(|votes| votes.covers_from <= running))
                 || self.roster.alive(ctx.now).any(|(alive, said)| alive == id && said.covers_from <= running)
         };
-        if rejoin::is_remembered(ctx, running, has_record) {
-            return None;
-        }
-        let by_the_log = ctx.ledger.0.settled_slot.map(|settled| settled + BEYOND_SETTLED);
-        let at_starts = own.max(self.roster.forgotten_by_the_clock(ctx));
-        let furthest = by_the_log.max(at_starts).max(Some(self.roster.furthest_wish_at(ctx, ctx.now)))? + 1;
-        Some(furthest.min(ctx.schedule.end_slot() - 1))
+        (!rejoin::is_remembered(ctx, running, has_record)).then(|| ctx.schedule.end_slot() - 1)
+    }
+
+    /// What a chain waits for after the sign-off of a slot that is still far ahead.
+    fn awaited_time(&self, Base { ctx, chain, .. }: &Base) -> Option<String> {
+        let first = self.voter()?.votes.signed_off_below;
+        let left_ms = self.roster.left_ms(ctx, first.checked_sub(MAX_EARLY_SLOTS + 1)?);
+        (left_ms > 0 && chain.running() < first)
+            .then(|| format!("the clock to pass the slots that were signed off, in {} s", left_ms.div_ceil(1_000)))
     }
 
     /// Whether every quorum that can have made a checkpoint has a member in reach that still holds it, and this gateway has
@@ -113,7 +109,8 @@ impl Gateway {
         let stands_still = ctx.since(base.chain.progress_at) > BEHIND;
         // A leader and its witnesses go on saving though no quorum is left to end their slot.
         let stopped = stands_still || ctx.since(self.final_at) > 3 * BEHIND;
-        let impasse = stopped.then(|| self.impasse(base, status.highest_wish)).flatten();
+        let impasse =
+            stopped.then(|| self.awaited_time(base).or_else(|| self.impasse(base, status.highest_wish))).flatten();
         // A coming leader can hold a few late seals while the log grows. That is no reason to sign a slot off.
         status.waiting_for = impasse.or_else(|| self.candidate.waiting_for.clone().filter(|_| stands_still));
         if status.waiting_for.is_none() && ctx.since(base.chain.progress_at) > 6 * BEHIND {

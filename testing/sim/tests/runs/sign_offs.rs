@@ -32,7 +32,6 @@ fn one_fast_clock_among_empty_gateways_does_not_raise_the_slot_to_sign_off() {
 
 /// A quorum starts on clocks that are a minute ahead, and loses its disks before the ledger has heard of that leap.
 #[test]
-#[should_panic(expected = "contradicted")]
 fn a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers() {
     let plan = Plan { heal_ms: 70_000, bursts_per_s: 1, ..Plan::calm(0, 8) }
         .with(0, All, LedgerDown, Some(6_000))
@@ -41,6 +40,7 @@ fn a_sign_off_reuses_no_slot_of_a_leap_that_nobody_remembers() {
         .with(5_000, All, Wipe, Some(500))
         .with(9_000, All, SignOffHighest, None);
     let mut violations = run(&plan, false).violations;
-    violations.retain(|found| found.contains("contradicted"));
+    // What had not settled is gone with the disks.
+    violations.retain(|found| ["contradicted", "convicted", "resumed", "ahead of"].iter().any(|it| found.contains(it)));
     assert_eq!(violations, Vec::<String>::new());
 }

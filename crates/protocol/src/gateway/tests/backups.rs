@@ -11,6 +11,7 @@ const SOUND: Start = Start {
     has_log: true,
     held: Position { slot: Slot(0), sequence: 0 },
     copied_in: None,
+    forgotten: None,
 };
 const COPY: Start = Start { has_log: false, copied_in: Some(Slot(0)), ..SOUND };
 const EMPTY: Start = Start { has_votes: false, copied_in: None, ..COPY };

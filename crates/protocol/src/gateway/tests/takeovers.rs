@@ -399,11 +399,12 @@ fn a_coming_leader_says_what_its_takeover_lacks_only_while_the_log_stands_still(
     }
 }
 
-/// Three disks of eight meet every quorum. With two, only the clock shows how far the others may have voted.
+/// Three disks of eight meet every quorum. With two, only the schedule shows how far the others may have voted.
 #[test]
 fn a_sign_off_of_too_low_a_slot_lowers_no_horizon() {
-    for (disks, expected) in [(3, Slot(5)), (2, Slot(17))] {
+    for (disks, expected) in [(3, Slot(5)), (2, Slot(199))] {
         let mut rig = Rig::rejoining();
+        rig.base.ctx.ledger.0.published_below = Some(Slot(200));
         let mut rejoin = Rejoin::new(&rig.base.ctx, 7);
         let peers = Vec::from_iter((0..8).filter(|id| *id != rig.me));
         peers[..disks].iter().for_each(|peer| rejoin.answer(*peer, 7, Slot(5), Slot(0)));
@@ -469,37 +470,36 @@ fn before_the_genesis_time_only_the_schedule_bounds_forgotten_votes() {
     assert!(stand_in + tidewater_rules::MAX_EARLY_SLOTS < ctx.schedule.end_slot(), "no slot is left to go on in");
 }
 
-/// Its own clock shows slot 0.
 #[test]
-fn forgotten_votes_are_bounded_by_the_ledgers_time_and_log_if_those_are_ahead() {
-    for (unix_ms, settled_slot, expected) in [(0, 0, 17), (100_000, 49, 67), (1_000, 60, 94)] {
+fn forgotten_votes_are_bounded_by_the_schedule_as_of_the_start_whatever_the_clocks_show() {
+    for (own_ms, ledger_ms) in [(0, 0), (1_000, 100_000), (201_000, 1_000)] {
         let mut rig = Rig::rejoining();
-        let ctx = &mut rig.base.ctx;
-        ctx.ledger = (
-            crate::LedgerWord { unix_ms: Some(unix_ms), settled_slot: Some(Slot(settled_slot)), ..Default::default() },
-            ctx.now,
-        );
-        assert_eq!(Rejoin::new(ctx, 7).stand_in(ctx, &rig.gateway.roster, Slot(0), Slot(3)), Slot(expected));
+        let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
+        (ctx.unix_ms, ctx.ledger.0.unix_ms, ctx.ledger.0.published_below) = (own_ms, Some(ledger_ms), Some(Slot(120)));
+        let mut rejoin = Rejoin::new(ctx, 7);
+        rejoin.sign_off(ctx, roster, Slot(0));
+        ctx.unix_ms = 1_000;
+        assert_eq!(rejoin.stand_in(ctx, roster, Slot(0), Slot(3)), Slot(119));
     }
 }
 
 #[test]
-fn a_clock_that_steps_back_after_a_sign_off_lowers_no_horizon() {
+fn a_gateway_that_has_not_asked_the_ledger_goes_by_the_schedule_at_the_sign_off() {
     let mut rig = Rig::rejoining();
     let (ctx, roster) = (&mut rig.base.ctx, &rig.gateway.roster);
-    ctx.unix_ms = 100_000;
-    let mut rejoin = Rejoin::new(ctx, 7);
+    let (mut rejoin, end) = (Rejoin::new(ctx, 7), ctx.schedule.end_slot());
     rejoin.sign_off(ctx, roster, Slot(0));
-    ctx.unix_ms = 1_000;
-    assert_eq!(rejoin.stand_in(ctx, roster, Slot(0), Slot(3)), Slot(67));
+    let first = ctx.schedule.genesis().first_epoch();
+    ctx.schedule.insert(tidewater_rules::Epoch { number: 1, first_slot: end, end_slot: end + 32, ..first });
+    assert_eq!(rejoin.stand_in(ctx, roster, Slot(0), Slot(3)), end - 1);
 }
 
 /// An empty gateway in slot 0 by its clock. Two peers have disks with wishes for slot 5, and a third answers with `third`.
-fn emptied(settled_slot: u64, third: u64) -> Rig {
+fn emptied(published_below: u64, third: u64) -> Rig {
     let mut rig = Rig::rejoining();
     let ctx = &mut rig.base.ctx;
     ctx.now += Span::from_micros(1);
-    ctx.ledger.0.settled_slot = Some(Slot(settled_slot));
+    ctx.ledger.0.published_below = Some(Slot(published_below));
     let mut rejoin = Rejoin::new(ctx, 7);
     let peers = (0..8).filter(|id| *id != rig.me);
     peers.zip([5, 5, third]).for_each(|(peer, wished)| rejoin.answer(peer, 7, Slot(wished), Slot(0)));
@@ -509,11 +509,12 @@ fn emptied(settled_slot: u64, third: u64) -> Rig {
 
 #[test]
 fn the_slot_that_was_named_stays_named_once_an_empty_peer_has_signed_it_off() {
-    // A peer that started earlier may have found the settled log ahead of the time. No peer can rightly name more.
-    for (settled_slot, third, named) in [(10, 45, 45), (1, 36, 36), (10, 46, 5)] {
-        let (rig, mut status) = (emptied(settled_slot, third), Status::default());
+    // No peer can rightly name a slot beyond the schedule.
+    let last = Rig::rejoining().base.ctx.schedule.end_slot() - 1;
+    for (third, named) in [(45, 45), (last.0, last.0), (last.0 + 1, 5)] {
+        let (rig, mut status) = (emptied(46, third), Status::default());
         rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!((status.highest_wish, status.forgettable), (Slot(named), Slot(settled_slot + 35)));
+        assert_eq!((status.highest_wish, status.forgettable), (Slot(named), last));
     }
 }
 
@@ -530,8 +531,8 @@ fn no_slot_is_forgettable_while_enough_gateways_have_a_record() {
 
 #[test]
 fn a_peers_stand_in_that_is_too_high_to_believe_lowers_no_horizon() {
-    for (settled_slot, third, expected) in [(10, 45, 44), (0, 168, 17)] {
-        let rig = emptied(settled_slot, third);
+    for (third, expected) in [(40, 40), (168, 44)] {
+        let rig = emptied(45, third);
         let Standing::Rejoining { rejoin, .. } = &rig.gateway.standing else { unreachable!() };
         assert_eq!(rejoin.stand_in(&rig.base.ctx, &rig.gateway.roster, Slot(0), Slot(3)), Slot(expected));
     }
@@ -540,15 +541,9 @@ fn a_peers_stand_in_that_is_too_high_to_believe_lowers_no_horizon() {
 /// It is 1 s after the genesis, and all disks are empty. Some clocks are 200 s fast, its own perhaps among them.
 #[test]
 fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
-    for (gateways, is_fast, fast_peers, named) in [
-        (8, true, 0, 18),
-        (8, true, 1, 18),
-        (8, false, 2, 18),
-        (8, true, 2, 118),
-        (8, false, 3, 118),
-        (64, true, 20, 18),
-        (64, false, 22, 118),
-    ] {
+    for (gateways, is_fast, fast_peers) in
+        [(8, true, 0), (8, true, 1), (8, false, 2), (8, true, 2), (8, false, 3), (64, true, 20), (64, false, 22)]
+    {
         let mut rig = Rig::among(gateways);
         let time_ms = |is_fast| if is_fast { 201_000 } else { 1_000 };
         rig.base.ctx.unix_ms = time_ms(is_fast);
@@ -560,6 +555,6 @@ fn empty_gateways_name_one_slot_to_sign_off_though_some_clocks_are_fast() {
         }
         let mut status = Status::default();
         rig.gateway.describe(&rig.base, &mut status);
-        assert_eq!(status.highest_wish, Slot(named));
+        assert_eq!(status.highest_wish, rig.base.ctx.schedule.end_slot() - 1);
     }
 }
