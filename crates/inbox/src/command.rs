@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{Block, Epoch, GatewayId, Hash, Offence, PublicKey, Slot};
 
-use crate::{BatchSummary, Loss, NamedOrder, Order, Rejection, StallRequest};
+use crate::{BatchSummary, Loss, NamedOrder, Order, Readiness, Rejection, StallRequest};
 
 /// One entry of the replicated log. Its signatures have been checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -58,6 +58,7 @@ pub enum Command {
         entropy: Hash,
     },
     Stall(StallRequest),
+    Readiness(Readiness),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{GatewayId, Genesis, SLOT_MS, Schedule, Slot};
 
-use crate::{BatchSummary, Gateway, Standing};
+use crate::{BatchSummary, Gateway, Standing, adoption::Lagging};
 
 /// A leader posts after its slot, so the inbox of a running chain is this near to the clock.
 pub(crate) const USUAL_LAG_SLOTS: u64 = 3;
@@ -71,10 +71,17 @@ impl Doubt {
 
     /// Takes a block, and says whether the log moves. After a wait, and across the gap that one leaves in the log, batches
     /// can have the last signatures of gateways that have died since.
-    pub fn note_block(&mut self, genesis: &Genesis, gateways: &Gateways, end_slot: Slot, block: &Progress) -> bool {
+    pub fn note_block(
+        &mut self,
+        genesis: &Genesis,
+        gateways: &Gateways,
+        lagging: &Lagging,
+        end_slot: Slot,
+        block: &Progress,
+    ) -> bool {
         let (dates, now) = (self.dates.get_or_insert_default(), block.now.max(*block.slots.end()));
         dates.signed.retain(|id, _| gateways.contains_key(id));
-        dates.note_wishes(gateways, end_slot, now);
+        dates.note_wishes(gateways, lagging, end_slot, now);
         let allowed = if block.has_batch { Progress::usual_slots(genesis) } else { USUAL_LAG_SLOTS };
         let has_waited = block.now.since(self.moved_at.unwrap_or(Slot(0))) > allowed;
         if has_waited || block.has_gap(genesis) {
@@ -114,9 +121,9 @@ impl Doubt {
 
 impl Dates {
     /// The newest set ends at `end_slot`.
-    fn note_wishes(&mut self, gateways: &Gateways, end_slot: Slot, now: Slot) {
+    fn note_wishes(&mut self, gateways: &Gateways, lagging: &Lagging, end_slot: Slot, now: Slot) {
         let wish = |gateway: &Gateway| {
-            let (id, standing) = (gateway.member.id, gateway.standing);
+            let (id, standing) = (gateway.member.id, lagging.treats_as(gateway));
             let change = if gateway.end_slot == end_slot { Standing::Leaving } else { Standing::Active };
             let earlier = self.asked.get(&id).filter(|(asked, _)| *asked == standing);
             // The clock may have been ahead, and set right since.

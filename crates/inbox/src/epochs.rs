@@ -2,9 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{Draw, Epoch, GatewayId, Genesis, Hash, MAX_EARLY_SLOTS, Member, SLOT_MS, Schedule, Slot};
+use tidewater_rules::{
+    Draw, Epoch, FIRST_NAMED_RULES, GatewayId, Genesis, Hash, MAX_EARLY_SLOTS, Member, SLOT_MS, Schedule, Slot,
+};
 
-use crate::{Standing, doubt::Progress, registry::Registry, sets, zones};
+use crate::{
+    Standing,
+    adoption::Adoption,
+    doubt::Progress,
+    registry::{LOCKED_WINDOWS, Registry},
+    sets, zones,
+};
 
 /// Epochs are kept for at least this long after they have settled, so that proofs about them can be checked: an hour.
 const EVIDENCE_SLOTS: u64 = 1_800;
@@ -28,25 +36,25 @@ pub(crate) enum Sealer {
 impl Sealer {
     /// Says whether the log moves.
     fn note_block(self, schedule: &Schedule, registry: &mut Registry, block: &Progress) -> bool {
-        let (genesis, Registry { doubt, gateways, .. }) = (schedule.genesis(), registry);
+        let (genesis, Registry { doubt, gateways, lagging, .. }) = (schedule.genesis(), registry);
         match self {
-            Sealer::Current => doubt.note_block(genesis, gateways, schedule.end_slot(), block),
+            Sealer::Current => doubt.note_block(genesis, gateways, lagging, schedule.end_slot(), block),
             Sealer::WithoutDates => doubt.note_block_without_dates(genesis, gateways, block),
             Sealer::FirstRelease | Sealer::WithoutTrialDraw => true,
         }
     }
 
-    fn next_set(self, genesis: &Genesis, registry: &Registry, last: &Epoch, log_moves: bool) -> Vec<GatewayId> {
+    fn next_set(self, rules: u32, registry: &Registry, last: &Epoch, log_moves: bool) -> Vec<GatewayId> {
         match self {
             // Who is live is known only from batches. Any member may be one that the waiting chain's quorum needs.
             _ if !log_moves => ids_of(last),
-            Sealer::Current | Sealer::WithoutDates => sets::next(genesis, registry, last.end_slot, self),
+            Sealer::Current | Sealer::WithoutDates => sets::next(rules, registry, last.end_slot, self),
             _ => sets::by_quorum(registry, last.end_slot, &BTreeSet::new()).ids(),
         }
     }
 
-    pub fn as_published(self, genesis: &Genesis, members: Vec<Member>) -> Vec<Member> {
-        if self == Sealer::Current { zones::balanced(genesis, members) } else { members }
+    pub fn as_published(self, rules: u32, members: Vec<Member>) -> Vec<Member> {
+        if self == Sealer::Current { zones::balanced(rules, members) } else { members }
     }
 
     fn epoch_slots(self, schedule: &Schedule, now: Slot, settled: Slot) -> u64 {
@@ -66,23 +74,28 @@ impl Sealer {
 pub(crate) fn extend(
     schedule: &mut Schedule,
     registry: &mut Registry,
+    adoption: &mut Adoption,
     block: &Progress,
     reached: Slot,
     entropy: Hash,
     sealer: Sealer,
 ) -> Vec<Epoch> {
-    let (usual, lookahead) = (schedule.genesis().epoch_slots, schedule.genesis().lookahead_slots);
+    let usual = schedule.genesis().epoch_slots;
     let (now, settled) = (block.now, *block.slots.end());
     let log_moves = sealer.note_block(schedule, registry, block);
     let mut published = Vec::new();
-    while schedule.end_slot() <= reached + lookahead || is_dead_end(schedule, registry, now) {
+    while schedule.end_slot() <= reached + schedule.newest_terms().lookahead_slots
+        || is_dead_end(schedule, registry, now)
+    {
         let last = schedule.epochs().next_back().expect("a schedule keeps its newest epoch");
         let (number, first_slot) = (last.number + 1, last.end_slot);
+        let terms = adoption.next_terms(schedule, registry, settled);
+        let rules = terms.rules;
         let (end_slot, ids) = if first_slot + usual <= now {
             // The ledger has stalled. The takeover that crosses the gap needs a quorum of its set, so that set stays.
             (now, ids_of(last))
         } else {
-            let ids = sealer.next_set(schedule.genesis(), registry, last, log_moves);
+            let ids = sealer.next_set(rules, registry, last, log_moves);
             (first_slot + sealer.epoch_slots(schedule, now, settled), ids)
         };
         let mut members = Vec::new();
@@ -92,13 +105,15 @@ pub(crate) fn extend(
             gateway.end_slot = end_slot;
             members.push(gateway.member.clone());
         }
-        let members = sealer.as_published(schedule.genesis(), members);
+        let members = sealer.as_published(rules, members);
         // No gateway supplies any of this, and the set was fixed before the entropy was drawn.
         let seed = Hash::tagged("seed", &(last.seed, entropy));
-        let mut epoch = Epoch { number, first_slot, end_slot, seed, members, terms: None };
-        if schedule.genesis().version > 1 {
+        let mut epoch =
+            Epoch { number, first_slot, end_slot, seed, members, terms: (rules >= FIRST_NAMED_RULES).then_some(terms) };
+        if rules > 1 {
             epoch.seed = best_seed(schedule, registry, &epoch);
         }
+        adoption.history.note(schedule.genesis(), &epoch);
         schedule.insert(epoch.clone());
         published.push(epoch);
     }
@@ -113,7 +128,7 @@ fn ids_of(epoch: &Epoch) -> Vec<GatewayId> {
 /// short lookahead lets it get there.
 fn is_dead_end(schedule: &Schedule, registry: &Registry, now: Slot) -> bool {
     let last = schedule.end_slot() - 1;
-    schedule.genesis().version > 1
+    schedule.newest_terms().rules > 1
         && last < now + MAX_EARLY_SLOTS
         && schedule.duty(last).is_ok_and(|duty| is_slashed(registry, duty.leader))
 }
@@ -137,7 +152,8 @@ fn best_seed(schedule: &Schedule, registry: &Registry, epoch: &Epoch) -> Hash {
         (is_slashed(registry, draw.duty(epoch.end_slot - 1).leader), clashes.count())
     };
     let (mut seed, mut best) = (epoch.seed, (flaws(epoch.seed), epoch.seed));
-    let tries = if schedule.genesis().version < 3 { SEED_TRIES } else { SEED_TRIES_PER_MEMBER * epoch.members.len() };
+    let tries =
+        if epoch.rules(schedule.genesis()) < 3 { SEED_TRIES } else { SEED_TRIES_PER_MEMBER * epoch.members.len() };
     for _ in 1..tries {
         if best.0 == (false, 0) {
             break;
@@ -148,8 +164,8 @@ fn best_seed(schedule: &Schedule, registry: &Registry, epoch: &Epoch) -> Hash {
     best.1
 }
 
-/// The state keeps the epochs that end after this slot.
+/// The state keeps the epochs that end after this slot. Clients work it out too, so it goes by the genesis alone.
 pub(crate) fn kept_after(genesis: &Genesis, settled: Slot) -> Slot {
-    let locked_slots = (Registry::locked_blocks(genesis) * genesis.block_ms).div_ceil(SLOT_MS);
+    let locked_slots = (LOCKED_WINDOWS * genesis.claim_blocks * genesis.block_ms).div_ceil(SLOT_MS);
     settled.saturating_sub(EVIDENCE_SLOTS + locked_slots)
 }

@@ -5,7 +5,7 @@ use tidewater_rules::{Block, Genesis, Invalid, Schedule, Slot};
 
 use crate::{
     epochs::kept_after,
-    payment::late_blocks,
+    payment::{day_blocks, has_late_window},
     penalties::{KEPT_BLOCKS, Sealing},
 };
 
@@ -14,10 +14,10 @@ const MARGIN_SLOTS: u64 = 1_800;
 
 const SHORT_EVIDENCE_MS: u64 = 70 * 60 * 1_000;
 
-/// On a chain without late windows, for how many blocks after a slot has settled evidence about it is taken at the least. The
-/// record that keeps a promise from being paid twice outlasts them.
+/// On a chain that began without late windows, for how many blocks after such a slot has settled evidence about it is taken at
+/// the least. The record that keeps a promise from being paid twice outlasts them.
 pub fn short_evidence_blocks(genesis: &Genesis) -> Option<u64> {
-    late_blocks(genesis).is_none().then(|| SHORT_EVIDENCE_MS.div_ceil(genesis.block_ms).min(KEPT_BLOCKS / 2))
+    (!has_late_window(genesis.version)).then(|| SHORT_EVIDENCE_MS.div_ceil(genesis.block_ms).min(KEPT_BLOCKS / 2))
 }
 
 /// The height of the earlier block that shows whether, as of `block`, the ledger takes evidence about `slot`. `None` if it
@@ -25,8 +25,10 @@ pub fn short_evidence_blocks(genesis: &Genesis) -> Option<u64> {
 pub fn horizon_height(schedule: &Schedule, slot: Slot, block: &Block) -> Result<Option<u64>, Invalid> {
     let genesis = schedule.genesis();
     let is_kept = schedule.epoch(slot)?.end_slot > kept_after(genesis, block.tip.position.slot);
-    let yesterday = late_blocks(genesis).and_then(|day| Some((block.height / day).checked_sub(1)? * day));
-    let height = short_evidence_blocks(genesis).map_or(yesterday, |blocks| block.height.checked_sub(blocks));
+    let (day, is_late) = (day_blocks(genesis), has_late_window(schedule.rules(slot)?));
+    let yesterday = (block.height / day).checked_sub(1).map(|days| days * day);
+    let short = short_evidence_blocks(genesis).filter(|_| !is_late);
+    let height = short.map_or(yesterday, |blocks| block.height.checked_sub(blocks));
     Ok(height.filter(|height| *height > 0 && !is_kept))
 }
 
@@ -40,7 +42,7 @@ pub(crate) fn is_too_old(
     let Some(height) = horizon_height(schedule, slot, block)? else { return Ok(false) };
     let then = horizon.filter(|then| then.height == height);
     let then = then.ok_or(Invalid::Malformed("nothing shows whether the promise is too old to claim"))?;
-    let margin = late_blocks(schedule.genesis()).map_or(0, |_| MARGIN_SLOTS);
+    let margin = if has_late_window(schedule.rules(slot)?) { MARGIN_SLOTS } else { 0 };
     Ok(slot < then.tip.position.slot.saturating_sub(margin))
 }
 
@@ -55,7 +57,7 @@ pub(crate) struct Horizon {
 
 impl Horizon {
     pub fn advance(&mut self, block: Sealing) {
-        if late_blocks(block.genesis).is_some_and(|day| block.height.is_multiple_of(day)) {
+        if block.history.late_from(block.genesis).is_some() && block.height.is_multiple_of(day_blocks(block.genesis)) {
             *self = Horizon { yesterday: self.today, today: block.settled };
         }
     }

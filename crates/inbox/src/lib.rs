@@ -5,12 +5,14 @@
 //! [`State::apply`], which is cheap and trusts them. A command must therefore never be accepted from a client.
 
 mod accounts;
+mod adoption;
 mod batch;
 mod charge;
 mod claim;
 mod command;
 mod doubt;
 mod epochs;
+mod history;
 mod horizon;
 mod orders;
 mod payer;
@@ -28,6 +30,7 @@ mod trial;
 mod zones;
 
 pub use accounts::Account;
+pub use adoption::{AdoptionStatus, NodeReadiness, Ordered, Readiness};
 pub use batch::{BYTES_PER_LATE_SLOT, BatchCheck, BatchSummary, Posting, check_batch};
 pub use charge::{Charge, Share};
 pub use claim::{Claim, Fate, Loss};

@@ -20,9 +20,14 @@ const RESERVE_PARTS: u64 = 5;
 /// How long late claims are taken.
 pub const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 
-/// How many blocks the late window lasts. `None` on a chain that has no such window.
-pub(crate) fn late_blocks(genesis: &Genesis) -> Option<u64> {
-    (genesis.version >= 3).then(|| DAY_MS.div_ceil(genesis.block_ms))
+/// Whether the pools of a slot with this version of the rules have a late window, and evidence about it is taken for a day.
+pub(crate) fn has_late_window(rules: u32) -> bool {
+    rules >= 3
+}
+
+/// How many blocks a late window lasts.
+pub(crate) fn day_blocks(genesis: &Genesis) -> u64 {
+    DAY_MS.div_ceil(genesis.block_ms)
 }
 
 /// The parts of a slashed stake.
@@ -44,7 +49,7 @@ impl Split {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Window {
     First,
-    /// The day after the first, on chains of version 3 or later.
+    /// The day after the first, under version 3 or later.
     Late,
 }
 
@@ -58,22 +63,22 @@ impl Window {
     pub(crate) fn closes_height(self, genesis: &Genesis, first_closes_height: Option<u64>) -> Option<u64> {
         match self {
             Window::First => first_closes_height,
-            Window::Late => Some(first_closes_height? + late_blocks(genesis)?),
+            Window::Late => Some(first_closes_height? + day_blocks(genesis)),
         }
     }
 
-    pub(crate) fn last(genesis: &Genesis) -> Window {
-        if late_blocks(genesis).is_some() { Window::Late } else { Window::First }
+    pub(crate) fn last(rules: u32) -> Window {
+        if has_late_window(rules) { Window::Late } else { Window::First }
     }
 
     /// Whether no window follows it.
-    pub(crate) fn is_last(self, genesis: &Genesis) -> bool {
-        self == Window::last(genesis)
+    pub(crate) fn is_last(self, rules: u32) -> bool {
+        self == Window::last(rules)
     }
 
     /// How much of `pool` its payment may use.
-    pub(crate) fn budget(self, genesis: &Genesis, pool: u64) -> u64 {
-        if self.is_last(genesis) { pool } else { pool - pool / RESERVE_PARTS }
+    pub(crate) fn budget(self, rules: u32, pool: u64) -> u64 {
+        if self.is_last(rules) { pool } else { pool - pool / RESERVE_PARTS }
     }
 }
 

@@ -4,12 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Block, GatewayId, Genesis, Hash, Offence, PublicKey, Slot};
+use tidewater_rules::{Block, GatewayId, Genesis, Hash, Offence, PublicKey, Slot, Terms};
 
 use crate::{
     Charge, Gateway, Loss, Payer, Rejection, Share, Slashing, Standing, Window,
     accounts::Accounts,
-    payment::{Advances, Rates, Split, late_blocks},
+    history::TermsHistory,
+    payment::{Advances, Rates, Split, day_blocks, has_late_window},
     registry::Registry,
     rejection::ensure,
     stall::Stall,
@@ -92,16 +93,29 @@ pub(crate) fn require_slashable(gateway: &Gateway, offence: &Offence) -> Result<
 #[derive(Clone, Copy)]
 pub(crate) struct Sealing<'a> {
     pub genesis: &'a Genesis,
+    pub history: &'a TermsHistory,
     pub height: u64,
     /// The slot in which its settled log ends.
     pub settled: Slot,
 }
 
 impl Sealing<'_> {
+    /// A charge has the terms of its slot. A slashing has those of the slot in which it was reported, since it answers for the
+    /// promises up to there.
+    fn terms(self, slot: Slot) -> Terms {
+        self.history.at(self.genesis, slot)
+    }
+
     /// The open `window`, if this block ends it. The first window is started once the log has passed `slot`.
-    fn ends(self, window: Option<Window>, slot: Slot, first_closes_height: &mut Option<u64>) -> Option<Window> {
+    fn ends(
+        self,
+        terms: &Terms,
+        window: Option<Window>,
+        slot: Slot,
+        first_closes_height: &mut Option<u64>,
+    ) -> Option<Window> {
         if self.settled > slot {
-            first_closes_height.get_or_insert(self.height + self.genesis.claim_blocks);
+            first_closes_height.get_or_insert(self.height + terms.claim_blocks);
         }
         window.filter(|window| {
             window.closes_height(self.genesis, *first_closes_height).is_some_and(|closes| closes <= self.height)
@@ -190,7 +204,7 @@ impl Penalties {
     /// Charges every absent witness that the proof shows, so that its reporter cannot pick one to pay alone.
     pub fn charge(
         &mut self,
-        genesis: &Genesis,
+        stake: u64,
         registry: &Registry,
         stall: &Stall,
         report: Report,
@@ -203,10 +217,10 @@ impl Penalties {
             height: report.height,
             reported_slot: report.slot.max(slot),
             witnesses: Vec::new(),
-            pool: Split::of(genesis.stake).pool,
+            pool: Split::of(stake).pool,
             paid: 0,
             claims: 0,
-            rate: Rates::full(genesis.stake).saved,
+            rate: Rates::full(stake).saved,
             closes_height: None,
             closed: false,
         });
@@ -252,17 +266,18 @@ impl Penalties {
     /// Starts and closes the slashings' windows.
     pub fn pay_from_slashings(&mut self, block: Sealing, accounts: &mut Accounts) {
         for slashing in self.slashings.values_mut() {
-            let Some(window) = block.ends(slashing.window(), slashing.slot, &mut slashing.closes_height) else {
+            let terms = block.terms(slashing.slot);
+            let Some(window) = block.ends(&terms, slashing.window(), slashing.slot, &mut slashing.closes_height) else {
                 continue;
             };
             let is_due = |claim: &&mut ClaimRecord| claim.gateway == slashing.gateway && claim.paid.is_none();
             let claims = self.claims.values_mut().filter(is_due).collect();
             let rates = self.v2.first_rates.remove(&slashing.gateway).unwrap_or(Rates::full(slashing.stake));
-            let payment = rates.pay(window.budget(block.genesis, slashing.pool), claims, &mut self.advances, accounts);
+            let payment = rates.pay(window.budget(terms.rules, slashing.pool), claims, &mut self.advances, accounts);
             slashing.pool -= payment.total;
             slashing.paid += payment.total;
             slashing.closed = true;
-            if window.is_last(block.genesis) {
+            if window.is_last(terms.rules) {
                 let unclaimed = std::mem::take(&mut slashing.pool);
                 slashing.burnt += unclaimed;
                 self.burnt += unclaimed;
@@ -276,24 +291,25 @@ impl Penalties {
     pub fn pay_from_charges(&mut self, block: Sealing, accounts: &mut Accounts, registry: &mut Registry) {
         let mut charges = std::mem::take(&mut self.v2.charges);
         for charge in charges.values_mut() {
-            if let Some(window) = block.ends(charge.window(), charge.reported_slot, &mut charge.closes_height) {
+            let terms = block.terms(charge.slot);
+            if let Some(window) = block.ends(&terms, charge.window(), charge.reported_slot, &mut charge.closes_height) {
                 let means = |id| self.v2.means(registry, id);
                 let available = charge.pool.min(charge.witnesses.iter().map(|share| means(share.gateway)).sum());
                 let claims = unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot);
                 let rates = Rates { saved: charge.rate, signed: 0 };
-                let payment = rates.pay(window.budget(block.genesis, available), claims, &mut self.advances, accounts);
+                let payment = rates.pay(window.budget(terms.rules, available), claims, &mut self.advances, accounts);
                 for debit in charge.divide(payment.total, means) {
                     registry.gateways.entry(debit.gateway).and_modify(|gateway| gateway.stake -= debit.paid);
                     *self.v2.charged.entry(debit.gateway).or_default() += debit.paid;
                 }
                 charge.closed = true;
-                if window.is_last(block.genesis) {
+                if window.is_last(terms.rules) {
                     charge.pool = 0;
                 } else {
                     charge.rate = payment.rates.saved;
                 }
             }
-            let last_closes_height = Window::last(block.genesis).closes_height(block.genesis, charge.closes_height);
+            let last_closes_height = Window::last(terms.rules).closes_height(block.genesis, charge.closes_height);
             if let Some(end) = charge.window().and(last_closes_height) {
                 let listed = registry.gateways.values_mut().filter(|gateway| charge.lists(gateway.member.id));
                 for unlock_height in listed.filter_map(|gateway| gateway.unlock_height.as_mut()) {
@@ -306,16 +322,17 @@ impl Penalties {
 
     /// Forgets the pools that made their last payment long ago, with their claims and their slashed gateways.
     ///
-    /// A record also keeps its promise from being paid again. So on a chain with late windows it stays until the
+    /// A record also keeps its promise from being paid again. So under rules with late windows it stays until the
     /// ledger takes no more evidence about its slot, which holds for those below `oldest_evidence`.
     pub fn forget_old(&mut self, block: Sealing, registry: &mut Registry, oldest_evidence: Slot) {
-        let late = late_blocks(block.genesis);
-        let is_old = |first_closes_height: Option<u64>| {
-            first_closes_height.is_some_and(|closed| closed + late.unwrap_or(0) + KEPT_BLOCKS <= block.height)
+        let is_late = |slot| has_late_window(block.terms(slot).rules);
+        let is_old = |slot, first_closes_height: Option<u64>| {
+            let late_blocks = if is_late(slot) { day_blocks(block.genesis) } else { 0 };
+            first_closes_height.is_some_and(|closed| closed + late_blocks + KEPT_BLOCKS <= block.height)
         };
-        let is_needed = |claim: &ClaimRecord| late.is_some() && claim.slot >= oldest_evidence;
+        let is_needed = |claim: &ClaimRecord| is_late(claim.slot) && claim.slot >= oldest_evidence;
         self.slashings.retain(|id, slashing| {
-            let forget = is_old(slashing.closes_height)
+            let forget = is_old(slashing.slot, slashing.closes_height)
                 && registry.gateways[id].unlock_height.is_some_and(|at| at <= block.height)
                 && !self.claims.values().any(|claim| claim.gateway == *id && is_needed(claim));
             if forget {
@@ -326,7 +343,7 @@ impl Penalties {
             !forget
         });
         self.v2.charges.retain(|slot, charge| {
-            let forget = is_old(charge.closes_height) && *slot < oldest_evidence;
+            let forget = is_old(*slot, charge.closes_height) && *slot < oldest_evidence;
             if forget {
                 self.claims.retain(|_, claim| claim.slot != *slot || self.slashings.contains_key(&claim.gateway));
             }

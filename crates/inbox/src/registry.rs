@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, Member, PublicKey, Schedule, Slot};
 
-use crate::{BatchSummary, Rejection, doubt::Doubt, rejection::ensure};
+use crate::{BatchSummary, Rejection, adoption::Lagging, doubt::Doubt, history::TermsHistory, rejection::ensure};
 
 /// The most registrations: a full set, and room for those that are joining or leaving.
 const MAX_REGISTERED: usize = 4 * MAX_GATEWAYS;
@@ -15,7 +15,7 @@ const ABSENT_TURNS: u32 = 3;
 /// A longer run of empty slots means that the whole chain stood still, which says nothing about their leaders.
 const MAX_SKIPPED_SLOTS: u64 = 32;
 /// A stake stays locked for this many claim windows after its last duty has settled, so that proofs can arrive.
-const LOCKED_WINDOWS: u64 = 10;
+pub(crate) const LOCKED_WINDOWS: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -23,7 +23,7 @@ pub enum Standing {
     /// In the set, or waiting for a place in it.
     Active,
     Leaving,
-    /// Silent for long while the chain ran. It keeps its stake, and may rejoin.
+    /// Silent for long while the chain ran, or without rules that a quorum has ordered. It keeps its stake, and may rejoin.
     Absent,
     Slashed,
 }
@@ -85,6 +85,9 @@ pub(crate) struct Registry {
     /// A snapshot has it at its end.
     #[borsh(skip)]
     pub doubt: Doubt,
+    /// And this.
+    #[borsh(skip)]
+    pub lagging: Lagging,
 }
 
 impl Registry {
@@ -95,7 +98,12 @@ impl Registry {
             (member.id, Gateway { first_slot: Some(Slot(0)), end_slot, seen: true, ..gateway })
         };
         let next_id = genesis.gateways.last().map_or(0, |member| u64::from(member.id) + 1);
-        Registry { gateways: genesis.gateways.iter().map(founder).collect(), next_id, doubt: Doubt::default() }
+        Registry {
+            gateways: genesis.gateways.iter().map(founder).collect(),
+            next_id,
+            doubt: Doubt::default(),
+            lagging: Lagging::default(),
+        }
     }
 
     pub fn by_key(&self, key: &PublicKey) -> Option<&Gateway> {
@@ -135,16 +143,13 @@ impl Registry {
     }
 
     /// Starts the last wait of each gateway whose duties all lie before the settled checkpoint in slot `settled`.
-    pub fn start_unlocking(&mut self, genesis: &Genesis, settled: Slot, height: u64) {
+    pub fn start_unlocking(&mut self, genesis: &Genesis, history: &TermsHistory, settled: Slot, height: u64) {
         for gateway in self.gateways.values_mut() {
             if gateway.standing != Standing::Active && gateway.end_slot <= settled {
-                gateway.unlock_height.get_or_insert(height + Registry::locked_blocks(genesis));
+                let last_duty = history.at(genesis, gateway.end_slot.saturating_sub(1));
+                gateway.unlock_height.get_or_insert(height + LOCKED_WINDOWS * last_duty.claim_blocks);
             }
         }
-    }
-
-    pub fn locked_blocks(genesis: &Genesis) -> u64 {
-        LOCKED_WINDOWS * genesis.claim_blocks
     }
 
     /// Learns who is present from a batch that continues a log which ended in slot `last`.
@@ -164,7 +169,7 @@ impl Registry {
             }
             last = slot;
         }
-        let absent_slots = 2 * schedule.genesis().lookahead_slots;
+        let absent_slots = 2 * schedule.newest_terms().lookahead_slots;
         for gateway in self.gateways.values_mut() {
             if batch.signers.contains(&gateway.member.id) {
                 gateway.seen = true;
@@ -173,7 +178,9 @@ impl Registry {
             let silent = gateway.missed_turns >= ABSENT_TURNS && gateway.quiet_slots >= absent_slots;
             match gateway.standing {
                 Standing::Active if silent => gateway.standing = Standing::Absent,
-                Standing::Absent if !silent => (gateway.standing, gateway.unlock_height) = (Standing::Active, None),
+                Standing::Absent if !silent && !self.lagging.has(gateway) => {
+                    (gateway.standing, gateway.unlock_height) = (Standing::Active, None)
+                }
                 _ => {}
             }
         }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{
-    ChainId, Hash, Invalid, Offence, PublicKey, Purpose, Schedule, SecretKey, Signature, Verify,
+    ChainId, Hash, Invalid, LATEST_RULES, Offence, PublicKey, Purpose, Schedule, SecretKey, Signature, Terms, Verify,
     naming::{check_address, check_api, check_label},
 };
 
 use crate::{
-    Claim, Command, NamedOrder, OrderId, Rejection, StallRequest, claim,
+    Claim, Command, NamedOrder, OrderId, Readiness, Rejection, StallRequest, claim,
     rejection::{ensure, valid},
 };
 
@@ -39,6 +39,8 @@ pub enum Action {
         to: PublicKey,
         amount: u64,
     },
+    /// The operator's vote for the rules and settings of coming epochs. It replaces its last one.
+    Adopt(Terms),
 }
 
 impl Action {
@@ -54,6 +56,10 @@ impl Action {
                 valid(*amount > 0, "the amount is zero")?;
                 valid(!to.is_weak(), "the receiving key has small order, so anyone can sign for it")
             }
+            Action::Adopt(terms) => valid(
+                terms.rules <= LATEST_RULES,
+                &format!("the ledger's leader runs no rules above version {LATEST_RULES}; upgrade the replicas first"),
+            ),
             Action::Leave | Action::Rejoin | Action::Withdraw => Ok(()),
         }
     }
@@ -107,6 +113,10 @@ pub enum Request {
     },
     /// A post for the board, or an order to sign off.
     Stall(StallRequest),
+    Readiness {
+        word: Readiness,
+        signature: Signature,
+    },
 }
 
 impl Request {
@@ -122,6 +132,12 @@ impl Request {
         Request::NamedOrder { signature: key.sign(Purpose::Ledger, chain, &order.hash().0), order }
     }
 
+    /// Signs that the node with `key` runs the rules up to that version, as of the ledger's block at `height`.
+    pub fn readiness(chain: &ChainId, key: &SecretKey, rules: u32, height: u64) -> Request {
+        let word = Readiness { key: key.public(), rules, height };
+        Request::Readiness { signature: word.sign(chain, key), word }
+    }
+
     /// Checks signatures and evidence. This is the costly step, and any thread can do it.
     pub fn check(self, schedule: &Schedule) -> Result<Command, Rejection> {
         match self {
@@ -130,6 +146,9 @@ impl Request {
             }
             Request::NamedOrder { order: named, signature } => {
                 named.order.check(schedule.chain(), named.hash(), &signature).map(|()| Command::NamedOrder(named))
+            }
+            Request::Readiness { word, signature } => {
+                word.check(schedule.chain(), &signature).map(|()| Command::Readiness(word))
             }
             Request::Report { offence, reporter } => {
                 offence.verify(schedule)?;

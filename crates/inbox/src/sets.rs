@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_rules::{GatewayId, Genesis, MAX_GATEWAYS, MIN_GATEWAYS, Member, Slot, quorum};
+use tidewater_rules::{GatewayId, MAX_GATEWAYS, MIN_GATEWAYS, Member, Slot, quorum};
 
-use crate::{Gateway, Standing, doubt::Doubt, epochs::Sealer, registry::Registry, trial::Trial};
+use crate::{Gateway, Standing, adoption::Lagging, doubt::Doubt, epochs::Sealer, registry::Registry, trial::Trial};
 
 /// The live members alone must be able to run one slot in this many. A gap of over 32 s is then rare.
 const RUNNABLE_SHARE: usize = 3;
@@ -17,12 +17,13 @@ pub(crate) struct Set<'a> {
     released: Vec<GatewayId>,
     first_slot: Slot,
     doubt: &'a Doubt,
+    lagging: &'a Lagging,
     /// When the latest of its changes was asked for.
     asked_at: Option<Slot>,
 }
 
 /// The set that follows the one that ends at `first_slot`, with only the changes that a trial draw shows to be safe.
-pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot, sealer: Sealer) -> Vec<GatewayId> {
+pub(crate) fn next(rules: u32, registry: &Registry, first_slot: Slot, sealer: Sealer) -> Vec<GatewayId> {
     let mut waiting = BTreeSet::new();
     loop {
         let set = by_quorum(registry, first_slot, &waiting);
@@ -31,15 +32,17 @@ pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot, sea
         if changes.is_empty() {
             return set.ids();
         }
-        let everywhere = set.newcomers_everywhere(genesis);
+        let everywhere = set.newcomers_everywhere(rules);
         if !everywhere.is_empty() {
             waiting.extend(everywhere);
-        } else if set.runs_often(&Trial::of(genesis, sealer.as_published(genesis, set.in_order()))) {
+        } else if set.runs_often(&Trial::of(rules, sealer.as_published(rules, set.in_order()))) {
             return set.ids();
         } else {
             // Each trial costs a draw, so the last quarter waits at once, with all who queue behind it.
             let behind = registry.gateways.range(changes[changes.len() * 3 / 4]..);
-            waiting.extend(behind.filter(|(_, gateway)| gateway.standing == standing).map(|(id, _)| *id));
+            waiting.extend(
+                behind.filter(|(_, gateway)| registry.lagging.treats_as(gateway) == standing).map(|(id, _)| *id),
+            );
         }
     }
 }
@@ -49,11 +52,12 @@ pub(crate) fn next(genesis: &Genesis, registry: &Registry, first_slot: Slot, sea
 pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &BTreeSet<GatewayId>) -> Set<'a> {
     let (members, outside) = registry.gateways.values().partition(|gateway| gateway.end_slot == first_slot);
     let (added, released) = Default::default();
-    let mut set = Set { members, added, released, first_slot, doubt: &registry.doubt, asked_at: None };
+    let Registry { doubt, lagging, .. } = registry;
+    let mut set = Set { members, added, released, first_slot, doubt, lagging, asked_at: None };
     while let Some(at) = set.least_useful(None).filter(|_| set.members.len() > MIN_GATEWAYS) {
         set.change(Some(at), None);
     }
-    for joiner in outside.into_iter().filter(|gateway| gateway.standing == Standing::Active) {
+    for joiner in outside.into_iter().filter(|gateway| lagging.treats_as(gateway) == Standing::Active) {
         let has_room = set.members.len() < MAX_GATEWAYS && set.live().count() > quorum(set.members.len() + 1);
         if let Some(at) = set.least_useful(Some(joiner)) {
             set.change(Some(at), Some(joiner));
@@ -63,7 +67,9 @@ pub(crate) fn by_quorum<'a>(registry: &'a Registry, first_slot: Slot, waiting: &
         }
     }
     while set.members.len() > MIN_GATEWAYS && set.live().count() > quorum(set.members.len() - 1) + 1 {
-        let may_go = |gateway: &Gateway| gateway.standing == Standing::Leaving && !waiting.contains(&gateway.member.id);
+        let may_go = |gateway: &Gateway| {
+            lagging.treats_as(gateway) == Standing::Leaving && !waiting.contains(&gateway.member.id)
+        };
         let Some(at) = set.first_to_go(may_go, None) else { break };
         set.released.push(set.members[at].member.id);
         set.change(Some(at), None);
@@ -82,7 +88,9 @@ impl<'a> Set<'a> {
     }
 
     fn least_useful(&self, joiner: Option<&Gateway>) -> Option<usize> {
-        let with = |standing| self.first_to_go(|gateway| gateway.standing == standing && !gateway.is_live(), joiner);
+        let with = |standing| {
+            self.first_to_go(|gateway| self.lagging.treats_as(gateway) == standing && !gateway.is_live(), joiner)
+        };
         [Standing::Slashed, Standing::Absent, Standing::Leaving].into_iter().find_map(with)
     }
 
@@ -121,11 +129,11 @@ impl<'a> Set<'a> {
     }
 
     /// Before version 4, the draw seats the members of a small zone in nearly every slot.
-    fn newcomers_everywhere(&self, genesis: &Genesis) -> Vec<GatewayId> {
-        if genesis.version >= 4 {
+    fn newcomers_everywhere(&self, rules: u32) -> Vec<GatewayId> {
+        if rules >= 4 {
             return Vec::new();
         }
-        let trial = Trial::of(genesis, self.in_order());
+        let trial = Trial::of(rules, self.in_order());
         // In a small set, every member has a duty in most slots.
         let is_small = 4 * (trial.rule().witnesses + 1) > 3 * self.members.len();
         self.added.iter().copied().filter(|id| !is_small && 10 * trial.duties_of(*id) > 9 * trial.slots()).collect()

@@ -9,15 +9,15 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Account, Action, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, Item, Loss, NamedOrder, Order,
-    Outcome, Posting, Query, Rejection, Sealed, Slashing, StallRequest, Standing, Totals,
+    Account, Action, AdoptionStatus, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, Item, Loss,
+    NamedOrder, Order, Outcome, Posting, Query, Readiness, Rejection, Sealed, Slashing, StallRequest, Standing, Totals,
     accounts::Accounts,
+    adoption::Adoption,
     batch::Inbox,
     doubt::Progress,
     epochs::{self, Sealer},
     horizon::Horizon,
     orders::{Verdict, Verdicts},
-    payment::late_blocks,
     penalties::{Penalties, Raising, Report, Sealing, require_slashable},
     query::View,
     registry::Registry,
@@ -42,6 +42,7 @@ pub struct State {
     accounts: Accounts,
     penalties: Penalties,
     horizon: Horizon,
+    adoption: Adoption,
     verdicts: Verdicts,
     stall: Stall,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
@@ -65,6 +66,7 @@ impl State {
             accounts,
             penalties: Penalties::default(),
             horizon: Horizon::default(),
+            adoption: Adoption::default(),
             verdicts: Verdicts::default(),
             stall: Stall::default(),
             period: 0,
@@ -104,9 +106,8 @@ impl State {
             Command::NamedOrder(named) => self.named_order(&named),
             Command::Slash { offence, .. } if !offence.convicts() => {
                 let report = self.take_report(offence, time_ms)?;
-                self.penalties
-                    .charge(self.schedule.genesis(), &self.registry, &self.stall, report)
-                    .map(Outcome::Charged)
+                let stake = self.adoption.history.at(self.genesis(), report.offence.slot()).stake;
+                self.penalties.charge(stake, &self.registry, &self.stall, report).map(Outcome::Charged)
             }
             Command::Slash { offender, offence, reporter }
             | Command::SlashForAnyProof { offender, offence, reporter } => {
@@ -118,6 +119,12 @@ impl State {
             }
             Command::Stall(request) => {
                 self.stall.apply(request, &self.schedule, &self.inbox.tip, self.schedule.genesis().slot_at(time_ms))?;
+                Ok(Outcome::Done { gateway: None })
+            }
+            Command::Readiness(word) => {
+                if self.screen_readiness(&word)? {
+                    self.adoption.hear(word);
+                }
                 Ok(Outcome::Done { gateway: None })
             }
             Command::Claims(losses) => Ok(self.claim(losses, Raising::Any)),
@@ -146,9 +153,15 @@ impl State {
         self.stall.clone().apply(request.clone(), &self.schedule, &self.inbox.tip, Slot(0))
     }
 
+    /// Whether a verified word tells the ledger anything new.
+    pub fn screen_readiness(&self, word: &Readiness) -> Result<bool, Rejection> {
+        self.adoption.screen(self.genesis(), &self.registry, self.height(), word)
+    }
+
     /// A block can be sealed between a request's check and its turn, and forget the records that prevent a repeat.
     fn require_recent(&self, slot: Slot) -> Result<(), Rejection> {
-        let recent = late_blocks(self.genesis()).is_none() || slot >= self.oldest_evidence_slot();
+        let recent = self.adoption.history.late_from(self.genesis()).is_none_or(|from| slot < from)
+            || slot >= self.oldest_evidence_slot();
         ensure(recent, Rejection::UnknownSlot(slot))
     }
 
@@ -201,7 +214,7 @@ impl State {
     }
 
     fn act(&mut self, key: PublicKey, action: Action) -> Result<(), Rejection> {
-        let least = self.genesis().stake;
+        let least = self.schedule.newest_terms().stake;
         match action {
             Action::Register { stake, name, zone, address, api } => {
                 ensure(stake >= least, Rejection::SmallStake { least })?;
@@ -228,6 +241,10 @@ impl State {
                 let stake = self.registry.withdraw(&key, self.height())?;
                 self.accounts.credit(key, stake);
             }
+            Action::Adopt(terms) => {
+                let id = self.registry.operated_by(&key)?.member.id;
+                self.adoption.vote(&self.schedule, id, terms)?;
+            }
             Action::Transfer { to, amount } => self.accounts.transfer(key, to, amount, least / DUST_PARTS)?,
         }
         Ok(())
@@ -243,10 +260,12 @@ impl State {
         let (height, tip, now) = (self.height() + 1, self.inbox.tip, self.genesis().slot_at(time_ms));
         let slots = self.block().map_or(Slot(0), |block| block.tip.position.slot)..=tip.slot;
         let progress = Progress { now, slots, has_batch: !self.inbox.unsealed.is_empty() };
-        let epochs = epochs::extend(&mut self.schedule, &mut self.registry, &progress, reached, entropy, sealer);
-        let genesis = self.schedule.genesis();
-        self.registry.start_unlocking(genesis, tip.slot, height);
-        let sealing = Sealing { genesis, height, settled: tip.slot };
+        self.adoption.note_block(&self.schedule, &mut self.registry, height);
+        let State { schedule, registry, adoption, .. } = self;
+        let epochs = epochs::extend(schedule, registry, adoption, &progress, reached, entropy, sealer);
+        let (genesis, history) = (self.schedule.genesis(), &self.adoption.history);
+        self.registry.start_unlocking(genesis, history, tip.slot, height);
+        let sealing = Sealing { genesis, history, height, settled: tip.slot };
         self.penalties.pay_from_slashings(sealing, &mut self.accounts);
         self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
         self.stall.end_block(genesis, &tip, self.period_at(time_ms).abs_diff(self.period + 1));
@@ -276,7 +295,12 @@ impl State {
         self.schedule.forget_before(epochs::kept_after(self.genesis(), self.inbox.tip.slot));
         let oldest_evidence = self.oldest_evidence_slot();
         self.stall.forget_before(oldest_evidence);
-        let sealing = Sealing { genesis: self.schedule.genesis(), height, settled: self.inbox.tip.slot };
+        let sealing = Sealing {
+            genesis: self.schedule.genesis(),
+            history: &self.adoption.history,
+            height,
+            settled: self.inbox.tip.slot,
+        };
         self.penalties.forget_old(sealing, &mut self.registry, oldest_evidence);
         let keys: BTreeSet<_> = self.gateways().map(|gateway| gateway.member.key).collect();
         self.accounts.forget_empty(|key| keys.contains(key));
@@ -328,7 +352,10 @@ impl State {
     /// whoever checks requests then adds the older ones that they need.
     pub fn oldest_evidence_slot(&self) -> Slot {
         let kept = self.schedule.epochs().next().map_or(Slot(0), |epoch| epoch.first_slot);
-        if late_blocks(self.genesis()).is_some() { kept.min(self.horizon.oldest_slot()) } else { kept }
+        self.adoption
+            .history
+            .late_from(self.genesis())
+            .map_or(kept, |from| kept.min(self.horizon.oldest_slot().max(from)))
     }
 
     /// The last fragment that the inbox has accepted, which the next batch must continue.
@@ -349,6 +376,10 @@ impl State {
     /// The last block.
     pub fn block(&self) -> Option<&Block> {
         self.last.as_ref().map(|(block, _)| block)
+    }
+
+    pub fn adoption(&self) -> AdoptionStatus {
+        self.adoption.status(&self.schedule, &self.registry, self.height())
     }
 
     pub fn height(&self) -> u64 {
@@ -415,7 +446,7 @@ impl BorshSerialize for State {
         (&self.penalties.v2, self.horizon).serialize(writer)?;
         (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
         (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)?;
-        self.stall.serialize(writer)
+        (&self.stall, &self.adoption, &self.registry.lagging).serialize(writer)
     }
 }
 
@@ -427,7 +458,7 @@ impl BorshDeserialize for State {
         }
         let schedule = read_schedule(reader)?;
         let (inbox, registry, accounts, penalties, period, last) = BorshDeserialize::deserialize_reader(reader)?;
-        let (horizon, verdicts, stall, lead_slots) = Default::default();
+        let (horizon, adoption, verdicts, stall, lead_slots) = Default::default();
         let mut state = State {
             schedule,
             inbox,
@@ -435,6 +466,7 @@ impl BorshDeserialize for State {
             accounts,
             penalties,
             horizon,
+            adoption,
             verdicts,
             stall,
             period,
@@ -455,7 +487,7 @@ impl BorshDeserialize for State {
             state.lead_slots = u64::deserialize_reader(reader)?;
         }
         if version > 5 {
-            state.stall = Stall::deserialize_reader(reader)?;
+            (state.stall, state.adoption, state.registry.lagging) = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }

@@ -1,6 +1,6 @@
 //! A trial draw, which shows how a set would fare before it is published.
 
-use tidewater_rules::{Draw, Duty, Epoch, GatewayId, Genesis, Hash, Member, Slot, WitnessRule};
+use tidewater_rules::{Draw, Duty, Epoch, GatewayId, Hash, Member, Slot, WitnessRule};
 
 /// A trial has at least this many slots, and gives every member the same number of turns.
 const TRIAL_SLOTS: usize = 128;
@@ -9,10 +9,10 @@ pub(crate) struct Trial(Vec<Duty>);
 
 impl Trial {
     /// The seed is fixed, so that a newcomer gains nothing by being tried again in each epoch.
-    pub fn of(genesis: &Genesis, members: Vec<Member>) -> Trial {
+    pub fn of(rules: u32, members: Vec<Member>) -> Trial {
         let end_slot = Slot(TRIAL_SLOTS.next_multiple_of(members.len()) as u64);
-        let draw = Draw::new(
-            genesis,
+        let draw = Draw::under(
+            rules,
             Epoch { number: 0, first_slot: Slot(0), end_slot, seed: Hash::ZERO, members, terms: None },
         );
         Trial(Slot(0).until(end_slot).map(|slot| *draw.duty(slot)).collect())

@@ -1,7 +1,7 @@
-//! The zones under which a chain of genesis 1 to 3 publishes its gateways.
+//! The zones under which gateways are published while a chain has version 1 to 3 of the rules.
 //!
-//! Its draw gives every zone the same number of seats. With uneven zones, the loss of one of them, or of the few gateways
-//! that sit everywhere, can then leave no slot that runs. The draw cannot change, but a large zone that is published in
+//! Their draw gives every zone the same number of seats. With uneven zones, the loss of one of them, or of the few gateways
+//! that sit everywhere, can then leave no slot that runs. Until the chain adopts other rules, a large zone that is published in
 //! parts gets seats for each.
 //!
 //! Those seats make its own loss worse, so only a zone without which there is no quorum anyway is split. Its members then
@@ -12,7 +12,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use tidewater_rules::{GatewayId, Genesis, Member, quorum};
+use tidewater_rules::{GatewayId, Member, quorum};
 
 use crate::trial::Trial;
 
@@ -22,12 +22,12 @@ const RUNNABLE_SHARE: usize = 8;
 type Ids = BTreeSet<GatewayId>;
 
 /// `members`, with their zones in parts where the draw needs that.
-pub(crate) fn balanced(genesis: &Genesis, members: Vec<Member>) -> Vec<Member> {
-    if genesis.version >= 4 {
+pub(crate) fn balanced(rules: u32, members: Vec<Member>) -> Vec<Member> {
+    if rules >= 4 {
         return members;
     }
     // Version 1 seats zones as version 2 does, but repeats too few duties to judge by.
-    let genesis = &Genesis { version: genesis.version.max(2), ..genesis.clone() };
+    let rules = rules.max(2);
     let mut zones = BTreeMap::<&str, Ids>::new();
     members.iter().for_each(|member| _ = zones.entry(&member.zone).or_default().insert(member.id));
     let is_bearable = |lost: &Ids| members.len() - lost.len() >= quorum(members.len());
@@ -35,7 +35,7 @@ pub(crate) fn balanced(genesis: &Genesis, members: Vec<Member>) -> Vec<Member> {
         return members;
     }
     let bears_losses = |published: &Vec<Member>| {
-        let trial = Trial::of(genesis, published.clone());
+        let trial = Trial::of(rules, published.clone());
         let busiest = busiest(&trial, &members);
         let mut losses = zones.values().chain([&busiest]).filter(|lost| is_bearable(lost));
         losses.all(|lost| RUNNABLE_SHARE * trial.runs(|id| !lost.contains(&id)) >= trial.slots())

@@ -1,5 +1,6 @@
 //! The base ledger's wire format, and a client that fails over between replicas and verifies their answers.
 
+mod adoption;
 mod board;
 mod calls;
 mod client;

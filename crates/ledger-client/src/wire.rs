@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_inbox::{Answer, Outcome, Posting, Query, Rejection};
+use tidewater_inbox::{AdoptionStatus, Answer, Outcome, Posting, Query, Rejection};
 use tidewater_rules::{
     ChainId, Fragment, GatewayId, Hash, Header, Offence, Position, PublicKey, SignedBlock, SignedEpoch, Slot,
 };
@@ -97,6 +97,7 @@ pub enum Request {
     },
     /// Fragments from the board.
     Posted(Vec<Hash>),
+    Adoption,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -127,6 +128,7 @@ pub enum Response {
     Heard(Vec<(GatewayId, u64)>),
     Board(Box<SignedBoard>),
     Posted(Vec<Arc<Fragment>>),
+    Adoption(Box<AdoptionStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -75,6 +75,10 @@ impl Shared {
                 self.why_stale().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;
                 self.views.state.borrow().inbox.proof(gateway).cloned().map(Response::Proof)
             }
+            Request::Adoption => {
+                self.why_stale().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))?;
+                Some(Response::Adoption(self.views.state.borrow().inbox.adoption().into()))
+            }
             Request::Latest => {
                 self.confirm().await?;
                 self.head().map(|record| Response::Block(record.head.clone()))
@@ -159,7 +163,7 @@ impl Shared {
     }
 
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
-        use tidewater_inbox::Command::{Claims, NamedOrder, Order, Slash, Stall};
+        use tidewater_inbox::Command::{Claims, NamedOrder, Order, Readiness, Slash, Stall};
         self.leading()?;
         let command = self.check_request(body).await?;
         if let NamedOrder(named) = &command {
@@ -172,6 +176,9 @@ impl Shared {
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
             (Slash { offender, offence, .. }, state) => state.screen_proof(*offender, offence).map(|()| None)?,
+            (Readiness(word), state) if !state.screen_readiness(word)? => {
+                return Ok(Response::Outcome(Outcome::Done { gateway: None }));
+            }
             (Stall(request), state) => state.screen_stall(request).map(|()| None)?,
             (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
             (Claims(losses), _) => losses.iter().map(|loss| loss.clone().err().map(Err)).collect::<Option<Vec<_>>>(),

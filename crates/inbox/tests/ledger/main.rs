@@ -1,5 +1,6 @@
 //! The ledger's state, driven through its public interface with real signatures.
 
+mod adoption;
 mod batches;
 mod board;
 mod charges;

@@ -26,14 +26,18 @@ impl Lie {
     }
 
     pub fn of_version(version: u32, settling: u64, victims: u32) -> Lie {
-        let mut world = World::of_version(version, 9);
+        Lie::in_world(World::of_version(version, 9), settling, victims)
+    }
+
+    /// In that world's next slot.
+    pub fn in_world(mut world: World, settling: u64, victims: u32) -> Lie {
         world.idle(1);
         let opening = world.extend(&[]);
         let winner = world.extend(&Vec::from_iter((0..settling).map(|n| world.transaction(100, n))));
         let lost = Vec::from_iter((0..victims).map(|n| world.transaction(VICTIMS + n, 0)));
-        let loser = world.fragment(Slot(1), opening.header(), &lost);
+        let loser = world.fragment(world.now, opening.header(), &lost);
         let proof = Offence::ConflictingHeaders(*winner.header(), *loser.header());
-        Lie { liar: world.leader(Slot(1)), world, winner, loser, proof }
+        Lie { liar: world.leader(world.now), world, winner, loser, proof }
     }
 
     /// Slashes the liar and settles its slot.

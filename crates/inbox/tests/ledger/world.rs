@@ -15,7 +15,7 @@ use tidewater_rules::{
 pub const DAY_BLOCKS: u64 = 21_600;
 pub const STAKE: u64 = 1_000_000_000;
 /// The keys of the ledger's replica, of the only funded account, and of a reporter. Gateway `n` has key `n`.
-const REPLICA: u32 = 5_000;
+pub const REPLICA: u32 = 5_000;
 pub const TREASURY: u32 = 5_001;
 pub const REPORTER: u32 = 5_002;
 

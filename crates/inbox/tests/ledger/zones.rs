@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// A chain whose founders are in zones `z0`, `z1` and so on, of these sizes.
-fn founded(version: u32, sizes: &[usize]) -> World {
+pub fn founded(version: u32, sizes: &[usize]) -> World {
     let world = World::of_version(version, sizes.iter().sum::<usize>() as u32);
     let mut genesis = world.state.genesis().clone();
     let zones = sizes.iter().enumerate().flat_map(|(zone, size)| vec![format!("z{zone}"); *size]);

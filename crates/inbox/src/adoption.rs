@@ -1,0 +1,265 @@
+//! How a running chain takes on other rules or settings.
+//!
+//! A quorum of operators orders the terms. Other settings then come with the next epoch. A higher version waits until
+//! everyone who could be needed under it has signed that it runs it, or a quorum could stop the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tidewater_rules::{
+    ChainId, Epoch, FIRST_NAMED_RULES, GatewayId, Genesis, Hash, Invalid, PublicKey, Purpose, SLOT_MS, Schedule,
+    SecretKey, Signature, Slot, Terms,
+};
+
+use crate::{
+    Gateway, Rejection, Standing,
+    history::TermsHistory,
+    payment::day_blocks,
+    registry::{LOCKED_WINDOWS, Registry},
+    rejection::{ensure, valid},
+};
+
+/// A node's word for the highest version of the rules that its program runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Readiness {
+    /// Of a gateway or a replica.
+    pub key: PublicKey,
+    pub rules: u32,
+    /// The ledger's height when the node said so. A program can be rolled back, so only a later word replaces this one, and
+    /// only a word from after an order counts for it.
+    pub height: u64,
+}
+
+impl Readiness {
+    fn digest(&self) -> Hash {
+        Hash::tagged("readiness", self)
+    }
+
+    pub(crate) fn sign(&self, chain: &ChainId, key: &SecretKey) -> Signature {
+        key.sign(Purpose::Ledger, chain, &self.digest().0)
+    }
+
+    pub(crate) fn check(&self, chain: &ChainId, signature: &Signature) -> Result<(), Rejection> {
+        ensure(self.key.verify(Purpose::Ledger, chain, &self.digest().0, signature), Invalid::Signature.into())
+    }
+}
+
+/// Terms that a quorum has ordered, and that no epoch has yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Ordered {
+    pub terms: Terms,
+    /// The block that found the quorum.
+    pub height: u64,
+    /// From this block on, gateways that are not ready are dropped. Known once every replica and a quorum are ready.
+    pub drop_height: Option<u64>,
+}
+
+/// Where a change of terms stands. No signature covers it, but the epoch that results has the ledger's.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct AdoptionStatus {
+    pub height: u64,
+    /// Those of the newest epoch, and the first slot that has them.
+    pub terms: Terms,
+    pub first_slot: Slot,
+    /// The terms that have votes, each with the names of its voters, and how many it takes.
+    pub votes: Vec<(Terms, Vec<String>)>,
+    pub quorum: u32,
+    pub ordered: Option<Ordered>,
+    /// The replicas, and then the registered gateways that are not slashed.
+    pub nodes: Vec<NodeReadiness>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NodeReadiness {
+    pub name: String,
+    pub key: PublicKey,
+    /// What it last said that it runs, or the genesis's version.
+    pub rules: u32,
+    /// Whether it has said what the order needs or, with no order, what the newest epoch does.
+    pub ready: bool,
+}
+
+impl AdoptionStatus {
+    /// Whether the node with `key`, whose program runs `rules`, has something new to tell the ledger.
+    pub fn awaits_word(&self, key: &PublicKey, rules: u32) -> bool {
+        let needed = self.ordered.as_ref().map_or(self.terms.rules, |ordered| ordered.terms.rules);
+        self.nodes.iter().any(|node| node.key == *key && (node.rules != rules || !node.ready && rules >= needed))
+    }
+
+    pub fn not_ready(&self) -> impl Iterator<Item = &str> {
+        self.nodes.iter().filter(|node| !node.ready).map(|node| &*node.name)
+    }
+}
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Adoption {
+    /// Each operator's last vote since the last order.
+    votes: BTreeMap<GatewayId, Terms>,
+    ordered: Option<Ordered>,
+    words: BTreeMap<PublicKey, Readiness>,
+    pub history: TermsHistory,
+}
+
+/// The gateways that are kept out of new sets until they say that they run the rules.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Lagging(BTreeSet<GatewayId>);
+
+impl Lagging {
+    pub fn has(&self, gateway: &Gateway) -> bool {
+        self.0.contains(&gateway.member.id)
+    }
+
+    /// The standing by which the next set treats a gateway. One that lags may be up and part of every quorum, so it is let go
+    /// with the same care as one that asks to leave.
+    pub fn treats_as(&self, gateway: &Gateway) -> Standing {
+        if self.has(gateway) && gateway.standing != Standing::Slashed { Standing::Leaving } else { gateway.standing }
+    }
+}
+
+fn newest(schedule: &Schedule) -> &Epoch {
+    schedule.epochs().next_back().expect("a schedule keeps its newest epoch")
+}
+
+impl Adoption {
+    pub fn vote(&mut self, schedule: &Schedule, gateway: GatewayId, terms: Terms) -> Result<(), Rejection> {
+        let (genesis, current) = (schedule.genesis(), schedule.newest_terms());
+        // A vote for the terms in force takes an earlier one back, and a quorum of them takes an order back.
+        if terms != current {
+            valid(terms.rules >= current.rules, "the version of the rules cannot fall")?;
+            valid(terms.rules >= FIRST_NAMED_RULES, "only version 5 or later can be ordered, with any settings")?;
+            terms.validate(genesis.block_ms)?;
+            // Evidence is taken for a day, or for as long as the genesis locks a stake.
+            let longest = genesis.claim_blocks.max(day_blocks(genesis) / LOCKED_WINDOWS);
+            valid(terms.claim_blocks <= longest, &format!("claim_blocks must be at most {longest}"))?;
+        }
+        self.votes.insert(gateway, terms);
+        Ok(())
+    }
+
+    /// Whether a word is news to a ledger at `height`.
+    pub fn screen(
+        &self,
+        genesis: &Genesis,
+        registry: &Registry,
+        height: u64,
+        word: &Readiness,
+    ) -> Result<bool, Rejection> {
+        let is_replica = genesis.ledger.iter().any(|replica| replica.key == word.key);
+        ensure(is_replica || registry.by_key(&word.key).is_some(), Rejection::NotRegistered)?;
+        valid(word.height <= height, "the ledger has not reached that height")?;
+        Ok(self.words.get(&word.key).is_none_or(|last| last.height < word.height))
+    }
+
+    pub fn hear(&mut self, word: Readiness) {
+        self.words.insert(word.key, word);
+    }
+
+    /// The highest version that a node has said it runs since the block at `height`. Any program that has read the genesis
+    /// runs that.
+    fn runs(&self, genesis: &Genesis, key: &PublicKey, height: u64) -> u32 {
+        let word = self.words.get(key).filter(|word| word.height >= height);
+        word.map_or(genesis.version, |word| word.rules.max(genesis.version))
+    }
+
+    /// The order, if it raises the version.
+    fn raising(&self, schedule: &Schedule) -> Option<&Ordered> {
+        self.ordered.as_ref().filter(|ordered| ordered.terms.rules > schedule.newest_terms().rules)
+    }
+
+    fn runs_newest(&self, schedule: &Schedule, key: &PublicKey) -> bool {
+        self.runs(schedule.genesis(), key, 0) >= schedule.newest_terms().rules
+    }
+
+    fn is_ready(&self, schedule: &Schedule, key: &PublicKey) -> bool {
+        match self.raising(schedule) {
+            Some(ordered) => self.runs(schedule.genesis(), key, ordered.height) >= ordered.terms.rules,
+            None => self.runs_newest(schedule, key),
+        }
+    }
+
+    fn replicas_are_ready(&self, schedule: &Schedule) -> bool {
+        schedule.genesis().ledger.iter().all(|replica| self.is_ready(schedule, &replica.key))
+    }
+
+    /// Counts the votes for the block at `height`, and tells the registry who lags.
+    pub fn note_block(&mut self, schedule: &Schedule, registry: &mut Registry, height: u64) {
+        let (genesis, set, current) = (schedule.genesis(), newest(schedule), schedule.newest_terms());
+        self.votes.retain(|id, _| registry.gateways.get(id).is_some_and(|g| g.standing != Standing::Slashed));
+        self.words.retain(|key, _| registry.by_key(key).is_some() || genesis.ledger.iter().any(|r| r.key == *key));
+        let carried = self.tally(set).into_iter().find(|(_, voters)| voters.len() >= set.quorum());
+        if let Some((terms, _)) = carried {
+            self.votes.clear();
+            if self.ordered.as_ref().is_none_or(|ordered| ordered.terms != terms) {
+                self.ordered = (terms != current).then_some(Ordered { terms, height, drop_height: None });
+            }
+        }
+        // Only then is it sure that the version exists, and that the chain can do without the others.
+        let ready = set.members.iter().filter(|member| self.is_ready(schedule, &member.key)).count();
+        let may_drop = self.replicas_are_ready(schedule) && ready >= set.quorum();
+        if let Some(ordered) = self.ordered.as_mut() {
+            // As long as a silent gateway gets. It is counted in blocks, so a ledger that is down uses none of it up.
+            let grace_blocks = (2 * current.lookahead_slots * SLOT_MS).div_ceil(genesis.block_ms);
+            ordered.drop_height = may_drop.then(|| ordered.drop_height.unwrap_or(height + grace_blocks));
+        }
+        let is_overdue = self.raising(schedule).and_then(|ordered| ordered.drop_height).is_some_and(|at| at <= height);
+        let lags = |gateway: &&Gateway| {
+            let (key, has_grace) = (&gateway.member.key, gateway.end_slot == set.end_slot && !is_overdue);
+            !if has_grace { self.runs_newest(schedule, key) } else { self.is_ready(schedule, key) }
+        };
+        registry.lagging = Lagging(registry.gateways.values().filter(lags).map(|gateway| gateway.member.id).collect());
+        for gateway in registry.gateways.values_mut().filter(|gateway| registry.lagging.has(gateway)) {
+            if gateway.standing == Standing::Active && gateway.end_slot == set.end_slot {
+                gateway.standing = Standing::Absent;
+            }
+        }
+    }
+
+    /// The terms that members of `set` have voted for, each with those members.
+    fn tally(&self, set: &Epoch) -> Vec<(Terms, Vec<String>)> {
+        let mut tally: Vec<(Terms, Vec<String>)> = Vec::new();
+        for (member, terms) in self.votes.iter().filter_map(|(id, terms)| Some((set.member(*id)?, terms))) {
+            match tally.iter_mut().find(|(known, _)| known == terms) {
+                Some((_, voters)) => voters.push(member.name.clone()),
+                None => tally.push((terms.clone(), vec![member.name.clone()])),
+            }
+        }
+        tally
+    }
+
+    /// The terms of the next epoch, while the settled log ends in slot `settled`. That carries an order out, if it can be.
+    ///
+    /// A takeover needs a quorum of each set from its floor on, and the witnesses of each slot there. So those who were
+    /// dropped must have had their last duty settled. Whoever joins the next set is ready, or it would be held back.
+    pub fn next_terms(&mut self, schedule: &Schedule, registry: &Registry, settled: Slot) -> Terms {
+        let unsettled = schedule.epochs().filter(|epoch| epoch.end_slot > settled);
+        let members: BTreeSet<_> = unsettled.flat_map(|epoch| &epoch.members).map(|m| (m.id, m.key)).collect();
+        let is_slashed = |id| registry.gateways.get(id).is_some_and(|gateway| gateway.standing == Standing::Slashed);
+        let can_begin = self.raising(schedule).is_none()
+            || self.replicas_are_ready(schedule)
+                && members.iter().all(|(id, key)| is_slashed(id) || self.is_ready(schedule, key));
+        self.ordered.take_if(|_| can_begin).map_or_else(|| schedule.newest_terms(), |ordered| ordered.terms)
+    }
+
+    pub fn status(&self, schedule: &Schedule, registry: &Registry, height: u64) -> AdoptionStatus {
+        let (genesis, set) = (schedule.genesis(), newest(schedule));
+        let replicas = genesis.ledger.iter().map(|replica| (&replica.name, replica.key));
+        let gateways = registry.gateways.values().filter(|gateway| gateway.standing != Standing::Slashed);
+        let nodes = replicas.chain(gateways.map(|gateway| (&gateway.member.name, gateway.member.key)));
+        let node = |(name, key): (&String, PublicKey)| NodeReadiness {
+            name: name.clone(),
+            key,
+            rules: self.runs(genesis, &key, 0),
+            ready: self.is_ready(schedule, &key),
+        };
+        AdoptionStatus {
+            height,
+            terms: schedule.newest_terms(),
+            first_slot: self.history.last_change(),
+            votes: self.tally(set),
+            quorum: set.quorum() as u32,
+            ordered: self.ordered.clone(),
+            nodes: nodes.map(node).collect(),
+        }
+    }
+}
