@@ -22,6 +22,9 @@ const MAX_LOOSE_BYTES: usize = 384 << 20;
 const MAX_LOOSE_FRAGMENTS: usize = 32_768;
 /// A follower that cannot close a gap drops what lies above it at this size already, and fetches it later.
 const MAX_AHEAD_BYTES: usize = 48 << 20;
+/// No fragment but an empty opening or closing is signed or witnessed this far past the last checkpoint. A final promise has the
+/// headers up to its checkpoint, and a claim for it has to fit a request.
+pub const MAX_UNFINAL_FRAGMENTS: usize = 16_384;
 /// Certificates kept for fragments that have not arrived.
 const MAX_WAITING_CERTIFICATES: usize = 1_024;
 /// Slots whose arming votes are kept after the final log has passed their openings over.
@@ -119,6 +122,11 @@ impl Chain {
     /// The size of the log above the checkpoint.
     pub fn unfinal_bytes(&self) -> usize {
         self.log_bytes
+    }
+
+    /// Whether a fragment that lies `unsaved` beyond the end of the log is within [`MAX_UNFINAL_FRAGMENTS`].
+    pub fn has_room_for(&self, unsaved: usize) -> bool {
+        self.log.len() + unsaved <= MAX_UNFINAL_FRAGMENTS
     }
 
     pub fn link(&self, hash: &Hash) -> Option<&Link> {

@@ -24,6 +24,7 @@ mod stretch;
 mod time;
 mod watch;
 
+pub use chain::MAX_UNFINAL_FRAGMENTS;
 pub use dealing::{ShardList, deal};
 pub use gateway::{
     RecentIds,

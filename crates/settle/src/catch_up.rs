@@ -38,7 +38,7 @@ impl Tasks<'_> {
             scatter(200..400).await;
             if !self.has(tip) && !self.peers_help(tip).await {
                 self.shared.status.lock().behind = true;
-                if let Err(error) = self.stream().await {
+                if let Err(error) = self.stream(|| *self.shared.tip.borrow()).await {
                     tracing::warn!(%error, "cannot read the settled log");
                 }
             }
@@ -66,12 +66,22 @@ impl Tasks<'_> {
         self.has(tip) || self.log.lengths().saved > before
     }
 
+    /// Takes in the settled log past the slots in which the node holds anything that is not final. A skip ahead would delete
+    /// that unseen, though it may be the only copy of a liar's other fragment, or of a saved one that has lost.
+    pub async fn pass_unfinal(&self) -> Result<(), Error> {
+        // A disk that is full may need the skip to get room.
+        let Some(highest) = self.log.highest_unfinal().filter(|_| !self.log.is_stalled()) else { return Ok(()) };
+        let beyond = Position { slot: highest.slot + 1, sequence: 0 };
+        self.stream(|| beyond).await?;
+        self.has(beyond).then_some(()).ok_or_else(|| Error::Unavailable("the node has not taken its log in".into()))
+    }
+
     /// Hands over a page at a time, since a batch can be of any size. It stays at most two batches ahead of the final log.
-    async fn stream(&self) -> Result<(), Error> {
+    async fn stream(&self, goal: impl Fn() -> Position) -> Result<(), Error> {
         let own = self.log.checkpoint().header.header;
         let (mut sent, mut unchecked) = (own.position(), Some(own));
         let (mut pages, mut failures) = (self.shared.client.pages(Cursor::after(sent)), 0);
-        while sent < *self.shared.tip.borrow() {
+        while sent < goal() {
             // To begin again would be to read a large batch from its start.
             let page = match pages.next().await {
                 Ok(Some(page)) => page,
@@ -90,6 +100,11 @@ impl Tasks<'_> {
                 return Ok(());
             }
             failures = 0;
+            if self.shared.schedule().epoch(end.slot).is_err()
+                && let Some(epoch) = self.shared.client.epoch_at(end.slot).await?
+            {
+                self.learn_epochs(None, epoch.value.number).await?;
+            }
             self.shared.status.lock().fetched_bytes += page.segment.size() as u64;
             while self.log.disk_lags() {
                 sleep(POLL).await;

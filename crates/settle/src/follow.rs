@@ -75,7 +75,11 @@ impl Tasks<'_> {
         if !self.shared.config.gateway {
             self.read_time().await;
         }
-        let start = self.start(block.tip.position.slot).await?;
+        let mut start = self.start(block.tip.position.slot).await?;
+        if start.is_some() {
+            self.pass_unfinal().await?;
+            start.take_if(|start| start.position() <= self.log.checkpoint().position());
+        }
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;
         // Only the leader answers this, and the log is followed without it.
         let slashings = self.learn_slashings(&head).await;
@@ -157,7 +161,7 @@ impl Tasks<'_> {
     }
 
     /// Fetches the epochs that the node lacks, from a little before its settled log's end (or `start`) to `newest`.
-    async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
+    pub async fn learn_epochs(&self, start: Option<Slot>, newest: u64) -> Result<(), Error> {
         let (shared, kept) = (self.shared, kept_slots(self.shared.client.genesis()));
         let own = self.log.settled_position().slot;
         let (mut slot, mut fetched) = (start.unwrap_or(own).saturating_sub(kept), Vec::new());

@@ -204,6 +204,38 @@ async fn an_empty_node_catches_up_or_skips_ahead_and_restarts_without_the_ledger
     }
 }
 
+/// The node compares what it is given with what it holds, so that is how it comes by a proof.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_given_what_has_settled_in_place_of_its_unfinal_fragments_before_it_skips_ahead() {
+    let mut cluster = Cluster::plan(1, 120, |_| {}).started().await;
+    let rival = Chain::new(&cluster.genesis).extend(Slot(10), [Default::default()]).fragments.remove(0);
+    for slot in [5, 10, 15, 20, 80, 120] {
+        let batch = cluster.chain.small(Slot(slot));
+        cluster.chain.post(&cluster.client, &batch).await;
+        cluster.settled().await;
+    }
+    let (dir, owner) = (folder(&cluster, 20), Owner { chain: cluster.genesis.chain(), key: key(20).public() });
+    Store::init(&dir, &owner, Arc::new(OsDisk)).unwrap();
+    let (writer, log, _) = Store::open(&dir, &owner, Options::default(), Arc::new(OsDisk)).unwrap();
+    writer.append(Record::Fragment(rival));
+    let ((sender, mut updates), mut given) = (mpsc::channel(1), Vec::new());
+    let hasty = Settings { max_catch_up_slots: 50, ..Settings::default() };
+    let running = tokio::spawn(settler(&cluster, 20, &dir, hasty).run(log, sender));
+    let start = loop {
+        match within(updates.recv()).await.unwrap() {
+            Update::Segment(segment) => {
+                given.extend(segment.fragments.iter().map(|fragment| fragment.header().slot.0));
+                append(&writer, &segment);
+            }
+            Update::StartFrom(checkpoint) => break checkpoint.position().slot,
+            _ => {}
+        }
+    };
+    running.abort();
+    given.dedup();
+    assert_eq!((given, start), (vec![5, 10, 15], Slot(80)));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_proof_outlasts_a_stopped_ledger_and_reaches_every_node() {
     let mut cluster = Cluster::running(1).await;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_rules::{Backing, Header, Level, Promise, SignedBlock, merkle::Tree};
+use tidewater_rules::{Backing, Header, Level, Position, Promise, SignedBlock, merkle::Tree};
 
 use crate::{
     Error, Log, ReadError,
@@ -53,6 +53,11 @@ impl Log {
             Ok(number < cursor.finalized.rows && cursor.row(number)?.header == *header)
         });
         found.unwrap_or(false)
+    }
+
+    /// The highest position of the fragments above the checkpoint, on any branch.
+    pub fn highest_unfinal(&self) -> Option<Position> {
+        self.journal.state.lock().view.staged.values().map(|fresh| fresh.row.header.position()).max()
     }
 
     /// The block that settled an entry.

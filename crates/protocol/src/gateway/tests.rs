@@ -28,6 +28,7 @@ mod standing_in;
 mod streams;
 mod takeovers;
 mod turns;
+mod unfinal;
 mod windows;
 
 use super::{

@@ -147,6 +147,10 @@ impl Witness {
         if chain.connected(&id.hash).is_none() || unsaved as usize > MAX_REPORT_HEADERS {
             return Validity::NotYet;
         }
+        let is_handoff = |header: &Header| header.count == 0 && (header.sequence == 0 || header.closing);
+        if !chain.has_room_for(unsaved as usize) && !chain.connected(&id.hash).is_some_and(is_handoff) {
+            return Validity::NotYet;
+        }
         if last.is_some_and(|last| last.position > root && !chain.descends(&id.hash, last)) {
             return Validity::Invalid("it conflicts".into());
         }

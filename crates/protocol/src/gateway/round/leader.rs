@@ -230,7 +230,12 @@ impl Leader {
         let left_ms = if self.declines { 0 } else { end_ms.saturating_sub(self.clock_ms) };
         let closing =
             left_ms == 0 && self.successor.is_some_and(|(_, since)| ctx.since(since) >= SUCCESSOR_LEAD_MS * MS);
-        let takes_more = chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
+        // An opening and a closing need no room, or no later slot could bring a checkpoint.
+        let has_room = chain.has_room_for(self.unsaved.len() + 1 + usize::from(self.opening.is_some()));
+        if !(has_room || closing || self.opening.is_some()) {
+            return;
+        }
+        let takes_more = has_room && chain.unfinal_bytes() < MAX_UNFINAL_BYTES;
         let ready_bytes = if takes_more { intake.ready_bytes() } else { 0 };
         let (busy, full) = (takes_more && !intake.is_empty(), ready_bytes >= FULL_BYTES);
         let period = if full { Span::ZERO } else { cut_period(ctx, self.save_time, ready_bytes) };
@@ -248,7 +253,7 @@ impl Leader {
         }
         let next = self.successor.and_then(|(slot, _)| ctx.duty(slot)).filter(|_| is_ending);
         to.extend(next.map(|next| next.leader).filter(|id| *id != self.duty.leader));
-        if self.opening.is_some() && intake.has_copies() {
+        if self.opening.is_some() && has_room && intake.has_copies() {
             // An opening goes whole, so the pieces that the witnesses have follow it in an outline.
             self.cut(base, seen, None, false, to.clone());
         }
