@@ -3,6 +3,7 @@
 mod lease;
 mod rate;
 mod table;
+mod turns;
 mod usage;
 mod watcher;
 
@@ -13,15 +14,17 @@ use std::sync::{
 
 use tidewater_client::wire::RpcError;
 use tidewater_protocol::Client;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 pub(crate) use self::{
     lease::{Lease, Leased},
     table::Quotas,
+    turns::Tier,
     usage::Resource,
 };
 use self::{
     rate::Rate,
+    turns::{Places, SharedReads, Turn},
     usage::{FURTHER_PAGES, HEAVY, LARGE, PRESSED, UNPRESSED, Usage, WHOLE},
 };
 
@@ -55,10 +58,9 @@ pub(crate) struct Quota {
     submitted_bytes: Rate,
     pub reads: Rate,
     /// What it reads counts against this too, which it shares with the other clients of its kind.
-    shared_reads: Arc<Rate>,
+    shared_reads: Arc<SharedReads>,
     /// Its places in the queue for the reading threads. With one each, clients take turns.
-    reading: Semaphore,
-    reading_disk: Semaphore,
+    reading: Places,
     pub ledger_calls: Semaphore,
     /// Most reports need no ledger, so they do not queue behind the calls that do.
     pub reports: Semaphore,
@@ -188,25 +190,12 @@ impl Quota {
 
     pub fn spend_read(&self, bytes: u64) {
         self.reads.spend(bytes);
-        self.shared_reads.spend(bytes);
+        self.shared_reads.rate.spend(bytes);
     }
 
     /// Waits for the client's turn to read.
-    pub async fn turn(&self) -> Option<SemaphorePermit<'_>> {
-        self.turn_in(&self.reading).await
-    }
-
-    /// The same for a read that needs the disk.
-    pub async fn disk_turn(&self) -> Option<SemaphorePermit<'_>> {
-        self.turn_in(&self.reading_disk).await
-    }
-
-    async fn turn_in<'a>(&self, queue: &'a Semaphore) -> Option<SemaphorePermit<'a>> {
-        let permit = queue.acquire().await.ok();
-        if let Some(delay) = self.shared_reads.delay() {
-            tokio::time::sleep(delay).await;
-        }
-        permit
+    pub async fn turn(&self, tier: Tier) -> Turn<'_> {
+        self.shared_reads.turn(&self.reading, tier).await
     }
 
     pub fn lease(self: &Arc<Quota>, resource: Resource, amount: usize) -> Result<Lease, RpcError> {

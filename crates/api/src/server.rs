@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
     Answers, Backend, Identity, Limits, connections::Connections, gather::Gatherer, listener::Peer, metrics::Metrics,
-    quota::Quotas,
+    quota::{Quotas, Tier},
 };
 
 /// Reads that may be on the disk or at the ledger at once. Each can hold a few MiB. Those on the disk also get no more
@@ -80,7 +80,7 @@ impl Peer {
         if let Some(found) = found {
             return found;
         }
-        let _turn = self.quota.disk_turn().await;
+        let _turn = self.quota.turn(Tier::Disk).await;
         let place = self.disk_readers.clone().acquire_owned().await;
         let (core, log) = (self.readers.clone().acquire_owned().await, self.backend.log().clone());
         let (done, ended) = oneshot::channel::<()>();
@@ -90,11 +90,11 @@ impl Peer {
 
     /// Runs work that may take a while, in the client's turn, off the threads that answer submissions.
     pub async fn blocking<T: Send + 'static>(&self, work: impl FnOnce(&dyn Backend) -> T + Send + 'static) -> T {
-        let _turn = self.quota.turn().await;
+        let _turn = self.quota.turn(Tier::Memory).await;
         self.blocking_in_turn(work).await
     }
 
-    /// The same, for a caller that has the client's turn.
+    /// The same, for a caller that has one of the client's turns.
     pub async fn blocking_in_turn<T: Send + 'static>(
         &self,
         work: impl FnOnce(&dyn Backend) -> T + Send + 'static,
@@ -103,9 +103,9 @@ impl Peer {
         run_limited(&self.readers, move || work(&*backend)).await
     }
 
-    /// Likewise for work that asks the ledger.
+    /// Likewise for work that asks the ledger, which has turns of its own.
     pub async fn remote<T>(&self, work: impl Future<Output = T>) -> T {
-        let _turn = (self.quota.turn().await, self.ledger_readers.acquire().await);
+        let _turn = (self.quota.turn(Tier::Ledger).await, self.ledger_readers.acquire().await);
         work.await
     }
 }

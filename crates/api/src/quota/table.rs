@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     Quota, Rate, Resource, new_client_number,
+    turns::{Places, SharedReads},
     usage::{HEAVY, PRESSED, Usage},
 };
 use crate::Limits;
@@ -29,7 +30,7 @@ pub(crate) struct Quotas {
     limits: Limits,
     total: Arc<Usage>,
     trusted: Arc<Quota>,
-    public_reads: Arc<Rate>,
+    public_reads: Arc<SharedReads>,
     pub(super) table: Mutex<Table>,
 }
 
@@ -44,9 +45,8 @@ impl Quotas {
             refusals: Rate::new(None),
             submitted_bytes: Rate::new(None),
             reads: Rate::new(None),
-            shared_reads: Arc::new(Rate::new(None)),
-            reading: Semaphore::new(Semaphore::MAX_PERMITS),
-            reading_disk: Semaphore::new(Semaphore::MAX_PERMITS),
+            shared_reads: SharedReads::new(None),
+            reading: Places::new(Semaphore::MAX_PERMITS),
             ledger_calls: Semaphore::new(Semaphore::MAX_PERMITS),
             reports: Semaphore::new(Semaphore::MAX_PERMITS),
             watchers: AtomicU64::new(0),
@@ -54,7 +54,7 @@ impl Quotas {
             trusted: true,
             number: new_client_number(),
         });
-        let public_reads = Arc::new(Rate::new(Some(limits.public_read_bytes_per_s)));
+        let public_reads = SharedReads::new(Some(limits.public_read_bytes_per_s));
         Quotas {
             limits,
             total,
@@ -129,8 +129,7 @@ impl Quotas {
             submitted_bytes: Rate::new(Some(limits.client_submit_bytes_per_s)),
             reads: Rate::new(Some(limits.client_read_bytes_per_s)),
             shared_reads: self.public_reads.clone(),
-            reading: Semaphore::new(1),
-            reading_disk: Semaphore::new(1),
+            reading: Places::new(1),
             ledger_calls: Semaphore::new(LEDGER_CALLS),
             reports: Semaphore::new(LEDGER_CALLS),
             watchers: AtomicU64::new(0),

@@ -33,12 +33,36 @@ async fn clients_read_one_at_a_time_and_within_the_public_rate() {
     use futures_util::FutureExt;
     let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });
     let [first, second, own] = ["192.0.2.1", "192.0.2.2", "::1"].map(|address| quotas.of(address.parse().unwrap()));
-    let may_read = || [&first, &second, &own].map(|quota| quota.turn().now_or_never().is_some());
-    let turns = (first.turn().await, own.turn().await);
+    let may_read = || [&first, &second, &own].map(|quota| quota.turn(Tier::Memory).now_or_never().is_some());
+    let turns = (first.turn(Tier::Memory).await, own.turn(Tier::Memory).await);
     assert_eq!(may_read(), [false, true, true]);
     drop(turns);
     first.spend_read(1_000_000);
     assert_eq!(may_read(), [false, false, true]);
+}
+
+#[tokio::test]
+async fn a_burst_of_readers_meets_the_public_rate_before_most_of_them_have_read() {
+    use futures_util::FutureExt;
+    let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });
+    let readers = Vec::from_iter((0..=255).map(|host| quotas.of([192, 0, 2, host].into())));
+    let mut waiting = Vec::from_iter(readers.iter().map(|reader| Box::pin(reader.turn(Tier::Memory))));
+    let mut admitted = Vec::new();
+    waiting.retain_mut(|turn| turn.now_or_never().map(|turn| admitted.push(turn)).is_none());
+    assert_eq!(admitted.len(), turns::UNCHARGED_READS);
+    readers[0].spend_read(1_000_000);
+    drop(admitted);
+    assert!(waiting.iter_mut().all(|turn| turn.now_or_never().is_none()));
+}
+
+#[tokio::test]
+async fn reads_that_wait_for_the_ledger_take_no_turn_from_other_reads() {
+    use futures_util::FutureExt;
+    let quotas = Quotas::new(Limits::default());
+    let readers = Vec::from_iter((0..=255).map(|host| quotas.of([192, 0, 2, host].into())));
+    let _stuck = Vec::from_iter(readers.iter().map(|reader| reader.turn(Tier::Ledger).now_or_never()));
+    let may_read = [Tier::Memory, Tier::Disk, Tier::Ledger].map(|tier| readers[0].turn(tier).now_or_never().is_some());
+    assert_eq!(may_read, [true, true, false]);
 }
 
 #[test]
