@@ -22,6 +22,30 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations: { summary: No node has seen the log grow for 5 s. }
 
+  - name: a node that is cut off, stays short of parents or cannot talk to a peer is named, and one that searches briefly is not
+    interval: 5s
+    input_series:
+      - { series: 'tidewater_cut_off{instance="a"}', values: 1x90 }
+      - { series: 'tidewater_relay_parents_missing{instance="b"}', values: 2x90 }
+      - { series: 'tidewater_relay_parents_missing{instance="c"}', values: 0x20 4x5 0x60 }
+      - { series: 'tidewater_net_version_mismatches_total{instance="d"}', values: 0+1x90 }
+    alert_rule_test:
+      - eval_time: 15s
+        alertname: TidewaterCutOff
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: a hears no other node; check its firewall and NAT for UDP. }
+      - eval_time: 2m
+        alertname: TidewaterLacksParents
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: b }
+            exp_annotations: { summary: "b lacks parents in the relay, so it gets the log late." }
+      - eval_time: 6m
+        alertname: TidewaterWireVersionMismatch
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: d }
+            exp_annotations: { summary: d shares no wire version with a peer; its log says who needs an upgrade. }
+
   - name: a flood from strangers is no reason to wake anyone
     interval: 5s
     input_series:

@@ -13,6 +13,24 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is behind or cut off."
+      - alert: TidewaterCutOff
+        expr: tidewater_cut_off == 1
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} hears no other node; check its firewall and NAT for UDP."
+      - alert: TidewaterLacksParents
+        expr: tidewater_relay_parents_missing > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks parents in the relay, so it gets the log late."
+      - alert: TidewaterWireVersionMismatch
+        expr: increase(tidewater_net_version_mismatches_total[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} shares no wire version with a peer; its log says who needs an upgrade."
       - alert: TidewaterDiskStalled
         expr: tidewater_disk_stalled == 1
         for: 10s

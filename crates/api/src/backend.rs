@@ -60,6 +60,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// What is wrong with the node's links to the others, if anything.
+    fn network_warning(&self) -> Option<String> {
+        None
+    }
+
     /// How the node's wall clock differs from the others', if it does.
     fn clock_warning(&self) -> Option<String> {
         None

@@ -7,7 +7,11 @@ use tidewater_store::Log;
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
-    Answers, Backend, Identity, Limits, connections::Connections, gather::Gatherer, listener::Peer, metrics::Metrics,
+    Answers, Backend, Identity, Limits,
+    connections::Connections,
+    gather::Gatherer,
+    listener::Peer,
+    metrics::Metrics,
     quota::{Quotas, Tier},
 };
 

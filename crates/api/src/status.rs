@@ -56,6 +56,7 @@ impl Server {
             witnesses: witnesses.unwrap_or_default(),
             clock_slot: schedule.genesis().slot_at(now),
             clock_warning: self.backend.clock_warning(),
+            network_warning: self.backend.network_warning(),
             schedule_end: schedule.end_slot(),
             lengths,
             first_index: self.backend.log().first_index(),
@@ -85,7 +86,7 @@ impl Server {
             hindrance,
             Hindrance::Unregistered | Hindrance::Unscheduled | Hindrance::AwaitsSlashings | Hindrance::DiskStuck
         );
-        Some(match node.waiting_for {
+        let reason = match node.waiting_for {
             _ if is_its_own => hindrance.words().into(),
             Some(what) if !missing.is_empty() => format!("it is waiting for {what}; missing: {}", missing.join(", ")),
             Some(what) => format!("it is waiting for {what}"),
@@ -94,7 +95,8 @@ impl Server {
                 format!("it has not seen the log grow for {} s", node.idle_ms / 1_000)
             }
             None => hindrance.words().into(),
-        })
+        };
+        Some(self.backend.network_warning().into_iter().fold(reason, |reason, warning| reason + "; " + &warning))
     }
 
     pub fn convictions(&self) -> Vec<Conviction> {

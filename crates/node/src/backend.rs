@@ -156,6 +156,10 @@ impl Backend for NodeBackend {
         self.registration.get()
     }
 
+    fn network_warning(&self) -> Option<String> {
+        self.core.shared.network_warning()
+    }
+
     fn clock_warning(&self) -> Option<String> {
         self.settler.clock_offsets().warning()
     }

@@ -12,6 +12,7 @@ mod claiming;
 mod clock_watch;
 pub mod cluster;
 pub mod config;
+mod connectivity;
 mod data_folder;
 mod dealing;
 mod descriptors;

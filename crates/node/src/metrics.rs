@@ -17,7 +17,7 @@ use tidewater_rules::Member;
 use tidewater_settle::Settler;
 use tidewater_store::Log;
 
-use crate::{logging, shared::Shared};
+use crate::{connectivity::Trouble, logging, shared::Shared};
 
 const WELL_NAMED: &str = "metrics have valid and distinct names";
 
@@ -218,6 +218,10 @@ fn add_core(sheet: &mut Sheet, shared: &Shared) {
         sheet.counter(&format!("net_{name}"), &format!("Network: {}", name.replace('_', " ")), value);
     }
     if let Some(stats) = shared.relay.inspect(|relayer| relayer.stats()) {
+        if !shared.gateway {
+            let help = "Parents that a follower lacks to get all of the log from the relay";
+            sheet.gauge("relay_parents_missing", help, stats.parents_missing as u64);
+        }
         add_relay(sheet, stats);
     }
 }
@@ -226,6 +230,8 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
     let (status, schedule) = (shared.status(), shared.schedule());
     let (lengths, genesis, now_ms) = (log.lengths(), schedule.genesis(), shared.clocks.now().unix_ms);
     sheet.gauge("ready", "1 if caught up and, on a gateway, taking transactions", status.ready);
+    let is_cut_off = shared.connectivity.lock().trouble() == Some(Trouble::CutOff);
+    sheet.gauge("cut_off", "1 if no other node has been heard for 5 s", is_cut_off);
     sheet.gauge("slot", "The slot now extending the log", status.slot.0);
     sheet.gauge("saved_entries", "Length of the saved log", lengths.saved);
     sheet.gauge("final_entries", "Length of the final log", lengths.finalized);
@@ -262,6 +268,7 @@ fn add_progress(sheet: &mut Sheet, shared: &Shared, log: &Log) {
         sheet.gauge("quorum", "Gateways that a handoff needs", quorum as u64);
         sheet.peers(&crate::attendance::peers(shared, &status));
     } else {
+        sheet.gauge("callable", "1 if other nodes have reached this one unasked", shared.network().is_callable());
         let ms = shared.read_delay.load(Relaxed) / 1_000;
         sheet.seconds("read_delay", "About how late datagrams are read, for want of a core", ms);
     }
@@ -286,6 +293,7 @@ fn add_relay(sheet: &mut Sheet, stats: tidewater_relay::Stats) {
     sheet.counter("relay_repairs_asked", "Requests for missing shards sent", stats.repairs_asked);
     sheet.counter("relay_repairs_served", "Requests for missing shards answered", stats.repairs_served);
     sheet.counter("relay_junk", "Malformed or forged relay messages", stats.junk);
+    sheet.counter("relay_unknown", "Relay messages of a kind that only a later release knows", stats.unknown);
     sheet.counter("relay_refused", "Shards dropped for their slot or their leader's rate", stats.refused);
     sheet.counter("relay_parent_changes", "Times that the node moved in a tree", stats.parent_changes);
     sheet.gauge("relay_parents", "Nodes that feed this one", stats.parents as u64);

@@ -14,6 +14,7 @@ use tidewater_runtime::{Priority, Work};
 
 use crate::{
     DecodeBundle, WrapRelayed,
+    connectivity::Look,
     lane::{Lane, Spec},
     parcels::ParcelSender,
     pump::Turns,
@@ -65,6 +66,7 @@ impl Relayer {
         self.refresh_at = now.at.micros() + REFRESH_MICROS;
         self.shared.network().set_feeders(self.shared.peers.gateways().into_iter().chain(self.relay.parents()));
         self.relay.set_callable(self.shared.network().is_callable());
+        self.watch_connectivity(now);
         let known = self.shared.protocol.inspect(|driver| (driver.machine().status(now), driver.machine().alive(now)));
         if let Some((status, alive)) = known {
             self.relay.set_slot(status.slot);
@@ -75,6 +77,17 @@ impl Relayer {
                 self.relay.set_far_behind(status.known.saturating_sub(status.held) > FAR_BEHIND_ENTRIES);
             }
         }
+    }
+
+    fn watch_connectivity(&mut self, now: Now) {
+        let (shared, stats) = (&self.shared, self.relay.stats());
+        let has_peers = shared.peers.gateways().iter().any(|key| *key != shared.me);
+        shared.connectivity.lock().update(Look {
+            now: now.at.micros(),
+            heard_at: has_peers.then(|| shared.network().heard_at()),
+            parents: stats.parents,
+            parents_missing: if shared.gateway { 0 } else { stats.parents_missing },
+        });
     }
 
     fn handle(&mut self, now: Now, job: Job) {

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 
 use crate::{
     blame,
+    connectivity::{Connectivity, Trouble},
     driver::{Command, Driver},
     environment::Clocks,
     metrics::Metrics,
@@ -38,6 +39,7 @@ pub struct Shared {
     pub relay: Arc<Pump<Relayer>>,
     pub log: Arc<dyn StoredLog>,
     pub metrics: Metrics,
+    pub connectivity: Mutex<Connectivity>,
     /// About how many microseconds late a follower reads its datagrams, for want of a core.
     pub read_delay: AtomicU64,
     /// See [`Input::Assembling`].
@@ -64,7 +66,16 @@ impl Shared {
             // The protocol hears nobody meanwhile, so it would blame its peers.
             return Status { ready: false, hindrance: Some(Hindrance::DiskStuck), waiting_for: None, ..status };
         }
+        if status.ready && self.connectivity.lock().trouble() == Some(Trouble::NoParents) {
+            return Status { ready: false, hindrance: Some(Hindrance::NoParents), ..status };
+        }
         status
+    }
+
+    /// What is wrong with this node's links to the others, if anything.
+    pub fn network_warning(&self) -> Option<String> {
+        let trouble = self.connectivity.lock().trouble().map(Trouble::words);
+        [trouble, self.network().version_mismatch()].into_iter().flatten().reduce(|one, other| one + "; " + &other)
     }
 
     /// Stops the node. The first cause is the one reported.

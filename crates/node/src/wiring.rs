@@ -97,6 +97,7 @@ impl Unconnected {
             relay: Pump::new(runtime),
             log: parts.log.into(),
             metrics: Metrics::new(),
+            connectivity: Default::default(),
             read_delay: Default::default(),
             assembling_since: Default::default(),
             unrelayed_bytes: Default::default(),

@@ -22,6 +22,7 @@ pub enum Hindrance {
     BacklogFull,
     SlotOverdue,
     DiskSlow,
+    NoParents,
 }
 
 impl Hindrance {
@@ -36,6 +37,7 @@ impl Hindrance {
             Hindrance::Stopping => "it is stopping",
             Hindrance::DiskStuck => "its disk is stuck or full",
             Hindrance::DiskSlow => "its disk is slower than the others', which delays each of its answers",
+            Hindrance::NoParents => "it gets the log late",
             Hindrance::CatchingUp => "it is catching up",
             Hindrance::PastSchedule => "its schedule has ended",
             Hindrance::NoQuorum => "it hears no quorum of gateways",

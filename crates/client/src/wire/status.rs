@@ -23,6 +23,8 @@ pub struct Status {
     pub clock_slot: Slot,
     /// How that clock differs from the ledger's or from most gateways', if it does by over a second.
     pub clock_warning: Option<String>,
+    /// That the node is cut off, lacks parents in the relay, or shares no wire version with a peer.
+    pub network_warning: Option<String>,
     /// One past the last slot that the node has a schedule for.
     pub schedule_end: Slot,
     #[serde(flatten)]
