@@ -73,6 +73,9 @@ impl Genesis {
         if genesis.version >= 3 {
             genesis.check_for_slips()?;
         }
+        if genesis.version >= 5 {
+            naming::check_founders(&genesis)?;
+        }
         Ok(genesis)
     }
 

@@ -4,6 +4,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use crate::Genesis;
+
 const MAX_LABEL_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 255;
 /// 1973 and the year 5138 in Unix milliseconds. Any likely time in seconds or microseconds lies outside.
@@ -64,6 +66,15 @@ pub fn zone_among<'a>(known: impl IntoIterator<Item = &'a str>, zone: &'a str) -
     known.into_iter().find(|known| known.eq_ignore_ascii_case(zone)).unwrap_or(zone)
 }
 
+/// Holds the names, zones and URLs of a genesis to the forms that the ledger takes from a later gateway.
+pub(crate) fn check_founders(genesis: &Genesis) -> Result<(), String> {
+    let replicas = genesis.ledger.iter().map(|replica| &replica.name);
+    replicas
+        .chain(genesis.gateways.iter().map(|gateway| &gateway.name))
+        .try_for_each(|name| check_label("name", name))?;
+    genesis.gateways.iter().try_for_each(|gateway| check_label("zone", &gateway.zone).and(check_api(&gateway.api)))
+}
+
 /// A chain's start, in Unix milliseconds.
 pub fn check_time(time_ms: u64) -> Result<(), String> {
     if time_ms < TIMES_MS.start {
@@ -78,6 +89,27 @@ pub fn check_time(time_ms: u64) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_genesis_with_a_stray_character_is_refused_and_an_old_one_still_opens() {
+        let mut sound: Genesis = serde_json::from_str(include_str!("../../../vectors/genesis.json")).unwrap();
+        (sound.version, sound.time_ms) = (5, TIMES_MS.start);
+        let read = |genesis: &Genesis| Genesis::from_json(&serde_json::to_string(genesis).unwrap()).map(drop);
+        assert_eq!(read(&sound), Ok(()));
+        let fields: [fn(&mut Genesis) -> &mut String; 4] = [
+            |genesis| &mut genesis.gateways[1].zone,
+            |genesis| &mut genesis.gateways[1].name,
+            |genesis| &mut genesis.gateways[1].api,
+            |genesis| &mut genesis.ledger[0].name,
+        ];
+        for (field, stray) in fields.into_iter().flat_map(|field| [' ', '\r', '\u{a0}', '\u{200b}'].map(|c| (field, c)))
+        {
+            let mut edited = sound.clone();
+            field(&mut edited).push(stray);
+            assert!(read(&edited).is_err_and(|why| why.contains("will not do")), "{stray:?}");
+            assert_eq!(read(&Genesis { version: 4, ..edited }), Ok(()));
+        }
+    }
 
     #[test]
     fn a_mistyped_address_is_not_taken_for_a_name() {
