@@ -120,9 +120,10 @@ class Chain:
 
     def flaw(self, transaction: bytes, slot: int, *, trust_signature: bool = False) -> str | None:
         """Why a transaction cannot be an entry in a slot, if there is a reason."""
-        if transaction[:1] not in (b"", b"\1"):
+        is_successor = transaction[:1] == b"\2" and self.rules(slot) >= 5
+        if transaction[:1] not in (b"", b"\1") and not is_successor:
             return "unknown_version"
-        if f.transaction_size(transaction) > 125 + MAX_PAYLOAD:
+        if f.payload_size(transaction) > MAX_PAYLOAD:
             return "payload_too_large"
         if len(transaction) != f.transaction_size(transaction):
             return "malformed"
@@ -131,6 +132,8 @@ class Chain:
         expiry = U64.decode(transaction[49:57])
         if not slot <= expiry <= slot + 32:
             return "expired" if expiry < slot else "expiry_too_far"
+        if (after := f.predecessor(transaction)) and after[1] < slot:
+            return "expired"
         if trust_signature:
             return None
         message = self.signed_bytes("transaction", transaction[:-64])

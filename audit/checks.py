@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from math import inf
 
@@ -356,7 +356,17 @@ def valid_entries(h: History) -> Findings:
                 yield f"{sent} is refused as {cause} in slots {earliest} to {latest}"
 
 
+def misplaced_successors(log: Iterable[bytes]) -> Findings:
+    """No lie excuses an entry that is not behind the one that it names."""
+    earlier: set[tuple[str, int]] = set()
+    for place, transaction in enumerate(log):
+        if (after := f.predecessor(transaction)) and after not in earlier:
+            yield f"entry {place} is not behind its predecessor {after}"
+        earlier.add((f.transaction_id(transaction), int.from_bytes(transaction[49:57], "little")))
+
+
 def connection_order(h: History) -> Findings:
+    yield from misplaced_successors(t for _, transactions in h.log for t in transactions)
     highest: dict[str, tuple[int, int, r.Sent]] = {}
     for sent in h.record[r.Sent]:
         if sent.id not in h.places or len(h.submissions[sent.id]) > 1 or h.refusal(sent):

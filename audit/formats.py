@@ -86,7 +86,7 @@ BACKING = enum(
 PAGE = struct(fragments=array(struct(fragment=SIGNED_HEADER, transactions=BYTES)), backing=BACKING)
 REFUSAL = choice(
     "malformed unknown_version payload_too_large wrong_chain bad_signature expired expiry_too_far "
-    "overloaded backlog_full schedule_ended unavailable not_a_gateway"
+    "overloaded backlog_full schedule_ended unavailable not_a_gateway predecessor_missing"
 )
 ANSWER = enum(
     placed=struct(
@@ -216,7 +216,18 @@ def transaction_id(transaction: bytes) -> str:
 
 
 def transaction_size(data: bytes, at: int = 0) -> int:
-    return 125 + int.from_bytes(data[at + 57 : at + 61], "little")
+    return (165 if data[at : at + 1] == b"\2" else 125) + payload_size(data, at)
+
+
+def payload_size(data: bytes, at: int = 0) -> int:
+    return int.from_bytes(data[at + 57 : at + 61], "little")
+
+
+def predecessor(transaction: bytes) -> tuple[str, int] | None:
+    """The id and the expiry of the transaction that it must follow."""
+    if transaction[:1] != b"\2":
+        return None
+    return transaction[61:93].hex(), U64.decode(transaction[93:101])
 
 
 def split_transactions(data: bytes) -> list[bytes]:

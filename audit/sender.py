@@ -85,7 +85,7 @@ class Sender:
             case "wrong_chain":
                 data = chain.seal(key, data[:1] + bytes([data[1] ^ 1]) + data[2:-64])
             case "unknown_version":
-                data = chain.seal(key, b"\2" + data[1:-64])
+                data = chain.seal(key, b"\3" + data[1:-64])
             case "malformed":
                 data = data[:-1]
         return Transaction(data, f.transaction_id(data), expiry, flaw)

@@ -12,6 +12,7 @@ from audit import formats as f
 from audit import offences, state
 from audit.borsh import InvalidError, Json, variant
 from audit.chain import Chain
+from audit.checks import misplaced_successors
 from audit.lanes import single_path
 
 
@@ -84,6 +85,15 @@ def test_transactions(chain: Chain) -> None:
         assert chain.flaw(data, case["expiry"]) is None
     for case in vectors("transactions")["refused"]:
         assert chain.flaw(bytes.fromhex(case["bytes"]), 8) == case["cause"]
+
+
+def test_a_successor_counts_only_behind_its_predecessor(chain: Chain) -> None:
+    first, case = vectors("transactions")["valid"][0], vectors("transactions")["successors"][0]
+    log = f.split_transactions(bytes.fromhex(first["bytes"] + case["bytes"]))
+    assert f.predecessor(log[1]) == (first["id"], first["expiry"])
+    findings = [len(list(misplaced_successors(each))) for each in (log, log[::-1], log[1:])]
+    assert findings == [0, 1, 1]
+    assert chain.flaw(log[1], 8) == "unknown_version"
 
 
 def test_valid_promises_have_their_level() -> None:

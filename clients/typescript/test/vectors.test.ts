@@ -98,6 +98,12 @@ test("transactions come out byte for byte", () => {
     );
     assert.deepEqual(signed, { ...rest, payload: hexToBytes(payload), bytes: hexToBytes(bytes) });
   }
+  const after = struct({ id: hex, expiry: u64 });
+  for (const { seed, payload, bytes, ...rest } of cases("transactions", "successors", { ...fields, after })) {
+    const key = new Key(hexToBytes(seed));
+    const signed = signTransaction(fresh().chain, key, rest.nonce, rest.expiry, hexToBytes(payload), rest.after);
+    assert.deepEqual(signed, { ...rest, payload: hexToBytes(payload), bytes: hexToBytes(bytes) });
+  }
   for (const { bytes, cause } of cases("transactions", "refused", { bytes: hex, cause: text })) {
     assert.throws(() => checkTransaction(fresh().chain, parseTransaction(hexToBytes(bytes))), InvalidError, cause);
   }

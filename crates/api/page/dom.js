@@ -73,7 +73,7 @@ export function senderOf(transaction) {
  * @param {number} limit in bytes
  */
 export function payloadOf(transaction, limit) {
-  const hex = transaction.slice(2 * 61, -2 * 64);
+  const hex = transaction.slice(2 * (transaction.startsWith("02") ? 101 : 61), -2 * 64);
   const [shown, cut] = [hex.slice(0, 2 * limit), hex.length > 2 * limit];
   const bytes = Uint8Array.from(shown.match(/../g) ?? [], (byte) => parseInt(byte, 16));
   let text;

@@ -343,7 +343,7 @@ impl State {
         let (length, number) = (transaction.bytes().len(), self.next);
         let held = self.lease.hold_submission(length, Level::Saved);
         held.inspect_err(|_| self.fail(tag, Cause::Refused(Refusal::Overloaded))).ok()?;
-        let expiry = transaction.fields().expiry();
+        let expiry = transaction.fields().last_slot();
         let (id, bytes) = (transaction.id(), length as u32);
         self.pending.insert(number, Pending { expiry, tag, id, bytes, sweeps: 0, is_astray: false });
         self.next = number.wrapping_add(1);

@@ -154,7 +154,7 @@ impl Waiting {
             Some(Reply::Placed(placement, offsets)) => placement.promise(id, offsets[0].1),
             Some(Reply::Found(_, index)) => Box::pin(peer.find_repeat(id, index)).await?,
             Some(Reply::Refused(_, Refusal::Expired)) => {
-                Box::pin(peer.find_expired(id, self.transaction.fields().expiry())).await?
+                Box::pin(peer.find_expired(id, self.transaction.fields().last_slot())).await?
             }
             Some(Reply::Refused(_, refusal)) => return Err(refusal.into()),
             None => return Err(unknown("the node is stopping")),

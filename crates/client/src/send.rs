@@ -193,7 +193,7 @@ impl Client {
                 }
             }
             if said_expired {
-                let outcome = self.outcome_now(transaction.id(), transaction.fields().expiry());
+                let outcome = self.outcome_now(transaction.id(), transaction.fields().last_slot());
                 match timeout_at(deadline, outcome).await {
                     Ok(Ok(Outcome::Ordered(promise))) => return Ok(*promise),
                     Ok(Ok(Outcome::NeverOrdered)) => return Err(Failure::Proved(Refusal::Expired)),

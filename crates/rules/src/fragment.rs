@@ -110,7 +110,7 @@ impl Fragment {
         256 + self.entries.bytes().len() + self.opening.as_ref().map_or(0, Opening::size)
     }
 
-    /// What a witness checks without looking at the log: the opening, and each entry's chain, expiry and signature.
+    /// What a witness checks without looking at the log: the opening, and each entry's version, chain, expiry and signature.
     ///
     /// The verdict is remembered, so a worker thread can pay for it ahead of the protocol's thread.
     pub fn check_contents(&self, schedule: &Schedule) -> Result<(), Invalid> {
@@ -138,8 +138,11 @@ impl Fragment {
         if let Some(opening) = &self.opening {
             opening.collect(&self.header, schedule, &mut batch)?;
         }
-        let in_time = self.entries.iter().all(|(_, entry)| entry.is_valid_in(self.header.slot));
-        require(in_time, "an entry's expiry does not fit the slot")?;
+        let (slot, rules) = (self.header.slot, schedule.rules(self.header.slot)?);
+        for (_, entry) in self.entries.iter() {
+            require(entry.is_valid_in(slot), "an entry's expiry does not fit the slot")?;
+            require(entry.is_known_to(rules), "an entry's version is too high for the slot's rules")?;
+        }
         if entry_signatures {
             self.entries.collect(schedule.chain(), &mut batch)?;
         }

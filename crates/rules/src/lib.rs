@@ -57,7 +57,8 @@ pub use seal::{MAX_REPORT_HEADERS, MAX_SEAL_BYTES, Report, Seal, SignedSeal};
 pub use slot::Slot;
 pub use terms::{FIRST_NAMED_RULES, LATEST_RULES, Terms};
 pub use transaction::{
-    Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Transaction, TransactionRef, VALIDITY_SLOTS, first_valid_slot,
+    Entries, MAX_EXPIRY_SLOTS, MAX_PAYLOAD_BYTES, Predecessor, SUCCESSOR_RULES, Transaction, TransactionRef,
+    VALIDITY_SLOTS, first_valid_slot,
 };
 
 /// Length of a slot.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub enum Refusal {
     #[error("the bytes are not one whole transaction")]
     Malformed,
-    #[error("the transaction's version is not 1")]
+    #[error("the chain's rules do not have the transaction's version")]
     UnknownVersion,
     #[error("the payload is larger than 128 KiB")]
     PayloadTooLarge,
@@ -33,13 +33,15 @@ pub enum Refusal {
     Unavailable,
     #[error("this node is not a gateway")]
     NotAGateway,
+    #[error("the transaction that it must follow is neither in the log nor on its way from this gateway")]
+    PredecessorMissing,
 }
 
 impl Refusal {
     /// When the same transaction is worth sending here again, if ever.
     pub fn retry_after_ms(self) -> Option<u64> {
         match self {
-            Refusal::Overloaded => Some(100),
+            Refusal::Overloaded | Refusal::PredecessorMissing => Some(100),
             Refusal::Unavailable => Some(250),
             Refusal::BacklogFull | Refusal::ScheduleEnded => Some(2_000),
             _ => None,

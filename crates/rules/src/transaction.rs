@@ -2,6 +2,7 @@
 //!
 //! Layout: version (1 byte), chain tag (8), sender (32), nonce (8), expiry slot (8), payload length (4), payload, and
 //! the sender's signature of all that (64). Integers are little-endian. The id is the SHA-256 of the whole.
+//! In version 2 the id (32) and the expiry slot (8) of a predecessor come before the payload.
 
 use std::io;
 
@@ -16,13 +17,33 @@ pub const MAX_EXPIRY_SLOTS: u64 = 30;
 /// How far ahead of a fragment's slot an expiry may lie. The two extra slots cover a chain that trails the clock.
 pub const VALIDITY_SLOTS: u64 = MAX_EXPIRY_SLOTS + 2;
 
-const VERSION: u8 = 1;
+/// The first version of the rules in which a transaction may name a predecessor.
+pub const SUCCESSOR_RULES: u32 = 5;
+
+const PLAIN: u8 = 1;
+const SUCCESSOR: u8 = 2;
 const HEAD_BYTES: usize = 61;
+const PREDECESSOR_BYTES: usize = 40;
 const SIGNATURE_BYTES: usize = 64;
 
 /// The first slot in which a transaction with this expiry may be ordered.
 pub fn first_valid_slot(expiry: Slot) -> Slot {
     expiry.saturating_sub(VALIDITY_SLOTS)
+}
+
+/// The transaction that another must follow in the log.
+///
+/// Witnesses file ids by expiry, and forget them then. So the expiry is named too, and no successor is valid beyond it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Predecessor {
+    pub id: Hash,
+    pub expiry: Slot,
+}
+
+impl From<&Transaction> for Predecessor {
+    fn from(transaction: &Transaction) -> Predecessor {
+        Predecessor { id: transaction.id, expiry: transaction.fields().expiry() }
+    }
 }
 
 /// The fields of a well-formed transaction.
@@ -35,14 +56,19 @@ impl<'a> TransactionRef<'a> {
         if bytes.len() < HEAD_BYTES + SIGNATURE_BYTES {
             return Err(Refusal::Malformed);
         }
-        if bytes[0] != VERSION {
+        if !matches!(bytes[0], PLAIN | SUCCESSOR) {
             return Err(Refusal::UnknownVersion);
         }
         let payload = u32::from_le_bytes(TransactionRef(bytes).field(57)) as usize;
         if payload > MAX_PAYLOAD_BYTES {
             return Err(Refusal::PayloadTooLarge);
         }
-        bytes.get(..HEAD_BYTES + payload + SIGNATURE_BYTES).map(TransactionRef).ok_or(Refusal::Malformed)
+        let length = TransactionRef(bytes).payload_start() + payload + SIGNATURE_BYTES;
+        bytes.get(..length).map(TransactionRef).ok_or(Refusal::Malformed)
+    }
+
+    fn payload_start(&self) -> usize {
+        if self.0[0] == SUCCESSOR { HEAD_BYTES + PREDECESSOR_BYTES } else { HEAD_BYTES }
     }
 
     fn field<const N: usize>(&self, at: usize) -> [u8; N] {
@@ -65,18 +91,36 @@ impl<'a> TransactionRef<'a> {
         u64::from_le_bytes(self.field(41))
     }
 
-    /// The last slot in which it may be ordered.
+    /// The slot after which it is never ordered. See also [`TransactionRef::last_slot`].
     pub fn expiry(&self) -> Slot {
         Slot(u64::from_le_bytes(self.field(49)))
     }
 
+    /// An entry is valid only behind this one.
+    pub fn after(&self) -> Option<Predecessor> {
+        (self.0[0] == SUCCESSOR).then(|| Predecessor {
+            id: Hash(self.field(HEAD_BYTES)),
+            expiry: Slot(u64::from_le_bytes(self.field(HEAD_BYTES + 32))),
+        })
+    }
+
+    /// The last slot in which it may be ordered: its expiry, or its predecessor's if that is sooner.
+    pub fn last_slot(&self) -> Slot {
+        self.after().map_or(self.expiry(), |after| after.expiry.min(self.expiry()))
+    }
+
+    /// Whether this version of the rules has its layout.
+    pub fn is_known_to(&self, rules: u32) -> bool {
+        self.0[0] == PLAIN || rules >= SUCCESSOR_RULES
+    }
+
     pub fn payload(&self) -> &'a [u8] {
-        &self.0[HEAD_BYTES..self.0.len() - SIGNATURE_BYTES]
+        &self.0[self.payload_start()..self.0.len() - SIGNATURE_BYTES]
     }
 
     /// Whether its expiry lets it be ordered in `slot`.
     pub fn is_valid_in(&self, slot: Slot) -> bool {
-        (first_valid_slot(self.expiry())..=self.expiry()).contains(&slot)
+        (first_valid_slot(self.expiry())..=self.last_slot()).contains(&slot)
     }
 
     /// `buffer` is the allocation that this transaction lies in.
@@ -100,14 +144,31 @@ pub struct Transaction {
 
 impl Transaction {
     pub fn sign(chain: &ChainId, key: &SecretKey, nonce: u64, expiry: Slot, payload: &[u8]) -> Result<Self, Refusal> {
+        Transaction::sign_after(chain, key, nonce, expiry, None, payload)
+    }
+
+    /// Signs one that can be ordered only behind `after`, if that is given.
+    pub fn sign_after(
+        chain: &ChainId,
+        key: &SecretKey,
+        nonce: u64,
+        expiry: Slot,
+        after: Option<Predecessor>,
+        payload: &[u8],
+    ) -> Result<Self, Refusal> {
         let length = u32::try_from(payload.len()).map_err(|_| Refusal::PayloadTooLarge)?;
-        let mut bytes = Vec::with_capacity(HEAD_BYTES + payload.len() + SIGNATURE_BYTES);
-        bytes.push(VERSION);
+        let mut bytes =
+            Vec::with_capacity(HEAD_BYTES + after.map_or(0, |_| PREDECESSOR_BYTES) + payload.len() + SIGNATURE_BYTES);
+        bytes.push(after.map_or(PLAIN, |_| SUCCESSOR));
         bytes.extend_from_slice(chain.tag());
         bytes.extend_from_slice(&key.public().0);
         bytes.extend_from_slice(&nonce.to_le_bytes());
         bytes.extend_from_slice(&expiry.0.to_le_bytes());
         bytes.extend_from_slice(&length.to_le_bytes());
+        if let Some(Predecessor { id, expiry }) = after {
+            bytes.extend_from_slice(&id.0);
+            bytes.extend_from_slice(&expiry.0.to_le_bytes());
+        }
         bytes.extend_from_slice(payload);
         let signature = key.sign(Purpose::Transaction, chain, &bytes);
         bytes.extend_from_slice(&signature.0);

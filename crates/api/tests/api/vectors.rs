@@ -131,14 +131,25 @@ fn transactions() {
     let cases = [
         (changed(&good, |b| b.push(0)), Refusal::Malformed),
         (good[..good.len() - 1].to_vec(), Refusal::Malformed),
-        (changed(&good, |b| b[0] = 2), Refusal::UnknownVersion),
+        (changed(&good, |b| b[0] = 3), Refusal::UnknownVersion),
         (changed(&good, |b| b[59] = 2), Refusal::PayloadTooLarge),
         (changed(&good, |b| b[1] ^= 1), Refusal::WrongChain),
         (changed(&good, |b| b[61] ^= 1), Refusal::BadSignature),
     ];
     let inputs: [(u8, u64, u64, &[u8]); 3] =
         [(1, 7, 20, b"hello"), (2, 0, 0, b""), (3, u64::MAX, 1 << 40, &[0xff; 300])];
-    pin("transactions.json", json!({ "valid": inputs.map(valid), "refused": cases.map(refused) }));
+    let after = tidewater_rules::Predecessor::from(&sign(1, 7, Slot(20), b"hello"));
+    let next =
+        Transaction::sign_after(&chain, &SecretKey::from_seed([1; 32]), 8, Slot(21), Some(after), b"again").unwrap();
+    let successor = json!({
+        "seed": hex::encode([1; 32]), "sender": next.fields().sender(), "nonce": "8", "expiry": 21,
+        "after": { "id": after.id, "expiry": after.expiry },
+        "payload": hex::encode(b"again"), "bytes": hex::encode(next.bytes()), "id": next.id(),
+    });
+    pin(
+        "transactions.json",
+        json!({ "successors": [successor], "valid": inputs.map(valid), "refused": cases.map(refused) }),
+    );
 }
 
 #[test]

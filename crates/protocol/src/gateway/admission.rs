@@ -4,7 +4,8 @@ use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Trans
 
 use super::{
     Gateway,
-    clients::{Service, Usage, Windows},
+    clients::{MAX_SOJOURN, Service, Usage, Windows},
+    successors::{Limit, Successor},
 };
 use crate::{
     Client, Output, Placed, Span, Submission,
@@ -23,12 +24,18 @@ struct Conditions {
     closed: Option<Refusal>,
     service: Service,
     now_slot: Slot,
+    rules: u32,
 }
 
 enum Verdict {
     Take,
     Found(u64),
     Refuse(Refusal),
+}
+
+/// No later slot has lower ones.
+fn running_rules(base: &Base) -> u32 {
+    base.ctx.schedule.rules(base.chain.running()).unwrap_or(0)
 }
 
 impl Gateway {
@@ -43,7 +50,10 @@ impl Gateway {
                 continue;
             }
             match self.judge(base, &conditions, client, transaction, &nothing) {
-                Verdict::Take => self.outbox.submit(&base.ctx, submission),
+                Verdict::Take => {
+                    self.submit(base, submission);
+                    self.release_successors(base);
+                }
                 Verdict::Found(index) => self.answer_found(base, submission, index),
                 Verdict::Refuse(refusal) => base.ctx.outputs.push(Output::Refused { ticket, refusal }),
             }
@@ -56,9 +66,83 @@ impl Gateway {
             self.stalled_at = base.ctx.now;
         }
         self.refuse_overdue(base);
+        self.review_successors(base);
         while let Some(submission) = self.outbox.release_held(&base.ctx) {
-            if let Some(Submission { ticket, client, transaction }) = self.answer_if_decided(base, submission) {
-                self.outbox.push(&base.ctx, client, Some(ticket), transaction);
+            if let Some(submission) = self.answer_if_decided(base, submission) {
+                self.enqueue(base, submission);
+                self.release_successors(base);
+            }
+        }
+    }
+
+    /// Takes an admitted submission, and holds it until the credit covers it.
+    pub(super) fn submit(&mut self, base: &mut Base, submission: Submission) {
+        if let Some(covered) = self.outbox.hold_unless_covered(&base.ctx, submission) {
+            self.enqueue(base, covered);
+        }
+    }
+
+    /// Queues a submission that the credit covers, unless it has to wait for its predecessor or to share that one's refusal.
+    fn enqueue(&mut self, base: &mut Base, Submission { ticket, client, transaction }: Submission) {
+        let missing =
+            transaction.fields().after().filter(|after| !self.outbox.leads_up_to(*after, &base.chain, &self.seen));
+        let Some(after) = missing else {
+            self.successors.wake(&transaction);
+            return self.outbox.push(&base.ctx, client, Some(ticket), transaction);
+        };
+        if self.refused.contains(&after.id) || !self.successors.has_room_for(client, &transaction) {
+            self.refused.insert(base.ctx.now, &transaction.id());
+            return base.ctx.outputs.push(Output::Refused { ticket, refusal: Refusal::PredecessorMissing });
+        }
+        let limit = Limit::Time(base.ctx.now + MAX_SOJOURN);
+        self.successors.add(after, Successor { ticket: Some(ticket), client, transaction, limit });
+    }
+
+    /// Releases the successors whose predecessors the log has brought, and refuses those that have waited in vain.
+    fn review_successors(&mut self, base: &mut Base) {
+        if !self.successors.is_review_due(base.ctx.now, base.chain.saved_len()) {
+            return;
+        }
+        self.successors.wake_where(|after| self.outbox.leads_up_to(after, &base.chain, &self.seen));
+        self.release_successors(base);
+        for Successor { ticket, client, transaction, .. } in
+            self.successors.take_overdue(base.ctx.now, base.chain.root().position.slot)
+        {
+            let open =
+                ticket.and_then(|ticket| self.answer_if_decided(base, Submission { ticket, client, transaction }));
+            let refuse = |Submission { ticket, .. }| Output::Refused { ticket, refusal: Refusal::PredecessorMissing };
+            base.ctx.outputs.extend(open.map(refuse));
+        }
+    }
+
+    /// Queues the successors that have been woken, and theirs in turn.
+    fn release_successors(&mut self, base: &mut Base) {
+        while let Some((after, successor)) = self.successors.next_woken() {
+            if !self.outbox.leads_up_to(after, &base.chain, &self.seen) {
+                self.successors.add(after, successor);
+                continue;
+            }
+            let Successor { ticket, client, transaction, limit } = successor;
+            let is_open = match ticket {
+                Some(ticket) => self
+                    .answer_if_decided(base, Submission { ticket, client, transaction: transaction.clone() })
+                    .is_some(),
+                None => {
+                    !self.outbox.holds(&transaction.id())
+                        && matches!(self.judge_by_log(base, &transaction), Verdict::Take)
+                }
+            };
+            match (ticket, limit) {
+                (Some(ticket), Limit::Time(_)) if is_open => {
+                    self.submit(base, Submission { ticket, client, transaction })
+                }
+                // One that has been forwarded is not held, since it might then be refused.
+                _ => {
+                    self.successors.wake(&transaction);
+                    if is_open {
+                        self.outbox.push(&base.ctx, client, ticket, transaction);
+                    }
+                }
             }
         }
     }
@@ -102,7 +186,7 @@ impl Gateway {
     pub(super) fn resume(&mut self, base: &mut Base, promised: Vec<Placed>) {
         self.follow_chain(base);
         for Placed { transaction, fragment, index } in promised {
-            if transaction.fields().expiry() >= base.chain.root().position.slot {
+            if transaction.fields().last_slot() >= base.chain.root().position.slot {
                 self.outbox.keep_saved(&base.ctx, FORMER_CLIENTS, transaction, fragment, index);
             }
         }
@@ -123,8 +207,11 @@ impl Gateway {
             return;
         }
         for transaction in entries.transactions() {
-            let is_owed = transaction.fields().is_valid_in(base.chain.running())
-                && matches!(self.judge_by_log(base, &transaction), Verdict::Take);
+            let fields = transaction.fields();
+            let is_owed = fields.is_valid_in(base.chain.running())
+                && fields.is_known_to(running_rules(base))
+                && matches!(self.judge_by_log(base, &transaction), Verdict::Take)
+                && fields.after().is_none_or(|after| self.outbox.leads_up_to(after, &base.chain, &self.seen));
             if is_owed && !self.outbox.adopt(&base.ctx, from, transaction) {
                 return;
             }
@@ -172,6 +259,7 @@ impl Gateway {
         let stalled_at = if ctx.since(chain.progress_at) >= STALLED { ctx.now } else { self.stalled_at };
         Conditions {
             closed: self.closed(base),
+            rules: running_rules(base),
             service: Service {
                 windows: Windows::new(credit.uncongested_bytes(), credit.base_trip()),
                 trip: credit.base_trip(),
@@ -189,7 +277,9 @@ impl Gateway {
         match logged.or_else(|| self.outbox.placed_at(&id)) {
             Some(index) => Verdict::Found(index),
             // One that expired above the checkpoint may be in a fragment that has not arrived, so it waits.
-            None if expiry < base.chain.root().position.slot => Verdict::Refuse(Refusal::Expired),
+            None if transaction.fields().last_slot() < base.chain.root().position.slot => {
+                Verdict::Refuse(Refusal::Expired)
+            }
             None => Verdict::Take,
         }
     }
@@ -210,6 +300,7 @@ impl Gateway {
         let refusal = match (self.judge_by_log(base, transaction), conditions.closed) {
             (decided @ (Verdict::Found(_) | Verdict::Refuse(_)), _) => return decided,
             (_, Some(closed)) => closed,
+            _ if !transaction.fields().is_known_to(conditions.rules) => Refusal::UnknownVersion,
             _ if expiry > conditions.now_slot + MAX_EXPIRY_SLOTS => Refusal::ExpiryTooFar,
             _ if expiry > base.chain.running() + VALIDITY_SLOTS => Refusal::Unavailable,
             _ if nearly_full && !clients.is_small(transaction, ahead) => Refusal::BacklogFull,

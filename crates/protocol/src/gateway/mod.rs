@@ -32,6 +32,7 @@ mod standby;
 mod status;
 mod strain;
 mod succession;
+mod successors;
 #[cfg(test)]
 mod tests;
 mod voter;
@@ -57,6 +58,7 @@ use self::{
     seen::Seen,
     standby::Standby,
     strain::Strain,
+    successors::Successors,
     voter::Voter,
     witness::Witness,
 };
@@ -97,6 +99,7 @@ pub(crate) struct Gateway {
     strain: Strain,
     rounds: Rounds,
     seen: Seen,
+    successors: Successors,
     witness: Witness,
     candidate: Candidate,
     inquest: Inquest,
@@ -144,6 +147,7 @@ impl Gateway {
             strain: Strain::default(),
             rounds: Rounds::default(),
             seen: Seen::default(),
+            successors: Successors::default(),
             witness: Witness::new(witnessed),
             candidate: Candidate::default(),
             inquest: Inquest::default(),
@@ -300,6 +304,7 @@ impl Gateway {
         }
         self.seen.include_log(chain);
         self.outbox.recover(ctx, chain, &self.seen);
+        self.outbox.take_orphans(chain, &self.seen, &mut self.successors);
         if finalized {
             self.outbox.finalize(ctx, chain.root().position);
         }

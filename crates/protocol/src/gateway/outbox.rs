@@ -8,6 +8,7 @@
 //! places and starts a new stream.
 
 mod appeals;
+mod orphans;
 mod streams;
 
 use std::{
@@ -75,7 +76,7 @@ impl Item {
     }
 
     fn needs_leader(&self, running: Slot) -> bool {
-        matches!(self.state, State::Waiting { .. }) && self.transaction.fields().expiry() >= running
+        matches!(self.state, State::Waiting { .. }) && self.transaction.fields().last_slot() >= running
     }
 }
 
@@ -127,8 +128,8 @@ pub(super) struct Outbox {
     saved_end: u64,
     /// The offset of each item that is waiting.
     waiting: HashMap<Hash, u64>,
-    /// The fragment and index of each item that a collector or a repeat has shown to be saved, until the final log has passed it.
-    placed: HashMap<Hash, (FragmentId, u64)>,
+    /// The fragment, index and expiry of each item that a collector or a repeat has shown to be saved, until the final log has passed it.
+    placed: HashMap<Hash, (FragmentId, u64, Slot)>,
     /// How many tickets the waiting items have beyond [`SURE_REPEATS`] each.
     further_repeats: usize,
     /// For each slot that is not all final, the last fragment that holds a saved item.
@@ -137,6 +138,8 @@ pub(super) struct Outbox {
     pub credit: Credit,
     streams: BTreeMap<Slot, Stream>,
     appeals: Appeals,
+    /// Whether a predecessor may have expired or lost since the last look for orphans.
+    may_have_orphans: bool,
 
     /// When a transaction was last saved, or the first began to wait.
     progress_at: Moment,
@@ -166,6 +169,7 @@ impl Outbox {
             credit: Credit::new(TERMS),
             streams: BTreeMap::new(),
             appeals: Appeals::default(),
+            may_have_orphans: false,
             progress_at: Moment::START,
             save_time: 16 * MS,
             flushed_at: Moment::START,
@@ -186,6 +190,7 @@ impl Outbox {
 
     pub fn follow_slot(&mut self, running: Slot) {
         if std::mem::replace(&mut self.running, running) != running {
+            self.may_have_orphans = true;
             let adopted =
                 self.waiting.iter().filter(|(_, offset)| self.queue[(**offset - self.front) as usize].is_adopted());
             for id in adopted.map(|(id, _)| *id).collect::<Vec<Hash>>() {
@@ -225,7 +230,7 @@ impl Outbox {
 
     /// The index of a transaction that was saved from here, which the log may still lack.
     pub fn placed_at(&self, id: &Hash) -> Option<u64> {
-        self.placed.get(id).map(|(_, index)| *index)
+        self.placed.get(id).map(|(_, index, _)| *index)
     }
 
     /// Adds a ticket to a transaction that is waiting already.
@@ -268,12 +273,9 @@ impl Outbox {
         Windows::new(self.credit_bytes(ctx), self.credit.trip())
     }
 
-    /// Takes an admitted transaction into the queue, or holds it until the credit covers it.
-    pub fn submit(&mut self, ctx: &Context, submission: Submission) {
-        let covered = self.clients.hold_unless_covered(ctx.now, submission, self.open_credit(ctx));
-        if let Some(Submission { ticket, client, transaction }) = covered {
-            self.push(ctx, client, Some(ticket), transaction);
-        }
+    /// Holds an admitted transaction until the credit covers it, or gives it back if it does now.
+    pub fn hold_unless_covered(&mut self, ctx: &Context, submission: Submission) -> Option<Submission> {
+        self.clients.hold_unless_covered(ctx.now, submission, self.open_credit(ctx))
     }
 
     pub fn release_held(&mut self, ctx: &Context) -> Option<Submission> {
@@ -298,7 +300,7 @@ impl Outbox {
         index: u64,
     ) {
         let Entry::Vacant(place) = self.placed.entry(transaction.id()) else { return };
-        place.insert((holder, index));
+        place.insert((holder, index, transaction.fields().expiry()));
         self.rely_on(holder);
         let state = State::Saved(holder);
         self.queue.push_back(Item { transaction, state, client, submitted_at: ctx.now, forwarded_at: Moment::START });
@@ -387,8 +389,11 @@ impl Outbox {
         }
         if let backing @ Backing::Certificate { .. } = message.placed_backing() {
             let (fragment, indexes) = (header.id(), header.first_index + u64::from(*first)..);
-            let own = ids.iter().zip(indexes).filter(|(id, _)| self.waiting.contains_key(id));
-            self.placed.extend(own.map(|(id, index)| (*id, (fragment, index))));
+            let expiry_of =
+                |id| Some(self.queue[(self.waiting.get(id)? - self.front) as usize].transaction.fields().expiry());
+            self.placed.extend(
+                ids.iter().zip(indexes).filter_map(|(id, index)| Some((*id, (fragment, index, expiry_of(id)?)))),
+            );
             return self.save(ctx, fragment, *first, ids).give(ctx, *header, backing, tree);
         }
         let mut answered = Answered::default();
@@ -427,8 +432,9 @@ impl Outbox {
     /// The same, also if the items of one slot lie on several branches.
     pub fn recover_each(&mut self, ctx: &Context, chain: &Chain, seen: &Seen) {
         let has_lost = |id: &FragmentId| has_lost(id, chain, seen);
+        self.may_have_orphans = true;
         self.saved_in.clear();
-        self.placed.retain(|_, (fragment, _)| !has_lost(fragment));
+        self.placed.retain(|_, (fragment, ..)| !has_lost(fragment));
         self.start_streams_again();
         for offset in self.front..self.end() {
             let State::Saved(fragment) = self.item(offset).state else { continue };
@@ -453,12 +459,12 @@ impl Outbox {
     /// Drops what has become final or can no longer be ordered. What lost must have been recovered.
     pub fn finalize(&mut self, ctx: &mut Context, root: Position) {
         self.saved_in.retain(|_, id| id.position > root);
-        self.placed.retain(|_, (fragment, _)| fragment.position > root);
+        self.placed.retain(|_, (fragment, ..)| fragment.position > root);
         let mut expired = Vec::new();
         for item in &mut self.queue {
             match item.state {
                 State::Saved(id) if id.position <= root => item.state = State::Done,
-                State::Waiting { .. } if item.transaction.fields().expiry() < root.slot => {
+                State::Waiting { .. } if item.transaction.fields().last_slot() < root.slot => {
                     expired.push(item.transaction.id())
                 }
                 _ => {}

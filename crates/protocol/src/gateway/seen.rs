@@ -1,4 +1,5 @@
-//! The ids that are in the log and have not expired, which keep any transaction from being ordered twice.
+//! The ids that are in the log and have not expired, and the checks of entries against them: none is a repeat, and none
+//! comes before its predecessor. Leaders keep to that through a [`Draft`], and witnesses through [`Seen::validate`].
 //!
 //! The table follows one branch of the chain at a time. Ids are filed by expiry slot, so a look-up touches one table
 //! and a whole table is dropped when its slot has passed.
@@ -10,7 +11,7 @@ use std::{
 };
 
 use foldhash::{HashMap, HashMapExt};
-use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Slot, VALIDITY_SLOTS};
+use tidewater_rules::{Basis, Fragment, FragmentId, Hash, Invalid, Predecessor, Slot, Transaction, VALIDITY_SLOTS};
 
 use crate::{chain::Chain, context::Context};
 
@@ -33,6 +34,42 @@ pub(super) enum Validity {
     /// Fragments, receipts or an epoch have yet to arrive.
     NotYet,
     Invalid(String),
+}
+
+/// The entries of a leader's next fragment.
+pub(super) struct Draft<'a> {
+    /// It is at the leader's tip.
+    seen: &'a Seen,
+    slot: Slot,
+    rules: u32,
+    expiries: HashMap<Key, Slot>,
+    pub entries: Vec<Transaction>,
+}
+
+impl Draft<'_> {
+    pub fn new<'a>(ctx: &Context, seen: &'a Seen, slot: Slot) -> Draft<'a> {
+        let rules = ctx.schedule.rules(slot).unwrap_or(0);
+        Draft { seen, slot, rules, expiries: HashMap::new(), entries: Vec::new() }
+    }
+
+    /// Whether a transaction would be valid as the next entry, unless the draft has it already.
+    pub fn fits(&self, transaction: &Transaction) -> bool {
+        let fields = transaction.fields();
+        let is_before =
+            |after: Predecessor| self.expiries.get(&key(&after.id)) == Some(&after.expiry) || self.seen.has(after);
+        fields.is_valid_in(self.slot)
+            && fields.is_known_to(self.rules)
+            && self.seen.index_of(&transaction.id(), fields.expiry()).is_none()
+            && fields.after().is_none_or(is_before)
+    }
+
+    /// Appends a transaction, and says whether it was valid there.
+    pub fn add(&mut self, transaction: Transaction) -> bool {
+        let is_valid = self.fits(&transaction)
+            && self.expiries.insert(key(&transaction.id()), transaction.fields().expiry()).is_none();
+        self.entries.extend(is_valid.then_some(transaction));
+        is_valid
+    }
 }
 
 /// The ids of a run of final fragments, which a gateway needs at its start. Several threads can each collect one.
@@ -91,6 +128,10 @@ impl Seen {
         Some(self.len - u64::from((self.len as u32).wrapping_sub(low)))
     }
 
+    fn has(&self, Predecessor { id, expiry }: Predecessor) -> bool {
+        self.index_of(&id, expiry).is_some()
+    }
+
     /// Whether a fragment is on the branch or final. One too old to tell counts, as nothing in it can be ordered again.
     pub fn includes(&self, id: &FragmentId) -> bool {
         self.place(id).is_some()
@@ -98,10 +139,13 @@ impl Seen {
             || self.finals.front().is_some_and(|oldest| id.position.slot < oldest.position.slot)
     }
 
-    /// Files a fragment's ids, and says whether all were new.
-    fn add(&mut self, fragment: &Fragment) -> bool {
-        let mut all_new = true;
+    /// Files a fragment's ids, and says why an entry is invalid, if one is.
+    fn add(&mut self, fragment: &Fragment) -> Option<&'static str> {
+        let mut flaw = None;
         for ((id, transaction), index) in fragment.entries().iter().zip(fragment.header().first_index..) {
+            if transaction.after().is_some_and(|after| !self.has(after)) {
+                flaw = Some("an entry is not behind its predecessor");
+            }
             let expiry = transaction.expiry();
             let table = match self.tables.get_mut(&expiry) {
                 Some(table) => table,
@@ -113,18 +157,18 @@ impl Seen {
                 }
             };
             match table.entry(key(id)) {
-                Entry::Occupied(_) => all_new = false,
+                Entry::Occupied(_) => flaw = Some("an entry is already in the log"),
                 Entry::Vacant(vacant) => drop(vacant.insert(index as u32)),
             }
         }
         self.len = fragment.header().end_index();
-        all_new
+        flaw
     }
 
-    pub fn push(&mut self, fragment: Arc<Fragment>) -> bool {
-        let all_new = self.add(&fragment);
+    pub fn push(&mut self, fragment: Arc<Fragment>) -> Option<&'static str> {
+        let flaw = self.add(&fragment);
         self.branch.push_back(fragment);
-        all_new
+        flaw
     }
 
     fn truncate(&mut self, keep: usize) {
@@ -208,9 +252,9 @@ impl Seen {
                 return Validity::NotYet;
             }
             self.move_to(chain, &parent);
-            if !self.push(fragment.clone()) {
+            if let Some(flaw) = self.push(fragment.clone()) {
                 self.truncate(self.branch.len() - 1);
-                return Validity::Invalid("an entry is already in the log".into());
+                return Validity::Invalid(flaw.into());
             }
             chain.mark_valid(&fragment.id().hash);
         }

@@ -26,6 +26,7 @@ mod rounds;
 mod seals;
 mod standing_in;
 mod streams;
+mod successors;
 mod takeovers;
 mod turns;
 mod unfinal;

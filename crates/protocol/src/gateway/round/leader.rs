@@ -5,10 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use foldhash::HashSet;
-use tidewater_rules::{
-    Basis, Duty, Fragment, GatewayId, Header, MAX_REPORT_HEADERS, Opening, Position, Slot, Transaction,
-};
+use tidewater_rules::{Basis, Duty, Fragment, GatewayId, Header, MAX_REPORT_HEADERS, Opening, Position, Slot};
 
 use super::{
     collector::Routes,
@@ -25,7 +22,7 @@ use crate::{
     dealing::send_to_witnesses,
     gateway::{
         headroom::SHORT_BATCH,
-        seen::{self, Seen},
+        seen::{Draft, Seen},
     },
     node::Base,
     outline,
@@ -278,25 +275,19 @@ impl Leader {
     ) {
         let Base { ctx, chain, .. } = base;
         seen.move_to(chain, &self.tip.hash());
-        let (mut chosen, mut ids) = (Vec::<Transaction>::new(), HashSet::default());
+        let mut draft = Draft::new(ctx, seen, self.slot);
         let (mut shares, mut want_signed) = (Vec::new(), Vec::new());
         for taken in intake.map(|(intake, room)| intake.take(room, seen)).unwrap_or_default() {
-            let is_new = |transaction: &Transaction| {
-                let fields = transaction.fields();
-                fields.is_valid_in(self.slot) && seen.index_of(&transaction.id(), fields.expiry()).is_none()
-            };
             // A slot's first pieces went to the leader before it too, and mostly hold nothing new.
-            let first = taken.pieces.iter().position(|(_, piece)| piece.entries.transactions().any(|t| is_new(&t)));
+            let first = taken.pieces.iter().position(|(_, piece)| piece.entries.transactions().any(|t| draft.fits(&t)));
             let pieces = &taken.pieces[first.unwrap_or(taken.pieces.len())..];
-            let (gateway, start, mut skipped) = (taken.origin, chosen.len(), Vec::new());
+            let (gateway, start, mut skipped) = (taken.origin, draft.entries.len(), Vec::new());
             for (transaction, place) in pieces.iter().flat_map(|(_, piece)| piece.entries.transactions()).zip(0..) {
-                if is_new(&transaction) && ids.insert(seen::key(&transaction.id())) {
-                    chosen.push(transaction);
-                } else {
+                if !draft.add(transaction) {
                     skipped.push(place);
                 }
             }
-            if chosen.len() == start {
+            if draft.entries.len() == start {
                 continue;
             }
             let span = pieces[0].0.start..pieces[pieces.len() - 1].0.end;
@@ -306,7 +297,7 @@ impl Leader {
             shares.push(Share {
                 gateway,
                 collector: self.routes.collector(ctx, gateway, self.save_time),
-                count: (chosen.len() - start) as u32,
+                count: (draft.entries.len() - start) as u32,
                 taken: span.end,
                 copied: if is_copied { span.end - span.start } else { 0 },
                 bytes: 0,
@@ -317,7 +308,7 @@ impl Leader {
         }
         let origins = outline::origins(&shares);
         let opening = self.opening.take().map(|opening| (self.slot, opening));
-        let entries = chosen.iter().collect();
+        let entries = draft.entries.iter().collect();
         let time_ms = ctx.schedule.fragment_time_ms(self.slot, &self.tip, self.clock_ms);
         let fragment =
             Arc::new(Fragment::sign_at(ctx.schedule.chain(), &ctx.key, &self.tip, opening, entries, closing, time_ms));

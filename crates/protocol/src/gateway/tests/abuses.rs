@@ -102,7 +102,7 @@ fn ordered_with_keys_of(key_bytes: usize) -> (u32, bool) {
     intake.add(origin, 0, (0, 1), piece, false);
     leader.extend(base, seen, &mut intake, &mut Grant::new(0));
     let Some(Message::Propose { fragment, .. }) = base.ctx.loopback.pop_back() else { panic!("nothing was cut") };
-    (fragment.header().count, Seen::default().push(fragment))
+    (fragment.header().count, Seen::default().push(fragment).is_none())
 }
 
 #[test]

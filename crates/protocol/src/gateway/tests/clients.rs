@@ -177,7 +177,7 @@ fn after_a_turn_on_a_narrow_line(growing_ms: u64) -> (usize, usize) {
     let all = rig.transactions(110, 1_000);
     let submit = |rig: &mut Rig, some: &[Transaction]| {
         for transaction in some.iter().cloned() {
-            rig.gateway.outbox.submit(&rig.base.ctx, Submission { ticket: 0, client: CLIENT, transaction });
+            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, transaction });
         }
     };
     submit(&mut rig, &all[..100]);
@@ -203,7 +203,7 @@ fn room_that_opens_as_a_turn_ends_goes_to_nothing_overdue() {
     rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
     let all = rig.transactions(100, 1_000);
     for transaction in all.iter().cloned() {
-        rig.gateway.outbox.submit(&rig.base.ctx, Submission { ticket: 0, client: CLIENT, transaction });
+        rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, transaction });
     }
     grow(&mut rig, 1, 1);
     grow(&mut rig, 900, 1);
@@ -219,7 +219,7 @@ fn what_a_turn_can_no_longer_save_is_refused_before_the_turn_ends() {
         let mut rig = Rig::voting();
         rig.base.ctx.line.limit_bytes_per_s = Some(125_000);
         for transaction in rig.transactions(100, 1_000) {
-            rig.gateway.outbox.submit(&rig.base.ctx, Submission { ticket: 0, client: CLIENT, transaction });
+            rig.gateway.submit(&mut rig.base, Submission { ticket: 0, client: CLIENT, transaction });
         }
         let Context { now, line, .. } = &mut rig.base.ctx;
         for _sample in 0..2 {

@@ -1,0 +1,55 @@
+# An order that no liar can change
+
+## The problem
+
+A witness gets a copy of each piece before the leader has ordered it. A lying one forwards the last transaction of a copy as its own user's, and the
+leader cannot tell that from a user who has sent it there. `sim::a_lying_witness_cannot_change_the_order_of_a_connection` showed this as an expected failure.
+[Streams that name their fragments](connection-order.md) keep the order only among honest nodes.
+
+## Options
+
+Only the last was built. The others fall to an argument, so they have no figures.
+
+| Option | Why not, or why |
+| --- | --- |
+| Signed, numbered streams | The liar lifts the transaction out of the stream. Only the user's own signature travels with it. |
+| Consecutive nonces for each sender | Every witness keeps a number for each of 3 million senders for good, and one lost transaction blocks a key. Nonces have no meaning today. |
+| Name the predecessor's id alone | Witnesses file ids by expiry, so a look-up would try 33 tables. And a successor that is saved just as its predecessor expires is rejected by the next witnesses, who have forgotten that one: a saved tail is lost. |
+| Name id and expiry, and demand `expiry <= predecessor's` | No other code would have to know of a second limit. But a whole chain then shares its first expiry, and a steady sender must stop for finality every 20 to 40 s. |
+| **Name id and expiry; valid until the lower of the two** | A successor names its predecessor's own expiry, not that one's limit, so the limit does not shrink along a chain. It costs 40 bytes and one look-up. |
+
+A transaction without a predecessor pays a comparison of its first byte wherever one is read, and 8 bytes more in two short-lived tables: the leader's ids of one
+fragment, and the gateway's unfinal answers. That has not been measured.
+
+## The rule is small, and the gateway is the work
+
+`rules` checks the version and the slot. `gateway/seen.rs` has the look-up, for the leader's `Draft` and for witnesses.
+
+A gateway takes a leader for a censor if it skips a forwarded transaction. A sound leader must skip an early successor, so any user could have deposed every
+leader. Teaching the accusation about predecessors would have put the case into each of its timers. Instead the queue keeps one invariant: a successor is in it
+only behind its predecessor, or with that saved. All others wait in `gateway/successors.rs`.
+
+| Run | What handles it |
+| --- | --- |
+| The successor comes first, or through another gateway | It waits for a second, and goes on when the predecessor is queued or saved. Only then is it refused. |
+| Its predecessor was refused for lack of room | It is refused at once, and counts as refused for its own successors. |
+| It names the right id with a wrong expiry | Every table compares both. The leader's set of ids for one fragment, and the gateway's table of answers, had no expiries: with ids alone a user could have made an honest leader sign a fragment that its witnesses reject. |
+| A has run out of slots through *its* predecessor's expiry, and B, behind it, is still in time | At each new slot the gateway moves such orphans out of the queue. They have been forwarded, so only the final log can refuse them. |
+| The predecessor was saved through another gateway, and then lost | The stream relies on that fragment as on its own, so the loss starts the stream again and the successor waits. |
+| An appeal brings a successor | It is taken up only with its predecessor saved. |
+| A restart | The replay already covers 33 slots, and a predecessor that still counts is at most 32 back. |
+
+A waiting successor does not hold up its connection. Otherwise one user behind a proxy could stall all the others.
+
+## The clients
+
+Both ordered senders run up to 32 ordinary submissions side by side. Those arrive in any order, which the gateway's wait sorts out, so fail-over needed no new code.
+That gives 32 transactions a trip. A faster sender signs its own chain and uses the binary stream.
+
+A sender does not track finality. It names a predecessor that has 20 s left, final or not, which is harmless. For an older one it asks for the outcome, which is
+known by then, and names none. Before version 5 of the rules it has one transaction on its way, since concurrent plain ones have no order at all.
+
+## What stays
+
+- If a saved predecessor loses and its gateway is gone too, nobody sends it again. Its successors then fail, in order.
+- A successor's never-ordered proof in `outcome` waits for its own expiry, though its predecessor's may be sooner.
