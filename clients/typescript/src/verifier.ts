@@ -9,7 +9,7 @@ import type { Signatures, SignedBlock, SignedEpoch, SignedHeader } from "./forma
 import { certificateOf, covers, endOf, fragmentId, headerHash, isChain, levelOf, reaches } from "./fragment.js";
 import { merkleRoot, rootOfRun } from "./merkle.js";
 import { Recent } from "./recent.js";
-import { checkEpoch, drawDuty, type Duty, firstEpoch, isAscending, quorum } from "./schedule.js";
+import { checkEpoch, drawDuty, type Duty, firstEpoch, isAscending, quorum, rulesOf, SLOT_MS } from "./schedule.js";
 import { parseTransaction, type Transaction } from "./transaction.js";
 
 export interface Entry extends Transaction {
@@ -30,10 +30,11 @@ export class Verifier {
   /** `genesis` is the text of the genesis file. */
   constructor(genesis: string) {
     this.genesis = Genesis.read(parseJson(genesis));
-    check([1, 2, 3, 4, 5].includes(this.genesis.version), `genesis version ${this.genesis.version} is not known`);
+    check(this.genesis.version > 0, "the genesis version is 0");
     this.chain = tagged("genesis", Genesis, this.genesis);
     this.#first = firstEpoch(this.genesis, this.chain);
     checkEpoch(this.#first);
+    rulesOf(this.genesis, this.#first, 0);
   }
 
   addEpoch(signed: SignedEpoch) {
@@ -122,6 +123,10 @@ export class Verifier {
 
   #header({ header, signature }: SignedHeader) {
     check(header.slot > 0 && (header.opening !== null) === (header.sequence === 0), "the header is malformed");
+    const { slot, time_ms = 0, ledger_height = 0 } = header;
+    const mayHaveTime = rulesOf(this.genesis, this.epoch(slot), slot) >= 5;
+    check(mayHaveTime || time_ms + ledger_height === 0, "a header has a time before version 5");
+    check(time_ms <= this.genesis.time_ms + (slot + 1) * SLOT_MS, "a header's time is after its slot");
     this.#signature("header", this.duty(header.slot).leader.key, fragmentId(header), signature);
   }
 

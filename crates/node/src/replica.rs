@@ -1,6 +1,6 @@
 //! The life of a ledger replica, with its health checks, status and metrics.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tidewater_api::replica::Monitor;
 use tidewater_client::wire::SlotDuty;
 use tidewater_ledger::{Replica, Status};
+use tidewater_ledger_client::Client;
 use tidewater_names::Names;
 use tidewater_rules::{Genesis, SecretKey, Slot};
 
@@ -71,11 +72,22 @@ pub async fn run(
     let (dir, listen, settings) = (config.data_dir.clone(), config.network.listen, config.ledger);
     let address_book = AddressBook::open(disk.clone(), &dir);
     let hosts = address_book.names.clone();
-    let replica = tidewater_ledger::Config { genesis, key, dir, listen, clock, gate, names: hosts.clone(), settings };
+    let client = Client::new(genesis.clone()).with_names(hosts.clone()).with_gate(key.public(), gate.clone());
+    let replica = tidewater_ledger::Config {
+        genesis,
+        key: key.clone(),
+        dir,
+        listen,
+        clock,
+        gate,
+        names: hosts.clone(),
+        settings,
+    };
     let replica = Replica::start(replica, disk).await.context("cannot start the ledger replica")?;
     tokio::spawn(address_book.keep());
     let service = Arc::new(Service { name: config.name, names, hosts, replica });
     tokio::spawn(tidewater_api::replica::serve(bind_api(config.api.listen)?, service.clone()));
+    tokio::spawn(give_readiness(service.clone(), client, key));
     let watched = service.clone();
     tokio::spawn(clock_watch::watch(move || watched.replica.clock_offsets()));
     tracing::info!(peers = %listen, api = %config.api.listen, "listening");
@@ -83,6 +95,21 @@ pub async fn run(
         _ = signals.next() => Ok(()),
         cause = data_folder::until_gone(&config.data_dir) => Err(cause),
         mismatch = service.replica.mismatch() => Err(mismatch.into()),
+    }
+}
+
+/// Tells the ledger which rules this program runs, whenever it lacks that word.
+async fn give_readiness(service: Arc<Service>, client: Client, key: SecretKey) {
+    let mut read_at_height = 0;
+    loop {
+        let height = service.replica.status().height;
+        if height > read_at_height
+            && let Ok(status) = client.adoption().await
+            && client.give_readiness(&status, &key).await.is_ok()
+        {
+            read_at_height = height;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 

@@ -20,7 +20,7 @@ pub struct GatewayArgs {
 }
 
 #[derive(clap::Args)]
-struct Retry {
+pub struct Retry {
     /// Finish the order of an earlier command that printed this id, in place of making a new one.
     #[arg(long, value_name = "ID", global = true)]
     order: Option<OrderId>,
@@ -30,7 +30,7 @@ impl Retry {
     /// Places the order. If its outcome stays unknown, the error has the command that finishes it.
     ///
     /// `earlier` are the other actions that the same command may have signed under the id.
-    async fn place(&self, ledger: &Client, key: &SecretKey, action: Action, earlier: &[Action]) -> Result<Outcome> {
+    pub async fn place(&self, ledger: &Client, key: &SecretKey, action: Action, earlier: &[Action]) -> Result<Outcome> {
         let id = match self.order {
             Some(id) => id,
             None => ledger.new_order_id(key.public()).await?,
@@ -76,7 +76,7 @@ enum Command {
         zone: String,
         #[command(flatten)]
         addresses: Addresses,
-        /// [default: the least that the genesis allows]
+        /// [default: the least that the chain allows]
         #[arg(long, value_name = "AMOUNT")]
         stake: Option<u64>,
     },
@@ -147,7 +147,8 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
     let mut earlier = Vec::new();
     let (action, effect) = match command {
         Register { zone, addresses: Addresses { address, api }, stake, .. } => {
-            let stake = stake.unwrap_or(ledger.genesis().stake);
+            let terms = ledger.adoption().await?.terms;
+            let stake = stake.unwrap_or(terms.stake);
             let gateways = ledger.query(Query::GATEWAYS).await?.map(|(_, page)| page.gateways).unwrap_or_default();
             let members = ledger.genesis().gateways.iter().chain(gateways.iter().map(|gateway| &gateway.member));
             let register = |name: &str, zone: &str| Action::Register {
@@ -162,7 +163,7 @@ pub async fn run(GatewayArgs { command, retry }: GatewayArgs) -> Result<()> {
             earlier.push(register(&config.name, &zone));
             let own = members.filter(|member| member.key == key.public() && member.zone.eq_ignore_ascii_case(&zone));
             earlier.extend(own.map(|member| register(&member.name, &member.zone)));
-            let effect = match ledger.genesis().version {
+            let effect = match terms.rules {
                 ..=3 => {
                     "Its duties can begin with the next epoch to be published; have the node running by then. On this \
                      chain a newcomer in a small zone may be held back until others join that zone."

@@ -7,6 +7,7 @@ mod founding;
 mod hosts;
 mod membership;
 mod moving;
+mod rules;
 mod sign_off;
 
 use std::path::{Path, PathBuf};
@@ -39,6 +40,9 @@ pub enum Command {
     Cluster(hosts::Command),
     /// Join, change or leave the set of gateways.
     Gateway(membership::GatewayArgs),
+    /// See or change the rules and settings that the chain runs under.
+    #[command(subcommand)]
+    Rules(rules::Command),
     /// Pay from one key's balance on the ledger to another's.
     Transfer(membership::TransferArgs),
     /// Tell your gateway that the missing witnesses of a slot are gone for good.
@@ -86,6 +90,7 @@ impl Command {
             Command::Genesis(args) => founding::genesis(args),
             Command::Cluster(command) => block_on(hosts::run(command)),
             Command::Gateway(command) => block_on(membership::run(command)),
+            Command::Rules(command) => block_on(rules::run(command)),
             Command::Transfer(args) => block_on(membership::transfer(args)),
             Command::SignOff(args) => block_on(sign_off::run(args)),
         }

@@ -1,0 +1,118 @@
+//! `tidewater rules`: seeing and ordering the rules and settings that coming epochs run under.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tidewater_client::{keys, read_genesis};
+use tidewater_inbox::{Action, AdoptionStatus};
+use tidewater_ledger_client::Client;
+use tidewater_rules::Terms;
+
+use super::{NodeArgs, membership::Retry};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the newest rules and settings, the votes for others, and who is not ready for them.
+    Show {
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Vote for other rules or settings. A quorum's votes for the very same ones order them.
+    ///
+    /// What you leave out stays as it is. A higher version cannot be undone once the ledger has published it, and clients
+    /// that lack it can verify nothing from then on.
+    Adopt {
+        #[command(flatten)]
+        node: NodeArgs,
+        #[command(flatten)]
+        changes: Changes,
+        #[command(flatten)]
+        retry: Retry,
+    },
+    /// Take your vote back. If a quorum does this, so is an order that has not been carried out.
+    Keep {
+        #[command(flatten)]
+        node: NodeArgs,
+        #[command(flatten)]
+        retry: Retry,
+    },
+}
+
+#[derive(clap::Args, Default)]
+#[group(required = true, multiple = true)]
+pub struct Changes {
+    /// The version of the rules.
+    #[arg(long, value_name = "N")]
+    version: Option<u32>,
+    /// What a new gateway must stake.
+    #[arg(long, value_name = "AMOUNT")]
+    stake: Option<u64>,
+    /// How far ahead the ledger keeps the schedule.
+    #[arg(long, value_name = "N")]
+    lookahead_slots: Option<u64>,
+    /// How many blocks a first window for claims lasts.
+    #[arg(long, value_name = "N")]
+    claim_blocks: Option<u64>,
+}
+
+impl Changes {
+    fn of(&self, terms: Terms) -> Terms {
+        Terms {
+            rules: self.version.unwrap_or(terms.rules),
+            stake: self.stake.unwrap_or(terms.stake),
+            lookahead_slots: self.lookahead_slots.unwrap_or(terms.lookahead_slots),
+            claim_blocks: self.claim_blocks.unwrap_or(terms.claim_blocks),
+            ..terms
+        }
+    }
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Show { genesis, json } => {
+            let status = Client::new(read_genesis(&genesis)?).adoption().await?;
+            println!("{}", if json { serde_json::to_string(&status)? } else { describe(&status) });
+            Ok(())
+        }
+        Command::Adopt { node, changes, retry } => vote(&node, &changes, &retry).await,
+        Command::Keep { node, retry } => vote(&node, &Changes::default(), &retry).await,
+    }
+}
+
+async fn vote(node: &NodeArgs, changes: &Changes, retry: &Retry) -> Result<()> {
+    let config = node.gateway()?;
+    let (ledger, key) = (Client::new(read_genesis(&config.genesis)?), keys::load(&config.key)?);
+    let status = ledger.adoption().await?;
+    let terms = changes.of(status.terms);
+    retry.place(&ledger, &key, Action::Adopt(terms.clone()), &[]).await?;
+    println!("Voted for {}. It takes {} such votes; `tidewater rules show` counts them.", words(&terms), status.quorum);
+    Ok(())
+}
+
+fn words(Terms { rules, stake, lookahead_slots, claim_blocks, .. }: &Terms) -> String {
+    format!("version {rules}, stake {stake}, lookahead_slots {lookahead_slots}, claim_blocks {claim_blocks}")
+}
+
+fn describe(status: &AdoptionStatus) -> String {
+    let mut lines = vec![format!("From slot {}: {}.", status.first_slot, words(&status.terms))];
+    for (terms, voters) in &status.votes {
+        lines.push(format!("{} of {} votes for {}: {}.", voters.len(), status.quorum, words(terms), voters.join(", ")));
+    }
+    let not_ready = Vec::from_iter(status.not_ready());
+    if let Some(ordered) = &status.ordered {
+        lines.push(format!("Ordered in block {}: {}.", ordered.height, words(&ordered.terms)));
+        if let Some(height) = ordered.drop_height.filter(|_| !not_ready.is_empty()) {
+            lines.push(format!(
+                "Gateways that lag are dropped from block {height} on; this is block {}.",
+                status.height
+            ));
+        }
+    }
+    if !not_ready.is_empty() {
+        lines.push(format!("Not ready: {}.", not_ready.join(", ")));
+    }
+    lines.join("\n")
+}
