@@ -1,5 +1,7 @@
-//! What absent witnesses owe when a sign-off has lost a saved promise. They have not lied, so they pay its victims
-//! and no more.
+//! What the signers of a saved promise owe when a sign-off or a hidden slot has lost it. They have not lied, so they pay its
+//! victims and no more.
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -33,7 +35,7 @@ pub struct Charge {
     pub closed: bool,
 }
 
-/// A witness that the sign-off did without, and what it has paid.
+/// A gateway that is charged, and what it has paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Share {
     pub gateway: GatewayId,
@@ -52,19 +54,24 @@ impl Charge {
 
     /// Divides `total` evenly among the witnesses, each up to its `means`. Those must add up to `total` or more.
     pub(crate) fn divide(&mut self, total: u64, means: impl Fn(GatewayId) -> u64) -> Vec<Share> {
-        let mut poorest_first: Vec<&mut Share> = self.witnesses.iter_mut().collect();
-        poorest_first.sort_by_key(|share| means(share.gateway));
-        let mut left = total;
-        let mut debits = Vec::new();
-        for (payers, share) in (1..=poorest_first.len() as u64).rev().zip(poorest_first) {
-            let paid = means(share.gateway).min(left / payers);
-            left -= paid;
-            share.paid += paid;
-            debits.push(Share { gateway: share.gateway, paid });
-        }
-        assert_eq!(left, 0, "the witnesses' means cover the payment");
+        let debits = even_shares(total, self.witnesses.iter().map(|share| (share.gateway, means(share.gateway))));
+        self.witnesses.iter_mut().for_each(|share| share.paid += debits[&share.gateway]);
         self.pool -= total;
         self.paid += total;
-        debits
+        debits.into_iter().map(|(gateway, paid)| Share { gateway, paid }).collect()
     }
+}
+
+/// Divides `total` evenly among gateways, each up to its limit. The limits must add up to `total` or more.
+pub(crate) fn even_shares(total: u64, limits: impl IntoIterator<Item = (GatewayId, u64)>) -> BTreeMap<GatewayId, u64> {
+    let mut lowest_first = Vec::from_iter(limits);
+    lowest_first.sort_by_key(|(gateway, limit)| (*limit, *gateway));
+    let (mut shares, mut left) = (BTreeMap::new(), total);
+    for (sharers, (gateway, limit)) in (1..=lowest_first.len() as u64).rev().zip(lowest_first) {
+        let share = limit.min(left / sharers);
+        left -= share;
+        shares.insert(gateway, share);
+    }
+    assert_eq!(left, 0, "the limits cover the total");
+    shares
 }

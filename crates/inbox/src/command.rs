@@ -31,7 +31,7 @@ pub enum Command {
     SealWithoutTrialDraw {
         entropy: Hash,
     },
-    /// Slashes the offender or, for a sign-off, charges the absent witnesses.
+    /// Slashes the offender. Releases up to 0.3.0 have also stored it in place of [`Command::Charge`].
     Slash {
         offender: GatewayId,
         offence: Arc<Offence>,
@@ -59,6 +59,16 @@ pub enum Command {
     },
     Stall(StallRequest),
     Readiness(Readiness),
+    /// Charges the signers that a proof lists which convicts nobody. `leader` has the slot that it is about.
+    Charge {
+        leader: GatewayId,
+        offence: Arc<Offence>,
+    },
+    /// [`Command::Claims`] that this gateway has signed.
+    GatewayClaims {
+        gateway: GatewayId,
+        losses: Vec<Result<Loss, Rejection>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -77,7 +87,7 @@ pub enum Outcome {
     Slashed(GatewayId),
     /// For each claim, the gateway whose stake will pay it.
     Claims(Vec<Result<GatewayId, Rejection>>),
-    /// The proof was of a sign-off, and the absent witnesses of this slot are charged.
+    /// The proof convicts nobody, and signers of this slot are charged.
     Charged(Slot),
     /// The named order is refused, and so is every copy of it. Only that verdict is kept.
     Refused(Rejection),

@@ -5,7 +5,7 @@ use tidewater_rules::{Backing, GatewayId, Genesis, Invalid, Schedule, Slot};
 use crate::{Charge, Page, Slashing, Window};
 
 /// The gateways that answer for a promise: its slot's leader, and then those who vouched for it.
-pub(crate) fn liable(schedule: &Schedule, slot: Slot, backing: &Backing) -> Result<Vec<GatewayId>, Invalid> {
+pub fn liable(schedule: &Schedule, slot: Slot, backing: &Backing) -> Result<Vec<GatewayId>, Invalid> {
     let mut liable = vec![schedule.duty(slot)?.leader];
     if let Backing::Certificate { certificate, .. } = backing {
         liable.extend(certificate.signatures.iter().map(|(signer, _)| *signer));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{Genesis, Hash, Slot};
 
-use crate::{ClaimRecord, accounts::Accounts};
+use crate::{ClaimRecord, accounts::Accounts, places::Places};
 
 /// The reporter gets one part in this many of the stake.
 const REWARD_PARTS: u64 = 20;
@@ -16,7 +16,7 @@ const SAVED_PARTS: u64 = 100;
 /// The same for a promise that was only signed.
 const SIGNED_PARTS: u64 = 10_000;
 /// The first payment leaves at least one part in this many of the pool for late claims.
-const RESERVE_PARTS: u64 = 5;
+pub(crate) const RESERVE_PARTS: u64 = 5;
 /// How long late claims are taken.
 pub const DAY_MS: u64 = 24 * 60 * 60 * 1_000;
 
@@ -103,22 +103,26 @@ impl Rates {
         Rates { saved: stake / SAVED_PARTS, signed: stake / SIGNED_PARTS }
     }
 
-    /// Pays `claims` out of `budget` at these rates or, if it runs short, in equal shares with saved promises first.
+    /// Pays `claims` out of `budget` at these rates or, if it runs short, saved promises first and in equal shares, and then signed ones by `places`.
     pub fn pay(
         self,
         budget: u64,
         claims: Vec<&mut ClaimRecord>,
+        places: &Places,
         advances: &mut Advances,
         accounts: &mut Accounts,
     ) -> Payment {
         let saved_claims = claims.iter().filter(|claim| claim.saved).count() as u64;
-        let signed_claims = claims.len() as u64 - saved_claims;
+        let signed_claims = claims.iter().filter(|claim| !claim.saved).map(|claim| (claim.id, claim.slot)).collect();
         let saved = self.saved.min(budget / saved_claims.max(1));
-        let signed = self.signed.min((budget - saved * saved_claims) / signed_claims.max(1));
+        let left = budget - saved * saved_claims;
+        let amounts = places.amounts(&signed_claims, left, self.signed);
+        let signed = amounts.values().max().copied().unwrap_or(self.signed.min(left));
         let mut total = 0;
         for claim in claims {
             let advance = advances.remove(&(claim.id, claim.slot)).unwrap_or(0);
-            let due = *claim.paid.insert(if claim.saved { saved } else { signed }.max(advance)) - advance;
+            let amount = if claim.saved { saved } else { amounts[&(claim.id, claim.slot)] };
+            let due = *claim.paid.insert(amount.max(advance)) - advance;
             accounts.credit(claim.sender, due);
             total += due;
         }

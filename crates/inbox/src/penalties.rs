@@ -11,12 +11,13 @@ use crate::{
     accounts::Accounts,
     history::TermsHistory,
     payment::{Advances, Rates, Split, day_blocks, has_late_window},
+    places::Places,
     registry::Registry,
     rejection::ensure,
     stall::Stall,
 };
 
-/// The most claims of each of the two kinds against one pool: three slots at peak.
+/// The most claims of each of the two kinds against one pool, beside those in gateways' own places: three slots at peak.
 const MAX_CLAIMS: u64 = 250_000;
 /// How long a pool and its claims can be looked up after its last payment, at the least: a day of 12 s blocks.
 pub(crate) const KEPT_BLOCKS: u64 = 7_200;
@@ -45,6 +46,18 @@ pub(crate) struct Penalties {
     /// And this.
     #[borsh(skip)]
     pub advances: Advances,
+    /// And this.
+    #[borsh(skip)]
+    pub v6: Version6,
+}
+
+/// What version 6 of the snapshot has added.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version6 {
+    /// The first proof of each charge for a hidden slot. With it a signer that has the opening can convict those who hid it.
+    pub hidden: BTreeMap<Slot, Arc<Offence>>,
+    /// For each slashing, those of its open window.
+    places: BTreeMap<GatewayId, Places>,
 }
 
 /// Which earlier claims for a signed promise a claim for the saved one replaces.
@@ -59,7 +72,7 @@ pub(crate) enum Raising {
 pub(crate) struct Version2 {
     pub charges: BTreeMap<Slot, Charge>,
     /// What each gateway has paid for charges since it registered.
-    charged: BTreeMap<GatewayId, u64>,
+    pub charged: BTreeMap<GatewayId, u64>,
     /// The rates of the first payment of each slashing that is in its late window.
     first_rates: BTreeMap<GatewayId, Rates>,
 }
@@ -183,21 +196,25 @@ impl Penalties {
         moved
     }
 
-    /// The witnesses that a sign-off's proof would add to the charge of its slot.
+    /// The signers that a proof would add to the charge of its slot. Its `leader` is never one, since claims for promises that
+    /// were only signed would then come to a charge.
     pub fn uncharged(
         &self,
         registry: &Registry,
         stall: &Stall,
         offence: &Offence,
+        leader: Option<GatewayId>,
     ) -> Result<Vec<GatewayId>, Rejection> {
         let charge = self.v2.charges.get(&offence.slot());
         ensure(charge.is_none_or(|charge| charge.window().is_some()), Rejection::WindowClosed)?;
         let mut witnesses = offence.absent_witnesses();
         witnesses.retain(|id| !stall.excuses(*id, offence));
+        witnesses.retain(|id| Some(*id) != leader);
         witnesses.retain(|id| registry.gateways.get(id).is_some_and(|gateway| concerns(offence, gateway)));
         ensure(!witnesses.is_empty(), Rejection::NotRegistered)?;
         witnesses.retain(|id| !self.slashings.contains_key(id) && charge.is_none_or(|charge| !charge.lists(*id)));
-        ensure(!witnesses.is_empty(), Rejection::Slashed)?;
+        let is_news = matches!(offence, Offence::HiddenSlot(_)) && !self.v6.hidden.contains_key(&offence.slot());
+        ensure(!witnesses.is_empty() || (is_news && charge.is_some()), Rejection::Slashed)?;
         Ok(witnesses)
     }
 
@@ -208,9 +225,13 @@ impl Penalties {
         registry: &Registry,
         stall: &Stall,
         report: Report,
+        leader: Option<GatewayId>,
     ) -> Result<Slot, Rejection> {
-        let witnesses = self.uncharged(registry, stall, &report.offence)?;
+        let witnesses = self.uncharged(registry, stall, &report.offence, leader)?;
         let slot = report.offence.slot();
+        if matches!(*report.offence, Offence::HiddenSlot(_)) {
+            self.v6.hidden.entry(slot).or_insert_with(|| report.offence.clone());
+        }
         let charge = self.v2.charges.entry(slot).or_insert_with(|| Charge {
             slot,
             proof: report.proof(),
@@ -234,13 +255,27 @@ impl Penalties {
         self.v2.charges.values().any(|charge| charge.window().is_some() && charge.lists(gateway))
     }
 
-    /// Records a claim, or raises one from signed to saved. `block` is the last one sealed.
-    pub fn claim(&mut self, loss: &Loss, block: Option<&Block>, raising: Raising) -> Result<GatewayId, Rejection> {
+    /// Records a claim, or raises one from signed to saved. `by` is the gateway that has signed it, and `block` is the last one sealed.
+    pub fn claim(
+        &mut self,
+        loss: &Loss,
+        by: Option<GatewayId>,
+        block: Option<&Block>,
+        raising: Raising,
+    ) -> Result<GatewayId, Rejection> {
         let Loss { id, slot, index, sender, saved, .. } = *loss;
         let block = block.ok_or(Rejection::NotSettled)?;
         let unshown = if index < block.settled { Rejection::NotLost } else { Rejection::NotSettled };
         ensure(loss.displaced || block.leaves_vacant(slot, index), unshown)?;
         let earlier = self.claims.get(&(id, slot)).copied();
+        let mut take_place = |pool: GatewayId| {
+            by.is_some_and(|by| !saved && self.v6.places.entry(pool).or_default().take(by, (id, slot)))
+        };
+        if let Some(earlier) = earlier.filter(|earlier| !earlier.saved && earlier.paid.is_none())
+            && take_place(earlier.gateway)
+        {
+            return Ok(earlier.gateway);
+        }
         let raises =
             |earlier: ClaimRecord| saved && !earlier.saved && (earlier.paid.is_none() || raising == Raising::Any);
         ensure(earlier.is_none_or(raises), Rejection::AlreadyClaimed)?;
@@ -253,7 +288,7 @@ impl Penalties {
             Some(slashing) => slashing.claims(saved),
             None => &mut self.v2.charges.get_mut(&slot).expect("a payer is slashed or charged").claims,
         };
-        ensure(*count < MAX_CLAIMS, Rejection::TooMany("claims against this stake".into()))?;
+        ensure(take_place(gateway) || *count < MAX_CLAIMS, Rejection::TooMany("claims against this stake".into()))?;
         *count += 1;
         if let Some(earlier) = earlier {
             self.slashings.entry(earlier.gateway).and_modify(|slashing| slashing.signed_claims -= 1);
@@ -273,7 +308,9 @@ impl Penalties {
             let is_due = |claim: &&mut ClaimRecord| claim.gateway == slashing.gateway && claim.paid.is_none();
             let claims = self.claims.values_mut().filter(is_due).collect();
             let rates = self.v2.first_rates.remove(&slashing.gateway).unwrap_or(Rates::full(slashing.stake));
-            let payment = rates.pay(window.budget(terms.rules, slashing.pool), claims, &mut self.advances, accounts);
+            let places = self.v6.places.remove(&slashing.gateway).unwrap_or_default();
+            let payment =
+                rates.pay(window.budget(terms.rules, slashing.pool), claims, &places, &mut self.advances, accounts);
             slashing.pool -= payment.total;
             slashing.paid += payment.total;
             slashing.closed = true;
@@ -297,7 +334,13 @@ impl Penalties {
                 let available = charge.pool.min(charge.witnesses.iter().map(|share| means(share.gateway)).sum());
                 let claims = unpaid_of_charge(&mut self.claims, &self.slashings, charge.slot);
                 let rates = Rates { saved: charge.rate, signed: 0 };
-                let payment = rates.pay(window.budget(terms.rules, available), claims, &mut self.advances, accounts);
+                let payment = rates.pay(
+                    window.budget(terms.rules, available),
+                    claims,
+                    &Places::default(),
+                    &mut self.advances,
+                    accounts,
+                );
                 for debit in charge.divide(payment.total, means) {
                     registry.gateways.entry(debit.gateway).and_modify(|gateway| gateway.stake -= debit.paid);
                     *self.v2.charged.entry(debit.gateway).or_default() += debit.paid;
@@ -345,6 +388,7 @@ impl Penalties {
         self.v2.charges.retain(|slot, charge| {
             let forget = is_old(*slot, charge.closes_height) && *slot < oldest_evidence;
             if forget {
+                self.v6.hidden.remove(slot);
                 self.claims.retain(|_, claim| claim.slot != *slot || self.slashings.contains_key(&claim.gateway));
             }
             !forget

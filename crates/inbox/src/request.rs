@@ -117,6 +117,12 @@ pub enum Request {
         word: Readiness,
         signature: Signature,
     },
+    /// Claims about one slot, from a gateway of its set. Those for signed promises get that gateway's own places and share.
+    GatewayClaims {
+        claims: Vec<Claim>,
+        signer: PublicKey,
+        signature: Signature,
+    },
 }
 
 impl Request {
@@ -138,6 +144,11 @@ impl Request {
         Request::Readiness { signature: word.sign(chain, key), word }
     }
 
+    pub fn gateway_claims(chain: &ChainId, key: &SecretKey, claims: Vec<Claim>) -> Request {
+        let signature = key.sign(Purpose::Ledger, chain, &Hash::tagged("claims", &claims).0);
+        Request::GatewayClaims { claims, signer: key.public(), signature }
+    }
+
     /// Checks signatures and evidence. This is the costly step, and any thread can do it.
     pub fn check(self, schedule: &Schedule) -> Result<Command, Rejection> {
         match self {
@@ -152,10 +163,31 @@ impl Request {
             }
             Request::Report { offence, reporter } => {
                 offence.verify(schedule)?;
-                Ok(Command::Slash { offender: offence.offender(schedule)?, offence, reporter })
+                Ok(match offence.convicts() {
+                    true => Command::Slash { offender: offence.offender(schedule)?, offence, reporter },
+                    false => Command::Charge { leader: schedule.duty(offence.slot())?.leader, offence },
+                })
             }
             Request::Stall(request) => request.check(schedule).map(|()| Command::Stall(request)),
             Request::Claims(claims) => Ok(Command::Claims(claim::check(schedule, &claims)?)),
+            Request::GatewayClaims { claims, signer, signature } => {
+                let digest = Hash::tagged("claims", &claims).0;
+                ensure(
+                    signer.verify(Purpose::Ledger, schedule.chain(), &digest, &signature),
+                    Invalid::Signature.into(),
+                )?;
+                let slot = claims.first().map(|claim| claim.promise.fragment.slot).unwrap_or_default();
+                valid(
+                    claims.iter().all(|claim| claim.promise.fragment.slot == slot),
+                    "the claims are of several slots",
+                )?;
+                let member = schedule.epoch(slot)?.members.iter().find(|member| member.key == signer);
+                let losses = claim::check(schedule, &claims)?;
+                Ok(match member {
+                    Some(member) => Command::GatewayClaims { gateway: member.id, losses },
+                    None => Command::Claims(losses),
+                })
+            }
         }
     }
 }

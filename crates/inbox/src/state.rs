@@ -104,11 +104,8 @@ impl State {
             Command::Batch(batch) => self.post(&batch, time_ms),
             Command::Order(order) => self.order(&order),
             Command::NamedOrder(named) => self.named_order(&named),
-            Command::Slash { offence, .. } if !offence.convicts() => {
-                let report = self.take_report(offence, time_ms)?;
-                let stake = self.adoption.history.at(self.genesis(), report.offence.slot()).stake;
-                self.penalties.charge(stake, &self.registry, &self.stall, report).map(Outcome::Charged)
-            }
+            Command::Charge { leader, offence } => self.charge(offence, Some(leader), time_ms),
+            Command::Slash { offence, .. } if !offence.convicts() => self.charge(offence, None, time_ms),
             Command::Slash { offender, offence, reporter }
             | Command::SlashForAnyProof { offender, offence, reporter } => {
                 let report = self.take_report(offence, time_ms)?;
@@ -127,9 +124,16 @@ impl State {
                 }
                 Ok(Outcome::Done { gateway: None })
             }
-            Command::Claims(losses) => Ok(self.claim(losses, Raising::Any)),
-            Command::ClaimsRaisingUnpaid(losses) => Ok(self.claim(losses, Raising::Unpaid)),
+            Command::Claims(losses) => Ok(self.claim(losses, None, Raising::Any)),
+            Command::GatewayClaims { gateway, losses } => Ok(self.claim(losses, Some(gateway), Raising::Any)),
+            Command::ClaimsRaisingUnpaid(losses) => Ok(self.claim(losses, None, Raising::Unpaid)),
         }
+    }
+
+    fn charge(&mut self, offence: Arc<Offence>, leader: Option<GatewayId>, time_ms: u64) -> Result<Outcome, Rejection> {
+        let report = self.take_report(offence, time_ms)?;
+        let stake = self.adoption.history.at(self.genesis(), report.offence.slot()).stake;
+        self.penalties.charge(stake, &self.registry, &self.stall, report, leader).map(Outcome::Charged)
     }
 
     fn take_report(&self, offence: Arc<Offence>, time_ms: u64) -> Result<Report, Rejection> {
@@ -137,13 +141,13 @@ impl State {
         Ok(Report { offence, slot: self.genesis().slot_at(time_ms), height: self.height() + 1 })
     }
 
-    /// Refuses a verified proof that can add nothing to what the ledger knows.
-    pub fn screen_proof(&self, offender: GatewayId, offence: &Offence) -> Result<(), Rejection> {
+    /// Refuses a verified proof that can add nothing to what the ledger knows. `named` is the offender, or a charge's leader.
+    pub fn screen_proof(&self, named: GatewayId, offence: &Offence) -> Result<(), Rejection> {
         if offence.convicts() {
-            ensure(self.proof(offender).is_none(), Rejection::Slashed)?;
-            require_slashable(self.registry.gateways.get(&offender).ok_or(Rejection::NotRegistered)?, offence)?;
+            ensure(self.proof(named).is_none(), Rejection::Slashed)?;
+            require_slashable(self.registry.gateways.get(&named).ok_or(Rejection::NotRegistered)?, offence)?;
         } else {
-            self.penalties.uncharged(&self.registry, &self.stall, offence)?;
+            self.penalties.uncharged(&self.registry, &self.stall, offence, Some(named))?;
         }
         self.require_recent(offence.slot())
     }
@@ -165,10 +169,10 @@ impl State {
         ensure(recent, Rejection::UnknownSlot(slot))
     }
 
-    fn claim(&mut self, losses: Vec<Result<Loss, Rejection>>, raising: Raising) -> Outcome {
+    fn claim(&mut self, losses: Vec<Result<Loss, Rejection>>, by: Option<GatewayId>, raising: Raising) -> Outcome {
         let mut claim = |loss: Loss| {
             self.require_recent(loss.slot)?;
-            self.penalties.claim(&loss, self.last.as_ref().map(|(block, _)| block), raising)
+            self.penalties.claim(&loss, by, self.last.as_ref().map(|(block, _)| block), raising)
         };
         Outcome::Claims(losses.into_iter().map(|loss| loss.and_then(&mut claim)).collect())
     }
@@ -266,8 +270,9 @@ impl State {
         let (genesis, history) = (self.schedule.genesis(), &self.adoption.history);
         self.registry.start_unlocking(genesis, history, tip.slot, height);
         let sealing = Sealing { genesis, history, height, settled: tip.slot };
-        self.penalties.pay_from_slashings(sealing, &mut self.accounts);
         self.penalties.pay_from_charges(sealing, &mut self.accounts, &mut self.registry);
+        self.penalties.refund_signers(&mut self.registry);
+        self.penalties.pay_from_slashings(sealing, &mut self.accounts);
         self.stall.end_block(genesis, &tip, self.period_at(time_ms).abs_diff(self.period + 1));
         self.horizon.advance(sealing);
         self.forget_old(height);
@@ -420,6 +425,11 @@ impl State {
         self.penalties.proofs.get(&gateway)
     }
 
+    /// The proof that a slot was hidden, if that has been charged for.
+    pub fn hidden_slot(&self, slot: Slot) -> Option<&Arc<Offence>> {
+        self.penalties.v6.hidden.get(&slot)
+    }
+
     pub fn claims(&self) -> impl Iterator<Item = &ClaimRecord> {
         self.penalties.claims.values()
     }
@@ -446,7 +456,8 @@ impl BorshSerialize for State {
         (&self.penalties.v2, self.horizon).serialize(writer)?;
         (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
         (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)?;
-        (&self.stall, &self.adoption, &self.registry.lagging).serialize(writer)
+        (&self.stall, &self.adoption, &self.registry.lagging).serialize(writer)?;
+        self.penalties.v6.serialize(writer)
     }
 }
 
@@ -488,6 +499,7 @@ impl BorshDeserialize for State {
         }
         if version > 5 {
             (state.stall, state.adoption, state.registry.lagging) = BorshDeserialize::deserialize_reader(reader)?;
+            state.penalties.v6 = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)
     }

@@ -163,7 +163,7 @@ impl Shared {
     }
 
     pub async fn submit(&self, body: Bytes) -> Result<Response, Failure> {
-        use tidewater_inbox::Command::{Claims, NamedOrder, Order, Readiness, Slash, Stall};
+        use tidewater_inbox::Command::{Charge, Claims, GatewayClaims, NamedOrder, Order, Readiness, Slash, Stall};
         self.leading()?;
         let command = self.check_request(body).await?;
         if let NamedOrder(named) = &command {
@@ -175,13 +175,17 @@ impl Shared {
         }
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
-            (Slash { offender, offence, .. }, state) => state.screen_proof(*offender, offence).map(|()| None)?,
+            (Slash { offender, offence, .. } | Charge { leader: offender, offence }, state) => {
+                state.screen_proof(*offender, offence).map(|()| None)?
+            }
             (Readiness(word), state) if !state.screen_readiness(word)? => {
                 return Ok(Response::Outcome(Outcome::Done { gateway: None }));
             }
             (Stall(request), state) => state.screen_stall(request).map(|()| None)?,
             (Order(order), state) if state.account(&order.signer).is_none() => return Err(Rejection::NoAccount.into()),
-            (Claims(losses), _) => losses.iter().map(|loss| loss.clone().err().map(Err)).collect::<Option<Vec<_>>>(),
+            (Claims(losses) | GatewayClaims { losses, .. }, _) => {
+                losses.iter().map(|loss| loss.clone().err().map(Err)).collect::<Option<Vec<_>>>()
+            }
             _ => None,
         };
         match failed {

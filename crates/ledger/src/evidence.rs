@@ -20,7 +20,9 @@ const MAX_CLAIM_EPOCHS: usize = 16;
 fn unknown_slots(verdict: &Result<Command, Rejection>) -> BTreeSet<Slot> {
     let slot = |rejection: &Rejection| if let Rejection::UnknownSlot(slot) = rejection { Some(*slot) } else { None };
     match verdict {
-        Ok(Command::Claims(losses)) => losses.iter().filter_map(|loss| slot(loss.as_ref().err()?)).collect(),
+        Ok(Command::Claims(losses) | Command::GatewayClaims { losses, .. }) => {
+            losses.iter().filter_map(|loss| slot(loss.as_ref().err()?)).collect()
+        }
         Ok(_) => BTreeSet::new(),
         Err(rejection) => slot(rejection).into_iter().collect(),
     }

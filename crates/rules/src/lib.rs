@@ -46,7 +46,7 @@ pub use genesis::{Genesis, Replica};
 pub use hash::{Hash, encode};
 pub use header::{FragmentId, Header, Position, SignedHeader};
 pub use lengths::Lengths;
-pub use loss::{FinalOpening, LostPromise, MAX_PROOF_EPOCHS, Scene};
+pub use loss::{FinalOpening, HiddenSlot, LostPromise, MAX_PROOF_EPOCHS, Scene, Unkept};
 pub use offence::{Fork, Offence, Statement};
 pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};

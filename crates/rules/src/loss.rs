@@ -1,14 +1,17 @@
 //! Who answers for a saved promise that a takeover dropped although its leader signed no rival.
 
+mod hidden;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::hidden::{HiddenSlot, Unkept};
 use crate::{
     ArmVote, Backing, Basis, Batch, Certificate, Fragment, FragmentId, GatewayId, Invalid, Level, Offence, Opening,
-    Position, Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Statement, Verify, Vote, VoteKind,
-    error::require, walk::Counting,
+    Position, Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Statement, Verify, Vote, error::require,
+    walk::Counting,
 };
 
 /// The most epochs that one proof can need: those of the whole wait before its takeover. They double in length after every
@@ -99,7 +102,8 @@ impl LostPromise {
         takeover: &FinalOpening,
         arms: &[ArmVote],
     ) -> Result<Vec<Offence>, Invalid> {
-        self.loss().proofs(schedule, takeover, arms)
+        let loss = self.loss();
+        Ok([loss.against_signers(schedule, takeover)?, loss.denials_of_arming(schedule, takeover, arms)?].concat())
     }
 }
 
@@ -138,7 +142,8 @@ impl Scene {
     /// All that has to be reported for a promise that `block` has not kept. `winner` is the settled entry at its index, and
     /// `arms` are as for [`LostPromise::proofs`].
     ///
-    /// A sign-off comes last and only once, since one proof charges all the absent witnesses.
+    /// The lies of its leader and signers come first. Then comes at most one proof that convicts nobody, since that charges all
+    /// who answer for it. Those who hid its slot come last, so that their stakes are open for as long as that charge is.
     pub fn proofs(
         &self,
         schedule: &Schedule,
@@ -153,8 +158,10 @@ impl Scene {
         if let Some(takeover) = &self.next {
             let loss = Loss { saved: promise, harm: winner.map_or(Harm::Vacant(block), Harm::Displaced) };
             let (lies, sign_offs): (Vec<_>, Vec<_>) =
-                loss.proofs(schedule, takeover, arms)?.into_iter().partition(Offence::convicts);
-            proofs.extend(lies.into_iter().chain(sign_offs.into_iter().take(1)));
+                loss.against_signers(schedule, takeover)?.into_iter().partition(Offence::convicts);
+            let hidden = valid_among(schedule, [Offence::HiddenSlot(Box::new(HiddenSlot::new(loss, takeover)))])?;
+            proofs.extend(lies.into_iter().chain(hidden.into_iter().chain(sign_offs).take(1)));
+            proofs.extend(loss.denials_of_arming(schedule, takeover, arms)?);
         }
         Ok(proofs)
     }
@@ -182,10 +189,9 @@ impl Loss<'_> {
         header.slot > lost.slot && header.first_index <= self.saved.index && floors.all(|floor| floor.position() < lost)
     }
 
-    /// Whether `takeover` passed over the promise without a word from `witness`, who had given a receipt for it.
+    /// Whether `takeover` passed over the promise without a word from `witness`, who had given a receipt or a checkpoint vote for it.
     pub(crate) fn went_unheard(&self, witness: GatewayId, takeover: &FinalOpening) -> bool {
-        let receipts = self.certificate().filter(|certificate| certificate.kind == VoteKind::Receipt);
-        receipts.is_some_and(|receipts| receipts.votes().any(|vote| vote.signer == witness))
+        self.certificate().is_some_and(|certificate| certificate.votes().any(|vote| vote.signer == witness))
             && self.is_passed_over_by(takeover)
             && takeover.seal_of(witness).is_none_or(|seal| seal.covers_from > self.saved.fragment.slot)
     }
@@ -239,22 +245,31 @@ impl Loss<'_> {
         }
     }
 
-    fn proofs(&self, schedule: &Schedule, takeover: &FinalOpening, arms: &[ArmVote]) -> Result<Vec<Offence>, Invalid> {
-        let denial = |denied: Statement| match takeover.seal_of(denied.signer()) {
+    /// The simpler of the proofs that the signer's seal in `takeover` may give.
+    fn denial(&self, denied: Statement, takeover: &FinalOpening) -> Offence {
+        match takeover.seal_of(denied.signer()) {
             Some(seal) if denied.convicts(seal) => Offence::FalseSeal { seal: seal.clone(), denied, loss: None },
             _ => self.accuse(denied.signer(), Some(denied), takeover),
-        };
-        let accuse = |vote: Vote| [denial(Statement::Vote(vote)), self.accuse(vote.signer, None, takeover)];
-        let votes = self.certificate().into_iter().flat_map(Certificate::votes).flat_map(accuse);
-        let mut proofs = Vec::new();
-        for offence in votes.chain(arms.iter().map(|vote| denial(Statement::Arm(*vote)))) {
-            match offence.verify(schedule) {
-                Ok(()) => proofs.push(offence),
-                // An epoch that is missing must not pass for a witness's innocence.
-                Err(missing @ Invalid::UnknownSlot(_)) => return Err(missing),
-                Err(_) => {}
-            }
         }
-        Ok(proofs)
     }
+
+    /// The proofs against the promise's signers whose seals denied it, or whom a sign-off did without.
+    fn against_signers(&self, schedule: &Schedule, takeover: &FinalOpening) -> Result<Vec<Offence>, Invalid> {
+        let accuse =
+            |vote: Vote| [self.denial(Statement::Vote(vote), takeover), self.accuse(vote.signer, None, takeover)];
+        valid_among(schedule, self.certificate().into_iter().flat_map(Certificate::votes).flat_map(accuse))
+    }
+}
+
+fn valid_among(schedule: &Schedule, offences: impl IntoIterator<Item = Offence>) -> Result<Vec<Offence>, Invalid> {
+    let mut proofs = Vec::new();
+    for offence in offences {
+        match offence.verify(schedule) {
+            Ok(()) => proofs.push(offence),
+            // An epoch that is missing must not pass for a witness's innocence.
+            Err(missing @ Invalid::UnknownSlot(_)) => return Err(missing),
+            Err(_) => {}
+        }
+    }
+    Ok(proofs)
 }

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Header, Invalid, LostPromise, Promise, Schedule,
-    Seal, SignedBlock, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
+    ArmVote, Batch, Certificate, FinalOpening, FragmentId, GatewayId, Header, HiddenSlot, Invalid, LostPromise,
+    Promise, Schedule, Seal, SignedBlock, SignedHeader, SignedSeal, Slot, Verify, Vote, VoteKind,
     error::require,
     loss::{Harm, Loss},
 };
@@ -29,7 +29,7 @@ pub enum Offence {
     ///
     /// `loss` must be `None`. It is there so that the proofs that version 0.1.0 stored still decode.
     FalseSeal { seal: Arc<SignedSeal>, denied: Statement, loss: Option<Box<LostPromise>> },
-    /// Operators signed a slot off without this witness, and a promise that it had given a receipt for was lost.
+    /// Operators signed a slot off without this witness, and a promise that it had signed for was lost.
     SignedOff { witness: GatewayId, loss: Box<LostPromise>, takeover: Box<FinalOpening> },
     /// A seal denies a vote of its own signer, and a takeover that counted it dropped a saved promise. An old backup can be
     /// to blame for a denial from before a restart, so that convicts only in this way.
@@ -38,6 +38,8 @@ pub enum Offence {
     VacatedBySignOff { witness: GatewayId, saved: Box<Promise>, block: Arc<SignedBlock>, takeover: Box<FinalOpening> },
     /// [`Offence::LostBySeal`] for such a promise.
     VacatedBySeal { denied: Statement, saved: Box<Promise>, block: Arc<SignedBlock>, takeover: Box<FinalOpening> },
+    /// The slot of a saved promise passed for unarmed. Its signers pay until its opening shows who lied.
+    HiddenSlot(Box<HiddenSlot>),
 }
 
 /// Shows that one fragment is no ancestor of another. Two at the same position need no headers.
@@ -140,6 +142,7 @@ impl Offence {
             | Offence::VacatedBySeal { saved, block, takeover, .. } => {
                 Some((Loss { saved, harm: Harm::Vacant(block) }, takeover))
             }
+            Offence::HiddenSlot(hidden) => Some((hidden.loss(), &hidden.next)),
             _ => None,
         }
     }
@@ -152,20 +155,25 @@ impl Offence {
             Offence::FalseSeal { seal, .. } => seal.signer,
             Offence::SignedOff { witness, .. } | Offence::VacatedBySignOff { witness, .. } => *witness,
             Offence::LostBySeal { denied, .. } | Offence::VacatedBySeal { denied, .. } => denied.signer(),
+            Offence::HiddenSlot(_) => {
+                *self.absent_witnesses().first().ok_or(Invalid::Malformed("no saved promise is shown to be lost"))?
+            }
         })
     }
 
-    /// Whether it takes its offender's stake and bars it from leading. A sign-off does neither, since being cut off is no
+    /// Whether it takes its offender's stake and bars it from leading. A sign-off or a hidden slot does neither, since it shows no
     /// lie: the [`Offence::absent_witnesses`] only pay its victims.
     pub fn convicts(&self) -> bool {
-        !matches!(self, Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. })
+        !matches!(self, Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. } | Offence::HiddenSlot(_))
     }
 
-    /// For a sign-off, all those signers of the lost promise's receipts that its takeover did without.
+    /// For a sign-off, all those signers of the lost promise that its takeover did without. For a hidden slot, all its signers.
     pub fn absent_witnesses(&self) -> Vec<GatewayId> {
         let Some((loss, takeover)) = self.loss().filter(|_| !self.convicts()) else { return Vec::new() };
         let signers = loss.certificate().into_iter().flat_map(Certificate::votes).map(|vote| vote.signer);
-        signers.filter(|signer| loss.went_unheard(*signer, takeover)).collect()
+        signers
+            .filter(|signer| matches!(self, Offence::HiddenSlot(_)) || loss.went_unheard(*signer, takeover))
+            .collect()
     }
 
     /// The slot that the lie is about.
@@ -179,6 +187,7 @@ impl Offence {
             | Offence::VacatedBySeal { denied, .. } => denied.slot(),
             Offence::SignedOff { loss, .. } => loss.saved.fragment.slot,
             Offence::VacatedBySignOff { saved, .. } => saved.fragment.slot,
+            Offence::HiddenSlot(hidden) => hidden.saved.fragment.slot,
         }
     }
 
@@ -196,6 +205,7 @@ impl Offence {
                 Statement::Vote(Vote { kind: VoteKind::Checkpoint, .. }) => "denied_checkpoint",
             },
             Offence::SignedOff { .. } | Offence::VacatedBySignOff { .. } => "signed_off",
+            Offence::HiddenSlot(_) => "hidden_slot",
         }
     }
 
@@ -211,6 +221,7 @@ impl Offence {
                 armed.signer == denial.signer && denial.previous < armed.slot && armed.slot < denial.slot
             }
             Offence::FalseSeal { seal, denied, loss } => loss.is_none() && denied.convicts(seal),
+            Offence::HiddenSlot(hidden) => hidden.is_left_out(),
             Offence::SignedOff { witness, .. } | Offence::VacatedBySignOff { witness, .. } => {
                 self.loss().is_some_and(|(loss, takeover)| loss.went_unheard(*witness, takeover))
             }
@@ -231,6 +242,7 @@ impl Verify for Offence {
             Offence::ConflictingHeaders(a, b) => vec![a, b],
             Offence::ConflictingReceipts { low, high, .. } => vec![low, high],
             Offence::ConflictingArms { armed, denial } => vec![armed, denial],
+            Offence::HiddenSlot(hidden) => vec![&**hidden],
             Offence::FalseSeal { seal, denied, .. } => {
                 // Only the signature: a liar could otherwise escape by citing a floor too old for anyone to check.
                 seal.collect_signature(schedule, batch)?;

@@ -130,15 +130,6 @@ async fn a_claim_convicts_those_who_hid_a_slot_at_a_witness_that_has_restarted()
     assert_eq!(proofs_after_hiding(&world, 2, 8).await, ["denied_arm"; 4]);
 }
 
-/// Expected to fail: the proof needs the arming votes, which neither the promise nor the ledger has.
-#[tokio::test]
-#[should_panic(expected = "no stake answers for the promise")]
-async fn a_claim_convicts_those_who_hid_a_slot_though_no_node_has_its_opening() {
-    let world = World::new();
-    *world.arms_are_forgotten.lock().unwrap() = true;
-    assert!(!proofs_after_hiding(&world, 2, 8).await.is_empty(), "no stake answers for the promise");
-}
-
 #[tokio::test]
 async fn a_sign_off_costs_only_the_unheard_signers_of_a_promise_that_it_lost() {
     let world = World::new();

@@ -8,6 +8,7 @@ mod damage;
 mod expiry;
 mod failover;
 mod hearsay;
+mod hiding;
 mod hoarding;
 mod limits;
 mod losses;

@@ -83,11 +83,11 @@ async fn the_longest_promise_that_a_wait_gives_fits_a_claim() {
     assert!(fits_a_claim(&promise) && serde_json::to_vec(&promise).unwrap().len() + (300 << 10) < 8 << 20);
 }
 
-/// Expected to fail: neither a node nor the ledger takes a request of over 8 MiB.
+/// Witnesses sign for no entry further from a checkpoint. Beyond that come only empty openings and closings, two in a slot.
 #[tokio::test]
-#[should_panic(expected = "the claim does not fit")]
-async fn a_claim_for_a_final_promise_with_40_000_links_fits_a_request() {
-    let (world, promise, transaction) = lost_final_promise(40_000);
+async fn a_claim_for_a_final_promise_with_the_most_links_and_an_hour_of_handoffs_fits_a_request() {
+    let (world, promise, transaction) = lost_final_promise(tidewater_protocol::MAX_UNFINAL_FRAGMENTS + 3_600);
+    assert!(fits_a_claim(&promise));
     let node = Node::start(&world);
     let claim = json!({ "promise": promise, "transaction": Hex(transaction.bytes().clone()) });
     let response = http(&node, "POST /claim", call("tw_claim", claim).to_string().as_bytes()).await;

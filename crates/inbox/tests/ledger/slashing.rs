@@ -1,7 +1,7 @@
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use tidewater_inbox::{Action, Claim, Command, Fate, Loss, Outcome, Rejection, Request, Slashing};
-use tidewater_rules::{ArmVote, Backing, Fragment, GatewayId, Hash, Offence, Slot, Transaction, VoteKind};
+use tidewater_inbox::{Action, Claim, Command, Fate, GATEWAY_PLACES, Loss, Outcome, Rejection, Request, Slashing};
+use tidewater_rules::{ArmVote, Backing, Fragment, GatewayId, Hash, Invalid, Offence, Slot, Transaction, VoteKind};
 
 use crate::{
     membership::{join, newest_set},
@@ -278,15 +278,52 @@ fn a_paid_slashing_on_an_old_chain_is_forgotten_in_the_end_and_stays_unrepeatabl
     assert_eq!(lie.claim(&lie.claims(false)), [Err(Rejection::NobodySlashed)]);
 }
 
-/// The liar's own promises differ from the victim's only in who holds the senders' keys.
-#[test]
-#[should_panic(expected = "the holder is shut out")]
-fn a_signed_promise_is_paid_however_many_the_liar_has_signed_to_itself() {
+/// What the victim is paid, once the liar has filled the common places, and a gateway that serves it has filled its own.
+/// Both may have brought the victim's claim too. The liar's own promises differ from it only in who holds the senders' keys.
+fn paid_beside_a_flood(front_runs: bool) -> u64 {
     let mut lie = Lie::new(1, 1).exposed();
     let Ok(Command::Claims(real)) = Request::Claims(lie.claims(false)).check(lie.world.schedule()) else { panic!() };
+    let own =
+        |n: u32| Ok(Loss { id: Hash::of(&n.to_le_bytes()), sender: public(REPORTER), ..real[0].clone().unwrap() });
+    let flood = |numbers: Range<u32>| real.iter().filter(|_| front_runs).cloned().chain(numbers.map(own)).collect();
+    let (accomplice, honest) = ((lie.liar + 1) % 9, (lie.liar + 2) % 9);
+    lie.world.state.apply(Command::Claims(flood(0..250_000)), 0).unwrap();
+    lie.world.state.apply(Command::GatewayClaims { gateway: accomplice, losses: flood(300_000..320_000) }, 0).unwrap();
+    assert_eq!(lie.slashing().signed_claims, 250_000 + GATEWAY_PLACES as u64 - u64::from(front_runs));
+
+    let mut claim_as = |signer| {
+        let request = Request::gateway_claims(&lie.world.chain, &key(signer), lie.claims(false));
+        let command = request.check(lie.world.schedule()).unwrap();
+        lie.world.state.apply(command, 0) == Ok(Outcome::Claims(vec![Ok(lie.liar)]))
+    };
+    assert_eq!([VICTIMS, honest, honest].map(&mut claim_as), [false, true, false], "only a gateway has places");
+    lie.world.run(4);
+    lie.paid_to(0)
+}
+
+#[test]
+fn a_signed_promise_is_paid_however_many_the_liar_has_signed_to_itself() {
+    assert_eq!([false, true].map(paid_beside_a_flood), [STAKE / 10_000; 2]);
+}
+
+/// Keys are free, so nothing tells a holder that claims by itself from the liar.
+#[test]
+fn a_holder_that_claims_by_itself_is_shut_out_only_by_250_000_others_and_never_for_a_saved_promise() {
+    let mut lie = Lie::new(1, 2).exposed();
+    let Ok(Command::Claims(real)) = Request::Claims(lie.claims(false)).check(lie.world.schedule()) else { panic!() };
     let own = |n: u32| Ok(Loss { id: Hash::of(&n.to_le_bytes()), ..real[0].clone().unwrap() });
-    lie.world.state.apply(Command::Claims((0..250_000).map(own).collect()), 0).unwrap();
-    let [signed, saved] = [false, true].map(|saved| lie.claim(&lie.claims(saved)).remove(0));
-    assert!(saved.is_ok(), "a saved promise has places of its own");
-    assert!(signed.is_ok(), "the holder is shut out");
+    lie.world.state.apply(Command::Claims((1..250_000).map(own).collect()), 0).unwrap();
+    assert!(matches!(lie.claim(&lie.claims(false))[..], [Ok(_), Err(Rejection::TooMany(_))]));
+    assert_eq!(lie.claim(&lie.claims(true)), [Ok(lie.liar), Ok(lie.liar)]);
+}
+
+#[test]
+fn nobody_can_use_another_gateways_places() {
+    let lie = Lie::new(1, 2).exposed();
+    let signed = Request::gateway_claims(&lie.world.chain, &key(0), lie.claims(false)[..1].to_vec());
+    let Request::GatewayClaims { claims, signer, signature } = signed else { panic!() };
+    for (claims, signer) in [(lie.claims(false), signer), (claims, public(1))] {
+        let forged = Request::GatewayClaims { claims, signer, signature };
+        assert_eq!(forged.check(lie.world.schedule()), Err(Invalid::Signature.into()));
+    }
 }

@@ -121,7 +121,10 @@ impl World {
     pub fn report(&mut self, offence: &Offence, reporter: u32) -> Result<Outcome, Rejection> {
         let command = Request::Report { offence: Arc::new(offence.clone()), reporter: public(reporter) };
         let command = command.check(self.schedule())?;
-        let screened = self.state.screen_proof(offence.offender(self.schedule())?, offence);
+        let (Command::Slash { offender: named, .. } | Command::Charge { leader: named, .. }) = command else {
+            panic!()
+        };
+        let screened = self.state.screen_proof(named, offence);
         let outcome = self.apply(command);
         assert_eq!(screened, outcome.clone().map(drop), "a proof gets into the log exactly if it will be taken");
         outcome

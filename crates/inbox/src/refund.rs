@@ -1,0 +1,46 @@
+//! Moves the cost of a hidden slot from the promises' signers to the gateways that have since been convicted of hiding it.
+
+use tidewater_rules::GatewayId;
+
+use crate::{
+    Slashing, Standing,
+    charge::even_shares,
+    payment::{RESERVE_PARTS, Rates},
+    penalties::Penalties,
+    registry::Registry,
+};
+
+/// What a pool does not need for its own saved claims. It is never all, since an empty pool would close its window unpaid.
+fn spare(slashing: &Slashing) -> u64 {
+    let due = slashing.saved_claims.saturating_mul(Rates::full(slashing.stake).saved);
+    slashing.pool.saturating_sub(due.saturating_add(due / (RESERVE_PARTS - 1)).max(1))
+}
+
+impl Penalties {
+    /// The charge keeps its claims and its windows, so a holder sees no difference.
+    pub fn refund_signers(&mut self, registry: &mut Registry) {
+        for slot in self.v6.hidden.keys() {
+            let Some(charge) = self.v2.charges.get_mut(slot) else { continue };
+            let has_stake =
+                |id: GatewayId| registry.gateways.get(&id).is_some_and(|found| found.standing != Standing::Slashed);
+            let signers = charge.witnesses.iter().filter(|share| has_stake(share.gateway));
+            let owed = Vec::from_iter(signers.map(|share| (share.gateway, share.paid)));
+            let liars = self.proofs.iter().filter(|(_, proof)| proof.slot() == *slot);
+            let means = Vec::from_iter(liars.map(|(id, _)| (*id, spare(&self.slashings[id]))));
+            let sum = |parts: &[(GatewayId, u64)]| parts.iter().map(|(_, amount)| amount).sum::<u64>();
+            let total = sum(&owed).min(sum(&means));
+            for (liar, amount) in even_shares(total, means) {
+                let slashing = self.slashings.get_mut(&liar).expect("a proof has its slashing");
+                (slashing.pool, slashing.paid) = (slashing.pool - amount, slashing.paid + amount);
+            }
+            let refunds = even_shares(total, owed);
+            for share in &mut charge.witnesses {
+                let amount = refunds.get(&share.gateway).copied().unwrap_or(0);
+                share.paid -= amount;
+                registry.gateways.entry(share.gateway).and_modify(|gateway| gateway.stake += amount);
+                self.v2.charged.entry(share.gateway).and_modify(|charged| *charged -= amount);
+            }
+            charge.paid -= total;
+        }
+    }
+}
