@@ -255,8 +255,8 @@ def losers_paid(h: History) -> Findings:
         elif fate.fate != "paid":
             if (fate.level >= f.SAVED or slashing) and not _own_neglect(h, fate):
                 yield f"not paid: {told}; the slashing is {slashing}"
-        elif fate.amount not in (shares := _shares(h, fate, slashing)):
-            yield f"paid another amount than one of {shares}: {told}"
+        elif not any(fate.amount in share for share in _shares(h, fate, slashing)):
+            yield f"paid another amount than one of {_shares(h, fate, slashing)}: {told}"
     balances = {account["key"]: account["balance"] for account in h.holdings("account")}
     unsure = {fate.sender for fate in fates.values() if fate.fate != "paid"}
     # Gateways claim too, also for promises that the audit's clients have not kept.
@@ -272,14 +272,14 @@ def losers_paid(h: History) -> Findings:
 
 def _own_neglect(h: History, fate: r.Fate) -> bool:
     """Whether a holder did nothing, though no gateway was left to claim for it."""
-    if not fate.passive:
+    if not fate.passive or h.can_pool(fate):
         return False
     fragment = promised(fate).hash
     given = (p for p in h.record[r.Promised] if p.id == fate.id and p.fragment == fragment)
     return not any(map(h.owes_claim, given))
 
 
-def _shares(h: History, fate: r.Fate, leaders_slashing: Json | None) -> list[int]:
+def _shares(h: History, fate: r.Fate, leaders_slashing: Json | None) -> list[range]:
     """What each stake that may be liable pays for such a promise.
 
     A gateway that has a fragment's receipts claims as saved what it gave out as signed.
@@ -290,7 +290,7 @@ def _shares(h: History, fate: r.Fate, leaders_slashing: Json | None) -> list[int
     charges = (charge for charge in h.holdings("charge") if charge["slot"] == fate.slot and saved)
     return [
         *(payments.slashing_share(h, s, saved=grade) for s in slashings for grade in grades),
-        *(payments.charge_share(h, charge) for charge in charges),
+        *(range(rate, rate + 1) for rate in (payments.charge_share(h, c) for c in charges)),
     ]
 
 

@@ -210,6 +210,13 @@ class History:
             if fault.action in FORGETS_S
         )
 
+    def can_pool(self, fate: r.Fate) -> bool:
+        """Whether all signers of a saved promise are honest with their disks, and so must claim."""
+        signers = self.receipts(fate)
+        faults = (fault.action for name in signers for fault in self.hits[name])
+        intact = signers.isdisjoint(self.liars) and all(FORGETS_S.get(a) != inf for a in faults)
+        return bool(signers) and intact and self.has_late_window
+
     def holder(self, place: int) -> Header | None:
         """The settled fragment that has this index."""
         at = bisect_right(self._full, place, key=lambda header: header.first_index)

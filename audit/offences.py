@@ -146,11 +146,14 @@ def _is_signed_off(chain: Chain, slot: int, basis: Json) -> bool:
     return _are_a_quorum(chain, slot, (s for s in _seals(basis) if s["signed_off_below"] > slot))
 
 
+def _signers(proof: Json) -> list[int]:
+    certificate = _saved(proof)["backing"]["certificate"]["certificate"]
+    return [signer for signer, _ in certificate["signatures"]]
+
+
 def _signed_off(chain: Chain, proof: Json) -> int:
     witness, (lost, basis) = proof["witness"], _passed_over(chain, proof)
-    receipts = _saved(proof)["backing"]["certificate"]["certificate"]
-    signers = [signer for signer, _ in receipts["signatures"]]
-    require(receipts["kind"] == "receipt" and witness in signers, "the witness gave no receipt")
+    require(witness in _signers(proof), "the witness did not sign for the promise")
     require(_is_signed_off(chain, lost.slot, basis), "too few signed the slot off")
     heard = any(s["signer"] == witness and s["covers_from"] <= lost.slot for s in _seals(basis))
     require(not heard, "the witness was heard")

@@ -20,15 +20,24 @@ def first_budget(h: History, pool: int) -> int:
     return pool - pool // 5 if h.has_late_window else pool
 
 
-def slashing_share(h: History, slashing: Json, *, saved: bool) -> int:
-    """What the first window pays for one claim."""
+def slashing_share(h: History, slashing: Json, *, saved: bool) -> range:
+    """What the first window pays for one claim.
+
+    If the pool runs short for signed promises, that depends on the gateway that signed the claim,
+    which no record shows. Each gateway's claims, and all others, get at least an equal part.
+    """
     late = [c["saved"] for c in _unpaid(h) if c["gateway"] == slashing["gateway"]]
     saved_claims = slashing["saved_claims"] - late.count(True)
     signed_claims = slashing["signed_claims"] - late.count(False)
     stake, budget = slashing["stake"], first_budget(h, split(h, slashing)[1])
     each = min(stake // 100, budget // max(1, saved_claims))
-    left = budget - each * saved_claims
-    return int(each if saved else min(stake // 10_000, left // max(1, signed_claims)))
+    left, full = budget - each * saved_claims, stake // 10_000
+    if saved:
+        return range(each, each + 1)
+    if full * signed_claims <= left:
+        return range(full, full + 1)
+    groups = len(h.holdings("gateway")) + 1
+    return range(left // groups // signed_claims, full + 1)
 
 
 def charge_share(h: History, charge: Json) -> int:
