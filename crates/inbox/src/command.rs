@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Block, Epoch, GatewayId, Hash, Offence, PublicKey, Slot};
+use tidewater_rules::{Block, Epoch, GatewayId, Hash, Incarnation, Offence, PublicKey, Slot};
 
-use crate::{BatchSummary, Loss, NamedOrder, Order, Readiness, Rejection, StallRequest};
+use crate::{BatchSummary, IncarnationRequest, Loss, NamedOrder, Order, Readiness, Rejection, StallRequest};
 
 /// One entry of the replicated log. Its signatures have been checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -69,6 +69,7 @@ pub enum Command {
         gateway: GatewayId,
         losses: Vec<Result<Loss, Rejection>>,
     },
+    Incarnation(IncarnationRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -91,6 +92,8 @@ pub enum Outcome {
     Charged(Slot),
     /// The named order is refused, and so is every copy of it. Only that verdict is kept.
     Refused(Rejection),
+    /// The key's incarnation now.
+    Incarnation(Incarnation),
 }
 
 /// A new block, for the replicas to sign along with its epochs.

@@ -10,7 +10,7 @@ use tidewater_rules::{
 };
 
 use crate::{
-    Claim, Command, NamedOrder, OrderId, Readiness, Rejection, StallRequest, claim,
+    Claim, Command, IncarnationRequest, NamedOrder, OrderId, Readiness, Rejection, StallRequest, claim,
     rejection::{ensure, valid},
 };
 
@@ -123,6 +123,7 @@ pub enum Request {
         signer: PublicKey,
         signature: Signature,
     },
+    Incarnation(IncarnationRequest),
 }
 
 impl Request {
@@ -168,6 +169,7 @@ impl Request {
                     false => Command::Charge { leader: schedule.duty(offence.slot())?.leader, offence },
                 })
             }
+            Request::Incarnation(request) => request.check(schedule.chain()).map(|()| Command::Incarnation(request)),
             Request::Stall(request) => request.check(schedule).map(|()| Command::Stall(request)),
             Request::Claims(claims) => Ok(Command::Claims(claim::check(schedule, &claims)?)),
             Request::GatewayClaims { claims, signer, signature } => {

@@ -4,19 +4,21 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules::{
-    Block, Board, Epoch, Fragment, GatewayId, Genesis, Hash, Header, LedgerStatement, Member, Offence, PublicKey,
-    Schedule, Scheme, Slot, merkle,
+    Block, Board, Epoch, Fragment, GatewayId, Genesis, Hash, Header, Incarnation, LedgerStatement, Member, Offence,
+    PublicKey, Schedule, Scheme, Slot, merkle,
 };
 
 use crate::{
-    Account, Action, AdoptionStatus, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, Item, Loss,
-    NamedOrder, Order, Outcome, Posting, Query, Readiness, Rejection, Sealed, Slashing, StallRequest, Standing, Totals,
+    Account, Action, AdoptionStatus, Answer, BatchSummary, Charge, ClaimRecord, Command, Gateway, IncarnationRequest,
+    Item, Loss, NamedOrder, Order, Outcome, Posting, Query, Readiness, Rejection, Sealed, Slashing, StallRequest,
+    Standing, Totals,
     accounts::Accounts,
     adoption::Adoption,
     batch::Inbox,
     doubt::Progress,
     epochs::{self, Sealer},
     horizon::Horizon,
+    incarnations::Incarnations,
     orders::{Verdict, Verdicts},
     penalties::{Penalties, Raising, Report, Sealing, require_slashable},
     query::View,
@@ -45,6 +47,7 @@ pub struct State {
     adoption: Adoption,
     verdicts: Verdicts,
     stall: Stall,
+    incarnations: Incarnations,
     /// The number of block times from the genesis to the last block, by the clock that sealed it.
     period: u64,
     /// How many slots the chain was ahead of the clock at the genesis time. The schedule follows it that far ahead, and no further.
@@ -69,6 +72,7 @@ impl State {
             adoption: Adoption::default(),
             verdicts: Verdicts::default(),
             stall: Stall::default(),
+            incarnations: Incarnations::default(),
             period: 0,
             lead_slots: 0,
             last: None,
@@ -114,6 +118,9 @@ impl State {
                 self.accounts.credit(reporter, reward);
                 Ok(Outcome::Slashed(offender))
             }
+            Command::Incarnation(request) => {
+                self.incarnations.apply(&self.registry, &request).map(Outcome::Incarnation)
+            }
             Command::Stall(request) => {
                 self.stall.apply(request, &self.schedule, &self.inbox.tip, self.schedule.genesis().slot_at(time_ms))?;
                 Ok(Outcome::Done { gateway: None })
@@ -155,6 +162,11 @@ impl State {
     /// Refuses a checked request to the board that would change nothing.
     pub fn screen_stall(&self, request: &StallRequest) -> Result<(), Rejection> {
         self.stall.clone().apply(request.clone(), &self.schedule, &self.inbox.tip, Slot(0))
+    }
+
+    /// The answer to a verified request, unless it has to be carried out.
+    pub fn screen_incarnation(&self, request: &IncarnationRequest) -> Result<Option<Incarnation>, Rejection> {
+        self.incarnations.screen(&self.registry, request)
     }
 
     /// Whether a verified word tells the ledger anything new.
@@ -456,7 +468,7 @@ impl BorshSerialize for State {
         (&self.penalties.v2, self.horizon).serialize(writer)?;
         (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
         (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)?;
-        (&self.stall, &self.adoption, &self.registry.lagging).serialize(writer)?;
+        (&self.stall, &self.incarnations, &self.adoption, &self.registry.lagging).serialize(writer)?;
         self.penalties.v6.serialize(writer)
     }
 }
@@ -480,6 +492,7 @@ impl BorshDeserialize for State {
             adoption,
             verdicts,
             stall,
+            incarnations: Incarnations::default(),
             period,
             lead_slots,
             last,
@@ -498,7 +511,8 @@ impl BorshDeserialize for State {
             state.lead_slots = u64::deserialize_reader(reader)?;
         }
         if version > 5 {
-            (state.stall, state.adoption, state.registry.lagging) = BorshDeserialize::deserialize_reader(reader)?;
+            (state.stall, state.incarnations, state.adoption, state.registry.lagging) =
+                BorshDeserialize::deserialize_reader(reader)?;
             state.penalties.v6 = BorshDeserialize::deserialize_reader(reader)?;
         }
         Ok(state)

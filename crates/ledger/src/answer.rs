@@ -173,6 +173,12 @@ impl Shared {
                 return Ok(Response::Outcome(earlier));
             }
         }
+        if let tidewater_inbox::Command::Incarnation(request) = &command {
+            self.confirm().await?;
+            if let Some(current) = self.views.state.borrow().inbox.screen_incarnation(request)? {
+                return Ok(Response::Outcome(Outcome::Incarnation(current)));
+            }
+        }
         // What anyone can send for free, and is bound to fail, stays out of the Raft log.
         let failed = match (&command, &self.views.state.borrow().inbox) {
             (Slash { offender, offence, .. } | Charge { leader: offender, offence }, state) => {

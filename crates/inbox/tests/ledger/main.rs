@@ -6,6 +6,7 @@ mod board;
 mod charges;
 mod decoding;
 mod duties;
+mod incarnations;
 mod late;
 mod membership;
 mod orders;
