@@ -129,7 +129,7 @@ impl Seen {
     }
 
     fn has(&self, Predecessor { id, expiry }: Predecessor) -> bool {
-        self.index_of(&id, expiry).is_some()
+        self.tables.get(&expiry).is_some_and(|table| table.contains_key(&key(&id)))
     }
 
     /// Whether a fragment is on the branch or final. One too old to tell counts, as nothing in it can be ordered again.

@@ -196,8 +196,8 @@ fn a_leader_skips_what_its_witnesses_would_reject() {
     let rig = Rig::voting();
     let [a, b, c] = chain_of(&rig, [9; 3]);
     let misnamed = misnaming(&rig, &a);
-    let fragment = cut(rig, &[&c, &a, &misnamed, &b]);
-    assert_eq!(fragment.entries().ids(), [a.id(), b.id()]);
+    let fragment = cut(rig, &[&c, &a, &misnamed, &b, &c]);
+    assert_eq!(fragment.entries().ids(), [a.id(), b.id(), c.id()]);
     assert_eq!(Seen::default().push(fragment), None);
 }
 
