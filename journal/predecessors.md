@@ -31,7 +31,7 @@ only behind its predecessor, or with that saved. All others wait in `gateway/suc
 
 | Run | What handles it |
 | --- | --- |
-| The successor comes first, or through another gateway | It waits for a second, and goes on when the predecessor is queued or saved. Only then is it refused. |
+| The successor comes first, or through another gateway | It goes on when the predecessor is queued or saved, and is refused after half a second. I first gave it a second, which is a client's patience: `send` then said "timed out" and never the cause. |
 | Its predecessor was refused for lack of room | It is refused at once, and counts as refused for its own successors. |
 | It names the right id with a wrong expiry | Every table compares both. The leader's set of ids for one fragment, and the gateway's table of answers, had no expiries: with ids alone a user could have made an honest leader sign a fragment that its witnesses reject. |
 | A has run out of slots through *its* predecessor's expiry, and B, behind it, is still in time | At each new slot the gateway moves such orphans out of the queue. They have been forwarded, so only the final log can refuse them. |
@@ -40,6 +40,9 @@ only behind its predecessor, or with that saved. All others wait in `gateway/suc
 | A restart | The replay already covers 33 slots, and a predecessor that still counts is at most 32 back. |
 
 A waiting successor does not hold up its connection. Otherwise one user behind a proxy could stall all the others.
+
+My first look-up worked out the predecessor's index, from a length that trails the ids while a fragment is being filed. The unit tests had chains of two and passed.
+On real processes with overflow checks, witnesses panicked at the first chain of three.
 
 ## The clients
 

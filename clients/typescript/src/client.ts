@@ -1,6 +1,6 @@
 import { bytesToHex, isBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { Clock } from "./clock.js";
+import { Clock, EXPIRY_SLOTS, TOLERANCE_SLOTS } from "./clock.js";
 import { bool, bytes32, option, plainHex, u64 } from "./codec.js";
 import type { Key } from "./crypto.js";
 import { BrokenPromiseError, check, ExpiredError, NoAnswerError, NodeError, UnconfirmedError } from "./errors.js";
@@ -19,15 +19,23 @@ import {
 import { reaches } from "./fragment.js";
 import { deriveFate, type Fate, verifyAnswer } from "./ledger.js";
 import { Nodes, type Patience, shared } from "./nodes.js";
+import { OrderedSender } from "./ordered.js";
 import { Inquiry, type Outcome } from "./outcome.js";
 import { type Peer, uploadMs } from "./peer.js";
 import { type Preconfirmation, preconfirmation, transactionOf, verifyPreconfirmation } from "./preconfirmation.js";
 import { Present } from "./present.js";
 import { type AsOf, Recency } from "./recency.js";
+import { rulesOf } from "./schedule.js";
 import { standing, verdict } from "./standing.js";
 import { Reader, type SubscribeOptions, type Update } from "./subscription.js";
 import { isTimeout, sleep, within } from "./time.js";
-import { checkTransaction, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
+import {
+  checkTransaction,
+  parseTransaction,
+  signTransaction,
+  SUCCESSOR_RULES,
+  type Transaction,
+} from "./transaction.js";
 import { Verifier } from "./verifier.js";
 
 const TIMEOUT_MS = { call: 10_000, wait: 120_000, claim: 600_000 };
@@ -50,6 +58,11 @@ export interface SendOptions extends CallOptions {
   wait?: Level;
   /** Random by default, so that two sends of one payload are two transactions. */
   nonce?: bigint;
+  /**
+   * The bytes of a transaction that this one must follow in the log. If that has under 20 s left, or the chain's rules have
+   * no successors, the signing waits until it is final, and throws `ExpiredError` with its bytes if it never will be.
+   */
+  after?: Uint8Array;
 }
 
 function patience({ timeoutMs = TIMEOUT_MS.call, signal }: CallOptions): Patience {
@@ -89,7 +102,27 @@ export class Client {
   async sign(key: Key, payload: Uint8Array | string, options: SendOptions = {}): Promise<Transaction> {
     const nonce = options.nonce ?? new DataView(crypto.getRandomValues(new Uint8Array(8)).buffer).getBigUint64(0);
     const bytes = typeof payload === "string" ? utf8ToBytes(payload) : copy(payload);
+    const after = options.after && parseTransaction(copy(options.after));
+    const expiry = await this.#clock.expiry(patience(options));
+    if (!after || (after.expiry >= expiry - EXPIRY_SLOTS / 2 && (await this.#hasSuccessors(options))))
+      return signTransaction(this.verifier.chain, key, nonce, expiry, bytes, after);
+    if ((await this.outcome(after.bytes, options)).outcome === "never_ordered") throw new ExpiredError(after.bytes);
     return signTransaction(this.verifier.chain, key, nonce, await this.#clock.expiry(patience(options)), bytes);
+  }
+
+  /** Whether the chain's rules have them, also for a gateway that trails. */
+  async #hasSuccessors(options: CallOptions): Promise<boolean> {
+    if (this.verifier.genesis.version >= SUCCESSOR_RULES) return true;
+    const slot = Math.max(0, (await this.#clock.expiry(patience(options))) - EXPIRY_SLOTS - TOLERANCE_SLOTS);
+    const rules = await this.#nodes.ask(patience(options), (peer) =>
+      peer.verify((verifier) => rulesOf(verifier.genesis, verifier.epoch(slot), slot)),
+    );
+    return rules >= SUCCESSOR_RULES;
+  }
+
+  /** A sender whose transactions keep the order of its calls. */
+  ordered(key: Key): OrderedSender {
+    return new OrderedSender(this, key, (options) => this.#hasSuccessors(options));
   }
 
   /**

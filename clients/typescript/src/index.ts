@@ -11,9 +11,16 @@ export {
 } from "./errors.js";
 export type { Evidence, Genesis, Item, ItemKey, Level, Member, Query, StageTime, Status } from "./formats.js";
 export type { Fate } from "./ledger.js";
+export type { OrderedSender } from "./ordered.js";
 export type { Outcome } from "./outcome.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";
 export type { AsOf } from "./recency.js";
 export type { SubscribeOptions, Update } from "./subscription.js";
-export { MAX_PAYLOAD_BYTES, parseTransaction, signTransaction, type Transaction } from "./transaction.js";
+export {
+  MAX_PAYLOAD_BYTES,
+  parseTransaction,
+  type Predecessor,
+  signTransaction,
+  type Transaction,
+} from "./transaction.js";
 export { type Entry, Verifier } from "./verifier.js";

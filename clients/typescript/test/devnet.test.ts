@@ -10,6 +10,7 @@ import {
   ExpiredError,
   Key,
   MAX_PAYLOAD_BYTES,
+  parseTransaction,
   type Preconfirmation,
   signTransaction,
   type SubscribeOptions,
@@ -48,6 +49,27 @@ test("each of the two clients accepts the other's keys and preconfirmations", as
   writeFileSync(promiseFile, JSON.stringify(ours));
   assert.match(await devnet.run("verify", gateway, promiseFile), new RegExp(ours.id));
   promises.push(theirs, ours);
+});
+
+test("an ordered sender keeps its order when its gateway stops answering", async (context) => {
+  const gateways = [5, 6, 7].map((place) => devnet.node("gateway", place));
+  const sender = new Client(
+    devnet.genesis,
+    gateways.map(({ api }) => api),
+  ).ordered(key);
+  const sends = Array.from({ length: 120 }, (_, n) => sender.send(`in order ${n}`));
+  await sends[40];
+  const { pid } = gateways[0] ?? assert.fail();
+  process.kill(pid, "SIGSTOP");
+  context.after(() => process.kill(pid, "SIGCONT"));
+  const all = await Promise.all(sends);
+  assert.deepEqual(
+    all,
+    all.toSorted((one, other) => one.index - other.index),
+  );
+  const named = all.map(({ transaction }) => parseTransaction(Buffer.from(transaction ?? "", "hex")).after?.id);
+  assert.deepEqual(named, [undefined, ...all.slice(0, -1).map(({ id }) => id)]);
+  promises.push(...all);
 });
 
 test("the same bytes get the same position from every gateway, and can be looked up", async () => {

@@ -17,7 +17,7 @@ use crate::{
 /// How long a reading is used.
 const READING_AGE: Duration = Duration::from_secs(4);
 /// Opinions this near agree. An expiry leaves twice as much room on either side.
-const TOLERANCE_SLOTS: u64 = 5;
+pub(crate) const TOLERANCE_SLOTS: u64 = 5;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {

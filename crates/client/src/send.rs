@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// How far ahead of the chain an expiry is set. Of the 30 slots allowed, 10 are left for gateways that trail.
-const EXPIRY_SLOTS: u64 = 20;
+pub(crate) const EXPIRY_SLOTS: u64 = 20;
 /// The least pause between two rounds of the nodes.
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long one wait for a higher level lasts, before the next node is asked.
@@ -185,7 +185,12 @@ impl Client {
                 // A gateway that went down while it held the transaction may come back with the answer.
                 let returning = delivery.is_held && is_unreachable;
                 pause = pause.into_iter().chain(error.retry_after_ms()).chain(returning.then_some(250)).min();
-                if failure.is_none() || !(is_unreachable || matches!(error, Error::Refused(Refusal::NotAGateway))) {
+                // That refusal takes a while, so the last offer ends before it comes.
+                let is_cut_short =
+                    Instant::now() >= deadline && matches!(failure, Some(Error::Refused(Refusal::PredecessorMissing)));
+                if failure.is_none()
+                    || !(is_unreachable || is_cut_short || matches!(error, Error::Refused(Refusal::NotAGateway)))
+                {
                     failure = Some(error);
                 }
                 if Instant::now() >= deadline {

@@ -4,7 +4,7 @@ use tidewater_rules::{Entries, GatewayId, MAX_EXPIRY_SLOTS, Refusal, Slot, Trans
 
 use super::{
     Gateway,
-    clients::{MAX_SOJOURN, Service, Usage, Windows},
+    clients::{Service, Usage, Windows},
     successors::{Limit, Successor},
 };
 use crate::{
@@ -14,6 +14,8 @@ use crate::{
 
 /// With no new saved fragment for this long, the log stands still.
 const STALLED: Span = Span::from_ms(80);
+/// How long a new successor waits for its predecessor. A client leaves a gateway after a second, and should learn why by then.
+const PREDECESSOR_WAIT: Span = Span::from_ms(500);
 /// The last of this many parts of the backlog's limit is kept for small senders.
 const BACKLOG_PARTS: u64 = 8;
 /// Those that an earlier process has answered.
@@ -94,7 +96,7 @@ impl Gateway {
             self.refused.insert(base.ctx.now, &transaction.id());
             return base.ctx.outputs.push(Output::Refused { ticket, refusal: Refusal::PredecessorMissing });
         }
-        let limit = Limit::Time(base.ctx.now + MAX_SOJOURN);
+        let limit = Limit::Time(base.ctx.now + PREDECESSOR_WAIT);
         self.successors.add(after, Successor { ticket: Some(ticket), client, transaction, limit });
     }
 

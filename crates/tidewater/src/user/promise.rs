@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::{Client, Error, Level, Preconfirmation, Verifier, keys, read_genesis, wire::Hex};
-use tidewater_rules::MAX_PAYLOAD_BYTES;
+use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, Slot, Transaction};
 
 use super::{LevelName, Network, Output, level_name};
 use crate::supervisor::until_interrupted;
@@ -34,6 +34,9 @@ pub struct Send {
     /// The transaction's nonce. By default the time in microseconds, so that each send is a new transaction.
     #[arg(long)]
     nonce: Option<u64>,
+    /// A transaction that this one must follow in the log: a file with its preconfirmation, or ID:EXPIRY.
+    #[arg(long, value_name = "PREDECESSOR")]
+    after: Option<String>,
     /// PAYLOAD is hex.
     #[arg(long, conflicts_with = "file")]
     hex: bool,
@@ -66,7 +69,13 @@ impl Send {
         let timeout = self.timeout.unwrap_or(if level == Level::Settled { 90 } else { 15 });
         let client = self.network.client()?.with_timeout(Duration::from_secs(timeout));
         let nonce = self.nonce.unwrap_or(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
-        let transaction = client.sign(&key, nonce, &payload).await?;
+        let transaction = match &self.after {
+            Some(after) => {
+                let after = read_predecessor(after, client.verifier())?;
+                client.sign_after(&key, nonce, after, &payload).await.context("nothing was sent")?
+            }
+            None => client.sign(&key, nonce, &payload).await?,
+        };
         let (id, expiry) = (transaction.id(), transaction.fields().expiry());
         let doubt = |why: &dyn Display| {
             anyhow!("{why}\nSending again could pay twice. First run `tidewater outcome {id} --expiry {expiry}`.")
@@ -95,6 +104,17 @@ impl Send {
         }
         Err(failure)
     }
+}
+
+fn read_predecessor(text: &str, verifier: &Verifier) -> Result<Predecessor> {
+    if let Some((id, expiry)) = text.split_once(':').filter(|_| !Path::new(text).exists()) {
+        let named =
+            id.parse().ok().zip(expiry.parse().ok()).map(|(id, expiry)| Predecessor { id, expiry: Slot(expiry) });
+        return named.context("--after takes a file, or a transaction's id and expiry slot with a colon between");
+    }
+    let held = super::read_preconfirmation(Path::new(text), verifier)?.transaction;
+    let bytes = held.with_context(|| format!("{text} lacks its transaction; give --after ID:EXPIRY"))?;
+    Ok((&Transaction::parse(bytes.0)?).into())
 }
 
 /// Without `--json` it is the same document, laid out with one field a line.

@@ -6,6 +6,7 @@ mod disks;
 mod harness;
 mod hosts;
 mod operators;
+mod ordered;
 mod orders;
 mod releases;
 mod restarts;
