@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 
+from bridges import door
 from small_chain import CHILDREN, DIR, Chain, Node, base_times, sh, tw, until
 
 ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -196,7 +197,7 @@ class Wire:
     """One connection to a replica, as docs/base-ledger.md#wire-format has it."""
 
     def __init__(self, chain, node, timeout=5):
-        self.socket = socket.create_connection((node.host, 7400), timeout)
+        self.socket = socket.create_connection(door(node), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")
         self.send(struct.pack("<I", 1) + chain.id + b"\0\0")

@@ -25,6 +25,7 @@ use crate::{
     Gate,
     held::Held,
     link::{Link, MAX_RESPONSE, invalid},
+    quic::{Dial, Dialer},
     wire::{Hello, LONG_POLL, Request, Response},
 };
 
@@ -70,6 +71,7 @@ pub(crate) struct Shared {
     /// With the epochs that recent pages needed.
     pub schedule: Mutex<Schedule>,
     pub held: Mutex<Held>,
+    dialers: Vec<Dialer>,
     idle: Mutex<BTreeMap<Path, Vec<Link>>>,
     /// Until when each replica is avoided for a failed call, unless it has served one since. By [`Route`], since a path
     /// that carries a reader's requests may not carry a batch.
@@ -102,7 +104,11 @@ pub(crate) type Reply = (Response, Bytes);
 pub(crate) async fn exchange(link: &mut Link, request: &Request, body: &[u8]) -> io::Result<Reply> {
     let poll_time = if matches!(request, Request::BlockAbove(_)) { LONG_POLL } else { Duration::ZERO };
     link.max_busy = link.patience * BUSY_FACTOR + poll_time;
-    link.send(&encode(request), body).await?;
+    match link.send(&encode(request), body).await {
+        // A replica that reads no further has said why.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        sent => sent?,
+    }
     let (head, body) = link.receive(link.patience, MAX_RESPONSE).await?;
     Ok((Response::try_from_slice(&head)?, body))
 }
@@ -122,6 +128,7 @@ impl Client {
             schedule: Mutex::new(base.clone()),
             base,
             held: Mutex::default(),
+            dialers: (0..replicas).map(|_| Dialer::default()).collect(),
             idle: Mutex::default(),
             lost_until,
             first,
@@ -177,15 +184,14 @@ impl Client {
     }
 
     async fn link_on(&self, path: Path, patience: Duration) -> io::Result<Link> {
-        let idle = std::iter::from_fn(|| self.shared.idle.lock().get_mut(&path)?.pop()).find(Link::is_reusable);
-        if let Some(mut link) = idle {
+        let idle = std::iter::from_fn(|| self.shared.idle.lock().get_mut(&path)?.pop());
+        if let Some(mut link) = { idle }.find_map(|mut link| link.is_reusable().then_some(link)) {
             link.patience = patience;
             return Ok(link);
         }
-        let replica = &self.genesis().ledger[path.replica];
-        let mut link = Link::connect(&self.names, &replica.address, patience).await?;
-        link.send(&encode(&Hello::new(self.shared.base.chain(), self.key, None)), &[]).await?;
-        link.set_gate(self.gate.clone(), Some(replica.key));
+        let dial = Dial::new(&self.genesis().ledger[path.replica], self.names.clone(), self.gate.clone());
+        let mut link = self.shared.dialers[path.replica].link(&dial, patience).await?;
+        link.send(&encode(&Hello::new(self.shared.base.chain(), self.key)), &[]).await?;
         let Some(leader) = path.forward_to else { return Ok(link) };
         match exchange(&mut link, &Request::Forward(leader as u32), &[]).await?.0 {
             Response::Ready => Ok(link),

@@ -6,10 +6,9 @@ mod calls;
 mod client;
 mod held;
 pub mod link;
-#[cfg(target_os = "linux")]
-mod loss;
 mod orders;
 mod page;
+pub mod quic;
 mod time;
 mod upload;
 pub mod wire;

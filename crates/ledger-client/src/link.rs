@@ -1,20 +1,28 @@
-//! Frames over TCP.
+//! Frames over a QUIC stream.
 //!
 //! A frame is the length of its head and of its body (4 bytes each, little-endian), then the two. The head is a small
 //! message and the body is bulk data, so a receiver can judge the head before it spends memory on the body. A frame
 //! with an empty head says that the sender is still working on its answer.
 
-use std::{future::Future, io, pin::Pin, sync::Arc, time::Duration};
+use std::{
+    future::Future,
+    io,
+    pin::{Pin, pin},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::{Buf, BufMut, Bytes};
-use tidewater_names::Names;
+use futures_util::FutureExt;
+use quinn::{ConnectionError, ReadError, RecvStream, SendStream, VarInt, WriteError};
 use tidewater_rules::PublicKey;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    io::{AsyncRead, AsyncReadExt},
     sync::Notify,
     time::{Instant, timeout},
 };
+
+use crate::quic::{AsyncUdpSocket, Connection};
 
 /// The longest request. Its head has room for a checkpoint that 256 gateways have signed.
 pub const MAX_REQUEST: Lengths = Lengths { head: 32 << 10, body: 8 << 20 };
@@ -22,11 +30,14 @@ pub const MAX_REQUEST: Lengths = Lengths { head: 32 << 10, body: 8 << 20 };
 pub const MAX_RESPONSE: Lengths = Lengths { head: 8 << 20, body: MAX_REQUEST.body };
 /// How often a replica shows that it is still working on an answer.
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
-/// How long a large frame may stand still. On a lossy line TCP waits for seconds, and a new connection loses what was sent.
+/// How long a large frame may stand still. A new link loses what was sent.
 pub const BULK_PATIENCE: Duration = Duration::from_secs(8);
-const SPLICE_BYTES: usize = 32 << 10;
+/// A link that is dropped after this long a silence casts doubt on its connection.
+const SUSPECT_SILENCE: Duration = Duration::from_millis(700);
 /// The most that passes a [`Gate`] at once.
-const GATED_PIECE_BYTES: usize = 64 << 10;
+const STEP_BYTES: usize = 64 << 10;
+/// Longer bodies go one after another, and give way to the other frames of their connection.
+const SMALL_BYTES: usize = 2 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -48,6 +59,11 @@ pub trait Gate: Send + Sync {
     ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
         Box::pin(async {})
     }
+
+    /// Gets the socket of each connection that this end dials, and so all its packets in both directions.
+    fn wrap(&self, _replica: PublicKey, socket: Arc<dyn AsyncUdpSocket>) -> Arc<dyn AsyncUdpSocket> {
+        socket
+    }
 }
 
 /// The lengths of a frame whose head and body have not been read yet.
@@ -58,8 +74,12 @@ pub struct Lengths {
 }
 
 pub struct Link {
-    stream: TcpStream,
+    connection: Connection,
+    output: SendStream,
+    input: RecvStream,
     gate: Option<(Arc<dyn Gate>, Option<PublicKey>)>,
+    /// Since when it has waited for the other end.
+    waiting_since: Option<Instant>,
     /// How long the other end may make no progress.
     pub patience: Duration,
     /// How long it may say that it is still working on an answer. One that hangs on its disk says so for ever.
@@ -70,18 +90,32 @@ pub fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
+fn lost(error: ConnectionError) -> io::Error {
+    match error {
+        ConnectionError::LocallyClosed => io::ErrorKind::ConnectionRefused.into(),
+        error => error.into(),
+    }
+}
+
+/// Gives up on `work` only once no large frame has moved on the whole connection, since its links share one line.
+async fn while_moving<T>(connection: &Connection, patience: Duration, work: impl Future<Output = T>) -> io::Result<T> {
+    let mut work = pin!(work);
+    loop {
+        let before = connection.carried().load(Relaxed);
+        match timeout(patience, work.as_mut()).await {
+            Err(_) if connection.carried().load(Relaxed) > before => {}
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
 impl Link {
-    pub fn new(stream: TcpStream, patience: Duration) -> io::Result<Link> {
-        stream.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        crate::loss::prepare_for(&stream);
-        Ok(Link { stream, gate: None, patience, max_busy: Duration::MAX })
+    pub(crate) fn new(connection: Connection, (output, input): (SendStream, RecvStream), patience: Duration) -> Link {
+        Link { connection, output, input, gate: None, waiting_since: None, patience, max_busy: Duration::MAX }
     }
 
-    pub async fn connect(names: &Names, address: &str, patience: Duration) -> io::Result<Link> {
-        let overdue = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no name server answers for {address}"));
-        let addresses = timeout(patience, names.resolve(address)).await.map_err(overdue)??;
-        Link::new(timeout(patience, TcpStream::connect(&addresses[..])).await??, patience)
+    pub fn connection(&self) -> &Connection {
+        &self.connection
     }
 
     pub fn set_gate(&mut self, gate: Option<Arc<dyn Gate>>, peer: Option<PublicKey>) {
@@ -89,8 +123,8 @@ impl Link {
     }
 
     /// Whether an idle link can be used again: the other end has neither closed it nor sent anything.
-    pub fn is_reusable(&self) -> bool {
-        self.stream.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    pub fn is_reusable(&mut self) -> bool {
+        self.connection.is_usable() && self.input.read(&mut [0]).now_or_never().is_none()
     }
 
     async fn pass(&self, direction: Direction) -> io::Result<()> {
@@ -100,11 +134,10 @@ impl Link {
         }
     }
 
-    fn piece_bytes(&self) -> usize {
-        if self.gate.is_some() { GATED_PIECE_BYTES } else { usize::MAX }
-    }
-
-    async fn carry(&self, direction: Direction, bytes: usize) {
+    async fn carry(&self, direction: Direction, bytes: usize, is_large: bool) {
+        if is_large {
+            self.connection.carried().fetch_add(bytes as u64, Relaxed);
+        }
         if let Some((gate, peer)) = &self.gate {
             gate.carry(*peer, direction, bytes).await;
         }
@@ -112,15 +145,24 @@ impl Link {
 
     pub async fn send(&mut self, head: &[u8], body: &[u8]) -> io::Result<()> {
         let length = |part: &[u8]| u32::try_from(part.len()).map(u32::to_le_bytes).map_err(invalid);
-        let lengths = [length(head)?, length(body)?].concat();
+        let (start, rest) = body.split_at(if body.len() > SMALL_BYTES { 0 } else { body.len() });
         self.pass(Direction::Out).await?;
-        let mut frame = Buf::chain(&lengths[..], head).chain(body);
-        while frame.has_remaining() {
-            let mut piece = (&mut frame).take(self.piece_bytes());
-            match timeout(self.patience, self.stream.write_buf(&mut piece)).await?? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                written => self.carry(Direction::Out, written).await,
-            }
+        _ = self.output.set_priority(0);
+        self.write(&[&length(head)?[..], &length(body)?, head, start].concat(), false).await?;
+        if !rest.is_empty() {
+            _ = self.output.set_priority(self.connection.next_bulk_priority());
+        }
+        self.write(rest, true).await
+    }
+
+    async fn write(&mut self, mut bytes: &[u8], is_large: bool) -> io::Result<()> {
+        while !bytes.is_empty() {
+            self.waiting_since = Some(Instant::now());
+            let write = write_some(&self.connection, &mut self.output, &bytes[..bytes.len().min(STEP_BYTES)], is_large);
+            let written = while_moving(&self.connection, self.patience, write).await??;
+            self.waiting_since = None;
+            bytes.advance(written);
+            self.carry(Direction::Out, written, is_large).await;
         }
         Ok(())
     }
@@ -129,8 +171,16 @@ impl Link {
     pub async fn next(&mut self, wait: Duration) -> io::Result<Lengths> {
         let started = Instant::now();
         loop {
-            let mut bytes = [0; 8];
-            timeout(wait, self.stream.read_exact(&mut bytes)).await??;
+            let mut bytes = Vec::with_capacity(8);
+            self.waiting_since = Some(Instant::now());
+            let read = async {
+                while bytes.len() < 8 {
+                    read_some(&mut self.input, &mut bytes, 8).await?;
+                }
+                io::Result::Ok(())
+            };
+            timeout(wait, read).await??;
+            self.waiting_since = None;
             self.pass(Direction::In).await?;
             let mut bytes = &bytes[..];
             let lengths = Lengths { head: bytes.get_u32_le() as usize, body: bytes.get_u32_le() as usize };
@@ -148,14 +198,31 @@ impl Link {
         self.read_part(length, false).await
     }
 
+    /// Like [`Link::read`] for a request, with keep-alives while it arrives. On a slow line that goes on long after its
+    /// sender has written it, and has begun to wait for the answer.
+    pub async fn read_telling(&mut self, length: usize) -> io::Result<Bytes> {
+        self.read_part(length, true).await
+    }
+
     async fn read_part(&mut self, length: usize, telling: bool) -> io::Result<Bytes> {
         let (mut bytes, mut told_at) = (Vec::with_capacity(length), Instant::now());
         let patience = if telling { BULK_PATIENCE } else { self.patience };
+        let mut moved = (self.connection.carried().load(Relaxed), told_at);
         while bytes.len() < length {
-            let piece = self.piece_bytes().min(length - bytes.len());
-            match timeout(patience, self.stream.read_buf(&mut (&mut bytes).limit(piece))).await?? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => self.carry(Direction::In, read).await,
+            let end = length.min(bytes.len() + STEP_BYTES);
+            self.waiting_since = Some(moved.1);
+            let read = timeout(KEEP_ALIVE.min(patience), read_some(&mut self.input, &mut bytes, end)).await.ok();
+            if let Some(read) = read.transpose()? {
+                self.waiting_since = None;
+                self.carry(Direction::In, read, length > SMALL_BYTES).await;
+                moved.1 = Instant::now();
+            }
+            // A body may be waiting behind another.
+            let carried = self.connection.carried().load(Relaxed);
+            if carried > moved.0 {
+                moved = (carried, Instant::now());
+            } else if moved.1.elapsed() >= patience {
+                return Err(io::ErrorKind::TimedOut.into());
             }
             if telling && told_at.elapsed() >= KEEP_ALIVE {
                 self.send(&[], &[]).await?;
@@ -178,8 +245,7 @@ impl Link {
         self.receive_frame(wait, limit, false).await
     }
 
-    /// Like [`Link::receive`] for a request, with keep-alives while it arrives. On a slow line that goes on long after its
-    /// sender has written it, and has begun to wait for the answer.
+    /// Like [`Link::receive`], with the keep-alives of [`Link::read_telling`].
     pub async fn receive_telling(&mut self, wait: Duration, limit: Lengths) -> io::Result<(Bytes, Bytes)> {
         self.receive_frame(wait, limit, true).await
     }
@@ -192,31 +258,38 @@ impl Link {
         Ok((self.read_part(lengths.head, telling).await?, self.read_part(lengths.body, telling).await?))
     }
 
-    /// Passes bytes both ways between two links, until one closes or both have been silent for `idle`.
-    pub async fn splice(mut self, mut other: Link, idle: Duration) -> io::Result<()> {
-        let mut buffer = Vec::with_capacity(SPLICE_BYTES);
-        loop {
-            let readable = async {
-                tokio::select! {
-                    ready = self.stream.readable() => ready.map(|()| true),
-                    ready = other.stream.readable() => ready.map(|()| false),
-                }
-            };
-            let outward = timeout(idle, readable).await??;
-            let (from, to) = if outward { (&self, &mut other) } else { (&other, &mut self) };
-            buffer.clear();
-            match from.stream.try_read_buf(&mut buffer) {
-                Ok(0) => return Ok(()),
-                Ok(_) => timeout(idle, to.stream.write_all(&buffer)).await??,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Err(error),
+    /// The link's bytes as they are, to be read and written at once.
+    pub fn halves(&mut self) -> (&mut (impl AsyncRead + Unpin + use<>), Output<'_>) {
+        (&mut self.input, Output(&self.connection, &mut self.output))
+    }
+
+    /// Passes bytes both ways between two links, until the one that answers closes or both have been silent for `idle`.
+    pub async fn splice(mut self, mut answering: Link, idle: Duration) -> io::Result<()> {
+        let moved = Notify::new();
+        let pump = async |input: &mut RecvStream, mut output: Output<'_>| {
+            while let Some(chunk) = input.read_chunk(STEP_BYTES, true).await? {
+                output.write_all(&chunk.bytes).await?;
+                moved.notify_one();
             }
+            io::Result::Ok(())
+        };
+        let outward = async {
+            // What the other end has said by then, such as a refusal, still goes back.
+            match pump(&mut self.input, Output(&answering.connection, &mut answering.output)).await {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::future::pending().await,
+                outcome => outcome,
+            }
+        };
+        tokio::select! {
+            outcome = outward => outcome,
+            outcome = pump(&mut answering.input, Output(&self.connection, &mut self.output)) => outcome,
+            () = async { while timeout(idle, moved.notified()).await.is_ok() {} } => Ok(()),
         }
     }
 
     /// Sends keep-alives until `work` is done. That goes on, and frees what it holds, while the other end takes none.
     pub async fn busy<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
-        let (mut work, done) = (std::pin::pin!(work), Notify::new());
+        let (mut work, done) = (pin!(work), Notify::new());
         let work = async {
             let result = work.as_mut().await;
             done.notify_one();
@@ -232,48 +305,57 @@ impl Link {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::sync::Mutex;
-
-    use tokio::net::TcpListener;
-
-    use super::*;
-
-    #[derive(Default)]
-    struct Scales(Mutex<Vec<(Direction, usize)>>);
-
-    impl Gate for Scales {
-        fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
-            Box::pin(async {})
+/// A replica's last words are still delivered. A caller's request that it has given up is not.
+impl Drop for Link {
+    fn drop(&mut self) {
+        if self.connection.is_dialled() {
+            _ = self.output.reset(VarInt::from_u32(0));
+            if self.waiting_since.is_some_and(|since| since.elapsed() >= SUSPECT_SILENCE) {
+                self.connection.retire();
+            }
         }
-
-        fn carry(
-            &self,
-            _: Option<PublicKey>,
-            direction: Direction,
-            bytes: usize,
-        ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
-            Box::pin(async move { self.0.lock().unwrap().push((direction, bytes)) })
-        }
-    }
-
-    #[tokio::test]
-    async fn a_gate_carries_a_whole_frame_in_pieces() {
-        let (listener, scales) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Scales::default()));
-        let patience = Duration::from_secs(20);
-        let gated = |stream| {
-            let mut link = Link::new(stream, patience).unwrap();
-            link.set_gate(Some(scales.clone()), None);
-            link
-        };
-        let mut sender = gated(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
-        let (mut receiver, body) = (gated(listener.accept().await.unwrap().0), vec![7; 1 << 20]);
-        let (sent, received) = tokio::join!(sender.send(b"head", &body), receiver.receive(patience, MAX_REQUEST));
-        assert!(sent.is_ok() && received.unwrap().1 == body);
-        let pieces = scales.0.lock().unwrap();
-        let total = |direction| pieces.iter().filter(|piece| piece.0 == direction).map(|piece| piece.1).sum::<usize>();
-        assert_eq!([total(Direction::Out), total(Direction::In)], [8 + 4 + body.len(), 4 + body.len()]);
-        assert!(pieces.iter().all(|(_, bytes)| *bytes <= GATED_PIECE_BYTES));
     }
 }
+
+pub struct Output<'a>(&'a Connection, &'a mut SendStream);
+
+impl Output<'_> {
+    pub async fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            bytes.advance(write_some(self.0, self.1, bytes, false).await?);
+        }
+        Ok(())
+    }
+}
+
+/// It fails with `BrokenPipe` if the other end reads no more, which may have said why.
+async fn write_some(
+    connection: &Connection,
+    output: &mut SendStream,
+    bytes: &[u8],
+    is_large: bool,
+) -> io::Result<usize> {
+    let write = |cx: &mut std::task::Context| {
+        connection.prepare_write(is_large);
+        Pin::new(&mut *output).poll_write(cx, bytes)
+    };
+    match std::future::poll_fn(write).await.inspect(|_| connection.note_write()) {
+        Ok(written) => Ok(written),
+        Err(WriteError::ConnectionLost(error)) => Err(lost(error)),
+        Err(_) => Err(io::ErrorKind::BrokenPipe.into()),
+    }
+}
+
+/// Reads what has come, until `bytes` is `end` long at most.
+async fn read_some(input: &mut RecvStream, bytes: &mut Vec<u8>, end: usize) -> io::Result<usize> {
+    let room = end - bytes.len();
+    match input.read_buf(&mut bytes.limit(room)).await.map_err(io::Error::downcast::<ReadError>) {
+        Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+        Ok(read) => Ok(read),
+        Err(Ok(ReadError::ConnectionLost(error))) => Err(lost(error)),
+        Err(error) => Err(error.map_or_else(|other| other, io::Error::from)),
+    }
+}
+
+#[cfg(test)]
+mod tests;

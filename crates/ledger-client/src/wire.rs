@@ -15,19 +15,19 @@ pub const VERSION: u32 = 1;
 /// How long a replica waits for a block before it answers [`Request::BlockAbove`] with [`Response::Missing`].
 pub const LONG_POLL: Duration = Duration::from_secs(30);
 
-/// The first frame on a connection. It gets no answer of its own.
+/// The first frame on a link. It gets no answer of its own.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
     pub version: u32,
     pub chain: Hash,
     pub from: Option<PublicKey>,
-    /// An X25519 key, from a replica that goes on to prove who it is.
-    pub exchange: Option<[u8; 32]>,
+    /// What follows are the messages between replicas. The handshake must have proved the sender's key.
+    pub is_peer: bool,
 }
 
 impl Hello {
-    pub fn new(chain: &ChainId, from: Option<PublicKey>, exchange: Option<[u8; 32]>) -> Hello {
-        Hello { version: VERSION, chain: chain.hash, from, exchange }
+    pub fn new(chain: &ChainId, from: Option<PublicKey>) -> Hello {
+        Hello { version: VERSION, chain: chain.hash, from, is_peer: false }
     }
 }
 
@@ -81,7 +81,7 @@ pub enum Request {
     /// The frame's body is a [`tidewater_rules::Segment`].
     Piece,
     End,
-    /// After [`Response::Ready`] the connection leads to the replica at this place, which must be the leader.
+    /// After [`Response::Ready`] the link leads to the replica at this place, which must be the leader.
     Forward(u32),
     Time(Option<ClockReport>),
     /// Like [`Request::Tip`], for a poster that can go on from where an unfinished upload stopped.

@@ -1,4 +1,4 @@
-//! What the callers of the TCP port may hold and have done. All of it is shared out by address.
+//! What the callers of the port may hold and have done. All of it is shared out by address.
 
 use std::{
     io,
@@ -30,8 +30,6 @@ pub const SMALL_BYTES: usize = 64 << 10;
 const STEP_BYTES: usize = 16 << 10;
 /// A large transfer that has made no progress for this long gives its room to whoever lacks it.
 const STALL_TIME: Duration = Duration::from_secs(2);
-/// Connections that have been displaced, and have yet to close.
-const CLOSING_PLACES: usize = 64;
 /// The first byte of a [`tidewater_inbox::Request::Report`].
 const REPORT: u8 = 1;
 /// The small submissions of one address that may run at once.
@@ -42,9 +40,7 @@ const VAIN_BYTES_PER_S: u32 = 1 << 20;
 
 pub struct Limits {
     pub members: Members,
-    /// One for each connection but those of replicas.
-    pub descriptors: Arc<Semaphore>,
-    /// Connections that have not said who they are.
+    /// Connections without a link, and links that have not said who they are.
     pub strangers: Room,
     pub clients: Room,
     small_requests: Room,
@@ -68,7 +64,7 @@ pub struct Limits {
 }
 
 /// How many connections may have yet to say who they are, beside this many clients.
-pub fn stranger_places(clients: usize) -> usize {
+fn stranger_places(clients: usize) -> usize {
     (clients / 8).clamp(32, 1_024)
 }
 
@@ -95,10 +91,8 @@ pub fn cost_of_failure(source: Source, body: &[u8]) -> Duration {
 
 impl Limits {
     pub fn new(clients: usize) -> Limits {
-        let descriptors = clients.saturating_add(stranger_places(clients) + CLOSING_PLACES);
         Limits {
             members: Members::default(),
-            descriptors: Arc::new(Semaphore::new(descriptors.min(Semaphore::MAX_PERMITS))),
             strangers: Room::open(stranger_places(clients)),
             clients: Room::open(clients),
             small_requests: Room::open(32 << 20),

@@ -13,17 +13,18 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidewater_ledger_client::{
     Gate,
-    link::{BULK_PATIENCE, Link, invalid},
+    link::{BULK_PATIENCE, Lengths, Link, invalid},
+    quic::{Dial, Dialer},
+    wire::Hello,
 };
 use tidewater_names::Names;
-use tidewater_rules::{Position, Schedule, SecretKey};
+use tidewater_rules::{Position, PublicKey, Schedule, SecretKey, encode};
 use tokio::time::timeout;
 
 use crate::{
     archive::{Key, PieceId},
     raft::{Snapshot, SnapshotMeta, Types, Vote, rejoin::OTHER_RULES},
     replica::Shared,
-    secure::{Handshake, SecureLink},
     state::RULES,
 };
 
@@ -34,6 +35,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const LEAST_BYTES_PER_S: u64 = 2_000;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_IDLE_LINKS: usize = 24;
+/// A head can be a run of Raft entries, and a body a snapshot.
+const LIMIT: Lengths = Lengths { head: 64 << 20, body: 1 << 30 };
 
 /// The answer to each is `Result<T, String>`, with the `T` that is named here.
 #[derive(Serialize, Deserialize)]
@@ -73,37 +76,46 @@ pub struct Pulse {
 }
 
 pub struct Peers {
-    base: Schedule,
-    key: SecretKey,
+    hello: Vec<u8>,
     me: usize,
-    gate: Option<Arc<dyn Gate>>,
-    pub names: Names,
-    idle: Vec<Mutex<Vec<SecureLink>>>,
+    ways: Vec<Way>,
+}
+
+struct Way {
+    dial: Dial,
+    dialer: Dialer,
+    idle: Mutex<Vec<Link>>,
 }
 
 impl Peers {
     pub fn new(base: Schedule, key: SecretKey, me: usize, gate: Option<Arc<dyn Gate>>, names: Names) -> Peers {
-        Peers { idle: base.genesis().ledger.iter().map(|_| Mutex::default()).collect(), base, key, me, gate, names }
+        let way = |replica| {
+            let dial = Dial { key: Some(key.clone()), ..Dial::new(replica, names.clone(), gate.clone()) };
+            Way { dial, dialer: Dialer::default(), idle: Mutex::default() }
+        };
+        let hello = encode(&Hello { is_peer: true, ..Hello::new(base.chain(), Some(key.public())) });
+        Peers { hello, me, ways: base.genesis().ledger.iter().map(way).collect() }
     }
 
     pub fn others(&self) -> impl Iterator<Item = usize> + use<> {
         let me = self.me;
-        (0..self.idle.len()).filter(move |&replica| replica != me)
+        (0..self.ways.len()).filter(move |&replica| replica != me)
     }
 
-    async fn link(&self, replica: usize) -> io::Result<SecureLink> {
-        if let Some(link) = std::iter::from_fn(|| self.idle[replica].lock().pop()).find(|idle| idle.link.is_reusable())
-        {
-            return Ok(link);
+    pub fn dial(&self, replica: usize) -> &Dial {
+        &self.ways[replica].dial
+    }
+
+    async fn link(&self, replica: usize) -> io::Result<Link> {
+        let Way { dial, dialer, idle } = &self.ways[replica];
+        match std::iter::from_fn(|| idle.lock().pop()).find_map(|mut link| link.is_reusable().then_some(link)) {
+            Some(link) => Ok(link),
+            None => self.greet(dialer.link(dial, PATIENCE).await?).await,
         }
-        self.dial(replica).await
     }
 
-    async fn dial(&self, replica: usize) -> io::Result<SecureLink> {
-        let replica = &self.base.genesis().ledger[replica];
-        let mut link = Link::connect(&self.names, &replica.address, PATIENCE).await?;
-        link.set_gate(self.gate.clone(), Some(replica.key));
-        Handshake { chain: self.base.chain(), key: &self.key, peer: replica.key }.dial(link).await
+    async fn greet(&self, mut link: Link) -> io::Result<Link> {
+        link.send(&self.hello, &[]).await.map(|()| link)
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -127,14 +139,14 @@ impl Peers {
         let head = postcard::to_stdvec(message).map_err(invalid)?;
         let way = Duration::from_secs((head.len() + body.len()) as u64 / LEAST_BYTES_PER_S);
         let more = |silence: Duration| (silence + way).min(BULK_PATIENCE);
-        (link.link.max_busy, link.link.patience) = (limit.saturating_add(way), more(PATIENCE));
+        (link.max_busy, link.patience) = (limit.saturating_add(way), more(PATIENCE));
         link.send(&head, body).await?;
         // An answer that has begun may be a file, and takes as long as the line needs.
         if matches!(message, Message::Fetch(_) | Message::Image) {
-            link.link.patience = BULK_PATIENCE;
+            link.patience = BULK_PATIENCE;
         }
-        let (head, body) = link.receive(more(PATIENCE.min(limit))).await?;
-        let mut idle = self.idle[replica].lock();
+        let (head, body) = link.receive(more(PATIENCE.min(limit)), LIMIT).await?;
+        let mut idle = self.ways[replica].idle.lock();
         if idle.len() < MAX_IDLE_LINKS {
             idle.push(link);
         }
@@ -144,9 +156,9 @@ impl Peers {
 
     /// Delivers a message on a connection of its own. One that exists may work when a new one would not.
     pub async fn call_anew(&self, replica: usize, message: &Message, body: &[u8]) -> io::Result<()> {
-        let mut link = self.dial(replica).await?;
+        let mut link = self.greet(self.dial(replica).link(PATIENCE).await?).await?;
         link.send(&postcard::to_stdvec(message).map_err(invalid)?, body).await?;
-        link.receive(CALL_TIMEOUT).await.map(drop)
+        link.receive(CALL_TIMEOUT, LIMIT).await.map(drop)
     }
 
     /// Asks all the others at once, and gives the answers as they come.
@@ -160,15 +172,15 @@ impl Peers {
 }
 
 /// Answers a replica that has proved who it is.
-pub async fn serve(shared: Arc<Shared>, mut link: SecureLink) -> io::Result<()> {
-    link.link.patience = BULK_PATIENCE;
+pub async fn serve(shared: Arc<Shared>, mut link: Link, peer: PublicKey) -> io::Result<()> {
+    link.patience = BULK_PATIENCE;
     loop {
-        let (head, body) = link.receive_telling(IDLE_TIMEOUT).await?;
+        let (head, body) = link.receive_telling(IDLE_TIMEOUT, LIMIT).await?;
         let message = postcard::from_bytes(&head).map_err(invalid)?;
         if matches!(message, Message::Stand) {
-            link.link.busy(shared.note_start(&link.peer)).await?;
+            link.busy(shared.note_start(&peer)).await?;
         }
-        let (head, body) = match link.link.busy(answer(&shared, message, body)).await? {
+        let (head, body) = match link.busy(answer(&shared, message, body)).await? {
             Ok(answer) => answer,
             Err(error) => (postcard::to_stdvec(&Err::<(), _>(error.to_string())).map_err(invalid)?, Bytes::new()),
         };

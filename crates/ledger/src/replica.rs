@@ -16,12 +16,13 @@ use borsh::BorshDeserialize;
 use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger_client::{Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, wire::Response};
+use tidewater_ledger_client::{
+    Clock, ClockOffsets, ClockReport, Gate, Status, Times, link::invalid, quic::Listener, wire::Response,
+};
 use tidewater_names::Names;
 use tidewater_rules::{GatewayId, Genesis, Hash, PublicKey, Schedule, SecretKey, Slot, encode};
 use tidewater_store::{Disk, claim_folder};
 use tokio::{
-    net::TcpSocket,
     sync::{mpsc, oneshot},
     task::JoinSet,
     time::{sleep, timeout},
@@ -37,6 +38,7 @@ use crate::{
     lead,
     lookup::Trees,
     peer::{Message, Peers, Pulse},
+    port,
     raft::{
         self, Encoded, Raft,
         contact::Contacts,
@@ -48,7 +50,7 @@ use crate::{
         replay::Mismatch,
         stall::StallWatch,
     },
-    serve::{self, Limits},
+    serve::Limits,
     state::Command,
     upload::{Uploads, restore_stage},
 };
@@ -63,7 +65,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Connections from clients. Each follower keeps one.
+    /// Links from clients. Each follower keeps one.
     pub max_clients: usize,
     /// Raft entries between snapshots, which bounds the journal's size and the time that a restart takes.
     pub snapshot_entries: u64,
@@ -74,9 +76,9 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Lowers `max_clients` until clients and the connections that have yet to say hello take at most `descriptors`.
+    /// Lowers `max_clients` until clients take at most `descriptors`. Only a forwarded one takes one, and it counts twice.
     pub fn fit_connections(&mut self, descriptors: usize) {
-        self.max_clients = self.max_clients.min(descriptors.saturating_sub(serve::stranger_places(descriptors)).max(1));
+        self.max_clients = self.max_clients.min(descriptors.saturating_mul(2).max(1));
     }
 
     pub fn validate(&self) -> io::Result<()> {
@@ -185,14 +187,13 @@ impl Replica {
     pub async fn start(config: Config, disk: Arc<dyn Disk>) -> io::Result<Replica> {
         let (listen, dir, (release, released)) = (config.listen, config.dir.clone(), oneshot::channel());
         let shared = Arc::new(blocking(move || Shared::open(config, disk, release)).await?);
-        let bind = || {
-            let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(listen)?;
-            socket.listen(4_096)
-        };
-        let listener = bind().map_err(|e| io::Error::new(e.kind(), format!("cannot listen on {listen}: {e}")))?;
-        shared.spawn(serve::accept(shared.clone(), listener));
+        let listener = Listener::bind(listen, &shared.key);
+        let listener = listener.map_err(|e| io::Error::new(e.kind(), format!("cannot listen on UDP {listen}: {e}")))?;
+        let serving = shared.clone();
+        shared.tasks.spawn(async move {
+            serving.stop.run_until_cancelled(port::accept(&serving, &listener)).await;
+            listener.close().await;
+        });
         (0..shared.base.genesis().ledger.len()).for_each(|replica| shared.spawn(shared.clone().ping(replica)));
         shared.peers.others().for_each(|replica| shared.spawn(shared.clone().probe(replica)));
         shared.spawn(shared.clone().log_hangs(dir));

@@ -1,4 +1,4 @@
-//! The TCP port: tells replicas from clients, and takes the clients' requests through [admission](crate::admission).
+//! One link to the port: tells replicas from clients, and takes the clients' requests through [admission](crate::admission).
 
 use std::{io, net::IpAddr, sync::Arc, time::Duration};
 
@@ -13,31 +13,30 @@ use tidewater_ledger_client::{
 use tidewater_rules::{PublicKey, encode};
 use tidewater_shares::{Occupant, Seat, Source};
 use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, oneshot},
+    sync::oneshot,
     time::{sleep, timeout},
 };
 
-pub use crate::admission::{Limits, stranger_places};
+pub use crate::admission::Limits;
 use crate::{
     admission::{Progress, busy, cost_of_failure, turn},
     answer::{Failure, unavailable},
-    forward::{forward, forwarded_address},
+    forward::forward,
     peer,
     replica::Shared,
-    secure::Handshake,
     upload,
 };
 
 /// Only a replica that forwards a client sends a body.
-const HELLO: Lengths = Lengths { head: 256, body: 128 };
-/// How long a connection has to say who it is.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
+const HELLO: Lengths = Lengths { head: 256, body: 32 };
+/// How long a handshake may take, and a link to say who it is.
+pub const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a client has to send one request, or to take more of a response.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 /// For all of a response it has that, and the time that a line of this rate needs.
 const SLOWEST_BYTES_PER_S: u64 = 12_000;
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const DISPLACED: &str = "it is at its limit of clients or of their bytes, and another has taken this one's place";
 
 /// A client, as far as it is known.
 pub struct Caller {
@@ -49,49 +48,22 @@ pub struct Caller {
     pub occupant: Arc<Occupant>,
 }
 
-/// Accepts whoever comes, since the next may be a replica. Room is made by displacing another.
-pub async fn accept(shared: Arc<Shared>, listener: TcpListener) {
-    let limits = &shared.limits;
-    while let Ok(descriptor) = limits.descriptors.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, from)) => {
-                let (address, occupant) = (from.ip(), Occupant::new());
-                let caller = Caller { address, source: limits.members.source(address), key: None, occupant };
-                if let Some(seat) = limits.strangers.enter(caller.source, &caller.occupant, 1) {
-                    shared.spawn(converse(shared.clone(), stream, caller, seat, descriptor));
-                }
-            }
-            Err(error) => {
-                tracing::warn!(%error, "a connection could not be accepted");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
-async fn converse(
-    shared: Arc<Shared>,
-    stream: TcpStream,
-    mut caller: Caller,
-    stranger: Seat,
-    descriptor: OwnedSemaphorePermit,
-) -> io::Result<()> {
-    let (mut link, occupant) = (Link::new(stream, TRANSFER_TIMEOUT)?, caller.occupant.clone());
-    let Some(hello) = occupant.stay(greet(&shared, &mut link, &mut caller)).await else { return turn_away(link) };
-    if let Some(exchange) = hello?.exchange {
-        let peer = caller.key.filter(|key| shared.is_replica(key)).ok_or_else(|| invalid("it is no replica"))?;
-        link.set_gate(shared.gate.clone(), caller.key);
-        let handshake = Handshake { chain: shared.base.chain(), key: &shared.key, peer };
-        let Some(link) = occupant.stay(timeout(HELLO_TIMEOUT, handshake.accept(link, exchange))).await else {
-            return Ok(());
-        };
-        let link = link??;
-        shared.meet_replica(peer, caller.address);
-        drop((stranger, descriptor));
-        return peer::serve(shared, link).await;
+/// `replica` is the key of the one that has opened the link, if that is a replica.
+pub async fn converse(shared: Arc<Shared>, mut link: Link, replica: Option<PublicKey>) -> io::Result<()> {
+    let (address, occupant) = (link.connection().address(), Occupant::new());
+    let source = shared.limits.members.source(address);
+    let mut caller = Caller { address, source, key: None, occupant: occupant.clone() };
+    let mut place = if replica.is_none() { shared.limits.strangers.enter(source, &occupant, 1) } else { None };
+    let greeting = greet(&shared, &mut link, &mut caller, replica.is_some());
+    let Some(hello) = occupant.stay(greeting).await else { return turn_away(link) };
+    if hello?.is_peer {
+        let peer = replica.ok_or_else(|| invalid("it is no replica"))?;
+        link.connection().widen();
+        link.set_gate(shared.gate.clone(), replica);
+        return peer::serve(shared, link, peer).await;
     }
     link.set_gate(Some(Progress::gate(occupant.clone(), shared.gate.clone())), caller.key);
-    let (mut place, mut is_sending) = (Some(stranger), false);
+    let mut is_sending = false;
     match occupant.stay(shared.serve(&mut link, &mut caller, &mut place, &mut is_sending)).await {
         Some(leader) => occupant.stay(forward(&shared, link, &caller, leader?)).await.unwrap_or(Ok(())),
         None if is_sending => Ok(()),
@@ -99,7 +71,7 @@ async fn converse(
     }
 }
 
-async fn greet(shared: &Shared, link: &mut Link, caller: &mut Caller) -> io::Result<Hello> {
+async fn greet(shared: &Shared, link: &mut Link, caller: &mut Caller, is_replica: bool) -> io::Result<Hello> {
     let (head, body) = timeout(HELLO_TIMEOUT, link.receive(HELLO_TIMEOUT, HELLO)).await??;
     if !head.starts_with(&VERSION.to_le_bytes()) {
         return Err(refuse(link, "it speaks version 1 of the ledger's protocol").await);
@@ -109,7 +81,8 @@ async fn greet(shared: &Shared, link: &mut Link, caller: &mut Caller) -> io::Res
         return Err(refuse(link, "it serves another chain").await);
     }
     if !body.is_empty() {
-        caller.address = forwarded_address(shared, &hello, &body)?;
+        let forwarded = is_replica.then(|| IpAddr::try_from_slice(&body));
+        caller.address = forwarded.ok_or_else(|| invalid("no replica forwards this client"))??;
     }
     caller.key = hello.from;
     caller.occupant.touch();
@@ -120,24 +93,19 @@ fn farewell(why: &str) -> Vec<u8> {
     encode(&Response::Unavailable { leader: None, why: why.into() })
 }
 
-/// Says why the connection ends. Closing with input unread would reset it, and could lose the message.
+/// Says why the link ends.
 async fn refuse(link: &mut Link, why: &str) -> io::Error {
-    let parting = async {
-        link.send(&farewell(why), &[]).await?;
-        link.skip(MAX_REQUEST.head).await
-    };
-    _ = timeout(Duration::from_millis(200), parting).await;
+    _ = timeout(Duration::from_millis(200), link.send(&farewell(why), &[])).await;
     invalid(why)
 }
 
-/// Says why without waiting, since another has the connection's place already.
+/// Says why without waiting, since another has the link's place already.
 fn turn_away(mut link: Link) -> io::Result<()> {
-    let why = farewell("it is at its limit of clients or of their bytes, and another has taken this one's place");
-    link.send(&why, &[]).now_or_never().unwrap_or(Ok(()))
+    link.send(&farewell(DISPLACED), &[]).now_or_never().unwrap_or(Ok(()))
 }
 
 impl Shared {
-    /// Answers requests, until one asks for the connection to be forwarded to the leader that this gives.
+    /// Answers requests, until one asks for the link to be forwarded to the leader that this gives.
     async fn serve(
         self: &Arc<Self>,
         link: &mut Link,
@@ -148,6 +116,9 @@ impl Shared {
         let mut seated_as = None;
         loop {
             caller.source = self.limits.members.source(caller.address);
+            if caller.source.is_member {
+                link.connection().widen();
+            }
             if seated_as.replace(caller.source) != Some(caller.source) {
                 *place = None;
                 let seat = self.limits.clients.enter(caller.source, &caller.occupant, 1);

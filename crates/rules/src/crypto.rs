@@ -186,6 +186,11 @@ impl SecretKey {
         self.public
     }
 
+    /// The secret in the form that TLS libraries read.
+    pub fn to_pkcs8(&self) -> Vec<u8> {
+        self.inner.to_pkcs8v1().expect("a key can be encoded").as_ref().to_vec()
+    }
+
     pub fn sign(&self, purpose: Purpose, chain: &ChainId, message: &[u8]) -> Signature {
         chain.scheme.sign(&chain.hash, purpose, self, message)
     }

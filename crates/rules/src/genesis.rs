@@ -16,7 +16,7 @@ use crate::{
 pub struct Replica {
     pub name: String,
     pub key: PublicKey,
-    /// `host:port` of its TCP service.
+    /// `host:port` of its service, which is QUIC.
     pub address: String,
 }
 

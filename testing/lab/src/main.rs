@@ -1,5 +1,6 @@
 //! `tidewater-lab`: measures Tidewater and tries to break it. docs/lab.md is its manual.
 
+mod bridge;
 mod chain;
 mod check;
 mod claims;
@@ -86,6 +87,8 @@ enum Command {
         #[arg(long, value_name = "IP:PORT")]
         listen: SocketAddr,
     },
+    /// Carry the ledger's links between QUIC and plain TCP, for scripts that speak to a replica or stand before one.
+    Bridge(bridge::Args),
     /// Run the nodes' logic under simulated time, network and disks, with random faults. Fails if a promise was broken.
     Sim {
         /// The faults: `crashes`, `liars` for every lie among crashes, or `losses` for many lost disks and a sign-off.
@@ -235,6 +238,7 @@ fn execute(command: Command) -> Result<()> {
             publish(vec![simulate::simulate(&play.scenario()?)?], &play.out)
         }
         Command::Costs { peer, dir } => simulate::benchmark::measure(peer, &dir).map(|costs| print!("{costs}")),
+        Command::Bridge(args) => bridge::run(args),
         Command::Echo { listen } => simulate::benchmark::echo(listen),
         Command::Sim { mix, seed, runs, trace, pinned } => campaign(mix, seed, runs, trace, pinned),
         Command::Cluster { common, linger } => {

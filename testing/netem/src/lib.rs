@@ -7,6 +7,7 @@ mod delay;
 mod lines;
 mod mailbox;
 pub mod model;
+pub mod quic;
 
 use std::{
     collections::{HashMap, HashSet},

@@ -103,37 +103,30 @@ impl RaftNetworkV2<Types> for Target {
 
 #[cfg(test)]
 mod tests {
-    use borsh::BorshDeserialize;
-    use tidewater_ledger_client::{
-        link::{Link, MAX_REQUEST},
-        wire::Hello,
-    };
+    use tidewater_ledger_client::{link::MAX_REQUEST, quic::Listener};
     use tidewater_rules::{Genesis, Member, Replica, Schedule, SecretKey};
-    use tokio::net::TcpListener;
 
     use super::*;
-    use crate::secure::Handshake;
 
     #[tokio::test]
     async fn a_heartbeat_that_is_stuck_ends_and_makes_way_for_the_next() {
         let key = |n| SecretKey::from_seed([n; 32]);
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &key(2)).unwrap();
+        let address = listener.address().unwrap().to_string();
         let replica = |n| Replica { name: format!("{n}"), key: key(n).public(), address: address.clone() };
         let text = String::new;
         let member =
             |id| Member { id, name: text(), key: key(id as u8).public(), zone: text(), address: text(), api: text() };
         let base = Schedule::new(Genesis::new("test", 0, vec![replica(1), replica(2)], (0..8).map(member).collect()));
-        let peers = Arc::new(Peers::new(base.clone(), key(1), 0, None, Default::default()));
+        let peers = Arc::new(Peers::new(base, key(1), 0, None, Default::default()));
         let stuck_replica = async {
             let wait = Duration::from_secs(60);
-            let mut link = Link::new(listener.accept().await?.0, wait)?;
-            let hello = Hello::try_from_slice(&link.receive(wait, MAX_REQUEST).await?.0)?;
-            let handshake = Handshake { chain: base.chain(), key: &key(2), peer: key(1).public() };
-            let mut link = handshake.accept(link, hello.exchange.unwrap()).await?;
-            link.receive(wait).await?;
+            let mut link = listener.accept().await.unwrap().connect().await?.accept(wait).await?;
+            for _hello_and_heartbeat in 0..2 {
+                link.receive(wait, MAX_REQUEST).await?;
+            }
             // About 20 times the election timeout, and a third of the limit on other calls.
-            link.link.busy(tokio::time::sleep(Duration::from_secs(10))).await
+            link.busy(tokio::time::sleep(Duration::from_secs(10))).await
         };
         let heartbeat =
             AppendEntriesRequest { vote: Vote::new(1, 0), prev_log_id: None, entries: Vec::new(), leader_commit: None };

@@ -220,24 +220,19 @@ impl Shared {
 mod tests {
     use std::sync::Arc;
 
-    use tidewater_ledger_client::{
-        link::{Link, MAX_REQUEST},
-        system_clock,
-        wire::Hello,
-    };
+    use tidewater_ledger_client::{link::MAX_REQUEST, quic::Listener, system_clock};
     use tidewater_rules::{Genesis, Member, Schedule, SecretKey};
-    use tokio::net::TcpListener;
 
     use super::*;
-    use crate::{Config, Replica, peer::Peers, secure::Handshake};
+    use crate::{Config, Replica, peer::Peers};
 
     /// The released programs neither send their rules nor look at the asker's.
     #[tokio::test]
     async fn a_replica_neither_believes_nor_answers_one_of_an_earlier_release() {
         let (key, wait) = (|n| SecretKey::from_seed([n; 32]), Duration::from_secs(60));
         let host = std::net::Ipv4Addr::new(127, 251, rand::random(), 1);
-        let earlier = TcpListener::bind((host, 0)).await.unwrap();
-        let addresses = [std::net::TcpListener::bind((host, 0)).unwrap().local_addr(), earlier.local_addr()];
+        let earlier = Listener::bind((host, 0).into(), &key(21)).unwrap();
+        let addresses = [std::net::UdpSocket::bind((host, 0)).unwrap().local_addr(), earlier.address()];
         let addresses = addresses.map(Result::unwrap);
         let replica = |n: u8| tidewater_rules::Replica {
             name: format!("ledger-{n}"),
@@ -254,16 +249,17 @@ mod tests {
         };
         let genesis = Genesis::new("test", 0, vec![replica(0), replica(1)], (0..8).map(member).collect());
         let (base, dir) = (Schedule::new(genesis.clone()), tempfile::tempdir().unwrap());
-        let chain = *base.chain();
         tokio::spawn(async move {
-            while let Ok((stream, _)) = earlier.accept().await {
+            while let Some(incoming) = earlier.accept().await {
                 tokio::spawn(async move {
-                    let mut link = Link::new(stream, wait)?;
-                    let hello = Hello::try_from_slice(&link.receive(wait, MAX_REQUEST).await?.0)?;
-                    let handshake = Handshake { chain: &chain, key: &key(21), peer: key(20).public() };
-                    let mut link = handshake.accept(link, hello.exchange.unwrap()).await?;
-                    link.receive(wait).await?;
-                    link.send(&postcard::to_stdvec(&Ok::<_, String>(blank())).unwrap(), &[]).await
+                    let connection = incoming.connect().await?;
+                    while let Ok(mut link) = connection.accept(wait).await {
+                        for _hello_and_message in 0..2 {
+                            link.receive(wait, MAX_REQUEST).await?;
+                        }
+                        link.send(&postcard::to_stdvec(&Ok::<_, String>(blank())).unwrap(), &[]).await?;
+                    }
+                    std::io::Result::Ok(())
                 });
             }
         });

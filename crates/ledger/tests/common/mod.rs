@@ -7,7 +7,7 @@ mod chain;
 
 use std::{
     future::Future,
-    net::{Ipv4Addr, TcpListener},
+    net::{Ipv4Addr, UdpSocket},
     path::PathBuf,
     pin::Pin,
     sync::{
@@ -21,7 +21,12 @@ pub use chain::*;
 use tempfile::TempDir;
 use tidewater_faultdisk::FaultDisk;
 use tidewater_ledger::{Config, Replica, Settings, Status};
-use tidewater_ledger_client::{Client, Cursor, Direction, Gate, system_clock};
+use tidewater_ledger_client::{
+    Client, Cursor, Direction, Gate,
+    link::Link,
+    quic::{Dial, Listener},
+    system_clock,
+};
 use tidewater_rules::{Genesis, LedgerStatement, Member, PublicKey, SLOT_MS, Segment, SignedBlock, SignedEpoch};
 use tokio::sync::watch;
 
@@ -43,13 +48,23 @@ pub async fn until(mut condition: impl FnMut() -> bool) {
     .await
 }
 
-/// Holds up all of a replica's frames while it is true.
+/// Holds up all of a replica's frames while it is true, and for good the large ones that come from the replica with this key.
 #[derive(Default)]
-pub struct Cut(pub watch::Sender<bool>);
+pub struct Cut(pub watch::Sender<bool>, pub std::sync::OnceLock<PublicKey>);
 
 impl Gate for Cut {
     fn pass(&self, _: Option<PublicKey>, _: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
         Box::pin(async { drop(self.0.subscribe().wait_for(|cut| !cut).await) })
+    }
+
+    fn carry(
+        &self,
+        peer: Option<PublicKey>,
+        way: Direction,
+        bytes: usize,
+    ) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        let is_held = way == Direction::In && bytes > 1_000 && peer.is_some_and(|peer| self.1.get() == Some(&peer));
+        if is_held { Box::pin(std::future::pending()) } else { Box::pin(async {}) }
     }
 }
 
@@ -76,7 +91,7 @@ impl Cluster {
     pub fn plan(replicas: u32, age: u64, edit: impl FnOnce(&mut Genesis)) -> Cluster {
         // On a loopback address of its own, nothing takes a replica's port while it is down.
         let host = Ipv4Addr::new(127, rand::random_range(1..250), rand::random(), rand::random_range(1..250));
-        let ports: Vec<_> = (0..replicas).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
+        let ports: Vec<_> = (0..replicas).map(|_| UdpSocket::bind((host, 0)).unwrap()).collect();
         let replica = |n: u32| tidewater_rules::Replica {
             name: format!("ledger-{n}"),
             key: key(50 + n).public(),
@@ -137,6 +152,30 @@ impl Cluster {
 
     pub async fn stop(&mut self, n: usize) {
         within(self.nodes[n].replica.take().unwrap().stop()).await;
+    }
+
+    pub fn dial(&self, n: usize) -> Dial {
+        Dial::new(&self.genesis.ledger[n], Default::default(), None)
+    }
+
+    /// Takes the place of a replica that does not run, and has `serve` answer each link.
+    pub fn stand_in<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        n: usize,
+        serve: impl Fn(Link) -> F + Clone + Send + 'static,
+    ) {
+        let listener = Listener::bind(self.nodes[n].config.listen, &self.nodes[n].config.key).unwrap();
+        tokio::spawn(async move {
+            while let Some(incoming) = listener.accept().await {
+                let serve = serve.clone();
+                tokio::spawn(async move {
+                    let Ok(connection) = incoming.connect().await else { return };
+                    while let Ok(link) = connection.accept(Duration::from_secs(60)).await {
+                        tokio::spawn(serve(link));
+                    }
+                });
+            }
+        });
     }
 
     pub fn data(&self, n: usize) -> PathBuf {

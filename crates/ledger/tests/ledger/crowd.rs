@@ -2,7 +2,6 @@
 
 use std::{
     io,
-    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -12,13 +11,10 @@ use tidewater_inbox::{Action, Outcome, Query};
 use tidewater_ledger_client::{
     ClockReport, Cursor,
     link::{Link, MAX_REQUEST, MAX_RESPONSE},
+    quic::Dial,
     wire::{Hello, Request, Response},
 };
 use tidewater_rules::{PublicKey, Slot, encode};
-use tokio::{
-    io::AsyncWriteExt,
-    net::{TcpSocket, TcpStream},
-};
 
 use crate::common::*;
 
@@ -37,16 +33,14 @@ async fn with_places(replicas: u32, max_clients: usize) -> Cluster {
 }
 
 impl Cluster {
-    async fn dial(&self, replica: usize, from: [u8; 4]) -> TcpStream {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.set_recv_buffer_size(16 << 10).unwrap();
-        socket.bind(SocketAddr::from((from, 0))).unwrap();
-        socket.connect(self.nodes[replica].config.listen).await.unwrap()
+    /// A link on a connection of its own, which takes little that it has not read.
+    async fn call(&self, replica: usize, from: [u8; 4]) -> Link {
+        Dial { source: Some(from.into()), window: 16 << 10, ..self.dial(replica) }.link(WAIT).await.unwrap()
     }
 
     async fn greet(&self, replica: usize, from: [u8; 4], key: Option<PublicKey>) -> Link {
-        let mut link = Link::new(self.dial(replica, from).await, WAIT).unwrap();
-        link.send(&encode(&Hello::new(&self.genesis.chain(), key, None)), &[]).await.unwrap();
+        let mut link = self.call(replica, from).await;
+        link.send(&encode(&Hello::new(&self.genesis.chain(), key)), &[]).await.unwrap();
         link
     }
 
@@ -71,7 +65,7 @@ async fn is_served(link: &mut Link) -> bool {
 async fn silent_connections_keep_nobody_waiting() {
     let (mut cluster, mut silent) = (with_places(1, 64).await, Vec::new());
     for _ in 0..400 {
-        silent.push(cluster.dial(0, OWN).await);
+        silent.push(cluster.call(0, OWN).await);
     }
     cluster.seated(OWN, None).await;
     cluster.settle().await;
@@ -137,25 +131,25 @@ async fn forwarded_clients_count_by_their_own_addresses() {
     }
     assert!(is_served(&mut modest).await);
 
-    let mut forger = Link::new(cluster.dial(leader, address(2)).await, WAIT).unwrap();
-    let hello = Hello::new(&cluster.genesis.chain(), Some(cluster.genesis.ledger[(leader + 1) % 3].key), None);
-    forger.send(&encode(&hello), &encode(&(std::net::IpAddr::from(address(4)), [7u8; 64]))).await.unwrap();
+    let mut forger = cluster.call(leader, address(2)).await;
+    let hello = Hello::new(&cluster.genesis.chain(), Some(cluster.genesis.ledger[(leader + 1) % 3].key));
+    forger.send(&encode(&hello), &encode(&std::net::IpAddr::from(address(4)))).await.unwrap();
     assert!(!is_served(&mut forger).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_submissions_keep_out_no_proof_even_from_their_own_address() {
     let (cluster, mut stalled) = (Cluster::running(1).await, Vec::new());
-    let hello = encode(&Hello::new(&cluster.genesis.chain(), None, None));
+    let hello = encode(&Hello::new(&cluster.genesis.chain(), None));
     let start = [encode(&(hello.len() as u32, 0u32)), hello, encode(&(1u32, MAX_REQUEST.body as u32, Request::Submit))];
     for _ in 0..24 {
-        let mut stream = cluster.dial(0, OWN).await;
-        stream.write_all(&start.concat()).await.unwrap();
+        let mut stream = cluster.call(0, OWN).await;
+        stream.halves().1.write_all(&start.concat()).await.unwrap();
         stalled.push(stream);
     }
     // Nine send nearly all that they announce, and the rest none of it.
     let body = vec![0; MAX_REQUEST.body - 1];
-    within(join_all(stalled[..9].iter_mut().map(|stream| stream.write_all(&body)))).await;
+    within(join_all(stalled[..9].iter_mut().map(async |stream| stream.halves().1.write_all(&body).await))).await;
     let (offence, liar) = (cluster.chain.offence(Slot(1)), cluster.chain.schedule.duty(Slot(1)).unwrap().leader);
     let report = encode(&tidewater_inbox::Request::Report { offence, reporter: key(20).public() });
     assert_eq!(report[0], 1, "proofs have their queue by this byte");
@@ -174,7 +168,7 @@ async fn unread_pages_keep_out_no_query_and_no_other_reader() {
     cluster.settled().await;
     for _ in 0..120 {
         let mut link = cluster.greet(0, address(1), None).await;
-        // More than the kernel's buffers take.
+        // More than the buffers take.
         for _ in 0..4 {
             _ = link.send(&encode(&Request::Read(Cursor::Index(0))), &[]).await;
         }

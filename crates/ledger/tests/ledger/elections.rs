@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ledger_client::{
-    link::{Link, MAX_RESPONSE},
+    link::MAX_RESPONSE,
     wire::{Hello, Request, Response},
 };
 use tidewater_rules::encode;
@@ -57,8 +57,8 @@ async fn a_leader_whose_disk_is_no_slower_than_the_others_does_not_give_way() {
 /// Why this replica takes no poster, if it does not.
 async fn why_no_poster(cluster: &Cluster, n: usize) -> Option<String> {
     let wait = Duration::from_secs(60);
-    let mut link = Link::connect(&Default::default(), &cluster.genesis.ledger[n].address, wait).await.unwrap();
-    link.send(&encode(&Hello::new(&cluster.genesis.chain(), None, None)), &[]).await.unwrap();
+    let mut link = cluster.dial(n).link(wait).await.unwrap();
+    link.send(&encode(&Hello::new(&cluster.genesis.chain(), None)), &[]).await.unwrap();
     link.send(&encode(&Request::Tip), &[]).await.unwrap();
     match borsh::from_slice(&link.receive(wait, MAX_RESPONSE).await.unwrap().0).unwrap() {
         Response::Unavailable { why, .. } => Some(why),

@@ -1,27 +1,24 @@
 //! A proxy on every path to a replica, which fails as networks do.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     io,
     net::SocketAddr,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
 };
 
 use tidewater_ledger_client::Client;
 use tidewater_names::Names;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-};
+use tokio::{net::UdpSocket, time::timeout};
 
 use crate::common::*;
 
 /// The place of the cluster's client among the ends of a path.
 pub const POSTER: usize = 9;
-const LARGEST_PACKET: usize = 1_400;
+/// Less than the 1,200 bytes that QUIC needs, and that are its largest here.
+const LARGEST_PACKET: usize = 1_100;
+const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 /// What befalls the traffic from one end to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,13 +66,9 @@ impl Network {
         let mut proxies = Vec::new();
         for (to, &port) in ports.iter().enumerate() {
             // No replica has this address, so no proxy takes the port of one that has yet to start.
-            let (listener, network) = (TcpListener::bind("127.251.0.251:0").await.unwrap(), self.clone());
-            proxies.push(listener.local_addr().unwrap());
-            tokio::spawn(async move {
-                while let Ok((stream, _)) = listener.accept().await {
-                    tokio::spawn(network.clone().carry(stream, from, to, port));
-                }
-            });
+            let near = UdpSocket::bind("127.251.0.251:0").await.unwrap();
+            proxies.push(near.local_addr().unwrap());
+            tokio::spawn(self.clone().carry_out(near.into(), from, to, port));
         }
         Names::with_lookup(move |name| {
             let place: usize = name["replica-".len()..][..1].parse().map_err(io::Error::other)?;
@@ -83,36 +76,41 @@ impl Network {
         })
     }
 
-    async fn carry(self, mut near: TcpStream, from: usize, to: usize, port: SocketAddr) -> io::Result<()> {
-        if self.has(from, to, Harm::PortClosedToNew) || self.has(from, to, Harm::Cut) || self.has(to, from, Harm::Cut) {
-            return tokio::io::copy(&mut near, &mut tokio::io::sink()).await.map(drop);
-        }
-        let far = TcpStream::connect(port).await?;
-        near.set_nodelay(true).and(far.set_nodelay(true))?;
-        let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
-        let outward = self.pump(near_in, far_out, (from, to), true);
-        tokio::try_join!(outward, self.pump(far_in, near_out, (to, from), false)).map(drop)
+    fn loses(&self, from: usize, to: usize, length: usize) -> bool {
+        self.has(from, to, Harm::Cut) || length > LARGEST_PACKET && self.has(from, to, Harm::LargeLost)
     }
 
-    /// Once something is lost, nothing after it arrives.
-    async fn pump(
-        &self,
-        mut input: OwnedReadHalf,
-        mut output: OwnedWriteHalf,
-        (from, to): (usize, usize),
-        dialled: bool,
-    ) -> io::Result<()> {
-        let (mut buffer, mut lost) = (vec![0; 64 << 10], false);
+    /// Each connection comes from a port of its own, and gets one for its way on.
+    async fn carry_out(self, near: Arc<UdpSocket>, from: usize, to: usize, port: SocketAddr) -> io::Result<()> {
+        let (mut packet, mut onward) = ([0; 2_048], HashMap::<SocketAddr, Weak<UdpSocket>>::new());
         loop {
-            let length = input.read(&mut buffer).await?;
-            if length == 0 {
-                return Ok(());
-            }
-            lost |= self.has(from, to, Harm::Cut)
-                || length > LARGEST_PACKET && self.has(from, to, Harm::LargeLost)
-                || dialled && self.has(from, to, Harm::PortClosed);
-            if !lost {
-                output.write_all(&buffer[..length]).await?;
+            let (length, caller) = near.recv_from(&mut packet).await?;
+            let far = match onward.get(&caller).and_then(Weak::upgrade) {
+                _ if self.loses(from, to, length) || self.has(from, to, Harm::PortClosed) => continue,
+                Some(far) => far,
+                None if self.has(from, to, Harm::PortClosedToNew) => continue,
+                None => {
+                    let far = Arc::new(UdpSocket::bind("127.0.0.1:0").await?);
+                    onward.insert(caller, Arc::downgrade(&far));
+                    tokio::spawn(self.clone().carry_back(far.clone(), near.clone(), caller, (to, from)));
+                    far
+                }
+            };
+            _ = far.send_to(&packet[..length], port).await;
+        }
+    }
+
+    async fn carry_back(
+        self,
+        far: Arc<UdpSocket>,
+        near: Arc<UdpSocket>,
+        caller: SocketAddr,
+        (from, to): (usize, usize),
+    ) {
+        let mut packet = [0; 2_048];
+        while let Ok(Ok(length)) = timeout(FORGET_AFTER, far.recv(&mut packet)).await {
+            if !self.loses(from, to, length) {
+                _ = near.send_to(&packet[..length], caller).await;
             }
         }
     }

@@ -5,13 +5,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tidewater_inbox::Rejection::{AlreadySettled, OutOfTurn, TooMany};
-use tidewater_ledger_client::{
-    Client, Error,
-    link::{Link, MAX_REQUEST},
-    wire::Response,
-};
+use tidewater_ledger_client::{Client, Error, link::MAX_REQUEST, wire::Response};
 use tidewater_rules::encode;
-use tokio::net::TcpListener;
 
 use crate::{
     common::*,
@@ -153,12 +148,13 @@ async fn a_poster_whose_pieces_do_not_reach_the_leader_goes_round() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_gets_heartbeats_and_no_entries_sends_its_clients_elsewhere() {
-    let (network, mut cluster) = Network::with_cluster(3).await;
+    let (_network, mut cluster) = Network::with_cluster(3).await;
     let [leader, stale, _] = cluster.by_rank().await[..] else { unreachable!() };
     let mut clients = std::iter::repeat_with(|| Client::new(cluster.genesis.clone()));
     let reader = clients.find(|client| client.usual_replica() == stale).unwrap();
     let reader = reader.with_names(cluster.nodes[stale].config.names.clone());
-    network.set([(leader, stale, Harm::LargeLost)]);
+    // Lost packets would end the connection, and the heartbeats with it.
+    cluster.nodes[stale].cut.1.set(cluster.genesis.ledger[leader].key).unwrap();
     // Its entry in Raft's log has a hash for each fragment.
     let batch = cluster.chain.extend(cluster.chain.now().max(cluster.chain.tip.slot), vec![Default::default(); 100]);
     cluster.chain.post(&cluster.client, &batch).await;
@@ -173,14 +169,13 @@ async fn a_client_gets_past_replicas_that_send_it_round_in_a_circle() {
     let cluster = Cluster::plan(5, 1, |_| {});
     let refusal = |leader| Response::Unavailable { leader, why: "it does not lead".into() };
     let answers = [refusal(None), refusal(Some(0)), refusal(Some(3)), refusal(Some(2)), Response::Nonce(7)];
-    for (node, answer) in cluster.nodes.iter().zip(answers) {
-        let listener = TcpListener::bind(node.config.listen).await.unwrap();
-        tokio::spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
-                let mut link = Link::new(stream, Duration::from_secs(60)).unwrap();
+    for (n, answer) in answers.into_iter().enumerate() {
+        cluster.stand_in(n, move |mut link| {
+            let answer = encode(&answer);
+            async move {
                 let _hello = link.receive(link.patience, MAX_REQUEST).await;
                 while link.receive(link.patience, MAX_REQUEST).await.is_ok() {
-                    link.send(&encode(&answer), &[]).await.ok();
+                    link.send(&answer, &[]).await.ok();
                 }
             }
         });

@@ -12,13 +12,9 @@ use std::{
 
 use tidewater_faultdisk::FaultDisk;
 use tidewater_ledger::Replica;
-use tidewater_ledger_client::{
-    Client, Direction, Gate,
-    link::{Link, MAX_REQUEST},
-};
+use tidewater_ledger_client::{Client, Direction, Gate, link::MAX_REQUEST};
 use tidewater_names::Names;
 use tidewater_rules::PublicKey;
-use tokio::net::TcpListener;
 
 use crate::common::*;
 
@@ -49,20 +45,16 @@ async fn a_replica_that_only_says_that_it_is_working_is_passed_over() {
     let mut cluster = Cluster::running(3).await;
     let hung = cluster.client.usual_replica();
     cluster.stop(hung).await;
-    let listener = TcpListener::bind(&cluster.genesis.ledger[hung].address).await.unwrap();
     let asked = Arc::new(AtomicUsize::new(0));
     let count = asked.clone();
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            let count = count.clone();
-            tokio::spawn(async move {
-                let mut link = Link::new(stream, Duration::from_secs(60))?;
-                for _hello_and_request in 0..2 {
-                    link.receive(link.patience, MAX_REQUEST).await?;
-                }
-                count.fetch_add(1, Relaxed);
-                link.busy(std::future::pending::<()>()).await
-            });
+    cluster.stand_in(hung, move |mut link| {
+        let count = count.clone();
+        async move {
+            for _hello_and_request in 0..2 {
+                link.receive(link.patience, MAX_REQUEST).await?;
+            }
+            count.fetch_add(1, Relaxed);
+            link.busy(std::future::pending::<()>()).await
         }
     });
     let client = cluster.client.clone().with_timeout(Duration::from_secs(60));

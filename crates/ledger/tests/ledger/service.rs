@@ -8,7 +8,7 @@ use tidewater_inbox::{Action, Outcome, Posting, Query, Rejection};
 use tidewater_ledger::Replica;
 use tidewater_ledger_client::{
     Client, ClockReport, Cursor, Error,
-    link::{Link, MAX_REQUEST, MAX_RESPONSE},
+    link::{MAX_REQUEST, MAX_RESPONSE},
     wire::{Hello, Request, Response},
 };
 use tidewater_rules::{Level, Position, Slot, Verify, encode};
@@ -128,19 +128,19 @@ async fn bad_batches_are_refused_and_leave_nothing_behind() {
 #[tokio::test(flavor = "multi_thread")]
 async fn junk_gets_a_refusal_and_harms_nobody() {
     let mut cluster = Cluster::running(1).await;
-    let (address, chain) = (cluster.genesis.ledger[0].address.clone(), cluster.genesis.chain());
+    let (dial, chain) = (cluster.dial(0), cluster.genesis.chain());
     let send = async |hello: Hello, head: &[u8], body: &[u8]| {
-        let mut link = Link::connect(&Default::default(), &address, WAIT).await?;
+        let mut link = dial.link(WAIT).await?;
         link.send(&encode(&hello), &[]).await?;
         link.send(head, body).await?;
         Response::try_from_slice(&link.receive(WAIT, MAX_RESPONSE).await?.0)
     };
-    let hello = Hello::new(&chain, None, None);
+    let hello = Hello::new(&chain, None);
     let says = |response, text: &str| matches!(response, Ok(Response::Unavailable { why, .. }) if why.contains(text));
     assert!(says(send(Hello { version: 2, ..hello.clone() }, &[0], &[]).await, "version 1"));
     assert!(says(send(hello.clone(), &vec![0; MAX_REQUEST.head + 1], &[]).await, "too long"));
     assert!(says(send(hello.clone(), &[200], &[]).await, "malformed"));
-    assert!(send(Hello::new(&chain, Some(key(0).public()), Some([9; 32])), &[0], &[]).await.is_err());
+    assert!(send(Hello { is_peer: true, ..Hello::new(&chain, Some(key(50).public())) }, &[0], &[]).await.is_err());
     let mut other = cluster.genesis.clone();
     other.name.push('2');
     let stranger = Client::new(other).with_timeout(Duration::ZERO).latest().await;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tidewater_inbox::Posting;
 use tidewater_ledger_client::{
     Client, Upload,
-    link::{Link, MAX_RESPONSE},
+    link::MAX_RESPONSE,
     wire::{Hello, Request, Response},
 };
 use tidewater_rules::{Entries, Fragment, Segment, Slot, encode};
@@ -158,8 +158,8 @@ async fn a_liar_has_one_place_however_many_uploads_it_leaves_open() {
     let batch = cluster.chain.small(cluster.chain.tip.slot);
     let (chain, wait, mut links) = (&cluster.chain, Duration::from_secs(30), Vec::new());
     while links.len() < 40 {
-        let mut link = Link::connect(&Default::default(), &cluster.genesis.ledger[0].address, wait).await.unwrap();
-        link.send(&encode(&Hello::new(chain.schedule.chain(), None, None)), &[]).await.unwrap();
+        let mut link = cluster.dial(0).link(wait).await.unwrap();
+        link.send(&encode(&Hello::new(chain.schedule.chain(), None)), &[]).await.unwrap();
         link.send(&encode(&Request::Post(chain.posting(&batch))), &[]).await.unwrap();
         match borsh::from_slice(&link.receive(wait, MAX_RESPONSE).await.unwrap().0).unwrap() {
             Response::Ready => link.send(&encode(&Request::Piece), b"x").await.unwrap(),

@@ -6,22 +6,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_node::Role;
 use tidewater_rules::Genesis;
 
 /// Refuses an address that reaches no single node, and two nodes with one address or one key.
 pub fn check(genesis: &Genesis) -> Result<()> {
-    let replicas = genesis.ledger.iter().map(|node| (Role::Ledger, &node.name, node.key, &node.address));
-    let gateways = genesis.gateways.iter().map(|node| (Role::Gateway, &node.name, node.key, &node.address));
+    let replicas = genesis.ledger.iter().map(|node| (&node.name, node.key, &node.address));
+    let gateways = genesis.gateways.iter().map(|node| (&node.name, node.key, &node.address));
     let (mut keys, mut places) = (HashMap::new(), HashMap::new());
-    for (role, name, key, address) in replicas.chain(gateways) {
+    for (name, key, address) in replicas.chain(gateways) {
         if let Some(other) = keys.insert(key, name) {
             bail!("{other} and {name} share a key; each node needs its own");
         }
         let (host, port) = address.rsplit_once(':').context("an address has no port")?;
         let host = one_machine(host).with_context(|| format!("nobody can reach {name} at {address}"))?;
-        // A replica's port is TCP and a gateway's UDP, so those two may have one number.
-        if let Some(other) = places.insert((role.name(), host, port.parse::<u16>()?), name) {
+        if let Some(other) = places.insert((host, port.parse::<u16>()?), name) {
             bail!("{other} and {name} share the address {address}; each node needs its own");
         }
     }

@@ -6,21 +6,23 @@ use std::{
     path::PathBuf,
     process::Stdio,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use rustix::process::Signal;
 use tidewater_client::{Query, keys, read_genesis, unix_ms};
 use tidewater_inbox::Action;
-use tidewater_ledger_client::Client;
+use tidewater_ledger_client::{
+    Client,
+    link::Link,
+    quic::{Dial, Listener},
+};
 use tidewater_node::{
     Config, Role,
     cluster::{Cluster, Plan, Ports, Shape},
 };
 use tidewater_rules::PublicKey;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, copy},
-    net::{TcpListener, TcpStream},
-};
+use tokio::io::AsyncReadExt;
 
 use crate::harness::*;
 
@@ -46,14 +48,18 @@ struct Bank {
     _replica: (Process, Cluster, [Ports; 2]),
 }
 
-async fn relay(
-    mut near: TcpStream,
-    replica: SocketAddr,
-    payee: PublicKey,
-    line: Arc<Mutex<(Line, usize)>>,
-) -> Option<()> {
-    let mut far = TcpStream::connect(replica).await.ok()?;
-    let ((mut from_user, mut to_user), (mut from_replica, mut to_replica)) = (near.split(), far.split());
+const WAIT: Duration = Duration::from_secs(30);
+
+async fn relay(mut near: Link, replica: Dial, payee: PublicKey, line: Arc<Mutex<(Line, usize)>>) -> Option<()> {
+    let mut far = replica.link(WAIT).await.ok()?;
+    let ((from_user, mut to_user), (from_replica, mut to_replica)) = (near.halves(), far.halves());
+    let downward = async {
+        let mut bytes = vec![0; 4_096];
+        while let length @ 1.. = from_replica.read(&mut bytes).await.ok()? {
+            to_user.write_all(&bytes[..length]).await.ok()?;
+        }
+        Some(())
+    };
     let upward = async {
         loop {
             let mut frame = vec![0; 8];
@@ -72,7 +78,7 @@ async fn relay(
     };
     let (fate, order) = tokio::select! {
         harmed = upward => harmed?,
-        _ = copy(&mut from_replica, &mut to_user) => return None,
+        _ = downward => return None,
     };
     if fate == Line::LosesAnswer {
         to_replica.write_all(&order).await.ok()?;
@@ -92,16 +98,24 @@ impl Bank {
         plan.genesis.block_ms = 200;
         plan.genesis.balances.push((keys::create(&dir.join("payer.key")).unwrap().public(), payments * AMOUNT));
         let listen = SocketAddr::from(([127, 0, 0, 1], hidden.list()[0]));
-        let listener =
-            TcpListener::bind(std::mem::replace(&mut plan.nodes[0].config.network.listen, listen)).await.unwrap();
+        let front = std::mem::replace(&mut plan.nodes[0].config.network.listen, listen);
         let cluster = plan.write(dir, dir, PROGRAM.as_ref()).unwrap();
         let node = cluster.with_role(Role::Ledger).next().unwrap();
         tidewater_node::init(&Config::load(&node.config).unwrap()).unwrap();
         let (payee, line) = (keys::generate().public(), Arc::new(Mutex::new((Line::Sound, 0))));
         let shared = line.clone();
+        let listener = Listener::bind(front, &keys::load(&Config::load(&node.config).unwrap().key).unwrap()).unwrap();
+        let mut dial = Dial::new(&read_genesis(&cluster.genesis).unwrap().ledger[0], Default::default(), None);
+        dial.replica.address = listen.to_string();
         tokio::spawn(async move {
-            while let Ok((near, _)) = listener.accept().await {
-                tokio::spawn(relay(near, listen, payee, shared.clone()));
+            while let Some(incoming) = listener.accept().await {
+                let (dial, line) = (dial.clone(), shared.clone());
+                tokio::spawn(async move {
+                    let Ok(connection) = incoming.connect().await else { return };
+                    while let Ok(near) = connection.accept(WAIT).await {
+                        tokio::spawn(relay(near, dial.clone(), payee, line.clone()));
+                    }
+                });
             }
         });
         let (process, ledger) = (Process::of(node), Client::new(read_genesis(&cluster.genesis).unwrap()));

@@ -6,11 +6,13 @@ use std::{
     net::TcpStream,
     os::unix::net::UnixStream,
     process::Command,
+    time::Duration,
 };
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tidewater_client::Rpc;
+use tidewater_client::{Rpc, read_genesis};
+use tidewater_ledger_client::quic::Dial;
 use tidewater_node::{cluster::NodeEntry, config::Seed};
 
 use crate::harness::*;
@@ -94,9 +96,14 @@ async fn clients_cannot_take_the_descriptors_that_a_node_needs() {
     let (gateway, replica) = (bench.node("gateway-0"), bench.node("ledger-0"));
     ready(&gateway.api).await;
 
-    let ports = [&gateway.api, &replica.api, &replica.address].map(|url| url.trim_start_matches("http://"));
+    let ports = [&gateway.api, &replica.api].map(|url| url.trim_start_matches("http://"));
     let _idle: Vec<_> =
         ports.iter().flat_map(|port| (0..1_100).map(move |_| TcpStream::connect(port).unwrap())).collect();
+    let genesis = read_genesis(&bench.cluster.genesis).unwrap();
+    let (dial, mut _silent) = (Dial::new(&genesis.ledger[0], Default::default(), None), Vec::new());
+    for _ in 0..1_100 {
+        _silent.push(dial.connect(Duration::from_secs(30)).await.unwrap());
+    }
     assert_settles(&bench.client("gateway-1"), &[save(&bench.client("gateway-1"), "crowded").await]).await;
     assert!(get(&gateway.api, "/healthz").await.unwrap().ends_with("ok\n"));
     for node in [gateway, replica] {

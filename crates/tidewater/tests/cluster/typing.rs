@@ -112,8 +112,8 @@ fn a_genesis_refuses_founders_that_cannot_run() {
     fs::write(dir.join("hosts.txt"), "127.0.1.1\n0.0.0.0\n").unwrap();
     fails(dir, "cluster new --hosts hosts.txt --out net", "only for listening");
 
-    // A replica's TCP port may have the number of a gateway's UDP port.
-    succeeds(dir, &with(3, "address", sound[0]["address"].clone()));
+    fails(dir, &with(3, "address", sound[0]["address"].clone()), "share the address");
+    succeeds(dir, &with(3, "address", sound[3]["address"].clone()));
     replace_in(&dir.join("genesis.json"), "host-1.test", "host-2.test");
     read_genesis(&dir.join("genesis.json")).expect("a file that exists opens");
 }

@@ -20,6 +20,8 @@ pub enum RoundTrips {
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub zone_rtt_ms: RoundTrips,
+    /// Added to the round trip of every link to a replica.
+    pub ledger_rtt_ms: f64,
     pub jitter_ms: f64,
     pub loss_percent: f64,
     pub loss_burst: f64,
@@ -40,6 +42,7 @@ impl Default for Network {
     fn default() -> Network {
         Network {
             zone_rtt_ms: RoundTrips::Uniform(0.0),
+            ledger_rtt_ms: 0.0,
             jitter_ms: 0.0,
             loss_percent: 0.0,
             loss_burst: 1.0,
@@ -64,6 +67,10 @@ impl Network {
             RoundTrips::Uniform(ms) => *ms,
             RoundTrips::Matrix(rows) => rows[from_zone][to_zone],
         })
+    }
+
+    pub fn ledger_distance(&self) -> Duration {
+        millis(self.ledger_rtt_ms) / 2
     }
 
     pub fn longest_round_trip(&self) -> Duration {
@@ -114,6 +121,7 @@ impl Network {
             ensure!(square, "network.zone_rtt_ms must have a row and a column for each of the {zones} zones");
         }
         self.round_trips().into_iter().try_for_each(|ms| within("network.zone_rtt_ms", ms, 0.0, 60_000.0))?;
+        within("network.ledger_rtt_ms", self.ledger_rtt_ms, 0.0, 60_000.0)?;
         within("network.jitter_ms", self.jitter_ms, 0.0, 60_000.0)?;
         within("network.loss_percent", self.loss_percent, 0.0, 100.0)?;
         within("network.loss_burst", self.loss_burst, 1.0, 1e6)?;

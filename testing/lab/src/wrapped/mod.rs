@@ -9,7 +9,10 @@ use std::{
     net::SocketAddr,
     path::Path,
     pin::Pin,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -22,10 +25,10 @@ use serde::{Deserialize, Serialize};
 pub use tap::{Backstage, Note, Tap, read_notes};
 use tidewater_client::unix_ms;
 use tidewater_faultdisk::{FaultDisk, drop_unsynced_appends};
-use tidewater_ledger_client::{Direction, Gate};
+use tidewater_ledger_client::{Direction, Gate, quic::AsyncUdpSocket};
 use tidewater_liars::Liar;
 use tidewater_net::{self as net, Socket};
-use tidewater_netem::{Blocked, Lines, Netem};
+use tidewater_netem::{Blocked, Lines, Netem, quic::Impaired};
 use tidewater_node::{Config, Environment, Role};
 use tidewater_protocol::Machine;
 use tidewater_rules::PublicKey;
@@ -83,6 +86,8 @@ struct Rig {
     lines: Arc<Lines>,
     netem: Mutex<Option<Arc<Netem>>>,
     network: OnceLock<Arc<net::Network>>,
+    /// Counts the connections to replicas.
+    dials: AtomicU64,
     /// Only among liars.
     notes: Option<tap::Notes>,
 }
@@ -108,6 +113,7 @@ pub fn run(config_file: &Path) -> Result<()> {
         lines,
         netem: Mutex::default(),
         network: OnceLock::new(),
+        dials: AtomicU64::new(0),
         notes,
     });
     let [for_control, for_socket, for_network, for_machine] = [(); 4].map(|()| rig.clone());
@@ -119,7 +125,7 @@ pub fn run(config_file: &Path) -> Result<()> {
     };
     let listen = config.network.listen;
     let environment = Environment {
-        socket: Box::new(move |socket| for_socket.wrap(socket, listen)),
+        socket: Box::new(move |socket| for_socket.impair(socket, listen)),
         network: Box::new(move |network| drop(for_network.network.set(network))),
         disk: rig.disk.clone(),
         clock: Arc::new(clock),
@@ -169,7 +175,7 @@ impl Rig {
         self.surroundings.network.round_trip(self.me.zone, peer.zone) / 2
     }
 
-    fn wrap(&self, socket: Arc<dyn Socket>, listen: SocketAddr) -> std::io::Result<Arc<dyn Socket>> {
+    fn impair(&self, socket: Arc<dyn Socket>, listen: SocketAddr) -> std::io::Result<Arc<dyn Socket>> {
         let seed = seeded(self.surroundings.seed, &self.me.name, 2).next_u64();
         let conditions = self.surroundings.network.conditions(seed);
         let delays: HashMap<_, _> =
@@ -206,7 +212,7 @@ impl Backstage for Rig {
     }
 }
 
-/// The ledger's traffic is TCP, so it is cut and delayed frame by frame, shares the line, and loses nothing.
+/// The ledger's traffic is cut frame by frame, and shares the line as a stream. Its packets are lost and delayed like all others.
 impl Gate for Rig {
     fn pass(&self, peer: Option<PublicKey>, direction: Direction) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
         Box::pin(async move {
@@ -216,10 +222,14 @@ impl Gate for Rig {
                 !muted && (!switches.has(Action::Isolate) || switches.isolated.contains(&peer.name))
             };
             _ = self.switches.subscribe().wait_for(is_open).await;
-            if direction == Direction::Out && !self.one_way(peer).is_zero() {
-                tokio::time::sleep(self.one_way(peer)).await;
-            }
         })
+    }
+
+    fn wrap(&self, replica: PublicKey, socket: Arc<dyn AsyncUdpSocket>) -> Arc<dyn AsyncUdpSocket> {
+        let Some(peer) = self.node_with(Some(replica)) else { return socket };
+        let seed = seeded(self.surroundings.seed, &self.me.name, 3).next_u64() ^ self.dials.fetch_add(1, Relaxed);
+        let network = &self.surroundings.network;
+        Impaired::wrap(socket, network.conditions(seed), self.one_way(peer) + network.ledger_distance())
     }
 
     fn carry(

@@ -1,0 +1,197 @@
+//! QUIC, set up for lines that lose a fifth of their packets. Each [`Link`] is a stream, and those to one replica share a connection.
+
+mod congestion;
+mod dial;
+mod listen;
+mod socket;
+mod tls;
+
+use std::{
+    io,
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+pub use dial::{Dial, Dialer};
+pub use listen::{Incoming, Listener};
+pub use quinn::AsyncUdpSocket;
+use quinn::{AckFrequencyConfig, TransportConfig, VarInt};
+use tidewater_rules::PublicKey;
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+
+use self::congestion::{Flow, PACKET_BYTES, Window};
+use crate::link::Link;
+
+/// A connection ends after this long without a packet, which is how a caller that has died is noticed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Sets the first timeouts of a handshake.
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(40);
+const ACK_DELAY: Duration = Duration::from_millis(2);
+/// quinn ends a connection at 1,024 gaps in a stream, which so few packets do not reach at any loss.
+const STREAM_WINDOW: u32 = 3 << 20;
+/// What a replica takes from a stranger before it has read it, and holds for one beyond what the line needs.
+const STRANGER_WINDOW: u32 = 128 << 10;
+const STRANGER_STREAMS: u32 = 128;
+/// The same between ends that know each other.
+const WIDE_WINDOW: u32 = 32 << 20;
+const WIDE_STREAMS: u32 = 1_024;
+/// How often an end asks again when acknowledgements stay out, at most, and how many times.
+const PROBE_EVERY: Duration = Duration::from_millis(10);
+const MAX_PROBES: u32 = 40;
+
+fn transport(receive_window: u32, streams: u32) -> Arc<TransportConfig> {
+    let (mut config, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
+    acks.max_ack_delay(Some(ACK_DELAY));
+    config
+        .congestion_controller_factory(Arc::new(congestion::Factory))
+        .ack_frequency_config(Some(acks))
+        .initial_rtt(FIRST_ROUND_TRIP)
+        .mtu_discovery_config(None)
+        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
+        .max_concurrent_bidi_streams(streams.into())
+        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .stream_receive_window(STREAM_WINDOW.into())
+        .receive_window(receive_window.into())
+        .send_window(2 * u64::from(WIDE_WINDOW))
+        .datagram_receive_buffer_size(Some(PACKET_BYTES as usize));
+    Arc::new(config)
+}
+
+/// Cheap to clone. It closes when the last clone and link are dropped.
+#[derive(Clone)]
+pub struct Connection(Arc<Shared>);
+
+struct Shared {
+    quic: quinn::Connection,
+    flow: Arc<Flow>,
+    written: Arc<Notify>,
+    /// The bytes of large frames that its links have read or written.
+    carried: AtomicU64,
+    bulk_frames: AtomicU64,
+    /// A link has waited on it in vain, so it gets no new ones.
+    is_retired: AtomicBool,
+    /// The other end is not trusted with this one's memory.
+    is_narrow: AtomicBool,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.quic.close(VarInt::from_u32(0), b"");
+    }
+}
+
+impl Connection {
+    fn new(quic: quinn::Connection, is_narrow: bool) -> Connection {
+        let window = quic.congestion_state().into_any().downcast::<Window>();
+        let (flow, written) = (window.map(|window| window.flow).unwrap_or_default(), Arc::<Notify>::default());
+        let (probed, probes) = (quic.clone(), probe(quic.clone(), flow.clone(), written.clone()));
+        tokio::spawn(async move {
+            tokio::select! {
+                () = probes => {}
+                () = async { while probed.read_datagram().await.is_ok() {} } => {}
+            }
+        });
+        let (carried, bulk_frames, is_retired) = Default::default();
+        Connection(Arc::new(Shared {
+            quic,
+            flow,
+            written,
+            carried,
+            bulk_frames,
+            is_retired,
+            is_narrow: is_narrow.into(),
+        }))
+    }
+
+    /// The other end learns of the link with its first frame.
+    pub async fn open(&self, patience: Duration) -> io::Result<Link> {
+        let streams = timeout(patience, self.0.quic.open_bi()).await.inspect_err(|_| self.retire())??;
+        Ok(Link::new(self.clone(), streams, patience))
+    }
+
+    pub async fn accept(&self, patience: Duration) -> io::Result<Link> {
+        Ok(Link::new(self.clone(), self.0.quic.accept_bi().await?, patience))
+    }
+
+    pub fn address(&self) -> IpAddr {
+        self.0.quic.remote_address().ip().to_canonical()
+    }
+
+    /// The key that the other end has proved in the handshake.
+    pub fn proven_key(&self) -> Option<PublicKey> {
+        tls::proven_key(&self.0.quic)
+    }
+
+    /// Lets a replica or a gateway have as much on its way as a long line holds.
+    pub fn widen(&self) {
+        if self.0.is_narrow.swap(false, Relaxed) {
+            self.0.quic.set_receive_window(WIDE_WINDOW.into());
+            self.0.quic.set_send_window(WIDE_WINDOW.into());
+            self.0.quic.set_max_concurrent_bi_streams(WIDE_STREAMS.into());
+        }
+    }
+
+    pub fn close(&self, why: &str) {
+        self.0.quic.close(VarInt::from_u32(0), why.as_bytes());
+    }
+
+    pub(crate) fn is_usable(&self) -> bool {
+        !self.0.is_retired.load(Relaxed) && self.0.quic.close_reason().is_none()
+    }
+
+    pub(crate) fn is_dialled(&self) -> bool {
+        self.0.quic.side().is_client()
+    }
+
+    pub(crate) fn retire(&self) {
+        self.0.is_retired.store(true, Relaxed);
+    }
+
+    /// What a stranger has not acknowledged stays in memory, so it gets only what its line takes. Small frames pass large ones.
+    pub(crate) fn prepare_write(&self, is_large: bool) {
+        if self.0.is_narrow.load(Relaxed) {
+            let spare = u64::from(STRANGER_WINDOW) / if is_large { 2 } else { 1 };
+            self.0.quic.set_send_window(2 * self.0.flow.window.load(Relaxed) + spare);
+        }
+    }
+
+    /// Below that of every small frame and, but for a wrap, of every large one so far.
+    pub(crate) fn next_bulk_priority(&self) -> i32 {
+        -1 - (self.0.bulk_frames.fetch_add(1, Relaxed) % i32::MAX as u64) as i32
+    }
+
+    pub(crate) fn note_write(&self) {
+        self.0.flow.is_unacknowledged.store(true, Relaxed);
+        self.0.written.notify_one();
+    }
+
+    pub(crate) fn carried(&self) -> &AtomicU64 {
+        &self.0.carried
+    }
+}
+
+/// Asks for acknowledgements at a steady pace while they stay out. QUIC's own timeout doubles with each try, and a burst of
+/// eight lost packets would cost seconds.
+async fn probe(quic: quinn::Connection, flow: Arc<Flow>, written: Arc<Notify>) {
+    loop {
+        written.notified().await;
+        let mut probes = 0;
+        while flow.is_unacknowledged.load(Relaxed) && probes < MAX_PROBES {
+            let (acks, trip) = (flow.acks.load(Relaxed), quic.rtt());
+            sleep(if probes == 0 { trip + trip / 4 + PROBE_EVERY } else { PROBE_EVERY.max(trip / 4) }).await;
+            probes = if flow.acks.load(Relaxed) == acks { probes + 1 } else { 0 };
+            if probes > 0 {
+                flow.slack.fetch_add(PACKET_BYTES, Relaxed);
+                _ = quic.send_datagram(Bytes::from_static(&[0]));
+            }
+        }
+    }
+}
