@@ -94,6 +94,7 @@ mod tests {
     fn a_new_genesis_with_a_stray_character_is_refused_and_an_old_one_still_opens() {
         let mut sound: Genesis = serde_json::from_str(include_str!("../../../vectors/genesis.json")).unwrap();
         (sound.version, sound.time_ms) = (5, TIMES_MS.start);
+        sound.gateways.iter_mut().for_each(|gateway| gateway.zone.retain(|letter| letter.is_ascii()));
         let read = |genesis: &Genesis| Genesis::from_json(&serde_json::to_string(genesis).unwrap()).map(drop);
         assert_eq!(read(&sound), Ok(()));
         let fields: [fn(&mut Genesis) -> &mut String; 4] = [
