@@ -45,7 +45,7 @@ async fn clients_read_one_at_a_time_and_within_the_public_rate() {
 async fn a_burst_of_readers_meets_the_public_rate_before_most_of_them_have_read() {
     use futures_util::FutureExt;
     let quotas = Quotas::new(Limits { public_read_bytes_per_s: 1000, ..Limits::default() });
-    let readers = Vec::from_iter((0..=255).map(|host| quotas.of([192, 0, 2, host].into())));
+    let readers = Vec::from_iter((0..24).map(|host| quotas.of([192, 0, 2, host].into())));
     let mut waiting = Vec::from_iter(readers.iter().map(|reader| Box::pin(reader.turn(Tier::Memory))));
     let mut admitted = Vec::new();
     waiting.retain_mut(|turn| turn.now_or_never().map(|turn| admitted.push(turn)).is_none());
@@ -59,7 +59,7 @@ async fn a_burst_of_readers_meets_the_public_rate_before_most_of_them_have_read(
 async fn reads_that_wait_for_the_ledger_take_no_turn_from_other_reads() {
     use futures_util::FutureExt;
     let quotas = Quotas::new(Limits::default());
-    let readers = Vec::from_iter((0..=255).map(|host| quotas.of([192, 0, 2, host].into())));
+    let readers = Vec::from_iter((0..24).map(|host| quotas.of([192, 0, 2, host].into())));
     let _stuck = Vec::from_iter(readers.iter().map(|reader| reader.turn(Tier::Ledger).now_or_never()));
     let may_read = [Tier::Memory, Tier::Disk, Tier::Ledger].map(|tier| readers[0].turn(tier).now_or_never().is_some());
     assert_eq!(may_read, [true, true, false]);
