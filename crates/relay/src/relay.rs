@@ -250,6 +250,10 @@ impl Relay {
     fn on_plain(&mut self, from: PublicKey, mut datagrams: &[u8]) -> Result<(), Junk> {
         let is_source = self.gateways.contains(&from) || self.parents.expects(&from) || self.bundles.has_asked(&from);
         while !datagrams.is_empty() {
+            if Record::is_of_unknown_kind(datagrams) {
+                self.io.stats.unknown += 1;
+                break;
+            }
             match Record::take(&mut datagrams).ok_or(Junk)? {
                 (Record::TopUp(request), _) => self.outbox.top_up(&mut self.io, from, request),
                 (Record::Symbol { label, block, index }, symbol) if is_source => {

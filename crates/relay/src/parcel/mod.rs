@@ -23,6 +23,8 @@ use crate::{CHANNEL, MAX_BUNDLE_BYTES};
 
 /// The second byte of a plain datagram, where other messages have their version.
 const PLAIN: u8 = 0x83;
+/// The variants of [`Record`].
+const RECORD_KINDS: u8 = 2;
 /// All of a datagram's contents but its symbol.
 const SYMBOL_HEADER_BYTES: usize = 18;
 /// Symbols are whole SIMD words, and not so small that their headers outweigh them.
@@ -103,6 +105,11 @@ impl Record {
     /// Whether a message is made of plain datagrams, end to end.
     pub fn begins(bytes: &[u8]) -> bool {
         bytes.starts_with(&[CHANNEL, PLAIN])
+    }
+
+    /// Whether the next record is of a kind that only a later release knows. Its length is then unknown too.
+    pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
+        matches!(*bytes, [CHANNEL, PLAIN, kind, ..] if kind >= RECORD_KINDS)
     }
 
     fn encode(&self) -> Vec<u8> {

@@ -203,11 +203,11 @@ fn a_follower_that_nobody_can_call_gives_up_its_claim_to_a_high_place_until_some
 #[test]
 fn a_parent_keeps_its_place_after_a_message_of_an_unknown_kind() {
     let (mut bench, parents) = Bench::follower();
-    for unknown in [&b"R\x03\x0b"[..], b"R\x03\xff more", b"R\x04\x00"] {
+    for unknown in [&b"R\x03\x0b"[..], b"R\x03\xff more", b"R\x04\x00", b"R\x83\x02"] {
         assert_eq!(bench.give(parents[0], [&Bytes::from_static(unknown)]), Seen::default());
     }
     let stats = bench.relay.stats();
-    assert_eq!((stats.parents, stats.junk, stats.unknown), (5, 0, 3));
+    assert_eq!((stats.parents, stats.junk, stats.unknown), (5, 0, 4));
     // The last kind is known, and the next is not.
     let last = Message::Renew { stripe: 0, part: Part::Leaf }.encode(&[]);
     assert!(!Message::is_of_unknown_kind(&last) && last[2] == 0x0a);
