@@ -1,5 +1,7 @@
 //! Following the ledger's blocks, and what they bring: epochs, settlement and slashings.
 
+mod adoption;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Action, Query, Request, Standing};
@@ -26,6 +28,7 @@ struct Progress {
     proved: BTreeSet<GatewayId>,
     /// The time of the last block that was written to disk.
     recorded_ms: u64,
+    told: adoption::Told,
 }
 
 impl Tasks<'_> {
@@ -81,6 +84,7 @@ impl Tasks<'_> {
             start.take_if(|start| start.position() <= self.log.checkpoint().position());
         }
         self.learn_epochs(start.as_ref().map(|start| start.position().slot), head.epoch).await?;
+        self.follow_adoption(&mut progress.told).await;
         // Only the leader answers this, and the log is followed without it.
         let slashings = self.learn_slashings(&head).await;
         if let Some(start) = start {

@@ -1,4 +1,5 @@
-//! The vectors for how many witnesses a slot has and how many receipts save a fragment, by genesis version and set size.
+//! The vectors for how many witnesses a slot has and how many receipts save a fragment, by rules and set size, and for a
+//! chain whose rules change.
 
 use std::sync::Arc;
 
@@ -66,9 +67,13 @@ struct Chain {
 
 impl Chain {
     fn new(version: u32, sizes: &[u32]) -> Chain {
-        let genesis = genesis_of(version, sizes[0]);
+        Chain::with_rules(genesis_of(version, sizes[0]), sizes[1..].iter().map(|size| (*size, None)))
+    }
+
+    /// Each later epoch has a size, and perhaps a version of the rules.
+    fn with_rules(genesis: Genesis, later: impl IntoIterator<Item = (u32, Option<u32>)>) -> Chain {
         let (chain, mut schedule, mut epochs) = (genesis.chain(), Schedule::new(genesis.clone()), Vec::new());
-        for (number, size) in (1..).zip(&sizes[1..]) {
+        for (number, (size, rules)) in (1..).zip(later) {
             let first_slot = schedule.end_slot();
             let end_slot = first_slot + genesis.epoch_slots;
             let value = Epoch {
@@ -76,8 +81,8 @@ impl Chain {
                 first_slot,
                 end_slot,
                 seed: Hash::of(&[number as u8]),
-                members: members(*size),
-                terms: None,
+                members: members(size),
+                terms: rules.map(|rules| Terms { rules, claim_blocks: 9, ..genesis.terms() }),
             };
             let signatures = [0, 1].map(|replica| (replica, value.sign(&chain, &key(1, replica)))).to_vec();
             schedule.insert(value.clone());
@@ -94,19 +99,28 @@ impl Chain {
         let opening = Some((slot, Opening::new(Vec::new(), Basis::Closing(parent))));
         let header =
             *Fragment::sign(chain, &leader, &parent, opening, [&transaction].into_iter().collect(), false).header();
+        let backing = Backing::Certificate { links: Vec::new(), certificate: self.receipts(header, signers) };
+        Promise { id: transaction.id(), index: 0, fragment: header, path: Vec::new(), backing }
+    }
+
+    fn receipts(&self, header: SignedHeader, signers: &[GatewayId]) -> Arc<Certificate> {
+        let chain = self.schedule.chain();
         let sign =
             |id: &GatewayId| (*id, Vote::sign(chain, &gateway_key(*id), *id, VoteKind::Receipt, header.id()).signature);
         let mut signatures: Vec<_> = signers.iter().map(sign).collect();
         signatures.sort_unstable();
-        let certificate = Arc::new(Certificate { kind: VoteKind::Receipt, header, signatures });
-        let backing = Backing::Certificate { links: Vec::new(), certificate };
-        Promise { id: transaction.id(), index: 0, fragment: header, path: Vec::new(), backing }
+        Arc::new(Certificate { kind: VoteKind::Receipt, header, signatures })
     }
 
     fn case(&mut self, name: String, slot: Slot, signers: &[GatewayId], valid: bool) {
+        self.add(&name, self.promise(slot, signers), valid);
+    }
+
+    fn add(&mut self, name: &str, promise: Promise, valid: bool) {
+        let slot = promise.fragment.slot;
         let holds_slot = |epoch: &&Arc<SignedEpoch>| (epoch.value.first_slot..epoch.value.end_slot).contains(&slot);
         let epochs = self.epochs.iter().filter(holds_slot).cloned().collect();
-        let preconfirmation = Preconfirmation::new(self.schedule.chain(), self.promise(slot, signers), epochs, None);
+        let preconfirmation = Preconfirmation::new(self.schedule.chain(), promise, epochs, None);
         let verdict = preconfirmation.verify(&Verifier::new(self.schedule.genesis().clone()));
         assert_eq!(verdict.is_ok(), valid, "{name}: {verdict:?}");
         let cases = if valid { &mut self.valid } else { &mut self.invalid };
@@ -145,4 +159,67 @@ fn receipts() {
         Chain::new(3, &[16]).expect(Slot(1), 10, 7),
     ];
     pin("receipts.json", json!({ "chains": chains.map(Chain::into_json) }));
+}
+
+/// Slots 0 to 7 have version 2, slots 8 to 11 version 5, and the next four one that does not exist.
+#[test]
+fn versions() {
+    let chain = Chain::with_rules(genesis_of(2, 12), [(12, Some(5)), (12, Some(1_000))]);
+    let mut chain = chain.expect(Slot(7), 7, 5).expect(Slot(8), 10, 7);
+    let (schedule, model) = (chain.schedule.clone(), chain.promise(Slot(8), &[]));
+    let sign = |header: Header| {
+        let leader = schedule.duty(header.slot).map_or(0, |duty| duty.leader);
+        SignedHeader::sign(schedule.chain(), &gateway_key(leader), header)
+    };
+    let signed = |slot, time_ms, ledger_height| Promise {
+        fragment: sign(Header { slot: Slot(slot), time_ms, ledger_height, ..*model.fragment }),
+        backing: Backing::None,
+        ..model.clone()
+    };
+    let end_ms = schedule.genesis().slot_start_ms(Slot(9));
+    chain.add("a time at the slot's end, and a ledger height", signed(8, end_ms, 3), true);
+    chain.add("a ledger height and no time", signed(8, 0, 3), true);
+    chain.add("a time after the slot's end", signed(8, end_ms + 1, 0), false);
+    chain.add("a time under version 2", signed(7, 1, 0), false);
+    chain.add("a ledger height under version 2", signed(7, 0, 1), false);
+    chain.add("a version that the verifier lacks", signed(12, 0, 0), false);
+
+    let first = signed(8, end_ms - 5, 3);
+    for (name, time_ms, ledger_height, valid) in [
+        ("receipts for a child with a later time", end_ms, 3, true),
+        ("receipts for a child with an earlier time", end_ms - 6, 3, false),
+        ("receipts for a child with another ledger height", end_ms, 4, false),
+    ] {
+        let next =
+            Header { sequence: 1, first_index: 1, parent: first.fragment.hash(), opening: None, ..*first.fragment };
+        let child = sign(Header { time_ms, ledger_height, closing: true, ..next });
+        let certificate = chain.receipts(child, &schedule.duty(Slot(8)).unwrap().witnesses);
+        chain.add(
+            name,
+            Promise { backing: Backing::Certificate { links: Vec::new(), certificate }, ..first.clone() },
+            valid,
+        );
+    }
+
+    let value = Block {
+        height: 4,
+        time_ms: end_ms,
+        parent: Hash::ZERO,
+        tip: first.fragment.id(),
+        settled: 1,
+        fragment_count: 1,
+        fragments_root: first.fragment.hash(),
+        state_root: Hash::ZERO,
+        queue: Some(Queue { count: 2, hash: Hash::of(b"queue") }),
+    };
+    let signatures = [0, 1].map(|replica| (replica, value.sign(schedule.chain(), &key(1, replica)))).to_vec();
+    for (name, queue, valid) in [("a block with a queue", value.queue, true), ("that block without it", None, false)] {
+        let block = Arc::new(SignedBlock { value: Block { queue, ..value }, signatures: signatures.clone() });
+        chain.add(
+            name,
+            Promise { backing: Backing::Block { block, offset: 0, path: Vec::new() }, ..first.clone() },
+            valid,
+        );
+    }
+    pin("versions.json", json!({ "chains": [chain.into_json()] }));
 }
