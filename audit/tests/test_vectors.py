@@ -62,13 +62,28 @@ def test_the_draw_of_versions_2_to_4() -> None:
             assert chain.duty(case["slot"])[:2] == (case["leader"], case["witnesses"])
 
 
-def test_each_slot_needs_the_receipts_of_its_own_set() -> None:
-    def level(genesis: Json, printed: Json) -> int:
-        chain = Chain(genesis)
-        for epoch in printed["epochs"]:
-            chain.add_epoch(epoch)
-        return chain.promise(printed["evidence"])[1]
+def level(genesis: Json, printed: Json) -> int:
+    chain = Chain(genesis)
+    for epoch in printed["epochs"]:
+        chain.add_epoch(epoch)
+    return chain.promise(printed["evidence"])[1]
 
+
+def test_each_slot_is_judged_by_the_rules_of_its_epoch() -> None:
+    for made in vectors("versions")["chains"]:
+        for case in made["valid"]:
+            printed = case["preconfirmation"]
+            assert f.LEVELS[level(made["genesis"], printed)] == printed["level"], case["name"]
+            header = printed["evidence"]["fragment"]["header"]
+            assert f.HEADER.decode(f.HEADER.encode(header)) == header
+            for epoch in printed["epochs"]:
+                assert f.EPOCH.decode(f.EPOCH.encode(epoch["value"])) == epoch["value"]
+        for case in made["invalid"]:
+            with pytest.raises(InvalidError):
+                level(made["genesis"], case["preconfirmation"])
+
+
+def test_each_slot_needs_the_receipts_of_its_own_set() -> None:
     for made in vectors("receipts")["chains"]:
         for case in made["valid"]:
             assert level(made["genesis"], case["preconfirmation"]) == f.SAVED, case["name"]

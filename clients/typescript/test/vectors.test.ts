@@ -159,6 +159,21 @@ test("each slot needs the receipts of its own set's size, across changes of size
   }
 });
 
+test("each slot is judged by the rules of its epoch, and unknown ones are named", () => {
+  const named = list(struct({ name: text, preconfirmation: json }));
+  for (const chain of cases("versions", "chains", { genesis: json, valid: named, invalid: named })) {
+    const verifier = new Verifier(JSON.stringify(chain.genesis));
+    for (const { name, preconfirmation } of chain.valid) {
+      const kept: unknown = JSON.parse(JSON.stringify(verifyPreconfirmation(verifier, preconfirmation)));
+      assert.deepEqual(kept, preconfirmation, name);
+    }
+    for (const { name, preconfirmation } of chain.invalid) {
+      const why = name.includes("lacks") ? /version 1000 of the rules, which this program lacks/ : InvalidError;
+      assert.throws(() => verifyPreconfirmation(verifier, preconfirmation), why, name);
+    }
+  }
+});
+
 test("a genesis file and a key file may begin with a byte-order mark", () => {
   assert.equal(new Verifier(`\uFEFF${vectorText("genesis")}`).chain, fresh().chain);
   const key = Key.generate();

@@ -1,10 +1,10 @@
 //! What the replicas agree on, and what comes of it.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tidewater_rules::{Block, Epoch, GatewayId, Hash, Incarnation, Offence, PublicKey, Slot};
+use tidewater_rules::{Block, Epoch, GatewayId, Hash, Incarnation, Offence, PublicKey, QueuedMessage, Slot};
 
 use crate::{BatchSummary, IncarnationRequest, Loss, NamedOrder, Order, Readiness, Rejection, StallRequest};
 
@@ -94,13 +94,32 @@ pub enum Outcome {
     Refused(Rejection),
     /// The key's incarnation now.
     Incarnation(Incarnation),
+    /// The message has this number.
+    Queued(u64),
 }
 
 /// A new block, for the replicas to sign along with its epochs.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {
     pub block: Block,
     /// The leaves of [`Block::fragments_root`].
     pub fragments: Vec<Hash>,
     pub epochs: Vec<Epoch>,
+    /// Those that it adds to [`Block::queue`]. They are encoded only if there is one, since older snapshots lack them.
+    pub messages: Vec<QueuedMessage>,
+}
+
+impl BorshSerialize for Sealed {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(&self.block, &self.fragments, &self.epochs), writer)?;
+        self.block.queue.map_or(Ok(()), |_| BorshSerialize::serialize(&self.messages, writer))
+    }
+}
+
+impl BorshDeserialize for Sealed {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Sealed> {
+        let (block, fragments, epochs): (Block, _, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let messages = block.queue.map_or(Ok(Vec::new()), |_| Vec::deserialize_reader(reader))?;
+        Ok(Sealed { block, fragments, epochs, messages })
+    }
 }

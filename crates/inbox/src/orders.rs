@@ -67,8 +67,15 @@ impl NamedOrder {
     }
 }
 
-/// For a registration that was carried out, the new id.
-pub(crate) type Verdict = Result<Option<GatewayId>, Rejection>;
+pub(crate) type Verdict = Result<Effect, Rejection>;
+
+/// What an order that was carried out has been given.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Effect {
+    Nothing,
+    Gateway(GatewayId),
+    Message(u64),
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Record {

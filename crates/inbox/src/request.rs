@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_rules::{
-    ChainId, Hash, Invalid, LATEST_RULES, Offence, PublicKey, Purpose, Schedule, SecretKey, Signature, Terms, Verify,
+    ChainId, Hash, Invalid, LATEST_RULES, MAX_MESSAGE_BYTES, Offence, PublicKey, Purpose, Schedule, SecretKey,
+    Signature, Terms, Verify,
     naming::{check_address, check_api, check_label},
 };
 
@@ -41,6 +42,12 @@ pub enum Action {
     },
     /// The operator's vote for the rules and settings of coming epochs. It replaces its last one.
     Adopt(Terms),
+    /// Queues a message for the chain, and deposits `amount` with it.
+    Enqueue {
+        amount: u64,
+        #[serde(with = "hex")]
+        payload: Vec<u8>,
+    },
 }
 
 impl Action {
@@ -55,6 +62,9 @@ impl Action {
             Action::Transfer { to, amount } => {
                 valid(*amount > 0, "the amount is zero")?;
                 valid(!to.is_weak(), "the receiving key has small order, so anyone can sign for it")
+            }
+            Action::Enqueue { payload, .. } => {
+                valid(payload.len() <= MAX_MESSAGE_BYTES, &format!("a message has at most {MAX_MESSAGE_BYTES} bytes"))
             }
             Action::Adopt(terms) => valid(
                 terms.rules <= LATEST_RULES,

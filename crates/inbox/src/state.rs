@@ -19,11 +19,12 @@ use crate::{
     epochs::{self, Sealer},
     horizon::Horizon,
     incarnations::Incarnations,
-    orders::{Verdict, Verdicts},
+    orders::{Effect, Verdict, Verdicts},
     penalties::{Penalties, Raising, Report, Sealing, require_slashable},
     query::View,
+    queue::Messages,
     registry::Registry,
-    rejection::ensure,
+    rejection::{ensure, valid},
     stall::Stall,
 };
 
@@ -45,6 +46,7 @@ pub struct State {
     penalties: Penalties,
     horizon: Horizon,
     adoption: Adoption,
+    messages: Messages,
     verdicts: Verdicts,
     stall: Stall,
     incarnations: Incarnations,
@@ -70,6 +72,7 @@ impl State {
             penalties: Penalties::default(),
             horizon: Horizon::default(),
             adoption: Adoption::default(),
+            messages: Messages::default(),
             verdicts: Verdicts::default(),
             stall: Stall::default(),
             incarnations: Incarnations::default(),
@@ -223,7 +226,10 @@ impl State {
         let order = &named.order;
         let verdict = self.act(order.signer, order.action.clone()).map(|()| {
             self.accounts.note_done(order, named.hash());
-            self.registered_by(order)
+            match order.action {
+                Action::Enqueue { .. } => Effect::Message(self.messages.count() - 1),
+                _ => self.registered_by(order).map_or(Effect::Nothing, Effect::Gateway),
+            }
         });
         self.verdicts.keep(named, verdict.clone(), &mut self.accounts);
         Ok(outcome_of(verdict))
@@ -256,6 +262,13 @@ impl State {
                 ensure(!self.penalties.locks(id), Rejection::Locked)?;
                 let stake = self.registry.withdraw(&key, self.height())?;
                 self.accounts.credit(key, stake);
+            }
+            Action::Enqueue { amount, payload } => {
+                // Until then its blocks must verify in programs that know of no queue.
+                let settled = self.adoption.history.at(self.genesis(), self.inbox.tip.slot);
+                valid(settled.rules >= 5, "the chain takes messages once it runs under version 5 of the rules")?;
+                self.messages.add(&mut self.accounts, key, amount, payload, least / DUST_PARTS)?;
+                self.penalties.burnt += least / DUST_PARTS;
             }
             Action::Adopt(terms) => {
                 let id = self.registry.operated_by(&key)?.member.id;
@@ -293,6 +306,7 @@ impl State {
         }
 
         let (view, fragments) = (View::new(self.items()), std::mem::take(&mut self.inbox.unsealed));
+        let (queue, messages) = self.messages.seal();
         let block = Block {
             height,
             time_ms: self.block().map_or(time_ms, |last| time_ms.max(last.time_ms + 1)),
@@ -302,10 +316,10 @@ impl State {
             fragment_count: fragments.len() as u32,
             fragments_root: merkle::root(&fragments),
             state_root: view.root(),
-            queue: None,
+            queue,
         };
         (self.period, self.last) = (self.period_at(time_ms), Some((block, Arc::new(view))));
-        Sealed { block, fragments, epochs }
+        Sealed { block, fragments, epochs, messages }
     }
 
     fn forget_old(&mut self, height: u64) {
@@ -458,7 +472,12 @@ impl State {
 }
 
 fn outcome_of(verdict: Verdict) -> Outcome {
-    verdict.map_or_else(Outcome::Refused, |gateway| Outcome::Done { gateway })
+    match verdict {
+        Ok(Effect::Nothing) => Outcome::Done { gateway: None },
+        Ok(Effect::Gateway(id)) => Outcome::Done { gateway: Some(id) },
+        Ok(Effect::Message(number)) => Outcome::Queued(number),
+        Err(rejection) => Outcome::Refused(rejection),
+    }
 }
 
 impl BorshSerialize for State {
@@ -468,7 +487,7 @@ impl BorshSerialize for State {
         (&self.penalties.v2, self.horizon).serialize(writer)?;
         (&self.penalties.advances, &self.verdicts, &self.registry.doubt).serialize(writer)?;
         (&self.registry.doubt.dates, &self.accounts.floors, self.lead_slots).serialize(writer)?;
-        (&self.stall, &self.incarnations, &self.adoption, &self.registry.lagging).serialize(writer)?;
+        (&self.stall, &self.incarnations, &self.adoption, &self.registry.lagging, &self.messages).serialize(writer)?;
         self.penalties.v6.serialize(writer)
     }
 }
@@ -490,6 +509,7 @@ impl BorshDeserialize for State {
             penalties,
             horizon,
             adoption,
+            messages: Messages::default(),
             verdicts,
             stall,
             incarnations: Incarnations::default(),
@@ -511,7 +531,7 @@ impl BorshDeserialize for State {
             state.lead_slots = u64::deserialize_reader(reader)?;
         }
         if version > 5 {
-            (state.stall, state.incarnations, state.adoption, state.registry.lagging) =
+            (state.stall, state.incarnations, state.adoption, state.registry.lagging, state.messages) =
                 BorshDeserialize::deserialize_reader(reader)?;
             state.penalties.v6 = BorshDeserialize::deserialize_reader(reader)?;
         }

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::Head;
-use tidewater_rules::{Block, Hash, Position, Slot};
+use tidewater_rules::{Block, Hash, Position, QueuedMessage, Slot};
 use tidewater_store::{BLOCK_BYTES, Blocks, Disk, Mode};
 
 use crate::frame;
@@ -50,10 +50,27 @@ pub struct Piece {
 }
 
 /// A signed block and where its data is.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Record {
     pub head: Head,
     pub pieces: Vec<Piece>,
+    /// Those that the block adds to its queue. They are encoded only if it has one, since older files lack them.
+    pub messages: Vec<QueuedMessage>,
+}
+
+impl BorshSerialize for Record {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(&self.head, &self.pieces), writer)?;
+        self.block().queue.map_or(Ok(()), |_| BorshSerialize::serialize(&self.messages, writer))
+    }
+}
+
+impl BorshDeserialize for Record {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Record> {
+        let (head, pieces): (Head, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let messages = head.block.value.queue.map_or(Ok(Vec::new()), |_| Vec::deserialize_reader(reader))?;
+        Ok(Record { head, pieces, messages })
+    }
 }
 
 impl Record {

@@ -140,7 +140,7 @@ impl State {
         let block = Arc::new(LedgerSigned { value: sealed.block, signatures: signatures(0) });
         let epochs =
             sealed.epochs.into_iter().zip(1..).map(|(value, n)| LedgerSigned { value, signatures: signatures(n) });
-        let record = Arc::new(Record { head: Head { block, epoch, slashed }, pieces });
+        let record = Arc::new(Record { head: Head { block, epoch, slashed }, pieces, messages: sealed.messages });
         self.latest = Some(record.clone());
         Ok(Some(Published { record, leaves: sealed.fragments, epochs: epochs.collect() }))
     }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, ChainId, Epoch, FragmentId, Hash, Invalid, Purpose, Schedule, SecretKey, Signature, Slot, Verify,
+    Batch, ChainId, Epoch, FragmentId, Hash, Invalid, Purpose, Queue, Schedule, SecretKey, Signature, Slot, Verify,
     error::{require, require_count},
 };
 
@@ -27,13 +27,6 @@ pub struct Block {
     /// Absent until the first message is queued.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub queue: Option<Queue>,
-}
-
-/// Commits to all the messages that the ledger has queued for the chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Queue {
-    pub count: u64,
-    pub hash: Hash,
 }
 
 impl Block {

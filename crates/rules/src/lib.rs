@@ -25,6 +25,7 @@ pub mod naming;
 mod offence;
 mod opening;
 mod promise;
+mod queue;
 mod record;
 mod refusal;
 mod schedule;
@@ -36,7 +37,7 @@ mod transaction;
 pub mod walk;
 
 pub use arming::ArmVote;
-pub use block::{Block, LedgerSigned, LedgerStatement, Queue, SignedBlock, SignedEpoch};
+pub use block::{Block, LedgerSigned, LedgerStatement, SignedBlock, SignedEpoch};
 pub use board::{Anchor, Board, Errand, POST_BYTES, Post, SignOff};
 pub use certificate::{Certificate, Vote, VoteKind};
 pub use crypto::{Batch, ChainId, PublicKey, Purpose, Scheme, SecretKey, Signature, SignatureCheck, Verify};
@@ -52,6 +53,7 @@ pub use loss::{FinalOpening, HiddenSlot, LostPromise, MAX_PROOF_EPOCHS, Scene, U
 pub use offence::{Fork, Offence, Statement};
 pub use opening::{Basis, MAX_OPENING_BYTES, Opening};
 pub use promise::{Backing, Level, Promise};
+pub use queue::{MAX_BLOCK_MESSAGES, MAX_MESSAGE_BYTES, Queue, QueuedMessage};
 pub use record::{Record, Recovered, Votes};
 pub use refusal::Refusal;
 pub use schedule::{Draw, Epoch, GatewayId, Member, Schedule, quorum};

@@ -12,6 +12,7 @@ mod membership;
 mod orders;
 mod proofs;
 mod queries;
+mod queue;
 mod slashing;
 mod world;
 mod zones;

@@ -1,6 +1,7 @@
 //! The commands of those who run nodes.
 
 mod check;
+mod enqueue;
 pub mod first_boots;
 mod founders;
 mod founding;
@@ -43,6 +44,8 @@ pub enum Command {
     /// See or change the rules and settings that the chain runs under.
     #[command(subcommand)]
     Rules(rules::Command),
+    /// Queue a paid message for the chain on the ledger, perhaps with a deposit. It needs no gateway.
+    Enqueue(enqueue::Args),
     /// Pay from one key's balance on the ledger to another's.
     Transfer(membership::TransferArgs),
     /// Tell your gateway that the missing witnesses of a slot are gone for good.
@@ -91,6 +94,7 @@ impl Command {
             Command::Cluster(command) => block_on(hosts::run(command)),
             Command::Gateway(command) => block_on(membership::run(command)),
             Command::Rules(command) => block_on(rules::run(command)),
+            Command::Enqueue(args) => block_on(enqueue::run(args)),
             Command::Transfer(args) => block_on(membership::transfer(args)),
             Command::SignOff(args) => block_on(sign_off::run(args)),
         }

@@ -1,0 +1,44 @@
+//! `tidewater enqueue`: a message to the chain by way of the ledger.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use serde_json::json;
+use tidewater_client::{keys, read_genesis, wire::Hex};
+use tidewater_inbox::{Action, Outcome};
+use tidewater_ledger_client::Client;
+
+use super::membership::Retry;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The sender's key, whose balance on the ledger pays.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// What to deposit with it, beside the fee.
+    #[arg(long, default_value_t = 0)]
+    amount: u64,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    retry: Retry,
+    /// Up to 1,024 bytes, in hex.
+    payload: Hex,
+}
+
+pub async fn run(Args { genesis, key, amount, json, retry, payload }: Args) -> Result<()> {
+    let (ledger, key) = (Client::new(read_genesis(&genesis)?), keys::load(&key)?);
+    let action = Action::Enqueue { amount, payload: payload.0.to_vec() };
+    let Outcome::Queued(number) = retry.place(&ledger, &key, action, &[]).await? else {
+        bail!("the ledger has taken the order, and has not said the message's number");
+    };
+    if json {
+        println!("{}", json!({ "number": number, "sender": key.public(), "amount": amount }));
+    } else {
+        println!("Queued as message {number}. The next block commits to it.");
+    }
+    Ok(())
+}
