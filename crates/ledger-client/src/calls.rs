@@ -6,7 +6,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use tidewater_inbox::{Outcome, Posting, Query, Rejection};
 use tidewater_rules::{
-    Block, Fragment, GatewayId, Header, Offence, PublicKey, Segment, SignedBlock, SignedEpoch, Slot, Verify, encode,
+    Block, Fragment, GatewayId, Header, Offence, PublicKey, Queue, QueuedMessage, Segment, SignedBlock, SignedEpoch,
+    Slot, Verify, encode,
 };
 
 use crate::{
@@ -51,6 +52,19 @@ impl Client {
     pub async fn block(&self, height: u64) -> Result<Option<Arc<SignedBlock>>, Error> {
         let head = self.head(Route::Any, Request::Block(height), |block| block.height == height).await?;
         Ok(head.map(|head| head.block))
+    }
+
+    /// The messages that `block` has queued, checked against it and the queue of the block before.
+    pub async fn messages(&self, before: Option<Queue>, block: &Block) -> Result<Vec<QueuedMessage>, Error> {
+        let accept = |response| match response {
+            Response::Messages(messages) if Queue::extended(before, &messages) == block.queue => Ok(messages),
+            _ => Err(unexpected()),
+        };
+        if before == block.queue {
+            Ok(Vec::new())
+        } else {
+            self.call(Route::Any, Request::Messages(block.height), accept).await
+        }
     }
 
     /// The block that settled a fragment. That no earlier block has it is the replica's word.

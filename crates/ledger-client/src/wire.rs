@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_inbox::{AdoptionStatus, Answer, Outcome, Posting, Query, Rejection};
 use tidewater_rules::{
-    ChainId, Fragment, GatewayId, Hash, Header, Offence, Position, PublicKey, SignedBlock, SignedEpoch, Slot,
+    ChainId, Fragment, GatewayId, Hash, Header, Offence, Position, PublicKey, QueuedMessage, SignedBlock, SignedEpoch,
+    Slot,
 };
 
 use crate::{ClockReport, SignedBoard, Times};
@@ -98,6 +99,8 @@ pub enum Request {
     /// Fragments from the board.
     Posted(Vec<Hash>),
     Adoption,
+    /// The messages that the block at this height has queued.
+    Messages(u64),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -129,6 +132,7 @@ pub enum Response {
     Board(Box<SignedBoard>),
     Posted(Vec<Arc<Fragment>>),
     Adoption(Box<AdoptionStatus>),
+    Messages(Vec<QueuedMessage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -114,6 +114,9 @@ impl Shared {
     async fn archived(&self, request: &Request) -> io::Result<Option<Reply>> {
         let response = match *request {
             Request::Block(height) => self.block(height).await?.map(|record| Response::Block(record.head.clone())),
+            Request::Messages(height) => {
+                self.block(height).await?.map(|record| Response::Messages(record.messages.clone()))
+            }
             Request::BlockFor(cursor) => {
                 self.block_for(cursor).await?.map(|record| Response::Block(record.head.clone()))
             }

@@ -196,9 +196,12 @@ impl Shared {
         let is_paced = matches!(request, Request::Read(_)) && !key.is_some_and(is_gateway);
         let _turn = match request {
             _ if is_paced => Some(turn(&self.limits.follower_pages, source, "followers' pages").await?),
-            Request::Read(_) | Request::Query(_) | Request::Proof(_) | Request::Posted(_) | Request::Adoption => {
-                Some(turn(&self.limits.reads, source, "reads").await?)
-            }
+            Request::Read(_)
+            | Request::Query(_)
+            | Request::Proof(_)
+            | Request::Posted(_)
+            | Request::Adoption
+            | Request::Messages(_) => Some(turn(&self.limits.reads, source, "reads").await?),
             Request::Latest
             | Request::Nonce(_)
             | Request::Board { .. }

@@ -3,6 +3,7 @@
 mod ledger;
 mod log;
 mod outcome;
+mod payload;
 mod promise;
 mod status;
 
@@ -15,6 +16,8 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 use tidewater_client::{Client, Level, Preconfirmation, Verifier, keys, read_genesis};
+
+pub use self::payload::Payload;
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tidewater_client::{keys, read_genesis, wire::Hex};
+use tidewater_client::{keys, read_genesis};
 use tidewater_inbox::{Action, Outcome};
 use tidewater_ledger_client::Client;
 
 use super::membership::Retry;
+use crate::user::Payload;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,13 +26,13 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     retry: Retry,
-    /// Up to 1,024 bytes, in hex.
-    payload: Hex,
+    #[command(flatten)]
+    payload: Payload,
 }
 
 pub async fn run(Args { genesis, key, amount, json, retry, payload }: Args) -> Result<()> {
     let (ledger, key) = (Client::new(read_genesis(&genesis)?), keys::load(&key)?);
-    let action = Action::Enqueue { amount, payload: payload.0.to_vec() };
+    let action = Action::Enqueue { amount, payload: payload.bytes()? };
     let Outcome::Queued(number) = retry.place(&ledger, &key, action, &[]).await? else {
         bail!("the ledger has taken the order, and has not said the message's number");
     };

@@ -1,11 +1,7 @@
 //! `send` and `verify`.
 
 use std::{
-    ffi::OsString,
     fmt::Display,
-    fs::File,
-    io::Read,
-    os::unix::ffi::OsStringExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -13,10 +9,10 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde_json::json;
-use tidewater_client::{Client, Error, Level, Preconfirmation, Verifier, keys, read_genesis, wire::Hex};
-use tidewater_rules::{MAX_PAYLOAD_BYTES, Predecessor, Slot, Transaction};
+use tidewater_client::{Client, Error, Level, Preconfirmation, Verifier, keys, read_genesis};
+use tidewater_rules::{Predecessor, Slot, Transaction};
 
-use super::{LevelName, Network, Output, level_name};
+use super::{LevelName, Network, Output, Payload, level_name};
 use crate::supervisor::until_interrupted;
 
 #[derive(Args)]
@@ -37,35 +33,15 @@ pub struct Send {
     /// A transaction that this one must follow in the log: a file with its preconfirmation, or ID:EXPIRY.
     #[arg(long, value_name = "PREDECESSOR")]
     after: Option<String>,
-    /// PAYLOAD is hex.
-    #[arg(long, conflicts_with = "file")]
-    hex: bool,
-    /// PAYLOAD names a file that holds the bytes.
-    #[arg(long)]
-    file: bool,
     #[command(flatten)]
     output: Output,
-    /// Up to 128 KiB, sent as they are typed.
-    payload: OsString,
+    #[command(flatten)]
+    payload: Payload,
 }
 
 impl Send {
-    fn payload(&self) -> Result<Vec<u8>> {
-        if self.file {
-            let (path, mut bytes) = (Path::new(&self.payload), Vec::new());
-            let read =
-                File::open(path).and_then(|file| file.take(MAX_PAYLOAD_BYTES as u64 + 1).read_to_end(&mut bytes));
-            return read.map(|_| bytes).with_context(|| format!("cannot read {}", path.display()));
-        }
-        if self.hex {
-            let parsed = self.payload.to_string_lossy().parse::<Hex>();
-            return parsed.map(|bytes| bytes.0.into()).map_err(|why| anyhow!("the payload is not hex: {why}"));
-        }
-        Ok(self.payload.clone().into_vec())
-    }
-
     pub async fn run(self) -> Result<()> {
-        let (level, key, payload) = (Level::from(self.wait), keys::load(&self.key)?, self.payload()?);
+        let (level, key, payload) = (Level::from(self.wait), keys::load(&self.key)?, self.payload.bytes()?);
         let timeout = self.timeout.unwrap_or(if level == Level::Settled { 90 } else { 15 });
         let client = self.network.client()?.with_timeout(Duration::from_secs(timeout));
         let nonce = self.nonce.unwrap_or(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);

@@ -8,6 +8,7 @@ mod hosts;
 mod operators;
 mod ordered;
 mod orders;
+mod queue;
 mod releases;
 mod restarts;
 mod surroundings;
